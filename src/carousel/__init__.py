@@ -1,0 +1,1 @@
+"""Reprocess a tape archive through a small disk buffer."""

@@ -1,0 +1,132 @@
+"""A cluster's folder: `cluster.toml`, its secrets, and by default the nodes' data."""
+
+from pathlib import Path
+from typing import Annotated, Literal
+
+import msgspec
+from msgspec import Meta
+
+from carousel.errors import BadInput, NotFound, VersionMismatch
+from carousel.protocol.commands import Count, Name, Seconds, Strict
+
+FORMAT = 1
+FILE_NAME = "cluster.toml"
+
+Port = Annotated[int, Meta(ge=1, le=65_535)]
+Positive = Annotated[int, Meta(ge=1)]
+Role = Literal["operator", "worker", "node", "viewer"]
+
+
+class Listener(Strict, frozen=True, kw_only=True):
+    name: Name
+    host: str = "127.0.0.1"
+    port: Port
+
+
+class CoordinatorConfig(Listener, frozen=True, kw_only=True):
+    etcd_client_port: Port
+    etcd_peer_port: Port
+
+
+class StorageConfig(Listener, frozen=True, kw_only=True):
+    buffer_bytes: Count  # the most it will ever stage; the cap is split in proportion to these
+    output_bytes: Count
+
+
+class WorkerConfig(Strict, frozen=True, kw_only=True):
+    """A worker that `carousel up` starts. Pilots need no entry."""
+
+    name: Name
+    pool: Name
+    slots: Positive
+
+
+class LibraryConfig(Strict, frozen=True, kw_only=True, tag_field="kind", tag="library"):
+    """The simulated library. Times are at full scale, and pass `time_scale` times faster."""
+
+    path: str = "tape"  # relative to the cluster's folder
+    drives: Positive = 4
+    drive_bytes_per_s: Seconds = 291_666_667
+    mount_s: float = 90
+    unmount_s: float = 20
+    locate_s: float = 3
+    locate_bytes_per_s: Seconds = 70e9
+    time_scale: Seconds = 1
+
+
+class RestConfig(Strict, frozen=True, kw_only=True, tag_field="kind", tag="rest"):
+    """A site's tape system, through the WLCG Tape REST API."""
+
+    url: str
+    drives: Positive
+    staged_bytes: Count  # the most that we keep staged at the site and not yet copied
+
+
+class Timers(Strict, frozen=True, kw_only=True):
+    """In wall seconds."""
+
+    leader_lease_s: Positive = 2
+    link_lease_s: Seconds = 15  # a silent connection is closed
+    worker_grace_s: Seconds = 15  # from a lost connection until its attempts run elsewhere
+    storage_grace_s: Seconds = 60  # from a lost connection until the node is written off
+
+
+class Cluster(Strict, frozen=True, kw_only=True):
+    format: int = FORMAT
+    id: str  # drawn by `init`, so that a node never joins the wrong cluster
+    cap_bytes: Count
+    pools: list[Name]
+    consensus: Literal["etcd", "local"]
+    tls: bool = False
+    coordinator: list[CoordinatorConfig]
+    storage: list[StorageConfig]
+    witnesses: list[Name] = []  # the storage nodes that keep the log's mark
+    worker: list[WorkerConfig] = []
+    tape: LibraryConfig | RestConfig
+    timers: Timers = msgspec.field(default_factory=Timers)
+
+
+class Site:
+    """A cluster's folder, opened."""
+
+    def __init__(self, folder: Path) -> None:
+        self.folder = folder.resolve()
+        self.cluster = _load(folder / FILE_NAME)
+
+    @property
+    def secrets(self) -> Path:
+        return self.folder / "secrets"
+
+    def data(self, node: str) -> Path:
+        """Where a node keeps its files, unless it is started with another folder."""
+        return self.folder / "data" / node
+
+    def url(self, node: Listener) -> str:
+        host = f"[{node.host}]" if ":" in node.host else node.host
+        return f"{'https' if self.cluster.tls else 'http'}://{host}:{node.port}"
+
+    def coordinator(self, name: str) -> CoordinatorConfig:
+        for node in self.cluster.coordinator:
+            if node.name == name:
+                return node
+        raise NotFound(f"{self.folder / FILE_NAME} has no coordinator named {name!r}")
+
+    def storage(self, name: str) -> StorageConfig:
+        for node in self.cluster.storage:
+            if node.name == name:
+                return node
+        raise NotFound(f"{self.folder / FILE_NAME} has no storage node named {name!r}")
+
+
+def _load(path: Path) -> Cluster:
+    try:
+        keys = msgspec.toml.decode(path.read_text("utf-8-sig"))
+        if keys.get("format", FORMAT) != FORMAT:
+            raise VersionMismatch(
+                f"{path} has format {keys['format']}; this release reads {FORMAT}"
+            )
+        return msgspec.convert(keys, Cluster)
+    except FileNotFoundError:
+        raise NotFound(f"{path} does not exist: run `carousel init`, or pass --cluster") from None
+    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+        raise BadInput(f"{path}: {error}") from None

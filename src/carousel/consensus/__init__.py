@@ -1,0 +1,1 @@
+"""The replicated log, and the bulk files that it names."""

@@ -1,0 +1,96 @@
+"""What a coordinator needs from consensus, whether etcd or a local log provides it."""
+
+from collections.abc import AsyncIterator
+from pathlib import Path
+from typing import Protocol
+
+import msgspec
+from aiohttp import web
+
+
+class Entry(msgspec.Struct, array_like=True):
+    """One step of the log. Sequence numbers start at 1 and have no gaps."""
+
+    sequence: int
+    data: bytes
+    blobs: list[str] = []  # bulk files that `data` names
+
+
+class Checkpoint(msgspec.Struct, array_like=True):
+    """Stands for every entry up to `sequence`. It names every blob that is still needed."""
+
+    sequence: int
+    data: bytes
+    blobs: list[str]
+
+
+class Restored(msgspec.Struct, array_like=True):
+    """The log was brought back from a backup, so work numbered below `epoch` may be unknown."""
+
+    sequence: int
+    epoch: int
+
+
+class Lost(Exception):
+    """This coordinator no longer leads. What it was appending may or may not be in the log."""
+
+
+class Blobs(Protocol):
+    """Immutable files, named by the SHA-256 of their bytes."""
+
+    def scratch(self) -> Path:
+        """A fresh path on the blobs' file system, to write a file for `publish`."""
+
+    async def publish(self, path: Path) -> str:
+        """Take the file over, and return its name once a majority has fsynced it."""
+
+    def path(self, name: str) -> Path:
+        """Where a blob is that `publish` returned or `follow` has named."""
+
+
+class Term(Protocol):
+    """One spell as the leader."""
+
+    epoch: int  # above every earlier leader's, across restores too; below 2**23
+
+    async def append(self, entry: Entry) -> None:
+        """Return once the entry is durable on a majority and the witnesses have its mark.
+
+        One call at a time, with the next sequence number and at most MAX_ENTRY_BYTES of data.
+        Retries by itself, and raises Lost when it cannot go on.
+        """
+
+    async def checkpoint(self, checkpoint: Checkpoint) -> None:
+        """Record it, trim and compact the log behind it, and drop blobs that nothing names."""
+
+    async def lost(self) -> None:
+        """Return when the term is over, or can no longer be shown to go on."""
+
+    async def resign(self) -> None: ...
+
+
+class Log(Protocol):
+    blobs: Blobs
+
+    def routes(self) -> list[web.RouteDef]:
+        """What other coordinators call. It is served before `run` is."""
+
+    async def run(self) -> None:
+        """Pass the start gate and keep this member alive, until cancelled."""
+
+    def waiting_for(self) -> str | None:
+        """Why this coordinator may not answer now, in words for an operator; None when it may."""
+
+    def leader(self) -> str | None:
+        """The name of the coordinator last seen to lead."""
+
+    def follow(self, after: int) -> AsyncIterator[Entry | Checkpoint | Restored | Term]:
+        """Yield the log from `after` on, each item once its blobs are on this disk, and stand
+        for election whenever the caller has taken all there is.
+
+        A Checkpoint comes when it is ahead of the caller. A Restored takes one sequence number.
+        A Term comes last, when this coordinator has won and has been given every entry.
+        """
+
+
+MAX_ENTRY_BYTES = 1_000_000

@@ -1,0 +1,50 @@
+"""The contract between the core and whatever runs it: a coordinator, or the simulator."""
+
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from typing import TYPE_CHECKING, Any
+
+from carousel.errors import CarouselError
+from carousel.protocol.base import Message
+from carousel.protocol.commands import Outcome
+
+if TYPE_CHECKING:
+    from carousel.core.records import Record
+
+Peer = int  # one connection; a node that reconnects is a new peer, and opens with its hello
+
+
+@dataclass(frozen=True, slots=True)
+class Settings:
+    cap_bytes: int
+    pools: tuple[str, ...]
+    storage_nodes: tuple[str, ...]  # expected, so that the first to arrive gets only its share
+    worker_grace_s: float
+    storage_grace_s: float
+    seed: int = 0
+
+
+@dataclass(slots=True)
+class Job:
+    """Slow, pure work to run beside the event loop. Hand its result to `Engine.job_done`."""
+
+    work: Callable[[], Any]
+    then: Callable[[Any], None]
+
+
+@dataclass(slots=True)
+class Ready:
+    """One batch of instructions."""
+
+    # Applied to the catalog already. If they cannot be appended, the core must be thrown away.
+    records: list["Record"] = field(default_factory=list)
+    # Harmless even from a deposed leader, so they may go at once.
+    eager: list[tuple[Peer, Message]] = field(default_factory=list)
+    # These two wait until this batch's records, and all earlier ones, are durable. Order is kept.
+    sends: list[tuple[Peer, Message]] = field(default_factory=list)
+    replies: list[tuple[int, Outcome | CarouselError]] = field(default_factory=list)
+    # Connections to close.
+    drops: list[Peer] = field(default_factory=list)
+    jobs: list[Job] = field(default_factory=list)
+    # Call `Engine.step` again by then, even if nothing happens.
+    wake_at: float = float("inf")

@@ -1,0 +1,117 @@
+"""What operators ask for. Each command is safe to repeat, and answered once it is durable."""
+
+from typing import Annotated, Literal
+
+import msgspec
+from msgspec import Meta
+
+MAX_INPUTS_PER_TASK = 1_000
+MAX_OPEN_CAMPAIGNS = 100
+
+Name = Annotated[str, Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9_.-]{0,63}\Z")]
+Count = Annotated[int, Meta(ge=0, le=2**62)]
+Seconds = Annotated[float, Meta(gt=0, le=1e12)]
+Priority = Annotated[int, Meta(ge=-1_000, le=1_000)]
+Argv = Annotated[list[str], Meta(min_length=1, max_length=1_000)]
+
+
+class Strict(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """Written by users, so a misspelt key is an error."""
+
+
+class Destination(Strict, frozen=True, kw_only=True):
+    url: str  # a folder or an object store
+    path: str = "{campaign}/{task}/{file}"
+    drop: bool = False  # remove outputs from the storage nodes once delivered
+
+
+class CampaignSpec(Strict, frozen=True, kw_only=True):
+    """All of a campaign but its tasks."""
+
+    name: Name
+    command: Argv
+    env: dict[str, str] = {}
+    required_outputs: list[str] = []
+    pools: list[str] = []  # none: every pool
+    priority: Priority = 0
+    retries: Annotated[int, Meta(ge=0, le=100)] = 3
+    out_of_retries: Literal["hold", "defer"] = "hold"
+    time_limit_s: Seconds | None = None
+    may_step_aside: bool = False
+    deadline: float | None = None  # Unix time
+    estimate_s: Seconds | None = None  # of a task's run time, until some have been seen
+    cores: Count = 0
+    memory_bytes: Count = 0
+    scratch_bytes: Count = 0
+    destination: Destination | None = None
+
+
+class Command(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, tag=True):
+    dry_run: bool = False
+
+
+class ChangeCampaign(Command, frozen=True, kw_only=True):
+    campaign: str
+    verb: Literal["pause", "resume", "suspend", "cancel"]
+
+
+class ChangeTasks(Command, frozen=True, kw_only=True):
+    campaign: str
+    verb: Literal["retry", "abandon", "defer"]
+    tasks: list[str] | None = None  # none: the held ones (for `retry`, the deferred ones too)
+
+
+class Amend(Command, frozen=True, kw_only=True):
+    campaign: str
+    priority: Priority | None = None
+    command: Argv | None = None  # a new revision
+
+
+class Limit(Command, frozen=True, kw_only=True):
+    """Lend drives or shrink the buffer. None leaves a limit as it is, and `lift` removes both."""
+
+    drives: Count | None = None
+    buffer_bytes: Count | None = None
+    lift: bool = False
+
+
+class HoldCartridge(Command, frozen=True, kw_only=True):
+    cartridge: str
+    held: bool = True
+    reason: str = ""
+
+
+class DrainWorker(Command, frozen=True, kw_only=True):
+    host: str
+    drained: bool = True
+    reason: str = ""
+
+
+class ChangeNode(Command, frozen=True, kw_only=True):
+    node: str
+    verb: Literal["drain", "undrain", "destroyed"]
+
+
+class Redo(Command, frozen=True, kw_only=True):
+    """Supersede committed outputs, and run their tasks again as the linked campaign `name`."""
+
+    campaign: str
+    name: Name
+    revision: int | None = None  # those that this revision made,
+    tasks: list[str] | None = None  # or these
+    command: Argv | None = None  # none: the campaign's current command
+
+
+AnyCommand = (
+    ChangeCampaign | ChangeTasks | Amend | Limit | HoldCartridge | DrainWorker | ChangeNode | Redo
+)
+
+
+class Outcome(msgspec.Struct, kw_only=True):
+    """What a command did or, for a dry run, would do."""
+
+    changed: bool
+    message: str
+    tasks: int = 0
+    freed_files: int = 0  # staged now, and claimed by nothing else
+    freed_bytes: int = 0

@@ -1,0 +1,170 @@
+"""What `carousel status`, the web page and the metrics show. Times are Unix times."""
+
+from typing import Literal
+
+import msgspec
+
+CampaignState = Literal[
+    "queued", "running", "paused", "suspended", "aside", "held", "done", "cancelled"
+]
+Limiter = Literal[
+    "none", "drives", "slots", "buffer", "campaign", "held", "cartridge", "breaker", "outputs",
+    "owner",
+]  # fmt: skip
+
+
+class View(msgspec.Struct, kw_only=True):
+    """Part of the HTTP API: fields are added, never renamed."""
+
+
+class Why(View, kw_only=True):
+    """What limits a campaign now, and the commands that would help."""
+
+    limit: Limiter
+    message: str
+    blockers: list[str] = []  # campaigns, cartridges or pools
+    commands: list[str] = []
+
+
+class CampaignStatus(View, kw_only=True):
+    """tasks = committed + open + held + unreadable + deferred + abandoned + superseded.
+
+    The state `held` says that only tasks which wait for their owner are left.
+    """
+
+    name: str
+    state: CampaignState
+    priority: int
+    revision: int
+    tasks: int
+    committed: int
+    open: int
+    held: int
+    unreadable: int
+    deferred: int
+    abandoned: int
+    superseded: int
+    skipped: int  # inputs left out at submission because the inventory lacks them
+    ready: int  # of the open ones: all inputs staged, waiting for a slot
+    running: int
+    failures: int
+    delivered: int
+    outputs_lost: int  # committed, with no good copy left
+    outputs_degraded: int  # with one copy, until repaired
+    input_bytes: int  # summed over tasks
+    committed_input_bytes: int
+    output_bytes: int
+    buffer_bytes: int  # staged or on the way, and claimed by this campaign
+    tasks_per_s: float
+    mean_task_s: float | None
+    submitted_at: float
+    finished_at: float | None
+    forecast_at: float | None
+    deadline: float | None
+    why: Why
+
+
+class BufferStatus(View, kw_only=True):
+    cap_bytes: int
+    usable_bytes: int  # the live shares, under any limit
+    staged_bytes: int
+    arriving_bytes: int
+    shared_bytes: int  # claimed by more than one campaign
+    files: int
+    oldest_claim_s: float
+    release_lag_s: float  # age of the oldest delete that has no answer
+
+
+class DriveStatus(View, kw_only=True):
+    drive: int
+    state: str
+    cartridge: str
+    since: float
+    files: int
+    bytes: int
+
+
+class VisitStatus(View, kw_only=True):
+    cartridge: str
+    mounted: bool
+    files: int  # ordered and not yet staged
+    bytes: int
+    since: float
+
+
+class TapeStatus(View, kw_only=True):
+    connected: bool
+    drives: list[DriveStatus]
+    drive_limit: int | None
+    queue: list[VisitStatus]
+    drive_bytes_per_s: float  # what one drive can do
+    bytes_per_s: float  # recently
+    bytes_to_read: int
+    read_bytes: int  # this and the next two count from the leader's start
+    read_files: int
+    mounts: int
+    held_cartridges: dict[str, str]  # with the reason
+
+
+class PoolStatus(View, kw_only=True):
+    name: str
+    workers: int
+    slots: int
+    busy: int
+    quarantined: list[str]  # hosts that fail every task
+    drained: list[str]
+
+
+class NodeStatus(View, kw_only=True):
+    name: str
+    url: str
+    state: Literal["up", "away", "written_off", "draining", "drained", "destroyed"]
+    share_bytes: int
+    buffer_bytes: int
+    output_bytes: int
+    output_limit_bytes: int
+
+
+class CoordinatorStatus(View, kw_only=True):
+    name: str
+    role: Literal["leader", "follower", "waiting", "unreachable"]
+    sequence: int
+    detail: str = ""  # what a waiting one waits for
+
+
+class Status(View, kw_only=True):
+    at: float
+    epoch: int
+    files: int
+    archive_bytes: int
+    cartridges: int
+    campaigns: list[CampaignStatus]
+    buffer: BufferStatus
+    tape: TapeStatus
+    pools: list[PoolStatus]
+    storage: list[NodeStatus]
+    coordinators: list[CoordinatorStatus] = []
+    alarms: list[str] = []
+
+
+class CartridgeMap(View, kw_only=True):
+    """The cartridges in the order of the sweep, as parallel lists."""
+
+    names: list[str]
+    total_bytes: list[int]
+    to_read_bytes: list[int]  # claimed and not staged
+    staged_bytes: list[int]
+
+
+class Sample(View, kw_only=True):
+    """One point of the history that the charts draw."""
+
+    at: float
+    read_bytes: int
+    mounts: int
+    drives_busy: int
+    slots: int
+    slots_busy: int
+    buffer_bytes: int
+    buffer_by_campaign: dict[str, int]  # shared files count for each of their campaigns
+    committed: dict[str, int]

@@ -1,0 +1,93 @@
+"""Between the leader and the tape service: the library, or a gateway to a site's tape system."""
+
+from typing import Literal
+
+from carousel.protocol.base import Message, Row
+
+
+class Timing(Row):
+    """What tape costs, in the wall seconds and the bytes that the cluster sees."""
+
+    drive_bytes_per_s: float
+    mount_s: float
+    unmount_s: float
+    locate_s: float
+    locate_bytes_per_s: float
+
+
+class Read(Row):
+    """Make `copy` of `file` on `node`. The leader has set the space aside already."""
+
+    copy: int
+    file: int
+    size: int
+    adler32: int  # or NO_CHECKSUM
+    node: str
+    path: str = ""  # the file's name in the inventory; the core leaves it to the coordinator
+
+
+class Recall(Message):
+    """Append reads, in order, to a visit: one mount of one cartridge.
+
+    Visits get drives first come, first served, and a cartridge is in one drive at most. A visit
+    that has run out of reads keeps its drive for `linger_s`, in case more follow, unless the last
+    Recall for it said `last`. Reads for a visit that has ended start a new one with the same id.
+    """
+
+    visit: int
+    cartridge: str
+    reads: list[Read]
+    last: bool
+    linger_s: float
+
+
+class TakeBack(Message):
+    """Drop these reads if they have not begun. Each one dropped is answered as `taken_back`."""
+
+    copies: list[int]
+
+
+class Visit(Row):
+    visit: int
+    cartridge: str
+    reads: list[Read]  # queued or under way
+
+
+class Drive(Row):
+    drive: int
+    state: Literal["idle", "mounting", "reading", "waiting", "unmounting", "down"]
+    visit: int  # 0 without one
+    cartridge: str
+    since_s: float  # how long it has been on this visit, or idle, or down
+    files: int  # read on this visit
+    bytes: int
+
+
+class TapeHello(Message):
+    timing: Timing
+    drives: list[Drive]
+    visits: list[Visit]
+
+
+class ReadFailure(Row):
+    """`node`: the storage node was out of reach or refused. `drive`: a drive died or went down.
+    `media`: the read was short or corrupt. `cartridge`: it cannot be mounted. `missing`: the tape
+    system does not know the file. Partial bytes are the storage node's to remove.
+    """
+
+    copy: int
+    cause: Literal["taken_back", "node", "drive", "media", "cartridge", "missing"]
+    detail: str = ""
+
+
+class TapeReport(Message):
+    """What happened since the last report. A read that worked is reported by its storage node.
+
+    A `media`, `drive` or `cartridge` failure ends its visit, and the visit's other reads come back
+    as `taken_back`, so a retry always gets another mount.
+    """
+
+    failed: list[ReadFailure] = []
+    mounted: list[int] = []  # visits that got a drive
+    ended: list[int] = []  # visits that will read no more
+    drives: list[Drive] = []  # those that began or ended a visit, went down or came back

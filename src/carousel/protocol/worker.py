@@ -1,0 +1,144 @@
+"""Between the leader and a worker."""
+
+from typing import Literal
+
+import msgspec
+
+from carousel.protocol.base import Message, Row
+
+
+class Resources(msgspec.Struct, array_like=True, frozen=True):
+    """What a task needs or a worker has. Zero is no need, or no limit."""
+
+    cores: int = 0
+    memory_bytes: int = 0
+    scratch_bytes: int = 0
+
+
+class Payload(Message):
+    """What to run for a campaign. It comes before the first attempt of its revision."""
+
+    campaign: int
+    revision: int
+    name: str
+    command: list[str]
+    env: dict[str, str]
+    required_outputs: list[str]
+    time_limit_s: float | None
+    resources: Resources
+
+
+class Input(Row):
+    file: int
+    copy: int
+    node: str
+    size: int
+    shared: bool = False  # many tasks read it, so it is worth caching
+    path: str = ""  # the file's name in the inventory; the core leaves it to the coordinator
+
+
+class Attempt(Row):
+    attempt: int
+    campaign: int
+    task: int
+    revision: int
+    number: int  # earlier attempts of the task that are known to have started; never too high
+    inputs: list[Input]
+    name: str = ""  # the task's name; the core leaves it to the coordinator
+
+
+class Assign(Message):
+    """Start these in order as slots come free. A few may wait, so that no slot idles."""
+
+    attempts: list[Attempt]
+
+
+class Cancel(Message):
+    """Stop these, or drop them if they wait. Each is answered as a `cancelled` Ended, unless it
+    has ended or has a result already.
+    """
+
+    attempts: list[int]
+    only_waiting: bool = False  # leave alone those that have started
+
+
+class Receipt(Row):
+    """A storage node's word that it has checked and fsynced an output."""
+
+    node: str
+    incarnation: int
+
+
+class OutputFile(Row):
+    name: str  # relative to the output folder
+    size: int
+    sha256: bytes = b""  # left empty for an only file, whose checksum is the output's
+
+
+class Result(Row):
+    """An output is its files' bytes, one after another. Its slot is free already."""
+
+    attempt: int
+    campaign: int
+    task: int
+    revision: int
+    seconds: float  # for which it held its slot
+    size: int
+    sha256: bytes
+    files: list[OutputFile]
+    receipts: list[Receipt]
+
+
+class Ended(Row):
+    """An attempt without a result. Only `failed` is the task's own doing. `input`: a copy could
+    not be fetched. `worker`: this machine is at fault. `returned`: handed back by a leaving worker.
+    """
+
+    attempt: int
+    campaign: int
+    task: int
+    revision: int
+    seconds: float
+    outcome: Literal["failed", "cancelled", "input", "worker", "returned"]
+    cause: str = ""  # short, and alike for like failures: "exit 3", "time limit"
+    log_tail: str = ""
+
+
+class Held(Row):
+    """An attempt that a worker has. `running_s` is negative while it waits for a slot."""
+
+    attempt: int
+    campaign: int
+    task: int
+    revision: int
+    running_s: float
+
+
+class WorkerHello(Message):
+    """The first Report follows at once, and offers every result that has no verdict yet."""
+
+    worker: str  # drawn anew each time the worker starts
+    host: str
+    pool: str
+    slots: int
+    resources: Resources
+    attempts: list[Held]  # waiting, running, or with a result that has no verdict yet
+    seconds_left: float | None = None  # until the pilot's deadline
+    draining: bool = False
+
+
+class Report(Message):
+    """`started` is read first, so one attempt may start and end in one report."""
+
+    started: list[int] = []
+    results: list[Result] = []
+    ended: list[Ended] = []
+    draining: bool = False  # send no more work
+
+
+class Verdicts(Message):
+    """Final and durable, except `stale`: verify or store the output again, then offer it again."""
+
+    accepted: list[int] = []
+    refused: list[int] = []
+    stale: list[int] = []
