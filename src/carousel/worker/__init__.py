@@ -1,0 +1,1 @@
+"""The worker: a pilot that dials the leader and runs attempts in its slots."""

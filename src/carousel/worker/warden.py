@@ -1,0 +1,193 @@
+"""Starts payloads and sees to it that none of their descendants is left behind. Linux only.
+
+The worker runs this file as a small process of its own, the warden, which forks a keeper for each
+attempt. Both are subreapers, so a child that daemonises still falls to one of them. A keeper
+kills its whole tree when the command ends, its time is up, or its socket to the worker closes,
+as it does when the worker is killed. The warden kills what a killed keeper leaves. It imports
+only the standard library, so that a fork is cheap.
+"""
+
+import contextlib
+import ctypes
+import json
+import os
+import select
+import shutil
+import signal
+import socket
+import subprocess
+import sys
+import time
+from typing import Any
+
+LOG_TAIL_BYTES = 4_096
+READ_BYTES = 1 << 16
+LONGEST_POLL_S = 3_600
+PR_SET_CHILD_SUBREAPER = 36
+# A batch system sends these to every process of a job. It is for the worker to act on them.
+WORKERS_SIGNALS = (signal.SIGTERM, signal.SIGINT, signal.SIGHUP, signal.SIGUSR1)
+
+_libc = ctypes.CDLL(None, use_errno=True)
+
+
+def remove_tree(path: str | os.PathLike[str]) -> None:
+    """Remove a folder, also if a payload took away the right to write in parts of it."""
+    shutil.rmtree(path, ignore_errors=True)
+    if not os.path.isdir(path) or os.path.islink(path):
+        return
+    with contextlib.suppress(OSError):
+        os.chmod(path, 0o700)
+        for parent, folders, _ in os.walk(path):
+            for folder in (os.path.join(parent, name) for name in folders):
+                if not os.path.islink(folder):
+                    os.chmod(folder, 0o700)
+    shutil.rmtree(path, ignore_errors=True)
+
+
+def _adopt_orphans() -> int:
+    """Become a subreaper. Returns a descriptor that is readable once a child has ended."""
+    if _libc.prctl(PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0):
+        raise OSError(ctypes.get_errno(), "cannot become a subreaper")
+    woken, wake = os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC)
+    signal.set_wakeup_fd(wake, warn_on_full_buffer=False)
+    # Handlers rather than SIG_IGN, which a payload would inherit.
+    for number in (signal.SIGCHLD, *WORKERS_SIGNALS):
+        signal.signal(number, lambda *_: None)
+    return woken
+
+
+def _children() -> list[int]:
+    found, me = [], os.getpid()
+    for pid in filter(str.isdigit, os.listdir("/proc")):
+        with contextlib.suppress(OSError, IndexError), open(f"/proc/{pid}/stat", "rb") as stat:
+            if int(stat.read().rpartition(b")")[2].split()[1]) == me:
+                found.append(int(pid))
+    return found
+
+
+def _kill(children: list[int]) -> None:
+    """Their own children then fall to us. A child's id cannot be reused until we reap it."""
+    for pid in children:
+        with contextlib.suppress(PermissionError):  # a setuid program: all we can do is wait
+            os.kill(pid, signal.SIGKILL)
+    for pid in children:
+        os.waitpid(pid, 0)
+
+
+def _kill_descendants() -> None:
+    with contextlib.suppress(ChildProcessError):
+        while True:
+            if os.waitpid(-1, os.WNOHANG)[0] == 0:
+                _kill(_children())
+
+
+def _start(order: dict[str, Any], log: int) -> subprocess.Popen[bytes]:
+    with contextlib.ExitStack() as files:
+        stdout = files.enter_context(open(order["stdout"], "xb")) if order["stdout"] else log
+        return subprocess.Popen(
+            order["argv"],
+            cwd=order["cwd"],
+            env=order["env"],
+            stdin=files.enter_context(open(order["stdin"] or os.devnull, "rb")),
+            stdout=stdout,
+            stderr=log,
+            start_new_session=True,
+        )
+
+
+def _ended(pid: int) -> int | None:
+    """Reap orphans, and return the command's status if it has ended. It is left unreaped."""
+    while info := os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOHANG | os.WNOWAIT):
+        if info.si_pid == pid:
+            return info.si_status if info.si_code == os.CLD_EXITED else -info.si_status
+        os.waitpid(info.si_pid, 0)
+    return None
+
+
+def _watch(order: dict[str, Any], channel: socket.socket) -> dict[str, Any]:
+    woken = _adopt_orphans()
+    log, log_end = os.pipe()
+    os.set_blocking(log, False)
+    os.chdir(order["cwd"])
+    try:
+        command = _start(order, log_end)
+    except (OSError, ValueError) as error:
+        return {"errno": getattr(error, "errno", None) or 0, "tail": str(error)}
+    deadline = time.monotonic() + (order["time_limit_s"] or float("inf"))
+    tail = b""
+    while (status := _ended(command.pid)) is None and (left := deadline - time.monotonic()) > 0:
+        ready = select.select([woken, log, channel.fileno()], [], [], min(left, LONGEST_POLL_S))[0]
+        if channel.fileno() in ready:
+            break
+        if woken in ready:
+            os.read(woken, READ_BYTES)
+        if log in ready:
+            tail = (tail + os.read(log, READ_BYTES))[-LOG_TAIL_BYTES:]
+    # The group goes at one stroke, which a tree that forks quickly cannot outrun.
+    with contextlib.suppress(ProcessLookupError, PermissionError):
+        os.killpg(command.pid, signal.SIGKILL)
+    command.wait()
+    _kill_descendants()
+    with contextlib.suppress(BlockingIOError):
+        while True:
+            tail = (tail + os.read(log, READ_BYTES))[-LOG_TAIL_BYTES:]
+    return {"status": status, "tail": tail.decode(errors="replace")}
+
+
+def _keep(channel: socket.socket) -> None:
+    """A keeper's life: one order in, one answer out, each a line of JSON."""
+    line = channel.makefile("rb").readline()
+    if line.endswith(b"\n"):
+        answer = _watch(json.loads(line), channel)
+        with contextlib.suppress(ConnectionError):
+            channel.sendall(json.dumps(answer).encode() + b"\n")
+
+
+def _fork_keeper(control: socket.socket, channel: int) -> int:
+    if pid := os.fork():
+        return pid
+    status = 1
+    try:
+        # Other attempts' channels must close when their own keepers and the warden let go.
+        os.dup2(channel, control.fileno(), inheritable=False)
+        signal.set_wakeup_fd(-1)
+        os.closerange(control.fileno() + 1, os.sysconf("SC_OPEN_MAX"))
+        _keep(control)
+        status = 0
+    finally:
+        os._exit(status)
+
+
+def _reap(keepers: dict[int, int]) -> None:
+    """The warden holds each channel open until no process of its attempt is left."""
+    with contextlib.suppress(ChildProcessError):
+        while (ended := os.waitpid(-1, os.WNOHANG))[0]:
+            channel = keepers.pop(ended[0], None)
+            while ended[1] and (strays := [pid for pid in _children() if pid not in keepers]):
+                _kill(strays)
+            if channel is not None:
+                os.close(channel)
+
+
+def main(scratch: str) -> None:
+    """Each message on standard input carries the socket of one attempt."""
+    control = socket.socket(fileno=os.dup(0))
+    woken = _adopt_orphans()
+    keepers: dict[int, int] = {}
+    while True:
+        ready = select.select([woken, control.fileno()], [], [])[0]
+        if woken in ready:
+            os.read(woken, READ_BYTES)
+            _reap(keepers)
+        if control.fileno() in ready:
+            message, channels, _, _ = socket.recv_fds(control, 1, 1)
+            if not message:
+                break
+            for channel in channels:
+                keepers[_fork_keeper(control, channel)] = channel
+    _kill_descendants()
+    remove_tree(scratch)
+
+
+if __name__ == "__main__":
+    main(sys.argv[1])
