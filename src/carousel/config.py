@@ -41,25 +41,43 @@ class WorkerConfig(Strict, frozen=True, kw_only=True):
     slots: Positive
 
 
-class LibraryConfig(Strict, frozen=True, kw_only=True, tag_field="kind", tag="library"):
-    """The simulated library. Times are at full scale, and pass `time_scale` times faster."""
+class TapeConfig(Strict, frozen=True, kw_only=True, tag_field="kind"):
+    """What tape costs at full scale. The cluster sees times divided by `time_scale`, and sizes
+    divided by `size_scale`.
+    """
 
-    path: str = "tape"  # relative to the cluster's folder
     drives: Positive = 4
     drive_bytes_per_s: Seconds = 291_666_667
-    mount_s: float = 90
-    unmount_s: float = 20
-    locate_s: float = 3
+    mount_s: Annotated[float, Meta(ge=0)] = 90
+    unmount_s: Annotated[float, Meta(ge=0)] = 20
+    locate_s: Annotated[float, Meta(ge=0)] = 3
     locate_bytes_per_s: Seconds = 70e9
     time_scale: Seconds = 1
+    size_scale: Positive = 1
 
 
-class RestConfig(Strict, frozen=True, kw_only=True, tag_field="kind", tag="rest"):
-    """A site's tape system, through the WLCG Tape REST API."""
+class LibraryConfig(TapeConfig, frozen=True, kw_only=True, tag="library"):
+    """The simulated library."""
 
-    url: str
-    drives: Positive
-    staged_bytes: Count  # the most that we keep staged at the site and not yet copied
+    path: str = "tape"  # relative to the cluster's folder
+
+
+class RestConfig(TapeConfig, frozen=True, kw_only=True, tag="rest"):
+    """A site's tape system, through the WLCG Tape REST API. Its costs are estimates, for planning.
+
+    Files are named relative to the cluster's folder.
+    """
+
+    url: str  # of the WebDAV host; a path in it goes before each file's name
+    staged_bytes: Positive  # the most that we keep requested at the site and not yet released
+    token_file: str | None = None  # a bearer token, read again for each call
+    certificate_file: str | None = None  # PEM: an X.509 client certificate or proxy
+    key_file: str | None = None  # if the key is not in `certificate_file`
+    authorities: str | None = None  # a PEM file or a hashed folder; default: the system's
+    activity: str | None = None  # passed to the site as `targetedMetadata`
+    request_files: Positive = 200
+    poll_s: Seconds = 60  # at full scale
+    disk_lifetime_s: Positive = 172_800
 
 
 class Timers(Strict, frozen=True, kw_only=True):

@@ -1,0 +1,1 @@
+"""Tape back ends: the simulated library, and a gateway to the WLCG Tape REST API."""
