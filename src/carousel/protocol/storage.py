@@ -28,6 +28,7 @@ class Address(Row):
     url: str
     incarnation: int  # drawn anew each time the node starts
     writable: bool  # reachable, not draining, and with room for outputs
+    accepting: bool = False  # reachable and not draining: if full, it has a reserve for results
 
 
 class Directory(Message):

@@ -1,0 +1,135 @@
+"""Many small requests to one storage node, batched on one connection."""
+
+import asyncio
+import itertools
+from collections import deque
+from typing import Any, Protocol
+
+import aiohttp
+
+from carousel.errors import CarouselError, Unavailable, from_code
+from carousel.storage import wire
+
+TICK_S = 0.5
+SILENT_TICKS = 10  # counted, not timed, so that a pause of this process condemns no node
+
+
+class _Socket(Protocol):
+    async def send_bytes(self, data: bytes) -> None: ...
+
+
+class Outbox:
+    """Whatever is added in one turn of the loop leaves in one frame."""
+
+    def __init__(self) -> None:
+        self._items: deque[tuple[int, Any]] = deque()
+        self._filled = asyncio.Event()
+
+    def add(self, number: int, item: wire.Request | wire.Reply) -> None:
+        self._items.append((number, item))
+        self._filled.set()
+
+    async def flush(self, socket: _Socket) -> None:
+        while self._items:
+            batch, size_bytes = [], 0
+            while self._items and size_bytes < wire.FRAME_BYTES:
+                batch.append(self._items.popleft())
+                size_bytes += wire.ITEM_BYTES + len(getattr(batch[-1][1], "data", b""))
+            await socket.send_bytes(wire.encode(batch))
+
+    async def pump(self, socket: _Socket) -> None:
+        """Send until the connection breaks, which whoever reads from it will notice too."""
+        try:
+            while True:
+                await self._filled.wait()
+                self._filled.clear()
+                await self.flush(socket)
+        except ConnectionError:
+            return
+
+
+class Channel:
+    """One connection. When it breaks, all that waits on it fails and `closed` becomes true."""
+
+    def __init__(self, session: aiohttp.ClientSession, name: str, url: str) -> None:
+        self.url = url
+        self.closed = False
+        self._name = name
+        self._loop = asyncio.get_running_loop()
+        self._numbers = itertools.count()
+        self._waiting: dict[int, asyncio.Future[wire.Reply]] = {}
+        self._outbox = Outbox()
+        self._silent_ticks = 0
+        self._timer = self._loop.call_later(TICK_S, self._tick)
+        self.task = self._loop.create_task(self._run(session))
+
+    def ask(self, request: wire.Request) -> asyncio.Future[wire.Reply]:
+        number = next(self._numbers)
+        future = self._waiting[number] = self._loop.create_future()
+        self._outbox.add(number, request)
+        return future
+
+    def close(self, why: str) -> None:
+        self._fail(Unavailable(f"storage node {self._name} {why}"))
+        self.task.cancel()
+
+    def _fail(self, error: CarouselError) -> None:
+        self.closed = True
+        self._timer.cancel()
+        waiting, self._waiting = self._waiting, {}
+        for future in waiting.values():
+            if not future.done():
+                future.set_exception(type(error)(str(error)))
+
+    def _tick(self) -> None:
+        self._silent_ticks = self._silent_ticks + 1 if self._waiting else 0
+        if self._silent_ticks > SILENT_TICKS:
+            self.close(f"has not answered for {SILENT_TICKS * TICK_S:g} s")
+        else:
+            self._timer = self._loop.call_later(TICK_S, self._tick)
+
+    async def _run(self, session: aiohttp.ClientSession) -> None:
+        failure: CarouselError = Unavailable(f"storage node {self._name} closed the connection")
+        try:
+            socket = await session.ws_connect(
+                self.url + wire.BATCH_PATH,
+                max_msg_size=wire.MAX_FRAME_BYTES,
+                timeout=aiohttp.ClientWSTimeout(ws_close=TICK_S),
+            )
+            pump = self._loop.create_task(self._outbox.pump(socket))
+            try:
+                async for frame in socket:
+                    if frame.type is aiohttp.WSMsgType.BINARY:
+                        self._receive(frame.data)
+            finally:
+                pump.cancel()
+                self._fail(failure)
+                await _hang_up(socket)
+        except aiohttp.WSServerHandshakeError as error:
+            kinds = {kind.http_status: kind for kind in CarouselError.__subclasses__()}
+            failure = kinds.get(error.status, Unavailable)(
+                f"storage node {self._name} refused the connection (HTTP {error.status})"
+            )
+        except (aiohttp.ClientError, OSError) as error:
+            failure = Unavailable(f"storage node {self._name} is out of reach: {error}")
+        finally:
+            self._fail(failure)
+
+    def _receive(self, frame: bytes) -> None:
+        self._silent_ticks = 0
+        for number, reply in wire.decode_replies(frame):
+            future = self._waiting.pop(number, None)
+            if future is None or future.done():
+                continue
+            if reply.error:
+                future.set_exception(from_code(reply.error, reply.message))
+            else:
+                future.set_result(reply)
+
+
+async def _hang_up(socket: aiohttp.ClientWebSocketResponse) -> None:
+    """A peer that has stopped reading would keep a polite close waiting for ever."""
+    try:
+        await asyncio.wait_for(socket.close(), TICK_S)
+    except TimeoutError:
+        return

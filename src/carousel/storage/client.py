@@ -1,0 +1,384 @@
+"""Moves bytes to and from storage nodes, and checks them at the receiving end.
+
+Every failure of a node or of the network is a CarouselError. `Unavailable` means that the same
+call may work later. An OSError is about the caller's own files.
+"""
+
+import asyncio
+import contextlib
+import hashlib
+import random
+import time
+import zlib
+from collections.abc import AsyncIterable, AsyncIterator, Awaitable, Callable, Sequence
+from pathlib import Path
+from typing import Any, TypeVar
+
+import aiohttp
+import msgspec
+
+from carousel.config import Role, Site
+from carousel.errors import (
+    CarouselError,
+    Conflict,
+    Corrupt,
+    NoRoom,
+    NotFound,
+    TooLarge,
+    Unavailable,
+)
+from carousel.net import http
+from carousel.protocol.storage import Address, Directory, OutputKey
+from carousel.protocol.tape import Read
+from carousel.protocol.worker import Input, OutputFile, Receipt
+from carousel.storage import streams, wire
+from carousel.storage.channel import Channel
+from carousel.storage.wire import SMALL_BYTES
+
+__all__ = ["SMALL_BYTES", "StorageClient", "Stored"]
+
+T = TypeVar("T")
+
+COPIES = 2
+FIRST_RETRY_S = 0.02
+LAST_RETRY_S = 1.0
+SHUN_S = 2.0  # a node that failed to store an output is the last choice for this long
+STALL_S = 30.0  # a stream that moves nothing for this long has failed
+SLOWEST_DISK_BYTES_PER_S = 10e6  # a node may need this long to sync or to check a large file
+
+
+class Stored(msgspec.Struct):
+    """An output that two nodes have checked and fsynced. These are the fields of a Result."""
+
+    size: int
+    sha256: bytes
+    files: list[OutputFile]
+    receipts: list[Receipt]
+
+
+class StorageClient:
+    """Create it inside the event loop. Until `update`, it knows the nodes of `cluster.toml`."""
+
+    def __init__(self, site: Site, role: Role) -> None:
+        self._session = http.session(site, role)
+        self._urls = {node.name: site.url(node) for node in site.cluster.storage}
+        self._channels: dict[str, Channel] = {}
+        self._nodes: dict[str, Address] = {}
+        self._writable: list[str] = []
+        self._shunned_until: dict[str, float] = {}
+        self._random = random.Random()
+
+    def update(self, directory: Directory) -> None:
+        self._nodes = {node.name: node for node in directory.nodes}
+        self._urls.update((node.name, node.url) for node in directory.nodes if node.url)
+        self._writable = [node.name for node in directory.nodes if node.writable]
+        for name, channel in self._channels.items():
+            if channel.url != self._urls[name]:
+                channel.close("has moved")
+
+    async def close(self) -> None:
+        for channel in self._channels.values():
+            channel.close("is no longer wanted")
+        if self._channels:
+            await asyncio.wait([channel.task for channel in self._channels.values()])
+        await self._session.close()
+
+    async def deliver(
+        self, read: Read, data: bytes | AsyncIterable[bytes], patience_s: float = 0
+    ) -> None:
+        """Stage a copy on `read.node`, waiting up to `patience_s` for a node that is away.
+
+        Raises Corrupt if the bytes are short or wrong, NoRoom past the share, Conflict if the
+        copy has been removed already, and whatever `data` raises. A stream is started only once
+        the node has room for it.
+        """
+        if isinstance(data, bytes) and len(data) <= SMALL_BYTES:
+            put = wire.PutCopy(read.copy, read.file, read.size, read.adler32, data)
+            await _patiently(lambda: self._ask(read.node, put), patience_s)
+            return
+        offer = wire.OfferCopy(read.copy, read.size)
+        await _patiently(lambda: self._ask(read.node, offer), patience_s)
+        query = {"file": read.file, "size": read.size, "adler32": read.adler32}
+        await self._upload(read.node, wire.COPY_PATH.format(copy=read.copy), query, read.size, data)
+
+    async def fetch(self, source: Input, patience_s: float = 0) -> bytes:
+        """A staged copy, checked. Raises NotFound if it is gone, and Corrupt if it is bad."""
+        if source.size > SMALL_BYTES:
+            pieces: list[bytes] = []
+
+            def start() -> Awaitable[None]:
+                pieces.clear()
+                return self.fetch_into(source, pieces.append)
+
+            await _patiently(start, patience_s)
+            return b"".join(pieces)
+        get = wire.GetCopy(source.copy)
+        reply = await _patiently(lambda: self._ask(source.node, get), patience_s)
+        if len(reply.data) != source.size or zlib.adler32(reply.data) != reply.adler32:
+            raise await self._doubt(source)
+        return reply.data
+
+    async def fetch_to(self, source: Input, path: Path, patience_s: float = 0) -> None:
+        """As `fetch`, into a file. After a failure, the file is the caller's to remove."""
+        if source.size <= SMALL_BYTES:
+            path.write_bytes(await self.fetch(source, patience_s))
+            return
+
+        async def download() -> None:
+            with path.open("wb") as file:
+                await self.fetch_into(source, file.write)
+
+        await _patiently(download, patience_s)
+
+    async def fetch_into(self, source: Input, sink: Callable[[bytes], object]) -> None:
+        """Stream a copy to `sink`, which runs in a thread. The bytes are good if this returns."""
+        checksum = streams.Adler32()
+        async with self._request("GET", source.node, _copy_path(source)) as response:
+            size = await streams.consume(response.content.iter_any(), checksum.update, sink)
+        if size != source.size or checksum.value != int(response.headers[wire.ADLER32_HEADER]):
+            raise await self._doubt(source)
+
+    async def store(
+        self, key: OutputKey, name: str, data: bytes, earlier: Sequence[Receipt] = ()
+    ) -> Stored:
+        """Store an output of one file on two nodes, waiting for as long as there are not two.
+
+        After a `stale` verdict, call again with the `earlier` receipts: those nodes check their
+        copies, and others stand in for any that cannot. Raises TooLarge if it can never fit.
+        """
+        sha256 = hashlib.sha256(data).digest()
+        receipts = await self._store(key, len(data), sha256, data, earlier)
+        return Stored(len(data), sha256, [OutputFile(name, len(data))], receipts)
+
+    async def store_files(
+        self, key: OutputKey, folder: Path, names: Sequence[str], earlier: Sequence[Receipt] = ()
+    ) -> Stored:
+        """As `store`, for files under `folder`. Raises Corrupt if they change meanwhile."""
+        sha256, files, data = await streams.in_thread(lambda: _survey(folder, names))
+        size = sum(file.size for file in files)
+        body = data if size <= SMALL_BYTES else [folder / name for name in names]
+        return Stored(size, sha256, files, await self._store(key, size, sha256, body, earlier))
+
+    async def read_output(
+        self, key: OutputKey, node: str, sha256: bytes | None = None
+    ) -> AsyncIterator[bytes]:
+        """Stream one node's copy of an output. Raises Corrupt at the end if it was bad."""
+        reply = await self.peek_output(key, node)
+        digest = hashlib.sha256(reply.data)
+        if reply.size <= SMALL_BYTES:
+            yield reply.data
+        else:
+            async with self._request("GET", node, wire.output_path(key)) as response:
+                async for chunk in response.content.iter_any():
+                    digest.update(chunk)
+                    yield chunk
+        if digest.digest() != (sha256 or reply.sha256):
+            with contextlib.suppress(CarouselError):  # so that the node drops it, if it is bad
+                await self._check_output(node, key, reply.size, reply.sha256)
+            raise Corrupt(f"the output of attempt {key.attempt} on {node} fails its checksum")
+
+    async def save_output(
+        self, key: OutputKey, nodes: Sequence[str], sha256: bytes, files: Sequence[tuple[Path, int]]
+    ) -> None:
+        """Split an output into `files` (path, size), from the first of `nodes` with a good copy.
+
+        No path is touched unless the whole output is good. Raises the last node's error.
+        """
+        error: CarouselError = NotFound(f"the output of attempt {key.attempt} has no copy left")
+        for node in nodes:
+            try:
+                return await streams.split(self.read_output(key, node, sha256), files)
+            except (Unavailable, NotFound, Corrupt) as failure:
+                error = failure
+        raise error
+
+    def peek_output(self, key: OutputKey, node: str) -> Awaitable[wire.Reply]:
+        """An output's size and checksum as the node has them, and its data if it is small."""
+        return self._ask(node, wire.GetOutput(key))
+
+    def _url(self, node: str) -> str:
+        if node not in self._urls:
+            raise Unavailable(f"storage node {node} has no known address")
+        return self._urls[node]
+
+    def _ask(self, node: str, request: wire.Request) -> asyncio.Future[wire.Reply]:
+        channel = self._channels.get(node)
+        if channel is None or channel.closed:
+            channel = self._channels[node] = Channel(self._session, node, self._url(node))
+        return channel.ask(request)
+
+    @contextlib.asynccontextmanager
+    async def _request(
+        self, method: str, node: str, path: str, wait_s: float | None = STALL_S, **options: Any
+    ) -> AsyncIterator[aiohttp.ClientResponse]:
+        try:
+            async with self._session.request(
+                method,
+                self._url(node) + path,
+                timeout=aiohttp.ClientTimeout(sock_connect=STALL_S, sock_read=wait_s),
+                read_bufsize=wire.CHUNK_BYTES // 4,
+                **options,
+            ) as response:
+                await http.check(response)
+                yield response
+        except (aiohttp.ClientError, ConnectionError, TimeoutError) as error:
+            raise Unavailable(f"the transfer with storage node {node} broke: {error}") from None
+
+    async def _upload(
+        self,
+        node: str,
+        path: str,
+        query: dict[str, Any],
+        size: int,
+        data: bytes | AsyncIterable[bytes],
+    ) -> Any:
+        """Time runs only while the node is waited for: a source may be as slow as it likes."""
+        loop = asyncio.get_running_loop()
+        deadline = asyncio.timeout(STALL_S)
+        failures: list[Exception] = []
+
+        async def body() -> AsyncIterator[bytes]:
+            deadline.reschedule(None)
+            try:
+                async for chunk in streams.once(data) if isinstance(data, bytes) else data:
+                    deadline.reschedule(loop.time() + STALL_S)
+                    yield chunk
+                    deadline.reschedule(None)
+            except Exception as error:  # aiohttp would pass it off as the connection's
+                failures.append(error)
+                raise
+            deadline.reschedule(loop.time() + _disk_s(size))
+
+        try:
+            async with (
+                deadline,
+                self._request("PUT", node, path, None, params=query, data=body()) as response,
+            ):
+                return await response.json()
+        except (Unavailable, TimeoutError) as error:
+            if failures:
+                raise failures[0] from None
+            raise Unavailable(str(error) or f"storage node {node} stopped reading") from None
+
+    async def _doubt(self, source: Input) -> CarouselError:
+        """Have the node check its copy, and say whether the copy or the transfer was at fault."""
+        try:
+            async with self._request("POST", source.node, _copy_path(source), _disk_s(source.size)):
+                return Unavailable(f"copy {source.copy} from {source.node} was damaged on the way")
+        except CarouselError as error:
+            return error
+
+    async def _check_output(self, node: str, key: OutputKey, size: int, sha256: bytes) -> int:
+        path, query = wire.output_path(key), {"sha256": sha256.hex()}
+        async with self._request("POST", node, path, _disk_s(size), params=query) as response:
+            return int(await response.json())
+
+    async def _store(
+        self,
+        key: OutputKey,
+        size: int,
+        sha256: bytes,
+        body: bytes | list[Path],
+        earlier: Sequence[Receipt],
+    ) -> list[Receipt]:
+        receipts: list[Receipt] = []
+        holders = [receipt.node for receipt in earlier]
+        unfit: dict[str, CarouselError] = {}
+        pause_s = FIRST_RETRY_S
+        while True:
+            skipped = {receipt.node for receipt in receipts} | unfit.keys()
+            names = self._choose(COPIES - len(receipts), holders, skipped)
+            puts = [self._put(name, key, size, sha256, body, name in holders) for name in names]
+            try:
+                for name, put in zip(names, puts, strict=True):
+                    try:
+                        receipts.append(Receipt(name, (await put).incarnation))
+                    except (Unavailable, NoRoom):
+                        self._shunned_until[name] = time.monotonic() + SHUN_S
+                    except (TooLarge, Conflict, Corrupt) as error:
+                        unfit[name] = error
+            finally:
+                for put in puts:
+                    if not put.cancel() and not put.cancelled():
+                        put.exception()
+            if len(receipts) == COPIES:
+                return receipts
+            if unfit and len(self._nodes.keys() - unfit.keys()) < COPIES:
+                raise next(iter(unfit.values()))
+            await asyncio.sleep(pause_s * self._random.uniform(0.5, 1))
+            pause_s = min(2 * pause_s, LAST_RETRY_S)
+
+    def _choose(self, count: int, holders: list[str], skipped: set[str]) -> list[str]:
+        if not (holders or skipped or self._shunned_until) and len(self._writable) >= count:
+            return self._random.sample(self._writable, count)
+        now = time.monotonic()
+        shunned = self._shunned_until = {n: t for n, t in self._shunned_until.items() if t > now}
+        # A full node has a reserve, kept for the attempts that were running when it filled.
+        nodes = [n for n in self._nodes.values() if n.writable or n.accepting]
+        self._random.shuffle(nodes)
+        nodes.sort(key=lambda n: (n.name in shunned, n.name not in holders, not n.writable))
+        return [node.name for node in nodes if node.name not in skipped][:count]
+
+    def _put(
+        self,
+        node: str,
+        key: OutputKey,
+        size: int,
+        sha256: bytes,
+        body: bytes | list[Path],
+        held: bool,
+    ) -> asyncio.Future[wire.Reply]:
+        if isinstance(body, bytes) and size <= SMALL_BYTES:
+            return self._ask(node, wire.PutOutput(key, sha256, body))
+
+        async def upload() -> wire.Reply:
+            if held:
+                with contextlib.suppress(NotFound, Corrupt):
+                    return wire.Reply(incarnation=await self._check_output(node, key, size, sha256))
+            await self._ask(node, wire.OfferOutput(size))
+            data = body if isinstance(body, bytes) else streams.read_files(body)
+            query = {"size": size, "sha256": sha256.hex()}
+            incarnation = await self._upload(node, wire.output_path(key), query, size, data)
+            return wire.Reply(incarnation=incarnation)
+
+        return asyncio.create_task(upload())
+
+
+def _copy_path(source: Input) -> str:
+    return wire.COPY_PATH.format(copy=source.copy)
+
+
+def _disk_s(size: int) -> float:
+    return STALL_S + size / SLOWEST_DISK_BYTES_PER_S
+
+
+async def _patiently(call: Callable[[], Awaitable[T]], patience_s: float) -> T:
+    give_up_at = None
+    pause_s = FIRST_RETRY_S
+    while True:
+        try:
+            return await call()
+        except Unavailable:
+            give_up_at = give_up_at or time.monotonic() + patience_s
+            if time.monotonic() >= give_up_at:
+                raise
+        await asyncio.sleep(pause_s)
+        pause_s = min(2 * pause_s, LAST_RETRY_S)
+
+
+def _survey(folder: Path, names: Sequence[str]) -> tuple[bytes, list[OutputFile], bytes]:
+    """An output's checksum, its files, and its bytes if it is small."""
+    whole = hashlib.sha256()
+    files, kept, total_bytes = [], [], 0
+    for name in names:
+        own = hashlib.sha256() if len(names) > 1 else None
+        before_bytes = total_bytes
+        for piece in streams.pieces_of(folder / name):
+            whole.update(piece)
+            if own:
+                own.update(piece)
+            total_bytes += len(piece)
+            if total_bytes <= SMALL_BYTES:
+                kept.append(piece)
+        files.append(OutputFile(name, total_bytes - before_bytes, own.digest() if own else b""))
+    return whole.digest(), files, b"".join(kept)

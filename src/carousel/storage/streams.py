@@ -1,0 +1,149 @@
+"""Large transfers: the loop moves the bytes, while threads hash them and wait for the disk."""
+
+import asyncio
+import contextlib
+import hashlib
+import os
+import uuid
+import zlib
+from collections.abc import AsyncIterable, AsyncIterator, Callable, Iterator, Sequence
+from pathlib import Path
+from typing import TypeVar
+
+from carousel.errors import Corrupt
+from carousel.storage.wire import CHUNK_BYTES, SMALL_BYTES
+
+T = TypeVar("T")
+
+
+class Adler32:
+    """With the `update` of hashlib's objects."""
+
+    def __init__(self) -> None:
+        self.value = zlib.adler32(b"")
+
+    def update(self, data: bytes, /) -> None:
+        self.value = zlib.adler32(data, self.value)
+
+
+async def finish(future: "asyncio.Future[T]") -> T:
+    """Outlast a thread even if cancelled, since the caller is about to close what it works on."""
+    try:
+        return await asyncio.shield(future)
+    finally:
+        if not future.done():
+            await asyncio.wait([future])
+
+
+async def in_thread(work: Callable[[], T]) -> T:
+    return await finish(asyncio.get_running_loop().run_in_executor(None, work))
+
+
+async def consume(chunks: AsyncIterable[bytes], *sinks: Callable[[bytes], object]) -> int:
+    """Pass a stream to each sink in a thread, while its next piece arrives. Returns its size."""
+
+    def pour(pieces: list[bytes]) -> None:
+        for piece in pieces:
+            for sink in sinks:
+                sink(piece)
+
+    loop = asyncio.get_running_loop()
+    pouring: asyncio.Future[None] = loop.create_future()
+    pouring.set_result(None)
+    pieces: list[bytes] = []
+    size_bytes = poured_bytes = 0
+    try:
+        async for chunk in chunks:
+            pieces.append(chunk)
+            size_bytes += len(chunk)
+            if size_bytes - poured_bytes >= CHUNK_BYTES:
+                await finish(pouring)
+                pouring = loop.run_in_executor(None, pour, pieces)
+                pieces, poured_bytes = [], size_bytes
+    finally:
+        await finish(pouring)
+    await in_thread(lambda: pour(pieces))
+    return size_bytes
+
+
+def pieces_of(path: Path) -> Iterator[bytes]:
+    with path.open("rb", buffering=0) as file:
+        while piece := file.read(CHUNK_BYTES):
+            yield piece
+
+
+async def read_files(paths: Sequence[Path]) -> AsyncIterator[bytes]:
+    pieces = (piece for path in paths for piece in pieces_of(path))
+    while piece := await in_thread(lambda: next(pieces, b"")):
+        yield piece
+
+
+def adler32_of(path: Path) -> int:
+    checksum = Adler32()
+    for piece in pieces_of(path):
+        checksum.update(piece)
+    return checksum.value
+
+
+def sha256_of(path: Path) -> bytes:
+    with path.open("rb") as file:
+        return hashlib.file_digest(file, "sha256").digest()
+
+
+def sync(path: Path) -> None:
+    """Make a file's bytes, or a folder's names, durable."""
+    descriptor = os.open(path, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
+
+
+async def once(data: bytes) -> AsyncIterator[bytes]:
+    for start in range(0, len(data), CHUNK_BYTES):
+        yield data[start : start + CHUNK_BYTES]
+
+
+class Cutter:
+    """Hands out a stream a stated number of bytes at a time."""
+
+    def __init__(self, chunks: AsyncIterator[bytes]) -> None:
+        self._chunks = chunks
+        self._rest = b""
+
+    async def take(self, size_bytes: int) -> AsyncIterator[bytes]:
+        while size_bytes:
+            if not self._rest:
+                chunk = await anext(self._chunks, None)
+                if chunk is None:
+                    raise Corrupt("an output is shorter than its files")
+                self._rest = chunk
+            piece, self._rest = self._rest[:size_bytes], self._rest[size_bytes:]
+            size_bytes -= len(piece)
+            yield piece
+
+    async def end(self) -> None:
+        """Read on to the end, which is where a checked stream raises."""
+        if self._rest or any([bool(chunk) async for chunk in self._chunks]):
+            raise Corrupt("an output is longer than its files")
+
+
+async def split(chunks: AsyncIterator[bytes], files: Sequence[tuple[Path, int]]) -> None:
+    """Write a stream as files (path, size), which appear only once it has ended well."""
+    cutter = Cutter(chunks)
+    partials = [path.with_name(f".{uuid.uuid4().hex}.part") for path, _ in files]
+    try:
+        for partial, (_, size_bytes) in zip(partials, files, strict=True):
+            partial.parent.mkdir(parents=True, exist_ok=True)
+            with partial.open("xb") as file:
+                if size_bytes <= SMALL_BYTES:
+                    file.writelines([piece async for piece in cutter.take(size_bytes)])
+                else:
+                    await consume(cutter.take(size_bytes), file.write)
+        await cutter.end()
+        for partial, (path, _) in zip(partials, files, strict=True):
+            partial.replace(path)
+    finally:
+        for partial in partials:
+            with contextlib.suppress(FileNotFoundError, NotADirectoryError):
+                partial.unlink()
