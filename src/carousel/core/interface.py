@@ -1,15 +1,13 @@
 """The contract between the core and whatever runs it: a coordinator, or the simulator."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
-from typing import TYPE_CHECKING, Any
+from typing import Any
 
+from carousel.core.records import Record
 from carousel.errors import CarouselError
 from carousel.protocol.base import Message
 from carousel.protocol.commands import Outcome
-
-if TYPE_CHECKING:
-    from carousel.core.records import Record
 
 Peer = int  # one connection; a node that reconnects is a new peer, and opens with its hello
 
@@ -18,7 +16,8 @@ Peer = int  # one connection; a node that reconnects is a new peer, and opens wi
 class Settings:
     cap_bytes: int
     pools: tuple[str, ...]
-    storage_nodes: tuple[str, ...]  # expected, so that the first to arrive gets only its share
+    # The most that each configured node will stage, so that the first to arrive gets only its share.
+    storage_nodes: Mapping[str, int]
     worker_grace_s: float
     storage_grace_s: float
     seed: int = 0
@@ -37,7 +36,7 @@ class Ready:
     """One batch of instructions."""
 
     # Applied to the catalog already. If they cannot be appended, the core must be thrown away.
-    records: list["Record"] = field(default_factory=list)
+    records: list[Record] = field(default_factory=list)
     # Harmless even from a deposed leader, so they may go at once.
     eager: list[tuple[Peer, Message]] = field(default_factory=list)
     # These two wait until this batch's records, and all earlier ones, are durable. Order is kept.

@@ -1,0 +1,99 @@
+"""Inventories and task lists as columns. Building these is slow and pure, so it runs off the loop."""
+
+from bisect import bisect_right
+from typing import Any
+
+import numpy as np
+import pyarrow as pa
+from numpy.typing import NDArray
+
+NO_CARTRIDGE = -1
+
+
+def _whole(column: pa.ChunkedArray) -> pa.Array:
+    return column.chunk(0) if column.num_chunks == 1 else column.combine_chunks()
+
+
+def _numbers(column: pa.ChunkedArray) -> NDArray[Any]:
+    numbers: NDArray[Any] = _whole(column).to_numpy(zero_copy_only=False)
+    return numbers
+
+
+class Texts:
+    """Names by row, read in place: Arrow's own look-ups cost ten times as much."""
+
+    def __init__(self, column: pa.ChunkedArray | None = None) -> None:
+        self._firsts: list[int] = []
+        self._parts: list[tuple[memoryview, memoryview]] = []
+        self._count = 0
+        if column is not None:
+            self.extend(column)
+
+    def extend(self, column: pa.ChunkedArray) -> None:
+        for chunk in column.cast(pa.large_string()).chunks:
+            if len(chunk):
+                _, offsets, data = chunk.buffers()
+                ends = np.frombuffer(offsets, np.int64, len(chunk) + 1, chunk.offset * 8)
+                self._firsts.append(self._count)
+                self._parts.append((ends.data, memoryview(data)))
+                self._count += len(chunk)
+
+    def __getitem__(self, row: int) -> str:
+        part = bisect_right(self._firsts, row) - 1
+        ends, data = self._parts[part]
+        row -= self._firsts[part]
+        return str(data[ends[row] : ends[row + 1]], "utf-8")
+
+
+class Places:
+    """Where files are on tape, with cartridges numbered within one batch."""
+
+    def __init__(self, cartridge: pa.ChunkedArray, position: pa.ChunkedArray) -> None:
+        encoded = _whole(cartridge).dictionary_encode()
+        self.names: list[str] = encoded.dictionary.to_pylist()
+        self.cartridge: NDArray[np.int32] = encoded.indices.fill_null(NO_CARTRIDGE).to_numpy()
+        self.position: NDArray[np.int64] = _numbers(position.fill_null(0))
+
+
+class FileBatch:
+    """Rows of the inventory: new ones, or with `ids` those that a repack has moved."""
+
+    def __init__(self, table: pa.Table) -> None:
+        self.names = table["file"]
+        self.ids = _numbers(table["id"]) if "id" in table.column_names else None
+        self.size: NDArray[np.int64] = _numbers(table["size"])
+        self.adler32: NDArray[np.int64] = _numbers(table["adler32"])
+        self.first = Places(table["cartridge"], table["position"])
+        self.second = None
+        if table["second_cartridge"].null_count < len(table):
+            self.second = Places(table["second_cartridge"], table["second_position"])
+
+
+class TaskBatch:
+    """A campaign's tasks. Task `t` reads the files `inputs[offsets[t]:offsets[t + 1]]`."""
+
+    def __init__(self, table: pa.Table) -> None:
+        files = _whole(table["files"].cast(pa.large_list(pa.int32())))
+        offsets: NDArray[np.int64] = files.offsets.to_numpy()
+        self.count = len(table)
+        self.names = Texts(table["task"])
+        self.offsets = offsets - offsets[0] if offsets[0] else offsets
+        self.inputs: NDArray[np.int32] = files.flatten().to_numpy()
+
+    def inputs_of(self, tasks: NDArray[Any]) -> NDArray[np.int32]:
+        """The inputs of these tasks, one task's after another's."""
+        if len(self.inputs) == self.count:
+            return self.inputs[tasks]
+        starts = self.offsets[tasks]
+        counts = self.offsets[tasks + 1] - starts
+        shift = np.repeat(starts - (np.cumsum(counts) - counts), counts)
+        rows: NDArray[np.int64] = shift + np.arange(len(shift))
+        return self.inputs[rows]
+
+
+Bulk = FileBatch | TaskBatch
+
+
+def prepare(table: pa.Table) -> Bulk:
+    """Turn a normalized inventory or a resolved task table into what `Catalog.attach` takes."""
+    return TaskBatch(table) if "files" in table.column_names else FileBatch(table)

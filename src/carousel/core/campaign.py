@@ -1,0 +1,118 @@
+"""One campaign: its small facts, and its tasks as columns."""
+
+from typing import Any
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from carousel.core.bulk import TaskBatch
+from carousel.core.records import Declared, Failure, Phase, TaskState
+
+NO_NODE = -1
+PAGE_SHIFT = 20  # a checkpoint writes only those pages of 2**20 tasks that have changed
+LAST_CLAIMING = int(TaskState.UNREADABLE)
+
+
+class FailureGroup(msgspec.Struct):
+    count: int
+    latest: Failure
+    at: float
+
+
+class Decision(msgspec.Struct):
+    """One line of a campaign's history."""
+
+    at: float
+    what: str
+
+
+class Facts(msgspec.Struct):
+    """All that is durable about a campaign, but for its columns."""
+
+    declared: Declared
+    priority: int
+    commands: list[list[str]]  # revision 1 is the first
+    counts: list[int]  # of tasks, by TaskState
+    input_bytes: int  # summed over tasks
+    phase: Phase = Phase.QUEUED
+    settled: bool = False
+    paused: bool = False
+    floor: int = 0  # attempts below this cannot win
+    spans: list[tuple[float, float | None]] = []  # in which it was active and settled
+    finished_at: float | None = None
+    committed_input_bytes: int = 0
+    committed_seconds: float = 0
+    output_bytes: int = 0
+    delivered: int = 0
+    failures: int = 0
+    failure_groups: dict[str, dict[str, FailureGroup]] = {}  # by "cause", "host" and "cartridge"
+    decisions: list[Decision] = []
+
+
+class Campaign:
+    """Only the catalog writes here. The arrays are never replaced, so views of them stay valid."""
+
+    def __init__(self, id: int, facts: Facts, tasks: TaskBatch) -> None:
+        self.id, self.facts, self.tasks = id, facts, tasks
+        self.spec = facts.declared.spec
+        self.name = self.spec.name
+        self.state: NDArray[np.uint8] = np.zeros(tasks.count, np.uint8)  # a TaskState
+        self.failures: NDArray[np.uint8] = np.zeros(tasks.count, np.uint8)  # that count
+        self.flags: NDArray[np.uint8] = np.zeros(tasks.count, np.uint8)  # TaskFlags
+        # The winner of a committed task. For any other, a floor: attempts below it cannot win.
+        self.attempt: NDArray[np.int64] = np.zeros(tasks.count, np.int64)
+        # The two storage nodes that hold a committed task's output, or NO_NODE.
+        self.holders: NDArray[np.int16] = np.zeros((tasks.count, 2), np.int16)
+        self.changed_pages: set[int] = set()  # since the last snapshot
+        self.used_pages: set[int] = set()  # before it
+        # The same columns for one row at a time, which is three times quicker than through NumPy.
+        self.state_at = self.state.data
+        self.attempt_at = self.attempt.data
+        self.holder_at = self.holders.reshape(-1).data
+        self.offset_at = tasks.offsets.data
+        self.input_at = tasks.inputs.data
+
+    @property
+    def revision(self) -> int:
+        return len(self.facts.commands)
+
+    @property
+    def active(self) -> bool:
+        return self.facts.phase == Phase.ACTIVE
+
+    @property
+    def may_run(self) -> bool:
+        return self.active and self.facts.settled and not self.facts.paused
+
+    @property
+    def unfinished(self) -> int:
+        """How many tasks may yet commit."""
+        if self.facts.phase == Phase.CANCELLED:
+            return 0
+        return sum(self.facts.counts[: TaskState.ABANDONED])
+
+    def inputs(self, task: int) -> memoryview:
+        return self.input_at[self.offset_at[task] : self.offset_at[task + 1]]
+
+    def can_win(self, task: int, attempt: int) -> bool:
+        """Once this is false for an attempt that has been assigned, it is false for good."""
+        return (
+            self.state_at[task] <= LAST_CLAIMING
+            and attempt >= self.attempt_at[task]
+            and attempt >= self.facts.floor
+        )
+
+    def claimed_inputs(self, tasks: NDArray[Any] | None = None) -> NDArray[np.int32]:
+        """The inputs, with repeats, of those tasks (by default all) whose state makes a claim."""
+        if tasks is not None:
+            return self.tasks.inputs_of(tasks[self.state[tasks] <= LAST_CLAIMING])
+        if sum(self.facts.counts[: LAST_CLAIMING + 1]) == self.tasks.count:
+            return self.tasks.inputs
+        claiming = self.state <= LAST_CLAIMING
+        if len(self.tasks.inputs) != self.tasks.count:
+            claiming = np.repeat(claiming, np.diff(self.tasks.offsets))
+        return self.tasks.inputs[claiming]
+
+    def touch(self, tasks: NDArray[Any]) -> None:
+        self.changed_pages.update(np.flatnonzero(np.bincount(tasks >> PAGE_SHIFT)).tolist())

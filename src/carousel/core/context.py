@@ -1,0 +1,150 @@
+"""What the parts of the core share: the catalog, the time, and the batch of instructions."""
+
+import heapq
+from collections.abc import Callable
+from dataclasses import dataclass
+from itertools import count
+from typing import Any, Protocol, TypeVar
+
+import numpy as np
+from numpy.typing import NDArray
+
+from carousel.core import records as r
+from carousel.core.bulk import TaskBatch
+from carousel.core.catalog import Catalog, Node, Unclaimed
+from carousel.core.interface import Job, Peer, Ready, Settings
+from carousel.errors import CarouselError
+from carousel.protocol.base import Message, first_id
+from carousel.protocol.commands import CampaignSpec
+from carousel.protocol.worker import Result
+
+T = TypeVar("T")
+
+
+@dataclass(slots=True)
+class LiveNode:
+    """A storage node as this leader sees it. Only the roster writes here."""
+
+    facts: Node
+    peer: Peer | None = None
+    away_since: float = 0.0  # while `peer` is None
+    granted_bytes: int = 0  # the share that the node is known to have in force
+    usable_bytes: int = 0  # what may be placed on it: 0 while it is away or draining
+    target_bytes: int = 0  # the share that it is heading for, whether or not it is here
+    output_bytes: int = 0
+    output_limit_bytes: int = 0
+    output_full: bool = False
+
+    @property
+    def writable(self) -> bool:
+        return self.peer is not None and not self.output_full and not self.facts.draining
+
+
+class Part(Protocol):
+    """A part of the core that keeps soft state. The engine makes one for each term."""
+
+    def receive(self, peer: Peer, message: Message) -> None:
+        """A message of a type that the engine routes here. For a StorageHello the roster has
+        been first, and sends the node's SetShare after anything that is sent now.
+        """
+
+    def gone(self, peer: Peer) -> None:
+        """The connection has closed, or its node has opened a newer one."""
+
+    def applied(self, record: r.Record, unclaimed: Unclaimed) -> None:
+        """Called from within `Context.record`, whoever made the record."""
+
+    def advance(self) -> None:
+        """Called once at the end of each step: act on what has changed."""
+
+
+class Scheduling(Part, Protocol):
+    """Gets TapeHello, TapeReport, StorageHello, Staged, Removed, WorkerHello and Report.
+
+    A Report's results free their slots, and are judged before `advance`: each then comes in a
+    Committed record, or in `dismissed`, or is stale and will be offered again. The scheduler makes
+    QUEUED campaigns ACTIVE, dispatches only those that `may_run`, sends deletes with `send`, and
+    reopens DEFERRED tasks for a later sweep.
+    """
+
+    def dismissed(self, results: list[Result]) -> None:
+        """These were refused, or had won already. Their attempts are over."""
+
+    def review(
+        self, spec: CampaignSpec, tasks: TaskBatch, then: Callable[[CarouselError | None], None]
+    ) -> None:
+        """Call `then`, now or after a job, with the reason if the campaign can never fit."""
+
+    def review_buffer_limit(self, buffer_bytes: int) -> None:
+        """Raise Conflict, with the numbers, if the campaigns could not finish in so little."""
+
+    def staged(self, files: NDArray[np.int32]) -> NDArray[np.int32]:
+        """Those of these files that take space in the buffer now."""
+
+
+class Context:
+    def __init__(self, catalog: Catalog, settings: Settings, epoch: int, now: float) -> None:
+        self.catalog, self.settings, self.epoch = catalog, settings, epoch
+        self.now = self.started_at = now
+        self.ready = Ready()
+        self.parts: list[Part] = []
+        self.nodes: list[LiveNode] = []  # by node id
+        self.node_at: dict[Peer, LiveNode] = {}
+        self.next_id = first_id(epoch) + 1  # of a copy, an attempt, a visit or a token
+        self.barriers: list[tuple[int, set[int], Callable[[], None]]] = []
+        self._timers: list[tuple[float, int, Callable[[], None]]] = []
+        self._timer_order = count()
+
+    def new_id(self) -> int:
+        self.next_id += 1
+        return self.next_id - 1
+
+    def record(self, record: r.Record) -> None:
+        """Apply it now. Whatever is sent with `send` from here on waits until it is durable."""
+        unclaimed = self.catalog.apply(record)
+        self.ready.records.append(record)
+        for part in self.parts:
+            part.applied(record, unclaimed)
+
+    def set_phase(self, campaign: int, phase: r.Phase) -> None:
+        self.record(r.PhaseChanged(self.now, campaign, phase, self.next_id))
+
+    def set_tasks(self, campaign: int, tasks: Any, state: r.TaskState, reason: str) -> None:
+        self.record(r.TasksChanged(self.now, campaign, r.pack(tasks), state, self.next_id, reason))
+
+    def send(self, peer: Peer, message: Message) -> None:
+        """In order, once all records so far are durable. Everything for a storage node goes so."""
+        self.ready.sends.append((peer, message))
+
+    def send_eager(self, peer: Peer, message: Message) -> None:
+        """At once, perhaps ahead of earlier `send`s: for Payload, Assign and tape orders."""
+        self.ready.eager.append((peer, message))
+
+    def run(self, work: Callable[[], T], then: Callable[[T], None]) -> None:
+        """Run `work` on another thread. It must copy, beforehand, any column that may change."""
+        self.ready.jobs.append(Job(work, then))
+
+    def at(self, when: float, then: Callable[[], None]) -> None:
+        """Call `then` in the first step at or after `when`, before `advance`."""
+        heapq.heappush(self._timers, (when, next(self._timer_order), then))
+
+    def wake(self, when: float) -> None:
+        """Ask for a step by `when`. It holds for this step only."""
+        self.ready.wake_at = min(self.ready.wake_at, when)
+
+    def barrier(self, then: Callable[[], None]) -> None:
+        """Call `then` once each storage node has answered all that was sent before, or has been
+        written off.
+        """
+        waiting = {node.facts.id for node in self.nodes if node.facts.standing == "good"}
+        self.barriers.append((0, waiting, then))
+
+    def fire_timers(self) -> None:
+        while self._timers and self._timers[0][0] <= self.now:
+            heapq.heappop(self._timers)[2]()
+
+    def take_ready(self) -> Ready:
+        if self._timers:
+            self.wake(self._timers[0][0])
+        ready, self.ready = self.ready, Ready()
+        return ready

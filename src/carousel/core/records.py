@@ -1,0 +1,214 @@
+"""The catalog's log. Applying the same records in the same order gives the same catalog.
+
+Records are stored, so a field is only ever added last and with a default.
+"""
+
+from enum import IntEnum, IntFlag
+
+import msgspec
+import numpy as np
+from numpy.typing import ArrayLike, NDArray
+
+from carousel.protocol.base import Row
+from carousel.protocol.commands import CampaignSpec
+from carousel.protocol.worker import Result
+
+
+class Phase(IntEnum):
+    """Only an ACTIVE campaign has claims."""
+
+    QUEUED = 0  # accepted or resumed, and waiting for the scheduler to find room
+    ACTIVE = 1
+    ASIDE = 2  # suspended by the scheduler, under `may_step_aside`
+    SUSPENDED = 3  # by its owner
+    CANCELLED = 4
+
+
+class TaskState(IntEnum):
+    """The states up to UNREADABLE claim their inputs, and may still commit."""
+
+    OPEN = 0
+    HELD = 1  # out of retries, or it kills workers
+    UNREADABLE = 2  # held because an input cannot be read from tape
+    DEFERRED = 3
+    ABANDONED = 4
+    COMMITTED = 5
+    SUPERSEDED = 6  # committed, then handed to a linked campaign by `redo`
+
+
+class TaskFlag(IntFlag):
+    WAS_DEFERRED = 1
+    DELIVERED = 2
+    DROPPED = 4  # delivered, and no longer kept on the storage nodes
+
+
+def pack(ids: ArrayLike) -> bytes:
+    """Task or node ids, as records carry them."""
+    return np.asarray(ids, "<i4").tobytes()
+
+
+def unpack(ids: bytes) -> NDArray[np.int32]:
+    return np.frombuffer(ids, "<i4")
+
+
+class Record(msgspec.Struct, array_like=True, tag=True, gc=False):
+    at: float
+
+
+class FilesAdded(Record):
+    blob: str
+
+
+class FilesMoved(Record):
+    blob: str  # inventory rows, with an `id` column
+
+
+class Declared(Record):
+    """A new campaign, QUEUED. Its id is the number of campaigns before it."""
+
+    spec: CampaignSpec
+    blob: str
+    skipped: int = 0
+    skipped_blob: str | None = None
+    parent: int | None = None  # the campaign that it redoes
+
+
+class PhaseChanged(Record):
+    """On leaving ACTIVE, attempts numbered below `floor` can no longer win."""
+
+    campaign: int
+    phase: Phase
+    floor: int
+
+
+class Settled(Record):
+    """No delete from before the campaign became ACTIVE is still on its way. It may run."""
+
+    campaign: int
+
+
+class Paused(Record):
+    campaign: int
+    paused: bool
+
+
+class Amended(Record):
+    campaign: int
+    priority: int | None
+    command: list[str] | None
+
+
+class TasksChanged(Record):
+    """Reopening a task forgets its failures. Withdrawing its claims raises its floor."""
+
+    campaign: int
+    tasks: bytes  # no repeats
+    state: TaskState
+    floor: int
+    reason: str
+
+
+class Committed(Record):
+    results: list[Result]
+    hosts: list[str]
+
+
+class Failure(Row):
+    campaign: int
+    task: int
+    attempt: int
+    revision: int
+    seconds: float
+    host: str
+    cause: str
+    log_tail: str
+    counts: bool  # towards the task's retries
+
+
+class Failed(Record):
+    failures: list[Failure]
+
+
+class NodeJoined(Record):
+    """A storage node is new, has restarted, or is back from being written off."""
+
+    name: str
+    incarnation: int
+    url: str
+    most_bytes: int
+
+
+class ShareChanged(Record):
+    """Raised before the node is told, and lowered only after it has confirmed."""
+
+    node: int
+    share_bytes: int
+
+
+class WrittenOff(Record):
+    """The node's copies numbered below `floor` are never adopted, nor its receipts accepted."""
+
+    node: int
+    floor: int
+    destroyed: bool = False  # an operator's word that the disk is gone, which frees its share
+
+
+class NodeDraining(Record):
+    node: int
+    draining: bool
+
+
+class OutputsMoved(Record):
+    campaign: int
+    tasks: bytes  # no repeats
+    holders: bytes  # two node ids a task; NO_NODE for a missing copy
+
+
+class OutputsFlagged(Record):
+    campaign: int
+    tasks: bytes  # no repeats
+    flags: TaskFlag
+
+
+class Limited(Record):
+    drives: int | None
+    buffer_bytes: int | None
+
+
+class CartridgeHeld(Record):
+    cartridge: int
+    reason: str | None  # None releases it
+
+
+class HostDrained(Record):
+    host: str
+    reason: str | None  # None lets it work again
+
+
+class Noted(Record):
+    """Something small that the scheduler wants its successor to know."""
+
+    key: str
+    data: bytes
+
+
+class RestoredFromBackup(Record):
+    """Attempts below `floor` cannot win, and their outputs are not collected: some may have won."""
+
+    floor: int
+
+
+AnyRecord = (
+    FilesAdded | FilesMoved | Declared | PhaseChanged | Settled | Paused | Amended | TasksChanged
+    | Committed | Failed | NodeJoined | ShareChanged | WrittenOff | NodeDraining | OutputsMoved
+    | OutputsFlagged | Limited | CartridgeHeld | HostDrained | Noted | RestoredFromBackup
+)  # fmt: skip
+
+
+def blobs_of(record: Record) -> list[str]:
+    """The bulk files that a record names. The first must be attached before it is applied."""
+    if isinstance(record, FilesAdded | FilesMoved):
+        return [record.blob]
+    if isinstance(record, Declared):
+        return [record.blob, record.skipped_blob] if record.skipped_blob else [record.blob]
+    return []
