@@ -1,7 +1,9 @@
 """A cluster's folder: `cluster.toml`, its secrets, and by default the nodes' data."""
 
+import ipaddress
+from collections import Counter
 from pathlib import Path
-from typing import Annotated, Literal
+from typing import Annotated, Literal, get_args
 
 import msgspec
 from msgspec import Meta
@@ -15,17 +17,32 @@ FILE_NAME = "cluster.toml"
 Port = Annotated[int, Meta(ge=1, le=65_535)]
 Positive = Annotated[int, Meta(ge=1)]
 Role = Literal["operator", "worker", "node", "viewer"]
+ROLES: tuple[Role, ...] = get_args(Role)
+TAPE = "tape"  # the tape service's name, as a node
 
 
 class Listener(Strict, frozen=True, kw_only=True):
     name: Name
     host: str = "127.0.0.1"
     port: Port
+    listen: str | None = None  # the address to bind, where it is not the one that others dial
+
+    @property
+    def ports(self) -> tuple[int, ...]:
+        return (self.port,)
+
+    @property
+    def on_loopback(self) -> bool:
+        return all(_is_loopback(host) for host in (self.host, self.listen or self.host))
 
 
 class CoordinatorConfig(Listener, frozen=True, kw_only=True):
     etcd_client_port: Port
     etcd_peer_port: Port
+
+    @property
+    def ports(self) -> tuple[int, ...]:
+        return (self.port, self.etcd_client_port, self.etcd_peer_port)
 
 
 class StorageConfig(Listener, frozen=True, kw_only=True):
@@ -103,6 +120,34 @@ class Cluster(Strict, frozen=True, kw_only=True):
     tape: LibraryConfig | RestConfig
     timers: Timers = msgspec.field(default_factory=Timers)
 
+    @property
+    def listeners(self) -> list[Listener]:
+        return [*self.coordinator, *self.storage]
+
+    def require_tls(self, node: Listener) -> None:
+        if not (self.tls or node.on_loopback):
+            raise BadInput(f"{node.name} is not on loopback, so the cluster needs `tls = true`")
+
+    def check(self) -> None:
+        """Refuse what each key allows, but the whole does not."""
+        names = [TAPE, *(node.name for node in self.listeners), *(w.name for w in self.worker)]
+        addresses = [f"{node.host}:{port}" for node in self.listeners for port in node.ports]
+        for kind, values in (("name", names), ("address", addresses), ("pool", self.pools)):
+            for value, count in Counter(values).items():
+                if count > 1:
+                    raise BadInput(f"the {kind} {value} is used {count} times")
+        if not self.coordinator or not self.pools:
+            raise BadInput("a cluster needs a coordinator and a pool")
+        if self.consensus == "local" and len(self.coordinator) > 1:
+            raise BadInput('consensus = "local" allows one coordinator only')
+        for node in self.listeners:
+            self.require_tls(node)
+        for worker in self.worker:
+            if worker.pool not in self.pools:
+                raise BadInput(f"worker {worker.name} is in {worker.pool}, which `pools` lacks")
+        if strangers := set(self.witnesses) - {node.name for node in self.storage}:
+            raise BadInput(f"the witness {min(strangers)} is not a storage node")
+
 
 class Site:
     """A cluster's folder, opened."""
@@ -136,6 +181,13 @@ class Site:
         raise NotFound(f"{self.folder / FILE_NAME} has no storage node named {name!r}")
 
 
+def _is_loopback(host: str) -> bool:
+    try:
+        return ipaddress.ip_address(host).is_loopback
+    except ValueError:
+        return host == "localhost"
+
+
 def _load(path: Path) -> Cluster:
     try:
         keys = msgspec.toml.decode(path.read_text("utf-8-sig"))
@@ -143,8 +195,10 @@ def _load(path: Path) -> Cluster:
             raise VersionMismatch(
                 f"{path} has format {keys['format']}; this release reads {FORMAT}"
             )
-        return msgspec.convert(keys, Cluster)
-    except FileNotFoundError:
+        cluster = msgspec.convert(keys, Cluster)
+        cluster.check()
+        return cluster
+    except (FileNotFoundError, NotADirectoryError):
         raise NotFound(f"{path} does not exist: run `carousel init`, or pass --cluster") from None
-    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+    except (msgspec.DecodeError, UnicodeDecodeError, BadInput) as error:
         raise BadInput(f"{path}: {error}") from None

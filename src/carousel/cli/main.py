@@ -1,0 +1,66 @@
+"""The entry point of the `carousel` command."""
+
+import importlib
+import pkgutil
+import sys
+from typing import Annotated
+
+import typer
+
+from carousel import cli
+from carousel.cli import common
+from carousel.errors import CarouselError
+
+
+def _show_version(wanted: bool) -> None:
+    if wanted:
+        from importlib.metadata import version
+
+        common.say(f"carousel {version('tape-carousel')}")
+        raise typer.Exit
+
+
+def _options(
+    version: Annotated[
+        bool, typer.Option("--version", callback=_show_version, help="Print the release.")
+    ] = False,
+) -> None:
+    """Reprocess a tape archive through a small disk buffer, sharing each read among campaigns.
+
+    New here? Try `carousel demo`.
+    """
+
+
+def build() -> typer.Typer:
+    # Typer's own tracebacks can show local variables, and those may hold tokens.
+    app = typer.Typer(
+        callback=_options,
+        no_args_is_help=True,
+        add_completion=False,
+        pretty_exceptions_enable=False,
+        rich_markup_mode="markdown",
+        context_settings={"help_option_names": ["-h", "--help"]},
+    )
+    for found in pkgutil.iter_modules(cli.__path__):
+        module = importlib.import_module(f"{cli.__name__}.{found.name}")
+        if hasattr(module, "register"):
+            module.register(app)
+    return app
+
+
+def main() -> None:
+    try:
+        build()(prog_name="carousel")
+    except CarouselError as error:
+        _fail(error.code, str(error), common.exit_code(error))
+    except OSError as error:
+        if error.filename is None:
+            raise
+        _fail("file", f"{error.filename}: {error.strerror}", common.Exit.FAILED)
+
+
+def _fail(code: str, message: str, status: common.Exit) -> None:
+    if "--json" in sys.argv:
+        common.emit({"code": code, "message": message}, True, "")
+    common.warn(f"carousel: {message}")
+    sys.exit(status)

@@ -1,0 +1,96 @@
+"""Writes that survive a power cut, and the lock and marker of a data folder. All of it blocks."""
+
+import fcntl
+import os
+import secrets
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from typing import BinaryIO
+
+import msgspec
+
+from carousel.errors import Conflict, Corrupt, VersionMismatch
+
+LOCK_FILE = "lock"
+MARKER_FILE = "format.json"
+OWNER_ONLY = 0o600
+
+
+class _Marker(msgspec.Struct):
+    kind: str
+    version: int
+    owner: str
+
+
+def sync(path: Path) -> None:
+    """Flush a file's bytes, or a folder's entries, to the disk."""
+    descriptor = os.open(path, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
+
+
+def make_folder(folder: Path, mode: int = 0o777) -> None:
+    """Make a folder and its missing parents, durably."""
+    if not folder.is_dir():
+        make_folder(folder.parent)
+        folder.mkdir(mode, exist_ok=True)
+        sync(folder.parent)
+
+
+def move(source: Path, target: Path) -> None:
+    """Rename a finished file, so that after a crash `target` is either whole or as it was."""
+    sync(source)
+    source.replace(target)
+    sync(target.parent)
+
+
+@contextmanager
+def replacing(path: Path, mode: int = 0o666) -> Iterator[BinaryIO]:
+    """A file to write, which takes the place of `path` only if the block ends without an error."""
+    draft = path.with_name(f".{secrets.token_hex(8)}.tmp")
+    try:
+        with open(draft, "xb", opener=lambda name, flags: os.open(name, flags, mode)) as file:
+            yield file
+        move(draft, path)
+    finally:
+        draft.unlink(missing_ok=True)
+
+
+def write_atomic(path: Path, data: bytes, mode: int = 0o666) -> None:
+    with replacing(path, mode) as file:
+        file.write(data)
+
+
+@contextmanager
+def locked(folder: Path) -> Iterator[None]:
+    """Make the folder if need be, and keep other processes out. The lock dies with its holder."""
+    make_folder(folder)
+    with open(folder / LOCK_FILE, "ab") as file:
+        try:
+            fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            raise Conflict(f"{folder} is in use by another process: stop that one first") from None
+        yield
+
+
+def check_format(folder: Path, kind: str, version: int, owner: str = "") -> None:
+    """Mark a new folder, and refuse one of another kind, version or owner (cluster and node)."""
+    path = folder / MARKER_FILE
+    if not path.exists():
+        make_folder(folder)
+        write_atomic(path, msgspec.json.encode(_Marker(kind, version, owner)))
+        return
+    try:
+        found = msgspec.json.decode(path.read_bytes(), type=_Marker)
+    except msgspec.DecodeError as error:
+        raise Corrupt(f"{path} cannot be read: {error}") from None
+    if (found.kind, found.owner) != (kind, owner):
+        raise Conflict(
+            f"{folder} holds {found.kind} data of {found.owner!r}, not {kind} data of {owner!r}: "
+            "give this node a folder of its own"
+        )
+    if found.version != version:
+        raise VersionMismatch(f"{folder} has format {found.version}; this release reads {version}")

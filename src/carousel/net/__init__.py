@@ -1,0 +1,1 @@
+"""How processes reach each other: tokens, TLS, HTTP, and the link between nodes and the leader."""

@@ -1,0 +1,178 @@
+"""HTTP with a token on every request, and errors that keep their type across the network."""
+
+import errno
+import time
+from collections.abc import AsyncIterator, Callable, Collection
+from contextlib import asynccontextmanager
+
+import aiohttp
+import msgspec
+from aiohttp import web
+from aiohttp.typedefs import Handler
+
+from carousel import errors, protocol
+from carousel.config import ROLES, Listener, Role, Site
+from carousel.errors import BadInput, CarouselError, Forbidden, TooFast, VersionMismatch
+from carousel.net import security
+
+PROTOCOL_HEADER = "Carousel-Protocol"
+MAX_BODY_BYTES = 64 * 2**20  # for a body that is read whole; streams have limits of their own
+VIEWER_REQUESTS_PER_S = 100
+CONNECT_TIMEOUT_S = 5
+READ_TIMEOUT_S = 60
+SHUTDOWN_TIMEOUT_S = 1
+BACKLOG = 4_096  # every node may reconnect at once
+
+ROLE: web.RequestKey[Role] = web.RequestKey("role")
+# For `roles_for` to return, this very object, when a request needs no token: the page's own code.
+PUBLIC: Collection[Role] = frozenset(ROLES)
+# What a request raises when the other end is down, slow or cut off.
+UNREACHABLE = (aiohttp.ClientError, TimeoutError)
+
+
+class _ErrorBody(msgspec.Struct):
+    code: str
+    message: str
+
+
+class RateLimit:
+    """A token bucket that holds `burst_s` seconds' worth of requests."""
+
+    def __init__(self, what: str, per_s: float, burst_s: float = 2) -> None:
+        self._what, self._per_s = what, per_s
+        self._most = self._left = per_s * burst_s
+        self._at = time.monotonic()
+
+    def take(self) -> None:
+        now = time.monotonic()
+        self._left = min(self._most, self._left + (now - self._at) * self._per_s)
+        self._at = now
+        if self._left < 1:
+            raise TooFast(f"{self._what} are limited to {self._per_s:g} a second: slow down")
+        self._left -= 1
+
+
+def session(site: Site, role: Role) -> aiohttp.ClientSession:
+    """Callers bound their own concurrency. There is no total time limit, since files stream."""
+    headers = {
+        "Authorization": f"Bearer {security.token(site, role)}",
+        PROTOCOL_HEADER: str(protocol.VERSION),
+    }
+    return aiohttp.ClientSession(
+        connector=aiohttp.TCPConnector(ssl=security.client_ssl(site), limit=0),
+        headers=headers,
+        timeout=aiohttp.ClientTimeout(sock_connect=CONNECT_TIMEOUT_S, sock_read=READ_TIMEOUT_S),
+        cookie_jar=aiohttp.DummyCookieJar(),
+        skip_auto_headers=("User-Agent", "Accept", "Accept-Encoding"),
+    )
+
+
+def encode_error(error: CarouselError) -> bytes:
+    return msgspec.json.encode(_ErrorBody(error.code, str(error)))
+
+
+def decode_error(data: bytes | str) -> CarouselError:
+    body = msgspec.json.decode(data, type=_ErrorBody)
+    return errors.from_code(body.code, body.message)
+
+
+def error_response(error: CarouselError) -> web.Response:
+    return web.Response(
+        status=error.http_status, body=encode_error(error), content_type="application/json"
+    )
+
+
+async def check(response: aiohttp.ClientResponse) -> None:
+    """Raise the error that the server answered with, if it did."""
+    if response.status < 400:
+        return
+    try:
+        error = decode_error(await response.read())
+    except msgspec.DecodeError:
+        error = _from_status(
+            response.status, f"{response.url} answered {response.status} {response.reason}"
+        )
+    raise error
+
+
+def explain(url: str, error: Exception) -> CarouselError:
+    """One of UNREACHABLE, in an operator's words."""
+    if isinstance(error, aiohttp.ClientConnectorCertificateError):
+        return Forbidden(f"the certificate of {url} is not trusted: {error.certificate_error}")
+    if isinstance(error, aiohttp.ClientConnectorError):
+        return errors.Unavailable(f"nothing answers at {url}")
+    return errors.Unavailable(f"no answer from {url}: {str(error) or 'timed out'}")
+
+
+def _from_status(status: int, message: str) -> CarouselError:
+    kinds = {kind.http_status: kind for kind in CarouselError.__subclasses__()}
+    return kinds.get(status, CarouselError)(message)
+
+
+def application(
+    site: Site, roles_for: Callable[[web.Request], Collection[Role]]
+) -> web.Application:
+    """Handlers find the caller's role in `request[ROLE]`."""
+    known = security.roles_by_digest(site)
+    viewers = RateLimit("viewers' requests", VIEWER_REQUESTS_PER_S)
+    version = str(protocol.VERSION)
+
+    def admit(request: web.Request) -> None:
+        allowed = roles_for(request)
+        if allowed is PUBLIC:
+            return
+        offered = request.headers.get("Authorization", "").removeprefix("Bearer ")
+        role = known.get(security.digest(offered))
+        if role is None:
+            raise Forbidden("the token is missing, or is not one of this cluster's")
+        if role not in allowed:
+            raise Forbidden(f"the {role} token may not {request.method} {request.path}")
+        if (theirs := request.headers.get(PROTOCOL_HEADER, version)) != version:
+            raise VersionMismatch(
+                f"the server speaks protocol {version} and the caller {theirs}: upgrade the older"
+            )
+        if role == "viewer":
+            viewers.take()
+        request[ROLE] = role
+
+    @web.middleware
+    async def guard(request: web.Request, handler: Handler) -> web.StreamResponse:
+        try:
+            admit(request)
+            return await handler(request)
+        except CarouselError as error:
+            if request.writer.output_size and request.transport:
+                # Part of a good answer has gone out, so only a broken stream tells the truth.
+                request.transport.abort()
+            return error_response(error)
+        except (web.HTTPNotFound, web.HTTPRequestEntityTooLarge) as refusal:
+            return error_response(_from_status(refusal.status, f"{request.path}: {refusal.text}"))
+
+    return web.Application(middlewares=[guard], client_max_size=MAX_BODY_BYTES)
+
+
+def cannot_listen(name: str, host: str, port: int, error: OSError) -> BadInput:
+    cause = "the port is in use" if error.errno == errno.EADDRINUSE else error.strerror
+    return BadInput(
+        f"{name} cannot listen on {host}:{port}: {cause}. Free it, or change it in cluster.toml"
+    )
+
+
+@asynccontextmanager
+async def serve(app: web.Application, site: Site, listener: Listener) -> AsyncIterator[None]:
+    site.cluster.require_tls(listener)
+    context = security.server_ssl(site, listener.name)
+    host = listener.listen or listener.host
+    runner = web.AppRunner(
+        app, access_log=None, shutdown_timeout=SHUTDOWN_TIMEOUT_S, auto_decompress=False
+    )
+    await runner.setup()
+    try:
+        socket = web.TCPSite(runner, host, listener.port, ssl_context=context, backlog=BACKLOG)
+        try:
+            await socket.start()
+        except OSError as error:
+            raise cannot_listen(listener.name, host, listener.port, error) from None
+        yield
+    finally:
+        await runner.cleanup()

@@ -1,0 +1,177 @@
+"""A node's end of the link: one ordered connection to whichever coordinator leads."""
+
+import asyncio
+import logging
+from collections.abc import Callable
+from contextlib import suppress
+from pathlib import Path
+
+import aiohttp
+from aiohttp import WSMsgType
+
+from carousel import files
+from carousel.config import Role, Site
+from carousel.errors import CarouselError, Corrupt, Forbidden
+from carousel.net import http, wire
+from carousel.net.search import Search, jittered, read_welcome
+from carousel.protocol.base import Message
+
+log = logging.getLogger(__name__)
+
+Socket = aiohttp.ClientWebSocketResponse[bool]
+
+SUSPECT_TICKS = 4  # of silence, after which the other coordinators are probed
+HEARTBEATS_PER_LEASE = 5
+OPEN_TIMEOUT_S = 3
+CLOSE_TIMEOUT_S = 0.1
+RECONNECT_PAUSE_S = 0.05
+
+_DECODER = wire.decoder(wire.protocol_messages())
+
+
+class LeaderLink:
+    """Never goes back to a leader older than one it has seen. With `epoch_file`, that holds across
+    restarts too, which a node that obeys deletes needs.
+    """
+
+    def __init__(
+        self,
+        site: Site,
+        role: Role,
+        hello: Callable[[], Message],
+        receive: Callable[[Message], None],
+        epoch_file: Path | None = None,
+    ) -> None:
+        self._site, self._role = site, role
+        self._hello, self._receive = hello, receive
+        self._epoch_file = epoch_file
+        self._lease_ticks = site.cluster.timers.link_lease_s / wire.TICK_S
+        self._outbox: wire.Outbox | None = None
+        self._silent_ticks = 0
+        self.epoch = 0
+        self.connection = 0  # rises just before each call of `hello`
+
+    @property
+    def connected(self) -> bool:
+        return self._outbox is not None
+
+    def send(self, message: Message) -> None:
+        """Dropped while there is no connection: the next hello has to make up for it."""
+        if self._outbox and not self._outbox.put(message):
+            log.warning("leaving a leader that does not keep up")
+            self._disconnect()
+
+    async def flush(self) -> None:
+        """Return once the socket has all that was sent, or the connection is gone."""
+        if self._outbox:
+            await self._outbox.flush()
+
+    async def run(self) -> None:
+        """Until cancelled. Raises if the cluster refuses this node's token or release."""
+        self.epoch = _read_epoch(self._epoch_file)
+        async with http.session(self._site, self._role) as session:
+            search, url = Search(self._site, session), None
+            while True:
+                url = url or await search.leader(self.epoch)
+                socket = await self._open(session, url)
+                url = await self._carry(socket, search, url) if socket else None
+                await asyncio.sleep(jittered(RECONNECT_PAUSE_S))
+
+    async def _open(self, session: aiohttp.ClientSession, url: str) -> Socket | None:
+        socket = None
+        try:
+            async with asyncio.timeout(OPEN_TIMEOUT_S):
+                socket = await session.ws_connect(
+                    url + wire.PATH, max_msg_size=wire.MAX_FRAME_BYTES
+                )
+                frame = await socket.receive()
+            welcome = frame.data if frame.type is WSMsgType.TEXT else ""
+            epoch = read_welcome(self._site, url, welcome, self.epoch)
+        except (*http.UNREACHABLE, CarouselError) as error:
+            log.info("cannot open a link", extra={"url": url, "cause": str(error) or "timed out"})
+            if socket:
+                await _close(socket)
+            return None
+        if epoch > self.epoch and self._epoch_file:
+            await asyncio.to_thread(files.write_atomic, self._epoch_file, b"%d\n" % epoch)
+        self.epoch = epoch
+        return socket
+
+    async def _carry(self, socket: Socket, search: Search, url: str) -> str | None:
+        """Until the connection ends. Returns the URL of a later leader, if that is why."""
+        log.info("connected", extra={"url": url, "epoch": self.epoch})
+        self._outbox = outbox = wire.Outbox(socket)
+        self._silent_ticks = 0
+        self.connection += 1
+        tasks: list[asyncio.Task[str | None]] = []
+        try:
+            outbox.put(self._hello(), first=True)
+            parts = (outbox.run(), self._read(socket), self._watch(outbox, search, url))
+            tasks = [asyncio.create_task(part) for part in parts]
+            done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+            return max((task.result() for task in done), key=bool)
+        finally:
+            self._disconnect()
+            for task in tasks:
+                task.cancel()
+            log.info("disconnected", extra={"url": url})
+            await _close(socket)
+
+    def _disconnect(self) -> None:
+        if self._outbox:
+            self._outbox.close()
+        self._outbox = None
+
+    async def _read(self, socket: Socket) -> None:
+        async for frame in socket:
+            if frame.type is WSMsgType.TEXT:
+                refusal = http.decode_error(frame.data)
+                if isinstance(refusal, Forbidden):
+                    raise refusal
+                log.error("the leader refused a message", extra={"cause": str(refusal)})
+            if frame.type is not WSMsgType.BINARY:
+                return
+            self._silent_ticks = 0
+            for message in _DECODER.decode(frame.data):
+                if not self.connected:
+                    return
+                self._receive(message)
+
+    async def _watch(self, outbox: wire.Outbox, search: Search, url: str) -> str | None:
+        """A silent leader keeps its connection until another shows a later epoch, so that one
+        which merely stalls is not met by every node's hello when it wakes.
+        """
+        successor: asyncio.Task[str] | None = None
+        try:
+            while self.connected and self._silent_ticks <= self._lease_ticks:
+                if successor is None:
+                    await asyncio.sleep(wire.TICK_S)
+                elif (await asyncio.wait([successor], timeout=wire.TICK_S))[0]:
+                    return successor.result()
+                outbox.tick(self._lease_ticks / HEARTBEATS_PER_LEASE)
+                self._silent_ticks += 1
+                suspect = self._silent_ticks > SUSPECT_TICKS
+                if suspect and successor is None:
+                    successor = asyncio.create_task(search.leader(self.epoch + 1, besides=url))
+                elif successor and not suspect:
+                    successor.cancel()
+                    successor = None
+            return None
+        finally:
+            if successor:
+                successor.cancel()
+
+
+async def _close(socket: Socket) -> None:
+    with suppress(TimeoutError):
+        async with asyncio.timeout(CLOSE_TIMEOUT_S):
+            await socket.close()
+
+
+def _read_epoch(path: Path | None) -> int:
+    if path is None or not path.exists():
+        return 0
+    try:
+        return int(path.read_bytes())
+    except ValueError:
+        raise Corrupt(f"{path} should hold the last leader's epoch, a number") from None

@@ -1,0 +1,75 @@
+"""What every long-running process does first: its event loop, its log and its signals."""
+
+import asyncio
+import logging
+import resource
+import signal
+from collections.abc import Coroutine
+from datetime import UTC, datetime
+from typing import Any
+
+import msgspec
+import uvloop
+
+log = logging.getLogger(__name__)
+
+MAX_OPEN_FILES = 65_536
+_RECORD_FIELDS = frozenset(vars(logging.makeLogRecord({})))
+
+
+class JsonLines(logging.Formatter):
+    """One object a line. What a caller passes in `extra` becomes fields."""
+
+    def __init__(self, node: str) -> None:
+        super().__init__()
+        self._node = node
+
+    def format(self, record: logging.LogRecord) -> str:
+        line = {
+            "at": datetime.fromtimestamp(record.created, UTC),
+            "level": record.levelname.lower(),
+            "node": self._node,
+            "logger": record.name,
+            "message": record.getMessage(),
+        }
+        line |= {key: value for key, value in vars(record).items() if key not in _RECORD_FIELDS}
+        if record.exc_info:
+            line["traceback"] = self.formatException(record.exc_info)
+        return msgspec.json.encode(line, enc_hook=str).decode()
+
+
+def run(name: str, main: Coroutine[Any, Any, object]) -> None:
+    """Run `main` until it returns, or until SIGTERM or SIGINT cancels it. Logs go to stderr."""
+    handler = logging.StreamHandler()
+    handler.setFormatter(JsonLines(name))
+    logging.basicConfig(level=logging.INFO, handlers=[handler], force=True)
+    allow_many_files()
+    uvloop.run(_until_signalled(main))
+
+
+def allow_many_files() -> None:
+    """The usual soft limit of 1,024 is fewer than a leader has connections."""
+    soft, hard = resource.getrlimit(resource.RLIMIT_NOFILE)
+    most = MAX_OPEN_FILES if hard == resource.RLIM_INFINITY else min(hard, MAX_OPEN_FILES)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (max(soft, most), hard))
+
+
+async def _until_signalled(main: Coroutine[Any, Any, object]) -> None:
+    task = asyncio.create_task(main)
+    stopping = False
+
+    def stop(number: signal.Signals) -> None:
+        nonlocal stopping
+        # A second cancellation would cut the graceful stop short.
+        if not stopping:
+            stopping = True
+            log.info("stopping", extra={"signal": number.name})
+            task.cancel()
+
+    for number in (signal.SIGTERM, signal.SIGINT):
+        asyncio.get_running_loop().add_signal_handler(number, stop, number)
+    try:
+        await task
+    except asyncio.CancelledError:
+        if not stopping:
+            raise

@@ -1,0 +1,111 @@
+"""Finding the leader among the coordinators."""
+
+import asyncio
+import logging
+import random
+
+import aiohttp
+import msgspec
+
+from carousel import protocol
+from carousel.config import Site
+from carousel.errors import CarouselError, Forbidden, Unavailable, VersionMismatch
+from carousel.net import http, wire
+
+log = logging.getLogger(__name__)
+
+PROBE_TIMEOUT = aiohttp.ClientTimeout(total=3)
+# The pause between probes stays short for as long as a failover takes, and then grows.
+QUICK_PAUSE_S = 0.3
+QUICK_PROBES = 30
+SLOW_PAUSE_S = 1.0
+MAX_ADDRESSES = 16
+
+
+def jittered(seconds: float) -> float:
+    return seconds * random.uniform(0.5, 1.5)
+
+
+def read_welcome(site: Site, url: str, data: bytes | str, least_epoch: int) -> int:
+    """The epoch of a leader that may be obeyed."""
+    try:
+        welcome = msgspec.json.decode(data, type=wire.Welcome)
+    except msgspec.DecodeError:
+        raise Unavailable(f"{url} does not answer as a coordinator does") from None
+    if welcome.protocol != protocol.VERSION:
+        raise VersionMismatch(
+            f"{url} speaks protocol {welcome.protocol} and this node {protocol.VERSION}: "
+            "upgrade the older"
+        )
+    if welcome.cluster != site.cluster.id:
+        raise Forbidden(f"{url} belongs to cluster {welcome.cluster}, not {site.cluster.id}")
+    if welcome.epoch < least_epoch:
+        raise Unavailable(f"{url} leads epoch {welcome.epoch}, and we need {least_epoch} or later")
+    return welcome.epoch
+
+
+class Search:
+    """Each coordinator is asked apart from the rest, so that one which hangs delays nothing.
+
+    Probes are plain requests on kept connections: they cost a follower no TLS handshake.
+    """
+
+    def __init__(self, site: Site, session: aiohttp.ClientSession) -> None:
+        self._site, self._session = site, session
+        self._urls = [site.url(node) for node in site.cluster.coordinator]
+        self._said: dict[str, str] = {}
+
+    async def leader(self, least_epoch: int, besides: str | None = None) -> str:
+        """The URL of a leader. Raises only if most coordinators refuse this node for good."""
+        found: asyncio.Future[str] = asyncio.get_running_loop().create_future()
+        refusing: set[str] = set()
+        pollers: dict[str, asyncio.Task[None]] = {}
+
+        def ask(url: str | None) -> None:
+            if url and url != besides and url not in pollers and len(pollers) < MAX_ADDRESSES:
+                pollers[url] = asyncio.create_task(poll(url))
+
+        async def poll(url: str) -> None:
+            probes = 0
+            while not found.done():
+                error, hint = await self._probe(url, least_epoch)
+                if found.done():
+                    return
+                if error is None:
+                    return found.set_result(url)
+                self._note(url, error)
+                lasting = isinstance(error, Forbidden | VersionMismatch)
+                (refusing.add if lasting else refusing.discard)(url)
+                if 2 * len(refusing) > len(self._urls):
+                    return found.set_exception(error)
+                ask(hint)  # a coordinator may have moved since cluster.toml was copied here
+                probes += 1
+                await asyncio.sleep(
+                    jittered(QUICK_PAUSE_S if probes < QUICK_PROBES else SLOW_PAUSE_S)
+                )
+
+        for url in self._urls:
+            ask(url)
+        try:
+            return await found
+        finally:
+            for poller in pollers.values():
+                poller.cancel()
+
+    async def _probe(self, url: str, least_epoch: int) -> tuple[CarouselError | None, str | None]:
+        hint = None
+        try:
+            async with self._session.get(url + wire.PATH, timeout=PROBE_TIMEOUT) as response:
+                hint = response.headers.get(wire.LEADER_HEADER)
+                await http.check(response)
+                read_welcome(self._site, url, await response.read(), least_epoch)
+        except CarouselError as error:
+            return error, hint
+        except http.UNREACHABLE as error:
+            return http.explain(url, error), None
+        return None, None
+
+    def _note(self, url: str, error: CarouselError) -> None:
+        if self._said.get(url) != str(error):
+            self._said[url] = str(error)
+            log.info("no leader here", extra={"url": url, "cause": str(error)})

@@ -1,0 +1,115 @@
+"""Reading a cluster's tokens and certificates."""
+
+import hashlib
+import os
+import ssl
+from dataclasses import dataclass
+from pathlib import Path
+
+from carousel.config import ROLES, Role, Site
+from carousel.errors import BadInput, Forbidden, NotFound
+
+AUTHORITY = "ca"
+# etcd has an authority of its own, which signs for coordinators alone. A storage node's
+# certificate, or any other from a site's authority, is then of no use against it.
+ETCD_AUTHORITY = "etcd-ca"
+
+
+@dataclass(frozen=True, slots=True)
+class TlsFiles:
+    authority: Path
+    certificate: Path
+    key: Path
+
+
+def token_path(site: Site, role: Role) -> Path:
+    return site.secrets / f"{role}.token"
+
+
+def digest_path(site: Site, role: Role) -> Path:
+    return site.secrets / f"{role}.sha256"
+
+
+def authority_files(site: Site, authority: str) -> TlsFiles:
+    certificate = site.secrets / f"{authority}.pem"
+    return TlsFiles(certificate, certificate, site.secrets / f"{authority}.key")
+
+
+def node_files(site: Site, name: str) -> TlsFiles:
+    """What a coordinator or a storage node serves HTTPS with."""
+    folder = site.secrets / name
+    return TlsFiles(
+        authority_files(site, AUTHORITY).certificate, folder / "tls.pem", folder / "tls.key"
+    )
+
+
+def etcd_files(site: Site, name: str) -> TlsFiles:
+    """What a coordinator's etcd member serves with, and what the coordinator shows to etcd."""
+    folder = site.secrets / name
+    authority = authority_files(site, ETCD_AUTHORITY).certificate
+    return TlsFiles(authority, folder / "etcd.pem", folder / "etcd.key")
+
+
+def token(site: Site, role: Role) -> str:
+    path = _private(token_path(site, role))
+    text = path.read_bytes().strip()
+    if not text.isalnum():
+        raise BadInput(f"{path} does not hold a token: copy it again from the cluster's folder")
+    return text.decode()
+
+
+def digest(token: str) -> str:
+    return hashlib.sha256(token.encode(errors="replace")).hexdigest()
+
+
+def roles_by_digest(site: Site) -> dict[str, Role]:
+    """Servers hold only digests, so a storage machine cannot pose as an operator."""
+    return {_present(digest_path(site, role)).read_text().strip(): role for role in ROLES}
+
+
+def server_ssl(site: Site, name: str) -> ssl.SSLContext | None:
+    if not site.cluster.tls:
+        return None
+    context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
+    _load_identity(context, node_files(site, name))
+    return context
+
+
+def client_ssl(site: Site) -> ssl.SSLContext | bool:
+    if not site.cluster.tls:
+        return True
+    return _trusting(authority_files(site, AUTHORITY).certificate)
+
+
+def etcd_ssl(site: Site, name: str) -> ssl.SSLContext:
+    """For the coordinator `name`, as a client of any etcd member."""
+    files = etcd_files(site, name)
+    context = _trusting(files.authority)
+    _load_identity(context, files)
+    return context
+
+
+def _trusting(authority: Path) -> ssl.SSLContext:
+    try:
+        return ssl.create_default_context(cafile=_present(authority))
+    except ssl.SSLError as error:
+        raise BadInput(f"{authority} is not a PEM certificate: {error}") from None
+
+
+def _load_identity(context: ssl.SSLContext, files: TlsFiles) -> None:
+    try:
+        context.load_cert_chain(_present(files.certificate), _private(files.key))
+    except ssl.SSLError as error:
+        raise BadInput(f"{files.certificate} and {files.key} are no pair: {error}") from None
+
+
+def _present(path: Path) -> Path:
+    if not os.access(path, os.R_OK):
+        raise NotFound(f"{path} is missing or unreadable: `carousel bundle` makes a machine's copy")
+    return path
+
+
+def _private(path: Path) -> Path:
+    if _present(path).stat().st_mode & 0o077:
+        raise Forbidden(f"others can read {path}: run `chmod 600` on it")
+    return path

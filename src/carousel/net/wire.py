@@ -1,0 +1,127 @@
+"""What both ends of a link share: who may say what, frames, and the queue of unsent messages.
+
+A link is a WebSocket. The leader opens with a Welcome in JSON, which any release can read. Every
+later binary frame is a msgpack list of messages, and an empty list is a heartbeat. A later text
+frame is a refusal, and the last.
+"""
+
+import asyncio
+import functools
+import logging
+import operator
+from collections import deque
+from collections.abc import Iterable
+
+import msgspec
+from aiohttp import ClientWebSocketResponse, web
+
+from carousel.config import Role
+from carousel.protocol import storage, tape, worker
+from carousel.protocol.base import Message
+
+log = logging.getLogger(__name__)
+
+PATH = "/v1/link"
+LEADER_HEADER = "Carousel-Leader"  # on a 503: the URL of the coordinator thought to lead
+
+MAX_FRAME_BYTES = 64 * 2**20  # a storage node's hello takes about 25 bytes a copy
+FULL_FRAME_BYTES = 2**20  # no message is added to a frame of this size
+MAX_QUEUED_BYTES = 128 * 2**20
+# Silence is counted in ticks, not read from a clock, so that a process which was itself paused
+# does not blame the other end.
+TICK_S = 0.25
+
+# For each hello: the token it needs, and what may follow it.
+SPEAKERS: dict[type[Message], tuple[Role, tuple[type[Message], ...]]] = {
+    worker.WorkerHello: ("worker", (worker.Report,)),
+    tape.TapeHello: ("node", (tape.TapeReport,)),
+    storage.StorageHello: (
+        "node",
+        (
+            storage.BarrierPassed,
+            storage.OutputListing,
+            storage.OutputsCopied,
+            storage.OutputsLost,
+            storage.OutputSpace,
+            storage.Removed,
+            storage.Staged,
+        ),
+    ),
+}
+
+_encode = msgspec.msgpack.Encoder().encode
+
+
+class Welcome(msgspec.Struct):
+    protocol: int
+    cluster: str
+    epoch: int
+
+
+def decoder(kinds: Iterable[type[Message]]) -> msgspec.msgpack.Decoder[list[Message]]:
+    union = functools.reduce(operator.or_, kinds)
+    return msgspec.msgpack.Decoder(list[union])  # type: ignore[valid-type]
+
+
+def protocol_messages() -> list[type[Message]]:
+    package = Message.__module__.rpartition(".")[0]
+    return [kind for kind in Message.__subclasses__() if kind.__module__.startswith(package)]
+
+
+class Outbox:
+    """Messages go out in order, and those of one turn of the loop share a frame."""
+
+    def __init__(self, socket: web.WebSocketResponse | ClientWebSocketResponse[bool]) -> None:
+        self._socket = socket
+        self._queue: deque[msgspec.Raw] = deque()
+        self._queued_bytes = 0
+        self._due = asyncio.Event()
+        self._empty = asyncio.Event()
+        self._idle_ticks = 0
+
+    def put(self, message: Message, first: bool = False) -> bool:
+        """False if the other end is too far behind, and the connection has to end."""
+        data = msgspec.Raw(_encode(message))
+        self._queued_bytes += len(data)
+        if self._queued_bytes > MAX_QUEUED_BYTES:
+            return False
+        if first:
+            self._queue.appendleft(data)
+        else:
+            self._queue.append(data)
+        self._empty.clear()
+        self._due.set()
+        return True
+
+    def tick(self, heartbeat_ticks: float) -> None:
+        self._idle_ticks += 1
+        if self._idle_ticks >= heartbeat_ticks:
+            self._due.set()
+
+    async def flush(self) -> None:
+        await self._empty.wait()
+
+    async def run(self) -> None:
+        """Return when the connection breaks."""
+        try:
+            while True:
+                if not self._queue:
+                    self._empty.set()
+                    await self._due.wait()
+                self._due.clear()
+                self._idle_ticks = 0
+                await self._socket.send_bytes(self._next_frame())
+        except OSError as error:
+            log.debug("cannot send", extra={"cause": repr(error)})
+
+    def close(self) -> None:
+        self._queue.clear()
+        self._empty.set()
+
+    def _next_frame(self) -> bytes:
+        parts, size_bytes = [], 0
+        while self._queue and size_bytes < FULL_FRAME_BYTES:
+            parts.append(self._queue.popleft())
+            size_bytes += len(parts[-1])
+        self._queued_bytes -= size_bytes
+        return _encode(parts)

@@ -1,0 +1,1 @@
+"""Making a cluster's folder, and running the cluster that it describes."""

@@ -1,0 +1,122 @@
+"""Making a cluster's tokens and certificates."""
+
+import ipaddress
+import secrets
+from datetime import UTC, datetime, timedelta
+
+from cryptography import x509
+from cryptography.hazmat.primitives import hashes, serialization
+from cryptography.hazmat.primitives.asymmetric import ec
+from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
+
+from carousel import files
+from carousel.config import ROLES, CoordinatorConfig, Listener, Role, Site
+from carousel.errors import BadInput, NotFound
+from carousel.net import security
+from carousel.net.security import TlsFiles
+
+TOKEN_BYTES = 32
+LIFETIME = timedelta(days=3_650)
+CLOCK_SKEW = timedelta(days=1)
+OWNER_ONLY_FOLDER = 0o700
+
+
+def create(site: Site) -> None:
+    files.make_folder(site.secrets, OWNER_ONLY_FOLDER)
+    for role in ROLES:
+        new_token(site, role)
+    for authority in (security.AUTHORITY, security.ETCD_AUTHORITY):
+        _new_authority(security.authority_files(site, authority), f"{site.cluster.id} {authority}")
+    for node in site.cluster.listeners:
+        issue(site, node)
+
+
+def new_token(site: Site, role: Role) -> None:
+    token = secrets.token_hex(TOKEN_BYTES)
+    files.write_atomic(security.token_path(site, role), f"{token}\n".encode(), files.OWNER_ONLY)
+    digest = f"{security.digest(token)}\n".encode()
+    files.write_atomic(security.digest_path(site, role), digest, files.OWNER_ONLY)
+
+
+def issue(site: Site, node: Listener) -> None:
+    """Make, or make anew, the certificates of a coordinator or a storage node."""
+    files.make_folder(site.secrets / node.name, OWNER_ONLY_FOLDER)
+    authority = security.authority_files(site, security.AUTHORITY)
+    _sign(authority, security.node_files(site, node.name), node)
+    if isinstance(node, CoordinatorConfig):
+        authority = security.authority_files(site, security.ETCD_AUTHORITY)
+        _sign(authority, security.etcd_files(site, node.name), node)
+
+
+def _new_authority(paths: TlsFiles, name: str) -> None:
+    key = ec.generate_private_key(ec.SECP256R1())
+    usage = x509.KeyUsage(
+        digital_signature=True,
+        key_cert_sign=True,
+        crl_sign=True,
+        content_commitment=False,
+        key_encipherment=False,
+        data_encipherment=False,
+        key_agreement=False,
+        encipher_only=False,
+        decipher_only=False,
+    )
+    draft = (
+        _draft(name, key)
+        .issuer_name(_subject(name))
+        .add_extension(x509.BasicConstraints(ca=True, path_length=0), critical=True)
+        .add_extension(usage, critical=True)
+    )
+    _save(paths, draft.sign(key, hashes.SHA256()), key)
+
+
+def _sign(authority: TlsFiles, paths: TlsFiles, node: Listener) -> None:
+    if not authority.key.exists():
+        raise NotFound(f"{authority.key} is missing: run this where `carousel init` was run")
+    signer = serialization.load_pem_private_key(authority.key.read_bytes(), None)
+    if not isinstance(signer, ec.EllipticCurvePrivateKey):
+        raise BadInput(f"{authority.key} is not the key that `carousel init` made")
+    key = ec.generate_private_key(ec.SECP256R1())
+    hosts = dict.fromkeys([node.host, "127.0.0.1", "localhost"])
+    purposes = [ExtendedKeyUsageOID.SERVER_AUTH, ExtendedKeyUsageOID.CLIENT_AUTH]
+    issuer = x509.AuthorityKeyIdentifier.from_issuer_public_key(signer.public_key())
+    draft = (
+        _draft(node.name, key)
+        .issuer_name(x509.load_pem_x509_certificate(authority.certificate.read_bytes()).subject)
+        .add_extension(x509.BasicConstraints(ca=False, path_length=None), critical=True)
+        .add_extension(x509.SubjectAlternativeName(map(_host_name, hosts)), critical=False)
+        .add_extension(x509.ExtendedKeyUsage(purposes), critical=False)
+        .add_extension(issuer, critical=False)
+    )
+    _save(paths, draft.sign(signer, hashes.SHA256()), key)
+
+
+def _draft(name: str, key: ec.EllipticCurvePrivateKey) -> x509.CertificateBuilder:
+    now = datetime.now(UTC)
+    return (
+        x509.CertificateBuilder()
+        .subject_name(_subject(name))
+        .public_key(key.public_key())
+        .serial_number(x509.random_serial_number())
+        .not_valid_before(now - CLOCK_SKEW)
+        .not_valid_after(now + LIFETIME)
+        .add_extension(x509.SubjectKeyIdentifier.from_public_key(key.public_key()), critical=False)
+    )
+
+
+def _subject(name: str) -> x509.Name:
+    return x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, name)])
+
+
+def _host_name(host: str) -> x509.GeneralName:
+    try:
+        return x509.IPAddress(ipaddress.ip_address(host))
+    except ValueError:
+        return x509.DNSName(host)
+
+
+def _save(paths: TlsFiles, certificate: x509.Certificate, key: ec.EllipticCurvePrivateKey) -> None:
+    pem = serialization.Encoding.PEM
+    secret = key.private_bytes(pem, serialization.PrivateFormat.PKCS8, serialization.NoEncryption())
+    files.write_atomic(paths.key, secret, files.OWNER_ONLY)
+    files.write_atomic(paths.certificate, certificate.public_bytes(pem), files.OWNER_ONLY)

@@ -1,0 +1,125 @@
+"""A new cluster's folder."""
+
+import itertools
+import secrets
+import shutil
+from collections.abc import Sequence
+from pathlib import Path
+from typing import Literal
+
+import msgspec
+
+from carousel import config, files
+from carousel.config import (
+    Cluster,
+    CoordinatorConfig,
+    LibraryConfig,
+    RestConfig,
+    Site,
+    StorageConfig,
+    Timers,
+    WorkerConfig,
+)
+from carousel.errors import BadInput, Conflict
+from carousel.site import credentials, ports
+
+FIRST_PORT = 7_400
+MAX_WITNESSES = 5
+OUTPUT_BYTES = 100 * 10**9
+
+
+def create(
+    folder: Path,
+    *,
+    cap_bytes: int,
+    coordinators: int | Sequence[str] = 3,
+    storage: int | Sequence[str] = 3,
+    workers: Sequence[WorkerConfig] = (),
+    pools: Sequence[str] = (),
+    buffer_bytes: int | None = None,
+    output_bytes: int = OUTPUT_BYTES,
+    tape: LibraryConfig | RestConfig | None = None,
+    timers: Timers | None = None,
+    consensus: Literal["etcd", "local"] | None = None,
+    tls: bool = False,
+    free_ports: bool = False,
+    first_port: int = FIRST_PORT,
+) -> Site:
+    """Coordinators c1, c2, ... and storage nodes s1, s2, ...: so many on loopback, or one a host.
+
+    `buffer_bytes` and `output_bytes` are for each storage node. By default any one of them may
+    hold the whole cap, and a lone coordinator uses the local log.
+    """
+    draw = ports.free_port if free_ports else itertools.count(first_port).__next__
+    members = [
+        CoordinatorConfig(
+            name=name, host=host, port=draw(), etcd_client_port=draw(), etcd_peer_port=draw()
+        )
+        for name, host in _place("c", coordinators)
+    ]
+    most_bytes = cap_bytes if buffer_bytes is None else buffer_bytes
+    nodes = [
+        StorageConfig(
+            name=name, host=host, port=draw(), buffer_bytes=most_bytes, output_bytes=output_bytes
+        )
+        for name, host in _place("s", storage)
+    ]
+    cluster = Cluster(
+        id=secrets.token_hex(8),
+        cap_bytes=cap_bytes,
+        pools=list(dict.fromkeys([*pools, *(worker.pool for worker in workers)])) or ["default"],
+        consensus=consensus or ("etcd" if len(members) > 1 else "local"),
+        tls=tls or not all(node.on_loopback for node in (*members, *nodes)),
+        coordinator=members,
+        storage=nodes,
+        witnesses=[node.name for node in nodes[:MAX_WITNESSES]],
+        worker=list(workers),
+        tape=tape or LibraryConfig(),
+        timers=timers or Timers(),
+    )
+    return _found(folder, cluster)
+
+
+def save(folder: Path, cluster: Cluster) -> Site:
+    """Write cluster.toml, unless a node would refuse to read it."""
+    files.write_atomic(folder / config.FILE_NAME, _as_toml(cluster))
+    return Site(folder)
+
+
+def _as_toml(cluster: Cluster) -> bytes:
+    keys = _without_none(msgspec.to_builtins(cluster))
+    try:
+        msgspec.convert(keys, Cluster).check()
+    except msgspec.ValidationError as error:
+        raise BadInput(f"not a valid cluster: {error}") from None
+    return msgspec.toml.encode(keys)
+
+
+def _without_none(value: object) -> object:
+    """TOML has no null."""
+    if isinstance(value, dict):
+        return {key: _without_none(item) for key, item in value.items() if item is not None}
+    return [_without_none(item) for item in value] if isinstance(value, list) else value
+
+
+def _place(prefix: str, hosts: int | Sequence[str]) -> list[tuple[str, str]]:
+    hosts = ["127.0.0.1"] * hosts if isinstance(hosts, int) else hosts
+    return [(f"{prefix}{number}", host) for number, host in enumerate(hosts, 1)]
+
+
+def _found(folder: Path, cluster: Cluster) -> Site:
+    text = _as_toml(cluster)
+    for name in (config.FILE_NAME, "secrets", "data"):
+        if (folder / name).exists():
+            raise Conflict(f"{folder / name} exists already: `init` needs a new folder")
+    files.make_folder(folder)
+    files.write_atomic(folder / config.FILE_NAME, text)
+    site = Site(folder)
+    try:
+        credentials.create(site)
+    except BaseException:
+        # Half a cluster would only make the next `init` refuse.
+        (folder / config.FILE_NAME).unlink()
+        shutil.rmtree(site.secrets, ignore_errors=True)
+        raise
+    return site
