@@ -1,0 +1,85 @@
+"""`carousel worker`."""
+
+import socket
+import tempfile
+import time
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from carousel import units
+from carousel.cli import common
+from carousel.errors import BadInput
+
+CACHE_SHARE = 0.1  # of the scratch space, unless --cache says otherwise
+MAX_SLOTS = 100_000
+
+
+def _option(metavar: str, text: str, default: str) -> typer.models.OptionInfo:
+    option: typer.models.OptionInfo = typer.Option(metavar=metavar, help=text, show_default=default)
+    return option
+
+
+def worker(
+    cluster: common.ClusterOption = common.DEFAULT_CLUSTER,
+    pool: Annotated[str | None, _option("NAME", "The pool to join.", "the only pool")] = None,
+    slots: Annotated[
+        int | None,
+        typer.Option(min=1, max=MAX_SLOTS, help="Tasks at a time.", show_default="one a core"),
+    ] = None,
+    name: Annotated[str | None, _option("HOST", "Its name in `status`.", "the host's")] = None,
+    scratch: Annotated[
+        Path | None, _option("DIR", "Where tasks get their folders.", "$TMPDIR")
+    ] = None,
+    cores: Annotated[
+        int | None, typer.Option(min=1, help="Cores for tasks.", show_default="all it may use")
+    ] = None,
+    memory: Annotated[str | None, _option("SIZE", "Memory for tasks.", "all it may use")] = None,
+    scratch_size: Annotated[
+        str | None, _option("SIZE", "Disk for tasks and the cache.", "what is free")
+    ] = None,
+    cache: Annotated[
+        str | None, _option("SIZE", "Disk for shared inputs.", "a tenth of the scratch")
+    ] = None,
+    deadline: Annotated[
+        str | None, _option("DURATION", "Hand back all work after this long.", "never")
+    ] = None,
+    idle_timeout: Annotated[
+        str | None, _option("DURATION", "Leave after this long without work.", "never")
+    ] = None,
+    journal: common.JournalOption = None,
+) -> None:
+    """Run tasks. A worker only dials out and needs no root, so any batch job can be one.
+
+    USR1 drains it: it finishes what runs, then leaves. TERM hands its work back at once.
+    """
+    from carousel.config import Site
+    from carousel.net import process
+    from carousel.protocol.worker import Resources
+    from carousel.worker import machine, pilot
+    from carousel.worker.node import Offer
+
+    site, scratch = Site(cluster), scratch or Path(tempfile.gettempdir())
+    if pool is None and len(site.cluster.pools) > 1:
+        raise BadInput(f"choose a pool with --pool: {', '.join(site.cluster.pools)}")
+    disk_bytes = units.parse_size(scratch_size) if scratch_size else machine.free_bytes(scratch)
+    cache_bytes = units.parse_size(cache) if cache else int(disk_bytes * CACHE_SHARE)
+    if cache_bytes >= disk_bytes:
+        raise BadInput(f"the cache leaves tasks none of the {units.size(disk_bytes)} of scratch")
+    cores = cores or machine.cores()
+    memory_bytes = units.parse_size(memory) if memory else machine.memory_bytes()
+    offer = Offer(
+        host=name or socket.gethostname(),
+        pool=pool or site.cluster.pools[0],
+        slots=slots or cores,
+        resources=Resources(cores, memory_bytes, disk_bytes - cache_bytes),
+        deadline=time.monotonic() + units.parse_duration(deadline) if deadline else None,
+    )
+    idle_timeout_s = units.parse_duration(idle_timeout) if idle_timeout else None
+    settings = pilot.Settings(offer, scratch, cache_bytes, idle_timeout_s, journal)
+    process.run(offer.host, pilot.run(site, settings))
+
+
+def register(app: typer.Typer) -> None:
+    app.command(rich_help_panel=common.NODES)(worker)

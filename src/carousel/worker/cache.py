@@ -1,0 +1,76 @@
+"""Inputs that many tasks read, fetched once."""
+
+import asyncio
+from collections import OrderedDict
+from collections.abc import AsyncIterator, Awaitable, Callable
+from contextlib import asynccontextmanager
+from dataclasses import dataclass, field
+from typing import Generic, TypeVar
+
+from carousel.protocol.worker import Input
+
+T = TypeVar("T")
+
+
+@dataclass(slots=True)
+class _Entry(Generic[T]):
+    size: int
+    users: int = 0
+    value: T | None = None
+    loading: asyncio.Lock = field(default_factory=asyncio.Lock)
+
+
+class Cache(Generic[T]):
+    """The least recently used go first, never while in use. A file's bytes never change, so its
+    id is the key, and a copy that is staged again is still a hit.
+    """
+
+    def __init__(self, limit_bytes: int, evict: Callable[[T], None]) -> None:
+        self._limit_bytes, self._evict = limit_bytes, evict
+        self._entries: OrderedDict[int, _Entry[T]] = OrderedDict()
+        self.size_bytes = 0
+
+    @asynccontextmanager
+    async def hold(
+        self, wanted: Input, load: Callable[[], Awaitable[T]]
+    ) -> AsyncIterator[T | None]:
+        """Yields None for a file that is not shared or has no room: fetch that one yourself."""
+        entry = self._entries.get(wanted.file)
+        if entry is None:
+            if not wanted.shared or not self._make_room(wanted.size):
+                yield None
+                return
+            entry = self._entries[wanted.file] = _Entry(wanted.size)
+            self.size_bytes += wanted.size
+        self._entries.move_to_end(wanted.file)
+        entry.users += 1
+        try:
+            # If the first user fails or is cancelled, the next one loads the file.
+            async with entry.loading:
+                if entry.value is None:
+                    entry.value = await load()
+            yield entry.value
+        finally:
+            entry.users -= 1
+            if entry.value is None and not entry.users:
+                self._drop(wanted.file)
+
+    def _make_room(self, size: int) -> bool:
+        excess, victims = self.size_bytes + size - self._limit_bytes, []
+        for file, entry in self._entries.items():
+            if excess <= 0:
+                break
+            if not entry.users:
+                victims.append(file)
+                excess -= entry.size
+        if excess > 0:
+            return False
+        for file in victims:
+            self._drop(file)
+        return True
+
+    def _drop(self, file: int) -> None:
+        entry = self._entries.pop(file)
+        self.size_bytes -= entry.size
+        if entry.value is not None:
+            self._evict(entry.value)

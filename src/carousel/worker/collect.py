@@ -1,0 +1,51 @@
+"""Turns what a command left in its output folder into the task's one output."""
+
+import os
+import stat
+from pathlib import Path
+
+from carousel.worker.job import NoResult
+
+MAX_OUTPUT_FILES = 10_000
+MAX_NAMES_BYTES = 1 << 20  # the names go into the catalog
+
+
+def collect(folder: Path, required: list[str], log_tail: str) -> list[str]:
+    """The files' names, in order. Raises NoResult, as the task's own failure, for a bad output."""
+    try:
+        sizes = _list(folder, log_tail)
+        for name in required:
+            if not sizes.get(name):
+                state = "empty" if name in sizes else "missing"
+                raise _failure(f"required output {state}", name, log_tail)
+        return sorted(sizes)
+    except (PermissionError, FileNotFoundError) as error:
+        raise _failure("output cannot be read", str(error), log_tail) from error
+
+
+def _failure(cause: str, detail: str, log_tail: str) -> NoResult:
+    return NoResult("failed", cause, f"{log_tail}\n{cause}: {detail!r}".lstrip("\n"))
+
+
+def _list(folder: Path, log_tail: str) -> dict[str, int]:
+    """Links are refused: one could carry off any file that the worker can read."""
+    sizes: dict[str, int] = {}
+    names_bytes, pending = 0, [folder]
+    while pending:
+        path = pending.pop()
+        info, name = path.lstat(), str(path.relative_to(folder))
+        if stat.S_ISDIR(info.st_mode):
+            pending += path.iterdir()
+            continue
+        if not stat.S_ISREG(info.st_mode) or path == folder:
+            raise _failure("output is not a regular file", name, log_tail)
+        if name.encode(errors="replace") != os.fsencode(name):
+            raise _failure("output name is not UTF-8", name, log_tail)
+        if not os.access(path, os.R_OK):
+            raise _failure("output cannot be read", name, log_tail)
+        sizes[name] = info.st_size
+        names_bytes += len(name)
+        if len(sizes) > MAX_OUTPUT_FILES or names_bytes > MAX_NAMES_BYTES:
+            limits = f"at most {MAX_OUTPUT_FILES} files, with {MAX_NAMES_BYTES} bytes of names"
+            raise _failure("too many output files", limits, log_tail)
+    return sizes

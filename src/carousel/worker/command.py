@@ -1,0 +1,169 @@
+"""Runs a campaign's real command: a fresh folder, its inputs on disk, no shell."""
+
+import asyncio
+import errno
+import shutil
+import signal
+import tempfile
+from collections.abc import Mapping
+from functools import partial
+from pathlib import Path
+
+import msgspec
+
+from carousel.errors import BadInput
+from carousel.protocol.worker import Input
+from carousel.storage.client import StorageClient
+from carousel.worker.cache import Cache
+from carousel.worker.collect import collect
+from carousel.worker.inputs import fetch_each
+from carousel.worker.job import INPUT_PATIENCE_S, Job, NoResult, Output
+from carousel.worker.processes import Answer, Order, Processes
+from carousel.worker.template import Invocation, Template, Values
+from carousel.worker.threads import in_thread
+from carousel.worker.warden import remove_tree
+
+# The command could not start for want of something on this machine, whatever the task.
+MACHINE_ERRORS = {errno.ENOMEM, errno.EAGAIN, errno.ENOSPC, errno.EDQUOT, errno.EMFILE}
+MACHINE_ERRORS |= {errno.ENFILE, errno.EIO, errno.EROFS}
+
+
+class CommandRunner:
+    """An attempt's folder holds `in/N/NAME`, `inputs.json`, `work` (its start) and `out`."""
+
+    def __init__(self, scratch: Path, cache_bytes: int, environment: Mapping[str, str]) -> None:
+        try:
+            scratch.mkdir(parents=True, exist_ok=True)
+            self._root = Path(tempfile.mkdtemp(prefix="carousel-", dir=scratch.resolve()))
+        except OSError as error:
+            raise BadInput(f"cannot use {scratch} for scratch: {error.strerror}") from error
+        self._environment = dict(environment)
+        self._cache: Cache[Path] = Cache(cache_bytes, lambda path: path.unlink(missing_ok=True))
+        self._processes = Processes(self._root)
+        self._removals: set[asyncio.Future[None]] = set()
+
+    async def run(self, job: Job, storage: StorageClient) -> Output:
+        folder, stored = self._folder(job), None
+        try:
+            names = await self._produce(job, storage)
+            store = partial(storage.store_files, job.key, folder / "out", names)
+            stored = await store()
+        except BadInput as error:
+            raise NoResult("failed", "bad command", str(error)) from error
+        finally:
+            if stored is None:
+                await in_thread(lambda: remove_tree(folder))
+        return Output(stored, store, partial(self._discard, folder))
+
+    def _discard(self, folder: Path) -> None:
+        removal = asyncio.get_running_loop().run_in_executor(None, remove_tree, folder)
+        self._removals.add(removal)
+        removal.add_done_callback(self._removals.discard)
+
+    async def close(self) -> None:
+        await asyncio.gather(*self._removals)
+        await self._processes.close()
+
+    def _folder(self, job: Job) -> Path:
+        return self._root / str(job.attempt.attempt)
+
+    async def _produce(self, job: Job, storage: StorageClient) -> list[str]:
+        folder, inputs = self._folder(job), job.attempt.inputs
+        template = Template(job.payload.command, job.payload.required_outputs)
+        values = Values(
+            campaign=job.payload.name,
+            task=job.attempt.name,
+            attempt=job.attempt.attempt,
+            input_name=inputs[0].path,
+            inputs=[
+                folder / "in" / str(place) / template.file_name(wanted.path)
+                for place, wanted in enumerate(inputs)
+            ],
+            inputs_file=folder / "inputs.json",
+            output=folder / "out",
+        )
+        call = template.fill(values)
+        await in_thread(lambda: _lay_out(folder, inputs, values))
+        await fetch_each(
+            len(inputs), lambda place: self._fetch(inputs[place], values.inputs[place], storage)
+        )
+        answer = await self._processes.run(self._order(job, call, values))
+        _judge(answer)
+
+        def finish() -> list[str]:
+            remove_tree(folder / "in")
+            remove_tree(folder / "work")
+            return collect(values.output, call.required, answer.tail)
+
+        return await in_thread(finish)
+
+    async def _fetch(self, wanted: Input, path: Path, storage: StorageClient) -> None:
+        async def load() -> Path:
+            await storage.fetch_to(wanted, path, INPUT_PATIENCE_S)
+            return path.rename(self._root / f"cached-{wanted.file}")
+
+        async with self._cache.hold(wanted, load) as cached:
+            if cached is None:
+                await storage.fetch_to(wanted, path, INPUT_PATIENCE_S)
+            else:
+                # A copy rather than a link: a command may write to its inputs.
+                await in_thread(lambda: shutil.copyfile(cached, path))
+
+    def _order(self, job: Job, call: Invocation, values: Values) -> Order:
+        work = str(self._folder(job) / "work")
+        stdout = None if call.stdout is None else values.output / call.stdout
+        if stdout is not None and stdout.parent != values.output:
+            stdout.parent.mkdir(parents=True)
+        ours = {
+            "CAROUSEL_CAMPAIGN": values.campaign,
+            "CAROUSEL_REVISION": str(job.attempt.revision),
+            "CAROUSEL_TASK": values.task,
+            "CAROUSEL_ATTEMPT": str(values.attempt),
+            "CAROUSEL_INPUT": str(values.inputs[0]),
+            "CAROUSEL_INPUTS_FILE": str(values.inputs_file),
+            "CAROUSEL_OUTPUT": str(values.output),
+        }
+        return Order(
+            argv=call.argv,
+            cwd=work,
+            env=self._environment | {"PWD": work, "TMPDIR": work} | job.payload.env | ours,
+            stdin=call.stdin,
+            stdout=None if stdout is None else str(stdout),
+            time_limit_s=job.payload.time_limit_s,
+        )
+
+
+def payload_environment(environment: Mapping[str, str], token: str) -> dict[str, str]:
+    """The pilot's environment, less whatever leads to the cluster's secrets."""
+    return {
+        name: value
+        for name, value in environment.items()
+        if not name.startswith("CAROUSEL_") and token not in value
+    }
+
+
+def _lay_out(folder: Path, inputs: list[Input], values: Values) -> None:
+    # A site's cleaner may have removed an idle worker's empty folder.
+    folder.parent.mkdir(mode=0o700, exist_ok=True)
+    for path in (folder, folder / "in", folder / "work", values.output):
+        path.mkdir()
+    for path in values.inputs:
+        path.parent.mkdir()
+    listing = [
+        {"name": wanted.path, "path": str(path), "size": wanted.size}
+        for wanted, path in zip(inputs, values.inputs, strict=True)
+    ]
+    values.inputs_file.write_bytes(msgspec.json.encode(listing))
+
+
+def _judge(answer: Answer) -> None:
+    if answer.errno is not None:
+        cause = f"cannot start: {errno.errorcode.get(answer.errno, 'bad argument')}"
+        raise NoResult("worker" if answer.errno in MACHINE_ERRORS else "failed", cause, answer.tail)
+    if answer.status is None:
+        raise NoResult("failed", "time limit", answer.tail)
+    if answer.status < 0:
+        cause = f"signal {-answer.status} ({signal.strsignal(-answer.status)})"
+        raise NoResult("failed", cause, answer.tail)
+    if answer.status:
+        raise NoResult("failed", f"exit {answer.status}", answer.tail)

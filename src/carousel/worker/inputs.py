@@ -1,0 +1,32 @@
+"""Fetching all the inputs of an attempt, a few at a time."""
+
+import asyncio
+from collections.abc import Awaitable, Callable
+
+from carousel.errors import CarouselError
+from carousel.worker.job import NoResult
+from carousel.worker.threads import to_the_end
+
+PARALLEL_FETCHES = 16
+
+
+async def fetch_each(count: int, fetch: Callable[[int], Awaitable[None]]) -> None:
+    """Call `fetch` with each place below `count`. The first failure stops the others."""
+    places = iter(range(count))
+
+    async def lane() -> None:
+        try:
+            for place in places:
+                await fetch(place)
+        except CarouselError as error:
+            raise NoResult("input", f"input {error.code}", str(error)) from error
+
+    if count == 1:
+        await lane()
+        return
+    lanes = [asyncio.create_task(lane()) for _ in range(min(count, PARALLEL_FETCHES))]
+    try:
+        await asyncio.gather(*lanes)
+    finally:
+        if stopped := [task for task in lanes if task.cancel()]:
+            await to_the_end(asyncio.gather(*stopped, return_exceptions=True))

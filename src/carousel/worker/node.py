@@ -1,0 +1,357 @@
+"""One worker: its slots, its queue of waiting attempts, and its results until their verdicts.
+
+Its event log has these rows, where `t` is the wall clock, which nothing else here reads:
+
+    "start", t, attempt, campaign, task, copies     before the leader hears of it
+    "end", t, attempt, outcome                      the slot is free; `result`, `lost` or an Ended's
+    "verdict", t, attempt, verdict                  `accepted`, `refused` or `stale`
+"""
+
+import asyncio
+import logging
+import secrets
+import time
+from collections import OrderedDict
+from collections.abc import Coroutine, Iterable
+from dataclasses import dataclass, field
+from typing import Any
+
+from msgspec.structs import astuple
+
+from carousel.config import Site
+from carousel.errors import CarouselError, TooLarge
+from carousel.eventlog import EventLog
+from carousel.net.link import LeaderLink
+from carousel.protocol.base import Message
+from carousel.protocol.storage import Directory
+from carousel.protocol.worker import (
+    Assign,
+    Attempt,
+    Cancel,
+    Ended,
+    Held,
+    Payload,
+    Report,
+    Resources,
+    Result,
+    Verdicts,
+    WorkerHello,
+)
+from carousel.storage.client import StorageClient
+from carousel.worker.job import Job, NoResult, Output, Runner
+
+# Past this many results without a verdict, nothing more starts, so that scratch stays bounded.
+KEPT_RESULTS_PER_SLOT = 16
+KEPT_RESULTS_AT_LEAST = 1_000
+FIRST_STALE_PAUSE_S = 0.01
+LAST_STALE_PAUSE_S = 1.0
+
+log = logging.getLogger(__name__)
+
+
+@dataclass(frozen=True, slots=True)
+class Offer:
+    """What a worker brings to its pool."""
+
+    host: str
+    pool: str
+    slots: int
+    resources: Resources = field(default_factory=Resources)
+    deadline: float | None = None  # on the monotonic clock
+
+
+@dataclass(slots=True)
+class _Running:
+    job: Job
+    task: asyncio.Task[Output]
+    stopped: NoResult | None = None
+
+
+@dataclass(slots=True)
+class _Kept:
+    job: Job
+    seconds: float
+    output: Output
+    storing: asyncio.Task[None] | None = None  # again, after a stale verdict
+    pause_s: float = 0.0
+
+
+class Worker:
+    """An attempt is waiting, then running, then either ended or kept until its verdict.
+
+    Several workers of one process may share `storage`, which they leave open.
+    """
+
+    def __init__(
+        self, site: Site, offer: Offer, runner: Runner, storage: StorageClient, events: EventLog
+    ) -> None:
+        self.offer = offer
+        self.draining = False
+        self.changed = asyncio.Event()  # set whenever an attempt comes or goes
+        self._runner, self._storage, self._events = runner, storage, events
+        self._id = f"{offer.host}-{secrets.token_hex(6)}"
+        self._link = LeaderLink(site, "worker", self._hello, self._receive)
+        self._payloads: dict[tuple[int, int], Payload] = {}
+        self._waiting: OrderedDict[int, Job] = OrderedDict()
+        self._running: dict[int, _Running] = {}
+        self._kept: dict[int, _Kept] = {}
+        self._untold: list[Ended] = []  # ended while there was no leader
+        self._used = (0, 0, 0)  # as in Resources
+        self._most_kept = max(KEPT_RESULTS_AT_LEAST, KEPT_RESULTS_PER_SLOT * offer.slots)
+        self._report: Report | None = None
+        self._closed = False
+        self._tasks: set[asyncio.Task[Any]] = set()
+        self._bug: asyncio.Future[None] = asyncio.get_running_loop().create_future()
+        self._run_s: dict[int, float] = {}  # by campaign: its last run here that gave a result
+
+    @property
+    def idle(self) -> bool:
+        return not (self._waiting or self._running or self._kept)
+
+    async def run(self) -> None:
+        """Until cancelled. Then whatever still runs is lost, with no word to the leader."""
+        link = self._spawn(self._link.run())
+        try:
+            await self._bug
+        finally:
+            self._closed = True
+            link.cancel()
+            for attempt in self._running:
+                self._events.add("end", time.time(), attempt, "lost")
+            for task in self._tasks:
+                task.cancel()
+            await asyncio.gather(*self._tasks, return_exceptions=True)
+            for attempt in list(self._kept):
+                self._forget(attempt)
+
+    def drain(self) -> None:
+        """Take no more work, and hand back what has not started."""
+        self.draining = self._next_report().draining = True
+        self._stop(list(self._waiting), NoResult("returned"))
+        self.changed.set()
+
+    def hand_back(self) -> None:
+        """Drain, and stop what runs. Results still wait for their verdicts."""
+        self.drain()
+        self._stop(list(self._running), NoResult("returned"))
+
+    async def flush(self) -> None:
+        self._send_report()
+        await self._link.flush()
+
+    def may_start(self, job: Job) -> bool:
+        needs, limits = astuple(job.payload.resources), astuple(self.offer.resources)
+        return not any(needs) or all(
+            not limit or used + need <= limit
+            for used, need, limit in zip(self._used, needs, limits, strict=True)
+        )
+
+    def _spawn(self, work: Coroutine[Any, Any, Any]) -> asyncio.Task[Any]:
+        task = asyncio.create_task(work)
+        self._tasks.add(task)
+        task.add_done_callback(self._joined)
+        return task
+
+    def _joined(self, task: asyncio.Task[Any]) -> None:
+        self._tasks.discard(task)
+        error = None if task.cancelled() else task.exception()
+        if error and not isinstance(error, NoResult) and not self._bug.done():
+            self._bug.set_exception(error)
+
+    def _hello(self) -> WorkerHello:
+        now = time.monotonic()
+        untold = self._untold + (self._report.ended if self._report else [])
+        self._untold, self._report = [], None
+        jobs = [*self._waiting.values()]
+        jobs += (held.job for held in self._running.values())
+        jobs += (held.job for held in self._kept.values())
+        attempts = [
+            Held(*_names(job.attempt), -1 if job.started is None else now - job.started)
+            for job in jobs
+        ]
+        # Named in the hello, so that a failure during a failover still counts.
+        attempts += (Held(*astuple(ended)[:5]) for ended in untold)
+        results = [_result(kept) for kept in self._kept.values() if not kept.storing]
+        self._link.send(Report([], results, untold, self.draining))
+        offer = self.offer
+        left_s = None if offer.deadline is None else offer.deadline - now
+        place = (offer.host, offer.pool, offer.slots, offer.resources)
+        return WorkerHello(self._id, *place, attempts, left_s, self.draining)
+
+    def _receive(self, message: Message) -> None:
+        if self._closed:
+            return
+        match message:
+            case Assign():
+                for attempt in message.attempts:
+                    self._accept(attempt)
+            case Verdicts():
+                self._hear(message)
+            case Cancel():
+                named = message.attempts
+                wanted = self._waiting.keys() & named if message.only_waiting else named
+                self._stop(wanted, NoResult("cancelled"))
+            case Payload():
+                self._payloads[message.campaign, message.revision] = message
+            case Directory():
+                self._storage.update(message)
+        self._fill()
+
+    def _accept(self, attempt: Attempt) -> None:
+        number = attempt.attempt
+        if number in self._waiting or number in self._running or number in self._kept:
+            return
+        payload = self._payloads.get((attempt.campaign, attempt.revision))
+        if self.draining:
+            self._end(attempt, 0, NoResult("returned"))
+        elif payload is None:
+            self._end(attempt, 0, NoResult("returned", "the leader sent no command"))
+        elif not _within(payload.resources, self.offer.resources):
+            self._end(attempt, 0, NoResult("worker", "the task needs more than the worker has"))
+        else:
+            self._waiting[number] = Job(attempt, payload)
+
+    def _stop(self, attempts: Iterable[int], why: NoResult) -> None:
+        for number in attempts:
+            if job := self._waiting.pop(number, None):
+                self._end(job.attempt, 0, why)
+            elif (running := self._running.get(number)) and not running.stopped:
+                running.stopped = why
+                running.task.cancel()
+
+    def _fill(self) -> None:
+        self.changed.set()
+        while self._waiting and len(self._running) < self.offer.slots:
+            job = next(iter(self._waiting.values()))
+            if len(self._kept) >= self._most_kept or not self.may_start(job):
+                return
+            attempt, deadline = job.attempt, self.offer.deadline
+            if deadline and time.monotonic() + self._run_s.get(attempt.campaign, 0) > deadline:
+                log.info("draining: the next task would not finish by the deadline")
+                self.drain()
+                return
+            del self._waiting[attempt.attempt]
+            self._start(job)
+
+    def _start(self, job: Job) -> None:
+        attempt = job.attempt
+        copies = [wanted.copy for wanted in attempt.inputs]
+        self._events.add("start", time.time(), *_names(attempt)[:3], copies)
+        job.started = time.monotonic()
+        self._take(job.payload.resources, 1)
+        running = _Running(job, self._spawn(self._attempt(job)))
+        running.task.add_done_callback(lambda _: self._finished(running))
+        self._running[attempt.attempt] = running
+        self._next_report().started.append(attempt.attempt)
+
+    def _take(self, needs: Resources, sign: int) -> None:
+        cores, memory_bytes, scratch_bytes = self._used
+        self._used = (
+            cores + sign * needs.cores,
+            memory_bytes + sign * needs.memory_bytes,
+            scratch_bytes + sign * needs.scratch_bytes,
+        )
+
+    async def _attempt(self, job: Job) -> Output:
+        try:
+            return await self._runner.run(job, self._storage)
+        except (CarouselError, OSError) as error:
+            raise _blame(error) from error
+
+    def _finished(self, running: _Running) -> None:
+        job, task = running.job, running.task
+        stopped = running.stopped or NoResult("returned")
+        why = stopped if task.cancelled() else task.exception()
+        if self._closed or not isinstance(why, NoResult | None):
+            return
+        number, seconds = job.attempt.attempt, time.monotonic() - (job.started or 0)
+        del self._running[number]
+        self._take(job.payload.resources, -1)
+        self._events.add("end", time.time(), number, why.outcome if why else "result")
+        if why:
+            self._end(job.attempt, seconds, why)
+        else:
+            self._run_s[job.attempt.campaign] = seconds
+            kept = self._kept[number] = _Kept(job, seconds, task.result())
+            self._next_report().results.append(_result(kept))
+        self._fill()
+
+    def _end(self, attempt: Attempt, seconds: float, why: NoResult) -> None:
+        if why.outcome in ("input", "worker"):
+            log.warning("attempt %d: %s: %s", attempt.attempt, why.cause, why.log_tail)
+        ended = Ended(*_names(attempt), seconds, why.outcome, why.cause, why.log_tail)
+        self._next_report().ended.append(ended)
+
+    def _hear(self, verdicts: Verdicts) -> None:
+        now = time.time()
+        for verdict, numbers in (("accepted", verdicts.accepted), ("refused", verdicts.refused)):
+            for number in numbers:
+                self._events.add("verdict", now, number, verdict)
+                self._forget(number)
+        for number in verdicts.stale:
+            self._events.add("verdict", now, number, "stale")
+            if (kept := self._kept.get(number)) and not kept.storing:
+                kept.storing = self._spawn(self._store_again(kept))
+
+    def _forget(self, number: int) -> None:
+        if kept := self._kept.pop(number, None):
+            if kept.storing:
+                kept.storing.cancel()
+            if kept.output.discard:
+                kept.output.discard()
+
+    async def _store_again(self, kept: _Kept) -> None:
+        # The leader may not have met a restarted node yet, and would say stale again at once.
+        await asyncio.sleep(kept.pause_s)
+        kept.pause_s = min(max(2 * kept.pause_s, FIRST_STALE_PAUSE_S), LAST_STALE_PAUSE_S)
+        output, why = kept.output, NoResult("worker", "the output changed on the worker's disk")
+        try:
+            stored = await output.store_again(output.stored.receipts)
+        except (CarouselError, OSError) as error:
+            stored, why = None, _blame(error)
+        kept.storing = None
+        if stored and stored.sha256 == output.stored.sha256:
+            output.stored = stored
+            self._next_report().results.append(_result(kept))
+        else:
+            self._forget(kept.job.attempt.attempt)
+            self._end(kept.job.attempt, kept.seconds, why)
+            self._fill()
+
+    def _next_report(self) -> Report:
+        if self._report is None:
+            self._report = Report()
+            asyncio.get_running_loop().call_soon(self._send_report)
+        return self._report
+
+    def _send_report(self) -> None:
+        report, self._report = self._report, None
+        if report is None or self._closed:
+            return
+        if self._link.connected:
+            self._events.flush()
+            report.draining = self.draining
+            self._link.send(report)
+        else:
+            self._untold += report.ended
+
+
+def _names(attempt: Attempt) -> tuple[int, int, int, int]:
+    return attempt.attempt, attempt.campaign, attempt.task, attempt.revision
+
+
+def _result(kept: _Kept) -> Result:
+    return Result(*_names(kept.job.attempt), kept.seconds, *astuple(kept.output.stored))
+
+
+def _within(needs: Resources, limits: Resources) -> bool:
+    return not any(
+        0 < limit < need for need, limit in zip(astuple(needs), astuple(limits), strict=True)
+    )
+
+
+def _blame(error: CarouselError | OSError) -> NoResult:
+    if isinstance(error, TooLarge):
+        return NoResult("failed", "output too large", str(error))
+    cause = error.code if isinstance(error, CarouselError) else error.strerror or str(error)
+    return NoResult("worker", cause, str(error))

@@ -1,0 +1,110 @@
+"""A worker as a process of its own: its deadline, its idle timeout and its signals."""
+
+import asyncio
+import contextlib
+import logging
+import os
+import signal
+import time
+from dataclasses import dataclass
+from pathlib import Path
+
+from carousel.config import Site
+from carousel.errors import BadInput
+from carousel.eventlog import EventLog
+from carousel.net import security
+from carousel.storage.client import StorageClient
+from carousel.worker.command import CommandRunner, payload_environment
+from carousel.worker.node import Offer, Worker
+
+# Slurm kills 30 s after TERM. In this time the commands die and the last verdicts arrive.
+LEAVE_S = 5.0
+
+log = logging.getLogger(__name__)
+
+
+@dataclass(frozen=True, slots=True)
+class Settings:
+    offer: Offer
+    scratch: Path
+    cache_bytes: int
+    idle_timeout_s: float | None = None
+    journal: Path | None = None
+
+
+async def run(site: Site, settings: Settings) -> None:
+    """Returns once drained, idle or at the deadline. If cancelled, hands its work back first."""
+    offer = settings.offer
+    if offer.pool not in site.cluster.pools:
+        pools = ", ".join(site.cluster.pools)
+        raise BadInput(f"the cluster has no pool named {offer.pool!r}; its pools are {pools}")
+    environment = payload_environment(os.environ, security.token(site, "worker"))
+    async with contextlib.AsyncExitStack() as stack:
+        runner = CommandRunner(settings.scratch, settings.cache_bytes, environment)
+        stack.push_async_callback(runner.close)
+        storage = StorageClient(site, "worker")
+        stack.push_async_callback(storage.close)
+        events = EventLog(settings.journal, f"worker-{offer.pool}")
+        stack.callback(events.close)
+        worker = Worker(site, offer, runner, storage, events)
+        asyncio.get_running_loop().add_signal_handler(signal.SIGUSR1, worker.drain)
+        await serve(worker, settings.idle_timeout_s)
+
+
+async def serve(worker: Worker, idle_timeout_s: float | None = None) -> None:
+    working = asyncio.create_task(worker.run())
+    watching = asyncio.create_task(_until_time_to_leave(worker, idle_timeout_s))
+    try:
+        await asyncio.wait([working, watching], return_when=asyncio.FIRST_COMPLETED)
+    finally:
+        watching.cancel()
+        try:
+            if not working.done():
+                await _leave(worker)
+        finally:
+            working.cancel()
+            await asyncio.wait([working])
+    if not working.cancelled():
+        working.result()
+
+
+async def _until_time_to_leave(worker: Worker, idle_timeout_s: float | None) -> None:
+    deadline = worker.offer.deadline
+    left_s = None if deadline is None else deadline - time.monotonic()
+    try:
+        async with asyncio.timeout(left_s):
+            while not (worker.draining and worker.idle):
+                await _until_busy(worker, idle_timeout_s)
+                await _until_idle(worker)
+    except TimeoutError:
+        log.info("leaving: the deadline has come")
+
+
+async def _until_busy(worker: Worker, idle_timeout_s: float | None) -> None:
+    try:
+        async with asyncio.timeout(idle_timeout_s):
+            while worker.idle and not worker.draining:
+                await _change(worker)
+    except TimeoutError:
+        log.info("leaving: no work for %g s", idle_timeout_s)
+        worker.drain()
+
+
+async def _until_idle(worker: Worker) -> None:
+    while not worker.idle:
+        await _change(worker)
+
+
+async def _change(worker: Worker) -> None:
+    worker.changed.clear()
+    await worker.changed.wait()
+
+
+async def _leave(worker: Worker) -> None:
+    worker.hand_back()
+    try:
+        async with asyncio.timeout(LEAVE_S):
+            await _until_idle(worker)
+            await worker.flush()
+    except TimeoutError:
+        log.warning("leaving with results that have no verdict; their tasks will run again")
