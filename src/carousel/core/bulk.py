@@ -83,12 +83,11 @@ class TaskBatch:
     def inputs_of(self, tasks: NDArray[Any]) -> NDArray[np.int32]:
         """The inputs of these tasks, one task's after another's."""
         if len(self.inputs) == self.count:
-            return self.inputs[tasks]
+            return self.inputs.take(tasks)
         starts = self.offsets[tasks]
         counts = self.offsets[tasks + 1] - starts
         shift = np.repeat(starts - (np.cumsum(counts) - counts), counts)
-        rows: NDArray[np.int64] = shift + np.arange(len(shift))
-        return self.inputs[rows]
+        return self.inputs.take(shift + np.arange(len(shift)))
 
 
 Bulk = FileBatch | TaskBatch

@@ -35,6 +35,7 @@ class Facts(msgspec.Struct):
     commands: list[list[str]]  # revision 1 is the first
     counts: list[int]  # of tasks, by TaskState
     input_bytes: int  # summed over tasks
+    revision_floors: list[int] = []  # the first attempt of revision 2, 3 and so on
     phase: Phase = Phase.QUEUED
     settled: bool = False
     paused: bool = False

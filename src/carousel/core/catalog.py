@@ -154,12 +154,13 @@ class Catalog:
         _decided(campaign, record, record.phase.name.lower())
         if campaign.active == was_active:
             return None
+        facts.floor = max(facts.floor, record.floor)
         if campaign.active:
             self._claim(campaign.claimed_inputs())
             return None
         if facts.settled:
             facts.spans[-1] = (facts.spans[-1][0], record.at)
-        facts.settled, facts.floor = False, max(facts.floor, record.floor)
+        facts.settled = False
         return self._unclaim(campaign.claimed_inputs())
 
     def _settled(self, record: r.Settled) -> None:
@@ -179,6 +180,7 @@ class Catalog:
             _decided(campaign, record, f"priority set to {record.priority}")
         if record.command is not None:
             campaign.facts.commands.append(record.command)
+            campaign.facts.revision_floors.append(record.floor)
             _decided(campaign, record, f"command replaced by revision {campaign.revision}")
 
     def _tasks_changed(self, record: r.TasksChanged) -> Unclaimed | None:
@@ -199,8 +201,10 @@ class Catalog:
             campaign.failures[tasks] = 0
         elif state == TaskState.DEFERRED:
             campaign.flags[tasks] |= np.uint8(TaskFlag.WAS_DEFERRED)
-        if state in (TaskState.DEFERRED, TaskState.ABANDONED):
-            campaign.attempt[tasks] = record.floor
+        if state != TaskState.SUPERSEDED:
+            campaign.attempt[tasks[(before > LAST_CLAIMING) | (state > LAST_CLAIMING)]] = (
+                record.floor
+            )
         _decided(campaign, record, f"{len(tasks):,} tasks {state.name.lower()}: {record.reason}")
         if not campaign.active:
             return None

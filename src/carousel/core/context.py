@@ -27,6 +27,7 @@ class LiveNode:
 
     facts: Node
     peer: Peer | None = None
+    last_peer: Peer = -1
     away_since: float = 0.0  # while `peer` is None
     granted_bytes: int = 0  # the share that the node is known to have in force
     usable_bytes: int = 0  # what may be placed on it: 0 while it is away or draining
@@ -36,8 +37,12 @@ class LiveNode:
     output_full: bool = False
 
     @property
+    def accepting(self) -> bool:
+        return self.peer is not None and not self.facts.draining
+
+    @property
     def writable(self) -> bool:
-        return self.peer is not None and not self.output_full and not self.facts.draining
+        return self.accepting and not self.output_full
 
 
 class Part(Protocol):
@@ -49,7 +54,7 @@ class Part(Protocol):
         """
 
     def gone(self, peer: Peer) -> None:
-        """The connection has closed, or its node has opened a newer one."""
+        """The connection has closed or been replaced. `Context.node_at` still has it."""
 
     def applied(self, record: r.Record, unclaimed: Unclaimed) -> None:
         """Called from within `Context.record`, whoever made the record."""
@@ -87,11 +92,11 @@ class Context:
         self.catalog, self.settings, self.epoch = catalog, settings, epoch
         self.now = self.started_at = now
         self.ready = Ready()
-        self.parts: list[Part] = []
+        self.observers: list[Callable[[r.Record, Unclaimed], None]] = []
         self.nodes: list[LiveNode] = []  # by node id
         self.node_at: dict[Peer, LiveNode] = {}
         self.next_id = first_id(epoch) + 1  # of a copy, an attempt, a visit or a token
-        self.barriers: list[tuple[int, set[int], Callable[[], None]]] = []
+        self.new_barriers: list[Callable[[], None]] = []  # for the roster to send
         self._timers: list[tuple[float, int, Callable[[], None]]] = []
         self._timer_order = count()
 
@@ -103,8 +108,8 @@ class Context:
         """Apply it now. Whatever is sent with `send` from here on waits until it is durable."""
         unclaimed = self.catalog.apply(record)
         self.ready.records.append(record)
-        for part in self.parts:
-            part.applied(record, unclaimed)
+        for observer in self.observers:
+            observer(record, unclaimed)
 
     def set_phase(self, campaign: int, phase: r.Phase) -> None:
         self.record(r.PhaseChanged(self.now, campaign, phase, self.next_id))
@@ -136,8 +141,7 @@ class Context:
         """Call `then` once each storage node has answered all that was sent before, or has been
         written off.
         """
-        waiting = {node.facts.id for node in self.nodes if node.facts.standing == "good"}
-        self.barriers.append((0, waiting, then))
+        self.new_barriers.append(then)
 
     def fire_timers(self) -> None:
         while self._timers and self._timers[0][0] <= self.now:

@@ -74,7 +74,7 @@ class Declared(Record):
 
 
 class PhaseChanged(Record):
-    """On leaving ACTIVE, attempts numbered below `floor` can no longer win."""
+    """On entering or leaving ACTIVE, attempts numbered below `floor` can no longer win."""
 
     campaign: int
     phase: Phase
@@ -96,10 +96,11 @@ class Amended(Record):
     campaign: int
     priority: int | None
     command: list[str] | None
+    floor: int = 0  # no attempt below this ran the new command
 
 
 class TasksChanged(Record):
-    """Reopening a task forgets its failures. Withdrawing its claims raises its floor."""
+    """Reopening a task forgets its failures. Dropping or taking up claims raises its floor."""
 
     campaign: int
     tasks: bytes  # no repeats

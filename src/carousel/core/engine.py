@@ -1,0 +1,189 @@
+"""The core of one leader's term. Feed it what happened, then call `step` for what to do."""
+
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from typing import Any, Generic, TypeVar
+
+from carousel.core import records as r
+from carousel.core.bulk import FileBatch, TaskBatch
+from carousel.core.catalog import Catalog
+from carousel.core.commits import Judge
+from carousel.core.context import Context, Scheduling
+from carousel.core.controls import Controls, Tasks
+from carousel.core.custody import Custody
+from carousel.core.intake import Intake
+from carousel.core.interface import Job, Peer, Ready, Settings
+from carousel.core.roster import Roster
+from carousel.errors import CarouselError
+from carousel.protocol import storage, tape, worker
+from carousel.protocol.base import Message
+from carousel.protocol.commands import CampaignSpec, Command, Outcome, Redo
+
+S = TypeVar("S", bound=Scheduling)
+
+
+class Engine(Generic[S]):
+    """A `request` is the caller's number for an operator's call, which gets one reply in a Ready."""
+
+    def __init__(
+        self,
+        catalog: Catalog,
+        settings: Settings,
+        epoch: int,
+        now: float,
+        scheduler: Callable[[Context], S],
+    ) -> None:
+        self.context = context = Context(catalog, settings, epoch, now)
+        self._roster = Roster(context)
+        self._judge = Judge(context)
+        context.observers.append(lambda record, _: self._roster.applied(record))
+        self.scheduler = scheduler(context)
+        self.custody = Custody(context)
+        self._intake = Intake(context, self.scheduler)
+        self._controls = Controls(context, self.scheduler, self._intake)
+        context.observers += [self.scheduler.applied, self.custody.applied]
+        context.observers.append(lambda record, _: self._intake.applied(record))
+        self._peers: dict[Peer, None] = {}  # ordered, so that a seeded run repeats
+        self._dropped: set[Peer] = set()
+        self._jobs_running = 0
+        self._routes: dict[type, Callable[[Peer, Any], None]] = {
+            worker.Report: self._report,
+            worker.WorkerHello: self._worker_hello,
+            storage.StorageHello: self._storage_hello,
+            storage.Staged: self.scheduler.receive,
+            storage.Removed: self.scheduler.receive,
+            storage.BarrierPassed: self._roster.barrier_passed,
+            storage.OutputSpace: self._roster.output_space,
+            tape.TapeHello: self._tape_hello,
+            tape.TapeReport: self.scheduler.receive,
+        }
+
+    def receive(self, now: float, peer: Peer, messages: list[Message]) -> None:
+        self.context.now = now
+        for message in messages:
+            if peer not in self._dropped:
+                self._routes.get(type(message), self.custody.receive)(peer, message)
+
+    def gone(self, now: float, peer: Peer) -> None:
+        self.context.now = now
+        self._dropped.discard(peer)
+        self._forget(peer)
+
+    def job_done(self, now: float, job: Job, result: object) -> None:
+        self.context.now = now
+        self._jobs_running -= 1
+        job.then(result)
+
+    def add_files(
+        self,
+        now: float,
+        request: int,
+        added: tuple[str, FileBatch] | None,
+        moved: tuple[str, FileBatch] | None = None,
+    ) -> None:
+        """Each is a blob's name and content, made by comparing with the inventory as it is now."""
+        context = self.context
+        context.now = now
+        for kind, change in ((r.FilesAdded, added), (r.FilesMoved, moved)):
+            if change:
+                context.catalog.attach(*change)
+                context.record(kind(now, change[0]))
+        counts = [len(change[1].size) if change else 0 for change in (added, moved)]
+        message = (
+            f"{counts[0]:,} files added and {counts[1]:,} moved; "
+            f"the inventory has {len(context.catalog.files):,}"
+        )
+        context.ready.replies.append((request, Outcome(changed=any(counts), message=message)))
+
+    def submit(
+        self,
+        now: float,
+        request: int,
+        spec: CampaignSpec,
+        blob: str,
+        tasks: TaskBatch,
+        skipped: int = 0,
+        skipped_blob: str | None = None,
+    ) -> None:
+        with self._answering(now, request):
+            self._intake.declare(request, r.Declared(now, spec, blob, skipped, skipped_blob), tasks)
+
+    def command(
+        self, now: float, request: int, command: Command, tasks: Tasks | None = None
+    ) -> None:
+        """`tasks` are the ids of those that the command names."""
+        with self._answering(now, request):
+            self._controls.command(request, command, tasks)
+
+    def redo(
+        self, now: float, request: int, redo: Redo, tasks: Tasks, blob: str, batch: TaskBatch
+    ) -> None:
+        """`batch` has the rows of the parent's task list whose ids are `tasks`."""
+        with self._answering(now, request):
+            self._controls.redo(request, redo, tasks, blob, batch)
+
+    def step(self, now: float) -> Ready:
+        context = self.context
+        context.now = now
+        dismissed = self._judge.judge()
+        if dismissed:
+            self.scheduler.dismissed(dismissed)
+        context.fire_timers()
+        if self._roster.advance():
+            context.ready.eager.extend((peer, self._roster.directory) for peer in self._peers)
+        self.scheduler.advance()
+        self.custody.advance()
+        self._roster.send_barriers()
+        self._jobs_running += len(context.ready.jobs)
+        self._intake.answer(planning=self._jobs_running > 0)
+        return context.take_ready()
+
+    @contextmanager
+    def _answering(self, now: float, request: int) -> Iterator[None]:
+        self.context.now = now
+        try:
+            yield
+        except CarouselError as error:
+            self.context.ready.replies.append((request, error))
+
+    def _greet(self, peer: Peer) -> None:
+        self._peers[peer] = None
+        self.context.send_eager(peer, self._roster.directory)
+
+    def _forget(self, peer: Peer) -> None:
+        if peer in self._peers:
+            del self._peers[peer]
+            self.scheduler.gone(peer)
+            self.custody.gone(peer)
+            self._judge.gone(peer)
+            self._roster.gone(peer)
+
+    def _drop(self, peer: Peer) -> None:
+        self._forget(peer)
+        self._dropped.add(peer)
+        self.context.ready.drops.append(peer)
+
+    def _report(self, peer: Peer, report: worker.Report) -> None:
+        self._judge.report(peer, report)
+        self.scheduler.receive(peer, report)
+
+    def _worker_hello(self, peer: Peer, hello: worker.WorkerHello) -> None:
+        self._greet(peer)
+        self._judge.hello(peer, hello)
+        self.scheduler.receive(peer, hello)
+
+    def _tape_hello(self, peer: Peer, hello: tape.TapeHello) -> None:
+        self._greet(peer)
+        self.scheduler.receive(peer, hello)
+
+    def _storage_hello(self, peer: Peer, hello: storage.StorageHello) -> None:
+        node = self._roster.node(hello.name)
+        if node and peer < node.last_peer:  # overtaken on its way by a newer connection
+            self._drop(peer)
+            return
+        if node and node.peer is not None:
+            self._drop(node.peer)
+        self._greet(peer)
+        self._roster.hello(peer, hello)
+        self.scheduler.receive(peer, hello)
+        self.custody.receive(peer, hello)

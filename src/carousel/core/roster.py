@@ -1,0 +1,179 @@
+"""The storage nodes: who is here, their shares of the cap, write-offs and barriers."""
+
+from collections.abc import Callable
+from dataclasses import dataclass
+from functools import partial
+
+from carousel.core import records as r
+from carousel.core.context import Context, LiveNode
+from carousel.core.interface import Peer
+from carousel.protocol.storage import (
+    Address,
+    Barrier,
+    BarrierPassed,
+    Directory,
+    OutputSpace,
+    SetShare,
+    StorageHello,
+)
+
+SHRINK_CHECKS_PER_GRACE = 10
+
+
+@dataclass(slots=True)
+class _Barrier:
+    waiting: set[int]  # node ids
+    then: Callable[[], None]
+
+
+class Roster:
+    def __init__(self, context: Context) -> None:
+        self._context = context
+        self._barriers: dict[int, _Barrier] = {}  # by token
+        self._unconfirmed: dict[int, tuple[int, int]] = {}  # node id: the token and the share sent
+        self._told: dict[int, int] = {}  # node id: the share last sent on this connection
+        self._changed = True
+        context.nodes = [LiveNode(facts) for facts in context.catalog.site.nodes]
+        for node in context.nodes:
+            self._start_grace(node)
+        self._set_targets()
+        self.directory = self._directory()
+
+    def node(self, name: str) -> LiveNode | None:
+        node_id = self._context.catalog.node_ids.get(name)
+        return None if node_id is None else self._context.nodes[node_id]
+
+    def hello(self, peer: Peer, hello: StorageHello) -> None:
+        context, node = self._context, self.node(hello.name)
+        facts = node.facts if node else None
+        claimed = (hello.incarnation, hello.url, hello.most_bytes, "good")
+        if not facts or (facts.incarnation, facts.url, facts.most_bytes, facts.standing) != claimed:
+            context.record(r.NodeJoined(context.now, hello.name, *claimed[:3]))
+        node = context.nodes[context.catalog.node_ids[hello.name]]
+        node.peer = node.last_peer = peer
+        context.node_at[peer] = node
+        node.output_bytes, node.output_limit_bytes = hello.output_bytes, hello.output_limit_bytes
+        node.output_full = hello.output_bytes >= hello.output_limit_bytes
+        for token, barrier in self._barriers.items():
+            if node.facts.id in barrier.waiting:
+                context.send(peer, Barrier(token))
+        self._changed = True
+
+    def gone(self, peer: Peer) -> None:
+        node = self._context.node_at.pop(peer, None)
+        if node:
+            node.peer, node.granted_bytes, node.usable_bytes = None, 0, 0
+            self._unconfirmed.pop(node.facts.id, None)
+            self._told.pop(node.facts.id, None)
+            self._start_grace(node)
+            self._changed = True
+
+    def output_space(self, peer: Peer, space: OutputSpace) -> None:
+        node = self._context.node_at[peer]
+        self._changed |= node.output_full != space.full
+        node.output_bytes, node.output_limit_bytes = space.output_bytes, space.output_limit_bytes
+        node.output_full = space.full
+
+    def barrier_passed(self, peer: Peer, passed: BarrierPassed) -> None:
+        node = self._context.node_at[peer]
+        token, share_bytes = self._unconfirmed.get(node.facts.id, (0, 0))
+        if passed.token == token:
+            self._confirmed(node, share_bytes, passed.buffer_bytes)
+        elif passed.token in self._barriers:
+            self._barriers[passed.token].waiting.discard(node.facts.id)
+
+    def applied(self, record: r.Record) -> None:
+        nodes, known = self._context.nodes, self._context.catalog.site.nodes
+        if isinstance(record, r.NodeJoined | r.WrittenOff | r.NodeDraining):
+            nodes.extend(LiveNode(facts) for facts in known[len(nodes) :])
+            self._set_targets()
+            self._changed = True
+        if isinstance(record, r.WrittenOff):
+            for barrier in self._barriers.values():
+                barrier.waiting.discard(record.node)
+
+    def advance(self) -> bool:
+        """Move the shares towards their targets, and say whether the directory has changed."""
+        for token in [token for token, barrier in self._barriers.items() if not barrier.waiting]:
+            self._barriers.pop(token).then()
+        if not self._changed:
+            return False
+        self._changed = False
+        for node in self._context.node_at.values():
+            self._adjust(node)
+        before, self.directory = self.directory, self._directory()
+        return self.directory != before
+
+    def send_barriers(self) -> None:
+        context = self._context
+        while context.new_barriers:
+            token = context.new_id()
+            waiting = {node.facts.id for node in context.nodes if node.facts.standing == "good"}
+            self._barriers[token] = _Barrier(waiting, context.new_barriers.pop(0))
+            for peer in context.node_at:
+                context.send(peer, Barrier(token))
+            if not waiting:
+                context.wake(context.now)
+
+    def _directory(self) -> Directory:
+        nodes = [(n.facts, n) for n in self._context.nodes if n.facts.standing == "good"]
+        return Directory(
+            [Address(f.name, f.url, f.incarnation, n.writable, n.accepting) for f, n in nodes]
+        )
+
+    def _start_grace(self, node: LiveNode) -> None:
+        context = self._context
+        node.away_since = context.now
+        context.at(
+            context.now + context.settings.storage_grace_s,
+            partial(self._grace_over, node, node.last_peer),
+        )
+
+    def _grace_over(self, node: LiveNode, last_peer: Peer) -> None:
+        context = self._context
+        if node.last_peer == last_peer and node.facts.standing == "good":
+            context.record(r.WrittenOff(context.now, node.facts.id, context.next_id))
+
+    def _set_targets(self) -> None:
+        context = self._context
+        most = dict(context.settings.storage_nodes)
+        for facts in context.catalog.site.nodes:
+            leaving = facts.draining or facts.standing == "destroyed"
+            most[facts.name] = 0 if leaving else facts.most_bytes
+        cap_bytes = context.settings.cap_bytes
+        total_bytes = max(sum(most.values()), cap_bytes, 1)
+        for node in context.nodes:
+            node.target_bytes = most[node.facts.name] * cap_bytes // total_bytes
+            node.usable_bytes = min(node.granted_bytes, node.target_bytes)
+
+    def _adjust(self, node: LiveNode) -> None:
+        context, facts = self._context, node.facts
+        if node.peer is None or facts.id in self._unconfirmed:
+            return
+        spare_bytes = context.settings.cap_bytes - sum(n.facts.share_bytes for n in context.nodes)
+        if facts.share_bytes < node.target_bytes and spare_bytes > 0:
+            share_bytes = min(node.target_bytes, facts.share_bytes + spare_bytes)
+            context.record(r.ShareChanged(context.now, facts.id, share_bytes))
+        share_bytes = min(facts.share_bytes, node.target_bytes)
+        if self._told.get(facts.id) != share_bytes:
+            token = context.new_id()
+            self._told[facts.id], self._unconfirmed[facts.id] = share_bytes, (token, share_bytes)
+            context.send(node.peer, SetShare(share_bytes))
+            context.send(node.peer, Barrier(token))
+
+    def _confirmed(self, node: LiveNode, share_bytes: int, buffer_bytes: int) -> None:
+        context, facts = self._context, node.facts
+        del self._unconfirmed[facts.id]
+        node.granted_bytes, node.usable_bytes = share_bytes, min(share_bytes, node.target_bytes)
+        self._changed = True
+        held_bytes = max(share_bytes, buffer_bytes)
+        if held_bytes < facts.share_bytes:
+            context.record(r.ShareChanged(context.now, facts.id, held_bytes))
+        if facts.share_bytes > share_bytes:
+            pause_s = context.settings.storage_grace_s / SHRINK_CHECKS_PER_GRACE
+            context.at(context.now + pause_s, partial(self._ask_again, node, node.last_peer))
+
+    def _ask_again(self, node: LiveNode, peer: Peer) -> None:
+        if node.peer == peer:
+            self._told.pop(node.facts.id, None)
+            self._changed = True

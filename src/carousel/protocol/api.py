@@ -1,0 +1,78 @@
+"""The bodies of the coordinators' HTTP API, which docs/api.md describes."""
+
+from typing import Annotated, Literal
+
+from msgspec import Meta
+
+from carousel.protocol.commands import CampaignSpec, Outcome, Strict
+from carousel.protocol.status import View
+
+MAX_UPLOAD_BYTES = 8 * 2**30
+MAX_ROWS = 100_000_000  # in one upload
+
+
+class Upload(View, kw_only=True):
+    """A Parquet file that the leader keeps for an hour, or until another coordinator leads."""
+
+    id: str
+
+
+class InventoryRequest(Strict, frozen=True, kw_only=True):
+    upload: str  # of a normalized inventory
+
+
+class Submission(Strict, frozen=True, kw_only=True):
+    spec: CampaignSpec
+    upload: str  # of a selection
+    skip_unknown: bool = False
+    sample: Annotated[int, Meta(ge=1)] | None = None  # only this many tasks, on few cartridges
+
+
+class Submitted(View, kw_only=True):
+    """Inputs that the inventory lacks refuse the campaign, unless they are to be skipped."""
+
+    accepted: bool
+    outcome: Outcome
+    unknown: int = 0
+    unknown_upload: str | None = None  # a table of them all
+
+
+class Moment(View, kw_only=True):
+    at: float
+    what: str
+
+
+class CampaignDetail(View, kw_only=True):
+    id: int
+    spec: CampaignSpec
+    commands: list[list[str]]  # revision 1 is the first
+    redoes: str | None
+    active: list[tuple[float, float | None]]  # the spans in which it held claims
+    history: list[Moment]
+
+
+class FailureGroup(View, kw_only=True):
+    by: Literal["cause", "host", "cartridge"]
+    key: str
+    count: int
+    at: float  # this and the rest describe the latest failure
+    task: str
+    host: str
+    cause: str
+    log_tail: str
+
+
+class Story(View, kw_only=True):
+    subject: str
+    now: list[str]
+    history: list[Moment]
+
+
+class Audit(View, kw_only=True):
+    """The catalog beside the storage nodes' disks."""
+
+    problems: list[str]
+    notes: list[str]  # differences that are expected, such as a node that is away
+    staged_files: int
+    buffer_bytes: int
+    outputs: int
