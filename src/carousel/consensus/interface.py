@@ -32,7 +32,10 @@ class Restored(msgspec.Struct, array_like=True):
 
 
 class Lost(Exception):
-    """This coordinator no longer leads. What it was appending may or may not be in the log."""
+    """This coordinator no longer leads, or has followed entries that the log has since dropped.
+
+    What it was appending may or may not be in the log. Begin again with `follow(0)`.
+    """
 
 
 class Blobs(Protocol):
@@ -45,7 +48,7 @@ class Blobs(Protocol):
         """Take the file over, and return its name once a majority has fsynced it."""
 
     def path(self, name: str) -> Path:
-        """Where a blob is that `publish` returned or `follow` has named."""
+        """Where a blob is that was published or that `follow` named. Open it within a minute."""
 
 
 class Term(Protocol):
@@ -61,7 +64,10 @@ class Term(Protocol):
         """
 
     async def checkpoint(self, checkpoint: Checkpoint) -> None:
-        """Record it, trim and compact the log behind it, and drop blobs that nothing names."""
+        """Record it, trim and compact the log behind it, and drop blobs that nothing names.
+
+        It may run beside `append`. Its sequence is one that this term began at or has appended.
+        """
 
     async def lost(self) -> None:
         """Return when the term is over, or can no longer be shown to go on."""
@@ -70,7 +76,8 @@ class Term(Protocol):
 
 
 class Log(Protocol):
-    blobs: Blobs
+    @property
+    def blobs(self) -> Blobs: ...
 
     def routes(self) -> list[web.RouteDef]:
         """What other coordinators call. It is served before `run` is."""
@@ -90,7 +97,10 @@ class Log(Protocol):
 
         A Checkpoint comes when it is ahead of the caller. A Restored takes one sequence number.
         A Term comes last, when this coordinator has won and has been given every entry.
+        Raises Lost if it has yielded an entry, never acknowledged, that the log then dropped.
         """
 
 
 MAX_ENTRY_BYTES = 1_000_000
+ROUTES_PREFIX = "/v1/consensus/"  # for the role `node`
+BACKUP_PATH = ROUTES_PREFIX + "backup"  # for the role `operator`

@@ -1,0 +1,128 @@
+"""One coordinator's bulk files: immutable, and named by the SHA-256 of their bytes."""
+
+import asyncio
+import hashlib
+import logging
+import re
+import secrets
+import shutil
+import time
+from collections.abc import AsyncIterable, Iterable
+from pathlib import Path
+
+from carousel import files
+from carousel.consensus.interface import Checkpoint
+from carousel.errors import BadInput, Corrupt
+from carousel.storage.streams import consume, in_thread, sha256_of
+
+log = logging.getLogger(__name__)
+
+READ_GRACE_S = 60  # for whoever asked for a path to open it; an open file outlives its name
+PUBLISH_GRACE_S = 24 * 3_600  # for the log to name a published file
+_NAME = re.compile("[0-9a-f]{64}")
+
+
+class BlobStore:
+    """Holds every blob on this disk only. `ReplicatedBlobs` spreads them."""
+
+    def __init__(self, folder: Path) -> None:
+        self._folder = folder
+        self._scratch = folder / "scratch"
+        self._verified: set[str] = set()  # since this process started
+        self._holds: dict[str, int] = {}  # kept until a checkpoint reaches this sequence number
+        self._read_at: dict[str, float] = {}
+        self._published_at: dict[str, float] = {}  # until the log names it
+        files.make_folder(folder)
+
+    def clear_scratch(self) -> None:
+        shutil.rmtree(self._scratch, ignore_errors=True)
+
+    def scratch(self) -> Path:
+        self._scratch.mkdir(exist_ok=True)
+        return self._scratch / secrets.token_hex(16)
+
+    async def publish(self, path: Path) -> str:
+        name = (await asyncio.to_thread(sha256_of, path)).hex()
+        self._published_at[name] = time.monotonic()
+        await self._keep(path, name)
+        return name
+
+    def path(self, name: str) -> Path:
+        path = self._place(name)
+        self._read_at[name] = time.monotonic()
+        return path
+
+    async def secure(self, names: Iterable[str], sequence: int) -> None:
+        """See that these blobs will be there when the record at `sequence` names them."""
+        for name in names:
+            self.hold(name, sequence)
+            await self.obtain(name)
+            self._published_at.pop(name, None)
+
+    async def obtain(self, name: str) -> None:
+        """See that a good copy is on this disk."""
+        if not await self.has(name):
+            raise Corrupt(f"{self._place(name)} is missing or damaged, and the log needs it")
+
+    def hold(self, name: str, sequence: int) -> None:
+        self._holds[name] = max(sequence, self._holds.get(name, 0))
+
+    def hold_all(self, sequence: int) -> None:
+        """Holds do not survive a restart, so one may have been promised on any blob."""
+        for name in self.names():
+            self.hold(name, sequence)
+
+    def names(self) -> list[str]:
+        return [path.name for path in self._folder.iterdir() if _NAME.fullmatch(path.name)]
+
+    async def has(self, name: str) -> bool:
+        """Whether a good copy is here. Each file is read through once in a process's life."""
+        path = self._place(name)
+        if name in self._verified:
+            return path.exists()
+        try:
+            good = (await asyncio.to_thread(sha256_of, path)).hex() == name
+        except FileNotFoundError:
+            return False
+        if good:
+            self._verified.add(name)
+        else:
+            log.error("a bulk file does not match its checksum", extra={"path": path})
+        return good
+
+    async def receive(self, name: str, chunks: AsyncIterable[bytes]) -> None:
+        draft, digest = self.scratch(), hashlib.sha256()
+        try:
+            with draft.open("xb") as file:
+                await consume(chunks, digest.update, file.write)
+            if digest.hexdigest() != name:
+                raise Corrupt(f"the bytes offered as bulk file {name} have another checksum")
+            await self._keep(draft, name)
+        finally:
+            draft.unlink(missing_ok=True)
+
+    async def collect(self, checkpoint: Checkpoint) -> None:
+        """Drop what a recorded checkpoint has made needless."""
+        now = time.monotonic()
+        self._holds = {name: s for name, s in self._holds.items() if s > checkpoint.sequence}
+        self._read_at = _since(self._read_at, now - READ_GRACE_S)
+        self._published_at = _since(self._published_at, now - PUBLISH_GRACE_S)
+        needed = {*checkpoint.blobs, *self._holds, *self._read_at, *self._published_at}
+        # Renamed with no pause after the decision, so that no hold can come in between.
+        doomed = [self._place(name).replace(self.scratch()) for name in {*self.names()} - needed]
+        self._verified &= needed
+        for path in doomed:
+            await asyncio.to_thread(path.unlink)
+
+    async def _keep(self, path: Path, name: str) -> None:
+        await in_thread(lambda: files.move(path, self._place(name)))
+        self._verified.add(name)
+
+    def _place(self, name: str) -> Path:
+        if not _NAME.fullmatch(name):
+            raise BadInput(f"{name!r} is not the name of a bulk file")
+        return self._folder / name
+
+
+def _since(times: dict[str, float], start: float) -> dict[str, float]:
+    return {name: at for name, at in times.items() if at > start}

@@ -1,0 +1,62 @@
+"""What a coordinator keeps for consensus, under `consensus/` in its data folder. All of it blocks.
+
+founder    left by `init`, until the cluster has been founded
+promised   the greatest generation that this coordinator has promised to
+seed       the whole log, as it stood when this coordinator last started or was restored
+live/      what has been written since: etcd's data, or the local log's segments
+blobs/     bulk files
+"""
+
+import shutil
+from pathlib import Path
+
+from carousel import files
+from carousel.config import Site
+from carousel.consensus.frames import FORMAT
+from carousel.consensus.history import History, Salvage, salvage
+from carousel.errors import Corrupt
+
+
+class Folder:
+    def __init__(self, site: Site, name: str, data: Path) -> None:
+        self.path = data / "consensus"
+        self.seed = self.path / "seed"
+        self.live = self.path / "live"
+        self.blobs = self.path / "blobs"
+        self._founder = self.path / "founder"
+        self._promised = self.path / "promised"
+        files.check_format(self.path, "consensus", FORMAT, f"{name} of {site.cluster.id}")
+
+    @property
+    def is_founder(self) -> bool:
+        return self._founder.exists()
+
+    def mark_founder(self) -> None:
+        files.write_atomic(self._founder, b"")
+
+    def unmark_founder(self) -> None:
+        self._founder.unlink(missing_ok=True)
+
+    def promised(self) -> int:
+        try:
+            return int(self._promised.read_bytes())
+        except FileNotFoundError:
+            return 0
+        except ValueError:
+            raise Corrupt(f"{self._promised} does not hold a number") from None
+
+    def promise(self, generation: int) -> None:
+        files.write_atomic(self._promised, b"%d\n" % generation)
+
+    def salvage(self) -> Salvage:
+        """Only while nothing writes to the folder."""
+        return salvage(path for path in (self.seed, *self.live.rglob("*")) if path.is_file())
+
+    def settle(self, history: History | None) -> None:
+        """Keep this log as the seed, and clear the way for a new member or a new segment."""
+        if history:
+            with files.replacing(self.seed) as file:
+                file.writelines(history.frames())
+        if self.live.exists():
+            shutil.rmtree(self.live)
+        files.make_folder(self.live, 0o700)
