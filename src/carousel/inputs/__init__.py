@@ -1,0 +1,1 @@
+"""Reads the files that users write: inventories, campaigns and lists of inputs."""

@@ -1,0 +1,210 @@
+"""The campaign file: a CampaignSpec in TOML, with a table `[inputs]`."""
+
+import datetime as dt
+import re
+from collections.abc import Callable, Collection, Mapping
+from pathlib import Path, PurePosixPath
+from typing import Annotated, Any
+
+import msgspec
+import polars as pl
+import pyarrow as pa
+
+from carousel.inputs import listings, selection, units, values
+from carousel.inputs.document import Document, Keys
+from carousel.inputs.selection import FilesPerTask, Rules
+from carousel.inputs.source import Source, shown
+from carousel.protocol.commands import CampaignSpec, Destination, Strict
+
+Names = Annotated[list[str], msgspec.Meta(min_length=1)]
+
+# A bare `memory = 2000` means megabytes to Slurm's users, so these keys insist on a unit.
+_WITH_UNITS: dict[str, tuple[str, Callable[[str], float]]] = {
+    "time_limit": ("time_limit_s", units.duration_s),
+    "estimate": ("estimate_s", units.duration_s),
+    "memory": ("memory_bytes", units.size_bytes),
+    "scratch": ("scratch_bytes", units.size_bytes),
+}
+_TOP_KEYS = (*CampaignSpec.__struct_fields__, *_WITH_UNITS, "inputs")
+_FILE_READERS = {
+    "list": listings.read_plain,
+    "rucio": listings.read_rucio,
+    "dirac": listings.read_dirac,
+    "tasks": selection.read_task_table,
+}
+_SOURCES = (*_FILE_READERS, "datasets", "files")
+# An earlier number is a date without its dashes, or a count of days.
+_EARLIEST_UNIX_TIME = 10**9
+
+
+class _Inputs(Strict, frozen=True, kw_only=True):
+    datasets: Names | None = None
+    files: Names | None = None
+    shared: Names | None = None
+    list: str | None = None
+    rucio: str | None = None
+    dirac: str | None = None
+    tasks: str | None = None
+    path: str | None = None
+    files_per_task: FilesPerTask | None = None
+    bytes_per_task: Annotated[int, msgspec.Meta(ge=1, le=2**62)] | None = None
+
+
+def read(path: Path, pools: Collection[str] | None = None) -> tuple[CampaignSpec, pa.Table]:
+    """The campaign and its selection. Given the site's `pools`, any other pool is refused."""
+    document = Document(path)
+    document.refuse_unknown((), document.data, _TOP_KEYS)
+    inputs = _read_inputs(document)
+    spec = _read_spec(document)
+    _check_payload(document, spec)
+    for pool in spec.pools:
+        if pools is not None and pool not in pools:
+            cause = f"unknown pool {shown(pool)}; the site has {', '.join(pools)}"
+            raise document.error(("pools",), cause)
+    return spec, _select(document, inputs)
+
+
+def _section(document: Document, name: str, known: Collection[str]) -> dict[str, Any]:
+    table = document.data[name]
+    if not isinstance(table, dict):
+        raise document.error((name,), f"write [{name}] as a table, with keys from {list(known)}")
+    for key in table:
+        if key in _TOP_KEYS and key not in known:
+            raise document.error((name, key), f"{key!r} belongs above the first [table]")
+    document.refuse_unknown((name,), table, known)
+    return dict(table)
+
+
+def _parsed(document: Document, keys: Keys, value: object, parse: Callable[[str], float]) -> float:
+    try:
+        return parse(str(value))
+    except ValueError as error:
+        raise document.error(keys, f"{keys[-1]}: {error}") from error
+
+
+def _read_spec(document: Document) -> CampaignSpec:
+    table = {key: value for key, value in document.data.items() if key != "inputs"}
+    written = {}
+    for key, (field, parse) in _WITH_UNITS.items():
+        if key in table:
+            if field in table:
+                raise document.error((key,), f"give {key!r} or {field!r}, not both")
+            table[field], written[field] = _parsed(document, (key,), table.pop(key), parse), key
+    if "deadline" in table:
+        table["deadline"] = _parsed(document, ("deadline",), table["deadline"], _deadline)
+    if isinstance(table.get("command"), str):
+        cause = 'the command runs without a shell, so write it as a list: ["program", "argument"]'
+        raise document.error(("command",), cause)
+    name = table.get("name", "x")
+    try:
+        msgspec.convert({"name": name, "command": ["x"]}, CampaignSpec)
+    except msgspec.ValidationError as error:
+        cause = f"name {shown(name)} must be text: up to 64 letters, digits, '_', '.' and '-'"
+        raise document.error(("name",), f"{cause}, starting with a letter or a digit") from error
+    if "destination" in table:
+        table["destination"] = _section(document, "destination", Destination.__struct_fields__)
+        url = table["destination"].get("url")
+        if url == "":
+            raise document.error(("destination", "url"), "destination.url is empty")
+        if isinstance(url, str) and "://" not in url:
+            table["destination"]["url"] = str(_beside(document, url).resolve())
+    return document.convert((), table, CampaignSpec, written)
+
+
+def _deadline(text: str) -> float:
+    """A date lasts until its end, and a time with no zone is UTC."""
+    if re.fullmatch(r"[0-9]{1,11}(\.[0-9]*)?", text) and float(text) >= _EARLIEST_UNIX_TIME:
+        return float(text)
+    if not re.match(r"[0-9]{4}-[0-9]{2}-[0-9]{2}", text):
+        raise ValueError(f"{shown(text)} is not a date such as 2027-03-15 or 2027-03-15T12:00:00Z")
+    moment = dt.datetime.fromisoformat(text)
+    whole_day_s = 86_400 if len(text) == len("2027-03-15") else 0
+    return moment.replace(tzinfo=moment.tzinfo or dt.UTC).timestamp() + whole_day_s
+
+
+def _check_payload(document: Document, spec: CampaignSpec) -> None:
+    if not spec.command[0] or any("\0" in word for word in spec.command):
+        raise document.error(("command",), "the command names no program, or has a NUL character")
+    for name, value in spec.env.items():
+        if not name or "=" in name or "\0" in name + value:
+            raise document.error(("env", name), f"{shown(name)} cannot be set in an environment")
+    for name in spec.required_outputs:
+        output = PurePosixPath(name)
+        if not output.parts or output.is_absolute() or ".." in output.parts:
+            cause = f"required output {shown(name)} must be a path inside the output folder"
+            raise document.error(("required_outputs",), cause)
+
+
+def _read_inputs(document: Document) -> _Inputs:
+    choices = ", ".join(_SOURCES)
+    if "inputs" not in document.data:
+        raise document.error((), f"missing table [inputs], with one of: {choices}")
+    table = _section(document, "inputs", _Inputs.__struct_fields__)
+    given = [key for key in table if key in _SOURCES]
+    if len(given) != 1:
+        raise document.error(("inputs", *given[1:2]), f"[inputs] needs exactly one of: {choices}")
+    needless: Mapping[str, Collection[str]] = {
+        "tasks": ("files_per_task", "bytes_per_task"),
+        "datasets": ("path",),
+        "files": ("path",),
+    }
+    for key in needless.get(given[0], ()):
+        if key in table:
+            raise document.error(("inputs", key), f"{key!r} does not go with {given[0]!r}")
+    for key in ("datasets", "files", "shared"):
+        if isinstance(table.get(key), str):
+            table[key] = [table[key]]
+    if isinstance(size := table.get("bytes_per_task"), str):
+        keys = ("inputs", "bytes_per_task")
+        table["bytes_per_task"] = _parsed(document, keys, size, units.size_bytes)
+    inputs = document.convert(("inputs",), table, _Inputs, {})
+    allowed = {"name", "scope", "hash"} if inputs.rucio else {"name"}
+    if inputs.path is not None:
+        used = set(listings.PLACEHOLDER.findall(inputs.path))
+        if "name" not in used or used - allowed:
+            cause = "path must hold {name}; only with `rucio` may it hold {scope} and {hash} too"
+            raise document.error(("inputs", "path"), cause)
+    return inputs
+
+
+def _beside(document: Document, name: str) -> Path:
+    if "\0" in name:
+        raise document.error((), f"the path {shown(name)} has a NUL character")
+    return document.path.parent / (Path.home() / name[2:] if name.startswith("~/") else name)
+
+
+def _select(document: Document, inputs: _Inputs) -> pa.Table:
+    key = next(key for key in _SOURCES if getattr(inputs, key) is not None)
+    if key in _FILE_READERS:
+        file = _beside(document, getattr(inputs, key))
+        if not file.is_file():
+            raise document.error(("inputs", key), f"there is no file {shown(file)}")
+        source, rows = _FILE_READERS[key](file)
+        if inputs.path is not None:
+            rows = listings.to_paths(rows, inputs.path)
+        rows = rows.drop("scope", strict=False)
+    else:
+        source = Source(str(document.path))
+        line = document.line(("inputs", key))
+        rows = pl.DataFrame({"name": getattr(inputs, key)}).with_columns(line=line)
+    values.text(source, rows, "name", values.MAX_FILE_NAME_BYTES)
+    rules = Rules(
+        kind=_kind(inputs),
+        source=source.name,
+        unit=source.unit,
+        files_per_task=inputs.files_per_task,
+        bytes_per_task=inputs.bytes_per_task,
+        shared=inputs.shared or [],
+        shared_place=document.place(("inputs", "shared")) if inputs.shared else "",
+    )
+    return selection.pack(rules, rows)
+
+
+def _kind(inputs: _Inputs) -> selection.Kind:
+    if inputs.tasks is not None:
+        return "tasks"
+    if inputs.datasets is not None:
+        return "datasets"
+    if inputs.files is not None:
+        return "patterns"
+    return "basenames" if inputs.rucio is not None and inputs.path is None else "paths"

@@ -1,0 +1,78 @@
+"""A TOML file that can say on which line a key is."""
+
+import difflib
+import re
+import tomllib
+from collections.abc import Collection, Mapping
+from pathlib import Path
+from typing import Any, TypeVar
+
+import msgspec
+
+from carousel.errors import BadInput, TooLarge
+from carousel.inputs.source import reading, shown
+
+MAX_DOCUMENT_BYTES = 1 << 20
+_MAX_LINES_TRIED = 20
+
+Keys = tuple[str, ...]
+T = TypeVar("T")
+
+
+class Document:
+    def __init__(self, path: Path) -> None:
+        self.path = path
+        with reading(path):
+            if path.stat().st_size > MAX_DOCUMENT_BYTES:
+                raise TooLarge(f"{path}: over 1 MiB; put a long list in a file of its own")
+            text = path.read_text(encoding="utf-8-sig")
+        try:
+            self.data = tomllib.loads(text)
+        except (ValueError, RecursionError) as error:
+            raise BadInput(f"{path}: not valid TOML: {error}") from error
+        self._lines = text.split("\n")
+
+    def line(self, keys: Keys) -> int:
+        """tomllib keeps no positions, so find the last mention before which the key is unset."""
+        if not keys:
+            return 1
+        mention = re.compile(rf"^[^#]*(?<![\w-]){re.escape(keys[-1])}[\"']?\s*[=.\]]")
+        mentions = [index for index, text in enumerate(self._lines) if mention.match(text)]
+        for index in reversed(mentions[:_MAX_LINES_TRIED]):
+            try:
+                before: Any = tomllib.loads("\n".join(self._lines[:index]))
+            except tomllib.TOMLDecodeError:
+                continue
+            for key in keys:
+                before = before.get(key) if isinstance(before, dict) else None
+            if before is None:
+                return index + 1
+        return self.line(keys[:-1])
+
+    def place(self, keys: Keys) -> str:
+        return f"{self.path}, line {self.line(keys)}" if keys else str(self.path)
+
+    def error(self, keys: Keys, cause: str) -> BadInput:
+        return BadInput(f"{self.place(keys)}: {cause}")
+
+    def refuse_unknown(self, keys: Keys, table: Mapping[str, Any], known: Collection[str]) -> None:
+        for key in table:
+            if key not in known:
+                close = difflib.get_close_matches(key.lower(), known, n=1)
+                hint = f"did you mean {close[0]!r}?" if close else f"known: {', '.join(known)}"
+                section = f" in [{'.'.join(keys)}]" if keys else ""
+                raise self.error((*keys, key), f"unknown key {shown(key)}{section}; {hint}")
+
+    def convert(
+        self, keys: Keys, table: Mapping[str, Any], kind: type[T], written: Mapping[str, str]
+    ) -> T:
+        """`written` gives the key in the file for each field that was renamed on the way."""
+        try:
+            return msgspec.convert(table, kind)
+        except msgspec.ValidationError as error:
+            cause, _, where = str(error).partition(" - at `$")
+            inner = tuple(written.get(key, key) for key in re.findall(r"\.(\w+)", where))
+            cause = cause.replace("Object missing required field", "missing key")
+            cause = cause.replace(" | null", "")
+            name = f"{'.'.join(keys + inner)}: " if keys + inner else ""
+            raise self.error(keys + inner, name + cause) from error

@@ -1,0 +1,217 @@
+"""The inventory: which files the archive holds, and where on tape."""
+
+from pathlib import Path
+
+import polars as pl
+import pyarrow as pa
+
+from carousel.errors import BadInput, Conflict, TooLarge
+from carousel.inputs import cta, layout, values
+from carousel.inputs.lookup import ABSENT, repeated, rows_of
+from carousel.inputs.source import Row, Source, shown
+from carousel.inputs.tables import FILE_NAMES, Columns, read_table
+from carousel.protocol.base import NO_CHECKSUM
+
+MAX_FILES = 2**31 - 1  # a file's id is an int32
+
+SCHEMA = pa.schema(
+    {
+        "file": pa.large_string(),
+        "cartridge": pa.string(),
+        "position": pa.int64(),
+        "size": pa.int64(),
+        "dataset": pa.string(),  # empty for none
+        "adler32": pa.int64(),
+        "second_cartridge": pa.string(),  # null for none
+        "second_position": pa.int64(),  # -1 for none
+    }
+)
+_ESTIMATED = {b"carousel.positions": b"estimated"}
+
+COLUMNS = Columns(
+    {
+        "file": FILE_NAMES,
+        "cartridge": ("cartridge", "vid", "volume", "tape", "label"),
+        "size": ("size", "bytes", "sizebytes", "filesize", "sizeinbytes"),
+        "position": ("position", "offset", "positionbytes", "offsetbytes"),
+        "order": ("order", "fseq", "seq", "sequence"),
+        "dataset": ("dataset",),
+        "adler32": ("adler32", "adler", "checksum"),
+        "copy": ("copy", "copynb"),
+        "second_cartridge": ("secondcartridge",),
+        "second_position": ("secondposition",),
+        "second_order": ("secondorder",),
+    },
+    required=("file", "cartridge", "size"),
+)
+
+
+def read(path: Path, paths: Path | None = None) -> pa.Table:
+    """Read a table, or CTA's listing (or a folder of them) with `paths`, its table of paths."""
+    if path.is_dir() or path.suffix.lower() == ".json":
+        source, cells = cta.read(path, paths)
+    elif paths is not None:
+        raise BadInput(f"{path}: a list of paths goes only with CTA's listing (*.json)")
+    else:
+        source, cells = read_table(path, COLUMNS)
+    ordinal = "position" not in cells.columns
+    if ordinal and "order" not in cells.columns:
+        raise BadInput(
+            f"{path}: the header needs a column 'position' (the byte offset on the cartridge) "
+            "or 'order' (the file's number on it)"
+        )
+    copies = _copies(source, cells, "order" if ordinal else "position")
+    del cells
+    copies = layout.without_repeats(source, copies)
+
+    def cause(row: Row) -> str:
+        hint = "" if ordinal else "; if positions only give an order, call the column 'order'"
+        return f"{_overlap(row)} ({source.place(row['line_before'])}){hint}"
+
+    source.refuse(layout.clashes(copies, ordinal), pl.lit(True), cause)
+    if ordinal:
+        copies = copies.with_columns(layout.offsets_from_order(copies))
+    table = _to_arrow(layout.one_row_a_file(copies))
+    return table.replace_schema_metadata(_ESTIMATED) if ordinal else table
+
+
+def _copies(source: Source, cells: pl.DataFrame, place: str) -> pl.DataFrame:
+    second = f"second_{place}"
+    optional = ("dataset", "adler32", "copy", "second_cartridge", second)
+    cells = cells.with_columns(**{name: None for name in optional if name not in cells.columns})
+    dataset = values.text(source, cells, "dataset", values.MAX_DATASET_BYTES, optional=True)
+    first = cells.select(
+        "line",
+        file=values.text(source, cells, "file", values.MAX_FILE_NAME_BYTES),
+        cartridge=values.text(source, cells, "cartridge", values.MAX_LABEL_BYTES),
+        at=values.whole(source, cells, place),
+        size=values.whole(source, cells, "size"),
+        dataset=dataset.fill_null(""),
+        adler32=values.adler32(source, cells),
+        copy=values.whole(source, cells, "copy", optional=True),
+    )
+    labels = values.text(source, cells, "second_cartridge", values.MAX_LABEL_BYTES, optional=True)
+    twice = labels.fill_null("") != ""
+    if not twice.any():
+        return first
+    seconds = first.filter(twice).with_columns(
+        cartridge=labels.filter(twice),
+        at=values.whole(source, cells.filter(twice), second),
+        copy=pl.col("copy").fill_null(1) + 1,
+    )
+    return pl.concat([first, seconds], rechunk=True)
+
+
+def _overlap(row: Row) -> str:
+    return (
+        f"{shown(row['file'])} at {row['at']:,} on cartridge {shown(row['cartridge'])} overlaps "
+        f"{shown(row['file_before'])}, {row['size_before']:,} bytes at {row['at_before']:,}"
+    )
+
+
+def _to_arrow(files: pl.DataFrame) -> pa.Table:
+    # A column at a time, and in pieces that fit `string`'s 32-bit offsets.
+    rows = 2**31 // values.MAX_DATASET_BYTES - 1
+    columns = [
+        pa.chunked_array(
+            [
+                files[field.name].slice(start, rows).to_arrow().cast(field.type)
+                for start in range(0, files.height, rows)
+            ],
+            field.type,
+        )
+        for field in SCHEMA
+    ]
+    return pa.table(columns, schema=SCHEMA)
+
+
+def compare(known: pa.Table, offered: pa.Table) -> tuple[pa.Table, pa.Table]:
+    """The offered files that are new, and the known ones that change, with their `id`.
+
+    A file may move, or gain a checksum, a dataset or a second copy. Its content may not change.
+    """
+    offer = _checked(offered)
+    held = pl.DataFrame(known.select(SCHEMA.names))
+    ids = pl.Series("id", rows_of(offer["file"], held["file"]))
+    new = offer.filter(ids == ABSENT)
+    if held.height + new.height > MAX_FILES:
+        raise TooLarge(f"an inventory holds {MAX_FILES:,} files at most")
+    moved = _changes(held, offer.with_columns(ids).filter(ids != ABSENT))
+    # Estimates from different listings may well overlap, and do no harm.
+    if not _ESTIMATED.items() <= (offered.schema.metadata or {}).items():
+        _refuse_overlaps(held, new, moved)
+    return _to_arrow(new), _to_arrow(moved).add_column(0, "id", moved["id"].to_arrow())
+
+
+def _checked(offered: pa.Table) -> pl.DataFrame:
+    """An upload need not have come from `read`."""
+    if not offered.schema.equals(SCHEMA):
+        wanted = ", ".join(f"{field.name} {field.type}" for field in SCHEMA)
+        raise BadInput(f"an uploaded inventory must have exactly these columns: {wanted}")
+    source = Source("the uploaded inventory", "row")
+    offer = pl.DataFrame(offered).with_row_index("line", offset=1)
+    copies = _copies(source, offer, "position").head(offer.height)
+    source.refuse(
+        offer.filter(repeated(offer["file"])),
+        ~pl.col("file").is_first_distinct(),
+        lambda row: f"{shown(row['file'])} is listed twice",
+    )
+    second = pl.col("second_cartridge") != ""
+    return offer.drop("line").with_columns(
+        copies["dataset"],
+        copies["adler32"],
+        pl.when(second).then("second_cartridge"),
+        pl.when(second).then("second_position").otherwise(-1),
+    )
+
+
+def _changes(held: pl.DataFrame, offer: pl.DataFrame) -> pl.DataFrame:
+    facts = SCHEMA.names[1:]
+    both = offer.hstack(held.select(pl.col(facts).name.prefix("old_"))[offer["id"]])
+    kept = []
+    for column, absent in (("size", -1), ("adler32", NO_CHECKSUM), ("dataset", "")):
+        now, old = pl.col(column), pl.col(f"old_{column}")
+        clash = both.filter((now != old) & (now != absent) & (old != absent))
+        if clash.height:
+            file, *pair = clash.select("file", now, old).row(0)
+            here, there = (f"{x:08x}" if column == "adler32" else shown(x) for x in pair)
+            raise Conflict(
+                f"{shown(file)} is in the inventory with {column} {there}, not {here} "
+                f"({clash.height:,} files differ so). A file may move, but not change"
+            )
+        kept.append(pl.when(now != absent).then(now).otherwise(old))
+    only_second = pl.col("cartridge").eq_missing(pl.col("second_cartridge"))
+    had_first = pl.col("old_cartridge").ne_missing(pl.col("old_second_cartridge"))
+    no_second = pl.col("second_cartridge").is_null()
+    for keep, columns in (
+        (only_second & had_first, ("cartridge", "position")),
+        (no_second, ("second_cartridge", "second_position")),
+    ):
+        kept += [pl.when(keep).then(f"old_{c}").otherwise(c).alias(c) for c in columns]
+    changed = pl.any_horizontal(pl.col(c).ne_missing(pl.col(f"old_{c}")) for c in facts)
+    return both.with_columns(kept).filter(changed).select("id", *SCHEMA.names)
+
+
+def _refuse_overlaps(held: pl.DataFrame, new: pl.DataFrame, moved: pl.DataFrame) -> None:
+    arriving = _places(pl.concat([new, moved.drop("id")])).with_columns(offered=True)
+    staying = _places(held.filter(~pl.int_range(pl.len()).is_in(moved["id"].implode())))
+    staying = staying.filter(pl.col("cartridge").is_in(arriving["cartridge"].unique().implode()))
+    copies = pl.concat([arriving, staying.with_columns(offered=False)])
+    found = layout.clashes(copies, ordinal=False).filter(
+        pl.col("offered") | pl.col("offered_before")
+    )
+    if found.height:
+        raise Conflict(
+            f"{_overlap(found.row(0, named=True))}. After a repack, list the new places of "
+            "a cartridge's old files before, or along with, the files that replace them"
+        )
+
+
+def _places(files: pl.DataFrame) -> pl.DataFrame:
+    seconds = files.filter(pl.col("second_cartridge") != pl.col("cartridge"))
+    return pl.concat(
+        [
+            files.select("file", "size", "cartridge", at="position"),
+            seconds.select("file", "size", cartridge="second_cartridge", at="second_position"),
+        ]
+    )

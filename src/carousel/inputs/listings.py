@@ -1,0 +1,84 @@
+"""Lists of inputs: plain ones, DIRAC's and Rucio's. Each gives `name` and `line`."""
+
+import hashlib
+import re
+from pathlib import Path
+
+import polars as pl
+
+from carousel.inputs import values
+from carousel.inputs.source import Source, shown
+from carousel.inputs.tables import read_lines
+
+PLACEHOLDER = re.compile(r"\{([^{}]*)\}")
+_RUCIO_CELLS = ["did", "guid", "adler32", "size", "events"]
+_RUCIO_COMMANDS = "`rucio --robot list-files --csv` or `rucio did content list --short`"
+
+
+def read_plain(path: Path) -> tuple[Source, pl.DataFrame]:
+    source, lines = read_lines(path)
+    return source, lines.select("line", name=_unquoted(pl.col("text")))
+
+
+def read_dirac(path: Path) -> tuple[Source, pl.DataFrame]:
+    source, rows = read_plain(path)
+    return source, rows.with_columns(pl.col("name").str.replace(r"^(?i:lfn):", ""))
+
+
+def read_rucio(path: Path) -> tuple[Source, pl.DataFrame]:
+    """Also `scope`, and the `size` and `adler32` that the longer listing has."""
+    source, lines = read_lines(path)
+    # Rucio allows none of these separators, and no quote, in a name.
+    cells = pl.col("text").str.replace_all(r"\s*[,;\t]\s*", ",").str.replace_all('"', "")
+    lines = lines.with_columns(cells=cells.str.split(",")).filter(cells.str.contains("[^,]"))
+    rows = lines.select(
+        "line",
+        "text",
+        width=pl.col("cells").list.len(),
+        **{
+            name: pl.col("cells").list.get(place, null_on_oob=True)
+            for place, name in enumerate(_RUCIO_CELLS)
+        },
+    ).filter(pl.col("did").str.to_lowercase() != "scope:name")
+    source.refuse(
+        rows,
+        ~pl.col("width").is_in([1, len(_RUCIO_CELLS)])
+        | ~pl.col("did").str.contains(r"^[^\s:|]+:[^\s|]+$"),
+        lambda row: f"{shown(row['text'])} is not a line of {_RUCIO_COMMANDS}",
+    )
+    source.refuse(
+        rows,
+        pl.col("size").str.contains(r"B$"),
+        lambda row: f"size {shown(row['size'])} is rounded; list the files with `rucio --robot`",
+    )
+    return source, rows.select(
+        "line",
+        pl.col("did").str.splitn(":", 2).struct.rename_fields(["scope", "name"]).struct.unnest(),
+        values.whole(source, rows, "size", optional=True),
+        values.adler32(source, rows),
+    )
+
+
+def to_paths(rows: pl.DataFrame, template: str) -> pl.DataFrame:
+    """Fill in `{name}` and, for Rucio, `{scope}` and `{hash}` (its two hashed folders)."""
+    pieces = []
+    for place, piece in enumerate(PLACEHOLDER.split(template)):
+        if place % 2 == 0:
+            pieces.append(pl.lit(piece))
+        elif piece == "hash":
+            dids = rows["scope"] + ":" + rows["name"]
+            pieces.append(pl.lit(pl.Series(map(_hash_folders, dids), dtype=pl.String)))
+        else:
+            pieces.append(pl.col(piece))
+    return rows.with_columns(name=pl.concat_str(pieces).str.replace(r"^([^:]*?)//+", "$1/"))
+
+
+def _hash_folders(did: str) -> str:
+    digest = hashlib.md5(did.encode(), usedforsecurity=False).hexdigest()
+    return f"{digest[:2]}/{digest[2:4]}"
+
+
+def _unquoted(text: pl.Expr) -> pl.Expr:
+    quoted = text.str.starts_with('"') & text.str.ends_with('"')
+    inside = text.str.strip_prefix('"').str.strip_suffix('"').str.replace_all('""', '"')
+    return pl.when(quoted).then(inside).otherwise(text)

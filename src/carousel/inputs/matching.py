@@ -1,0 +1,72 @@
+"""Matches the names in a selection to rows of the inventory."""
+
+import re
+
+import numpy as np
+import polars as pl
+from numpy.typing import NDArray
+
+from carousel.inputs.lookup import ABSENT, repeated, rows_of
+from carousel.inputs.source import Source, shown
+
+# Each one is a pass over every name.
+MAX_WILDCARD_PATTERNS = 100
+
+_WILDCARD = re.compile(r"(\*|\?|\[!?[\w.-]+\])")
+_URL_START = r"^[A-Za-z][A-Za-z0-9+.-]*://[^/]*/+"
+
+
+def by_path(names: pl.Series, files: pl.Series) -> NDArray[np.int32]:
+    """A URL stands for its path, unless the inventory has the URL itself."""
+    ids = rows_of(names, files)
+    missed = np.flatnonzero(ids == ABSENT)
+    urls = missed[names.gather(missed).str.contains(_URL_START).to_numpy()]
+    if len(urls):
+        ids[urls] = rows_of(names.gather(urls).str.replace(_URL_START, "/"), files)
+    return ids
+
+
+def by_basename(source: Source, rows: pl.DataFrame, files: pl.Series) -> NDArray[np.int32]:
+    basenames = files.str.extract(r"([^/]*)$")
+    ids = rows_of(rows["name"], basenames)
+    ambiguous = np.append(repeated(basenames), False)[ids]
+    source.refuse(
+        rows,
+        pl.lit(pl.Series(ambiguous)),
+        lambda row: (
+            f"several files are called {shown(row['name'])}; "
+            'say which with a template, such as path = "/prefix/{scope}/{hash}/{name}"'
+        ),
+    )
+    return ids
+
+
+def by_pattern(
+    source: Source, rows: pl.DataFrame, names: pl.Series
+) -> tuple[NDArray[np.bool_], NDArray[np.bool_]]:
+    """Which of the distinct `names` any pattern matches, and which patterns match something."""
+    literal = rows_of(rows["name"], names)
+    used = literal != ABSENT
+    chosen = np.zeros(len(names), dtype=np.bool_)
+    chosen[literal[used]] = True
+    wild = np.flatnonzero(~used & rows["name"].str.contains(r"[*?\[]").to_numpy())
+    if len(wild) > MAX_WILDCARD_PATTERNS:
+        cause = f"{len(wild):,} patterns, but the limit is {MAX_WILDCARD_PATTERNS}; use a list"
+        raise source.error(rows["line"][0], cause)
+    for index in wild.tolist():
+        pattern = rows["name"][index]
+        try:
+            matches = names.str.contains(_regex(pattern)).to_numpy()
+        except pl.exceptions.ComputeError as error:
+            raise source.error(rows["line"][index], f"bad pattern {shown(pattern)}") from error
+        chosen |= matches
+        used[index] = matches.any()
+    return chosen, used
+
+
+def _regex(pattern: str) -> str:
+    """fnmatch's translation uses atomic groups, which Polars' linear-time engine lacks."""
+    pieces = _WILDCARD.split(pattern)
+    pieces[::2] = map(pl.escape_regex, pieces[::2])
+    pieces[1::2] = [{"*": ".*", "?": "."}.get(w, w.replace("!", "^")) for w in pieces[1::2]]
+    return f"^{''.join(pieces)}$"

@@ -1,0 +1,208 @@
+"""Turns a selection into tasks over an inventory. The same two always give the same tables."""
+
+from typing import NamedTuple
+
+import numpy as np
+import polars as pl
+import pyarrow as pa
+from numpy.typing import NDArray
+
+from carousel.errors import BadInput
+from carousel.inputs import matching
+from carousel.inputs.lookup import ABSENT, rows_of
+from carousel.inputs.selection import Rules, unpack
+from carousel.inputs.source import Source, shown
+from carousel.protocol.base import NO_CHECKSUM
+from carousel.protocol.commands import MAX_INPUTS_PER_TASK
+
+TASKS_SCHEMA = pa.schema({"task": pa.large_string(), "files": pa.large_list(pa.int32())})
+UNKNOWN_SCHEMA = pa.schema(
+    {"name": pa.large_string(), "source": pa.large_string(), "line": pa.int64()}
+)
+_UNKNOWN_SHOWN = 3
+
+Ids = NDArray[np.int32]
+Offsets = NDArray[np.int64]
+
+
+class Resolved(NamedTuple):
+    tasks: pa.Table  # empty if there are unknown inputs that may not be skipped
+    unknown: pa.Table  # every name or pattern that the inventory lacks, once
+    skipped_tasks: int = 0  # of a task table: a task never runs with only some of its inputs
+
+
+def resolve(selection: pa.Table, inventory: pa.Table, skip_unknown: bool) -> Resolved:
+    rules, source, rows = unpack(selection)
+    shared = _shared_ids(rules, inventory)
+    if rules.kind in ("patterns", "datasets"):
+        ids, known = _expand(rules, source, rows, inventory)
+    else:
+        ids = _look_up(rules, source, rows, inventory)
+        known = ids != ABSENT
+    missing = rows.filter(~known).unique("name", keep="first", maintain_order=True)
+    unknown = missing.select("name", source=pl.lit(source.name), line="line").to_arrow()
+    unknown = unknown.cast(UNKNOWN_SCHEMA)
+    if missing.height and not skip_unknown:
+        return Resolved(TASKS_SCHEMA.empty_table(), unknown)
+    skipped = 0
+    if rules.kind == "tasks":
+        names, offsets, ids, skipped = _table_tasks(source, rows, ids, shared)
+    else:
+        ids = _first_mentions(ids[(ids != ABSENT) & ~np.isin(ids, shared)])
+        offsets = _group(rules, ids, inventory, room=MAX_INPUTS_PER_TASK - len(shared))
+        names = pl.int_range(len(offsets) - 1, eager=True)
+    if not len(names):
+        cause = describe_unknown(unknown, advise=False) if missing.height else source.name
+        raise BadInput(f"{cause}; no task is left to run")
+    if len(shared):
+        ids = np.insert(ids, np.repeat(offsets[1:], len(shared)), np.tile(shared, len(names)))
+        offsets = offsets + np.arange(len(offsets)) * len(shared)
+    columns = [names.cast(pl.String).to_arrow(), pa.LargeListArray.from_arrays(offsets, ids)]
+    return Resolved(pa.table(columns, schema=TASKS_SCHEMA), unknown, skipped)
+
+
+def describe_unknown(unknown: pa.Table, advise: bool = True) -> str:
+    first, *others = unknown.slice(0, _UNKNOWN_SHOWN).to_pylist()
+    text = (
+        f"{first['source']}, line {first['line']}: {shown(first['name'])} is not in the inventory"
+    )
+    if others:
+        examples = ", ".join(f"{shown(row['name'])} (line {row['line']})" for row in others)
+        text += f", nor are {unknown.num_rows - 1:,} more, such as {examples}"
+    return text + ". Correct the inputs, or submit with --skip-unknown" * advise
+
+
+def _strings(inventory: pa.Table, column: str) -> pl.Series:
+    return pl.Series(inventory[column]).cast(pl.String)
+
+
+def _shared_ids(rules: Rules, inventory: pa.Table) -> Ids:
+    """These are never skipped, since every task needs them."""
+    if not rules.shared:
+        return np.empty(0, dtype=np.int32)
+    if len(rules.shared) + (rules.files_per_task or 1) > MAX_INPUTS_PER_TASK:
+        cause = f"with the shared files, a task would have over {MAX_INPUTS_PER_TASK:,} inputs"
+        raise BadInput(f"{rules.shared_place}: {cause}")
+    ids = matching.by_path(pl.Series(rules.shared), _strings(inventory, "file"))
+    if ABSENT in ids:
+        name = rules.shared[int(ids.argmin())]
+        raise BadInput(f"{rules.shared_place}: shared file {shown(name)} is not in the inventory")
+    return _first_mentions(ids)
+
+
+def _look_up(rules: Rules, source: Source, rows: pl.DataFrame, inventory: pa.Table) -> Ids:
+    files = _strings(inventory, "file")
+    if rules.kind == "basenames":
+        ids = matching.by_basename(source, rows, files)
+    else:
+        ids = matching.by_path(rows["name"], files)
+    for column in ("size", "adler32"):
+        if column in rows.columns:
+            held = inventory[column].take(ids[ids != ABSENT])
+            _verify(source, rows.filter(ids != ABSENT), column, held)
+    return ids
+
+
+def _verify(source: Source, rows: pl.DataFrame, column: str, held: pa.ChunkedArray) -> None:
+    """A listing that disagrees with the inventory is naming some other file."""
+    listed, known, form = pl.col(column), pl.col("held"), "08x" if column == "adler32" else ","
+    source.refuse(
+        rows.with_columns(held=pl.Series(held)),
+        (listed != known) & (listed != NO_CHECKSUM) & (known != NO_CHECKSUM),
+        lambda row: (
+            f"{shown(row['name'])} has {column} {row[column]:{form}} here, "
+            f"but {row['held']:{form}} in the inventory"
+        ),
+    )
+
+
+def _expand(
+    rules: Rules, source: Source, rows: pl.DataFrame, inventory: pa.Table
+) -> tuple[Ids, NDArray[np.bool_]]:
+    """The files that patterns match, and which patterns match any."""
+    if rules.kind == "datasets":
+        datasets = _strings(inventory, "dataset")
+        distinct = datasets.unique()
+        matched, used = matching.by_pattern(source, rows, distinct)
+        chosen = datasets.is_in(distinct.filter(matched).implode()).to_numpy()
+    else:
+        chosen, used = matching.by_pattern(source, rows, _strings(inventory, "file"))
+    ids = np.flatnonzero(chosen).astype(np.int32)
+    if rules.bytes_per_task or (rules.files_per_task or 1) > 1:
+        # By name rather than by place, so that a repack does not regroup a repeated submission.
+        keys = ["dataset", "file"] if rules.kind == "datasets" else ["file"]
+        names = pl.DataFrame({key: _strings(inventory, key).filter(chosen) for key in keys})
+        ids = ids[names.select(pl.arg_sort_by(keys)).to_series().to_numpy()]
+    return ids, used
+
+
+def _first_mentions(ids: Ids) -> Ids:
+    if not len(ids) or np.bincount(ids).max() == 1:
+        return ids
+    return pl.Series(ids).unique(maintain_order=True).to_numpy()
+
+
+def _group(rules: Rules, ids: Ids, inventory: pa.Table, room: int) -> Offsets:
+    """Where each task begins. Tasks made from datasets never mix two of them."""
+    most = rules.files_per_task or (room if rules.bytes_per_task else 1)
+    if most == 1 or not len(ids):
+        return np.arange(len(ids) + 1)
+    stops = np.minimum(np.arange(len(ids)) + most, len(ids))  # of a task that began at each file
+    if rules.kind == "datasets":
+        runs = _strings(inventory, "dataset").gather(ids).rle_id().to_numpy()
+        np.minimum(stops, np.cumsum(np.bincount(runs))[runs], out=stops)
+    if rules.bytes_per_task:
+        sizes = inventory["size"].take(ids).to_numpy()
+        ends = np.cumsum(sizes)
+        full = np.searchsorted(ends, ends - sizes + rules.bytes_per_task, side="right")
+        # A file larger than the limit is a task by itself.
+        np.minimum(stops, np.maximum(full, np.arange(1, len(ids) + 1)), out=stops)
+    begins = np.zeros(len(ids) + 1, dtype=np.bool_)
+    marks, following, start = begins.data, stops.data, 0
+    while start < len(stops):
+        marks[start], start = True, following[start]
+    begins[-1] = True
+    return np.flatnonzero(begins)
+
+
+def _table_tasks(
+    source: Source, rows: pl.DataFrame, ids: Ids, shared: Ids
+) -> tuple[pl.Series, Offsets, Ids, int]:
+    """Tasks in the order of their first rows, each with its inputs as listed."""
+    task = rows["task"]
+    first = _first_rows(task)
+    lacking = np.unique(first[ids == ABSENT])
+    whole = ~np.isin(first, lacking)
+    heads = np.flatnonzero(whole & (first == np.arange(len(first), dtype=np.int32)))
+    kept = whole & ~np.isin(ids, shared)
+    first, ids = first[kept], ids[kept]
+    if (first[1:] < first[:-1]).any():
+        order = np.argsort(first, kind="stable")
+        first, ids = first[order], ids[order]
+    if len(ids) > len(heads) or len(shared):
+        once = _once(first.astype(np.int64) << 32 | ids)
+        first, ids = first[once], ids[once]
+    offsets = np.append(np.searchsorted(first, heads.astype(np.int32)), len(ids))
+    crowded = heads[np.diff(offsets) + len(shared) > MAX_INPUTS_PER_TASK]
+    source.refuse(
+        rows[crowded],
+        pl.lit(True),
+        lambda row: f"task {shown(row['task'])} has over {MAX_INPUTS_PER_TASK:,} inputs",
+    )
+    return task.gather(heads), offsets, ids, len(lacking)
+
+
+def _first_rows(task: pl.Series) -> Ids:
+    """For each row, the first row of its task."""
+    if task.dtype.is_integer() and task.is_sorted():
+        numbers = task.to_numpy()
+        return np.searchsorted(numbers, numbers).astype(np.int32)
+    return rows_of(task, task)
+
+
+def _once(pairs: NDArray[np.int64]) -> NDArray[np.bool_]:
+    ordered = np.sort(pairs)
+    suspects = np.flatnonzero(np.isin(pairs, ordered[1:][ordered[1:] == ordered[:-1]]))
+    once = np.ones(len(pairs), dtype=np.bool_)
+    once[suspects] = pl.Series(pairs[suspects]).is_first_distinct().to_numpy()
+    return once

@@ -1,0 +1,220 @@
+"""Delimited text, plain lists and Parquet, as frames whose rows know their line."""
+
+import csv
+import difflib
+import io
+import re
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass
+from itertools import islice
+from pathlib import Path
+
+import numpy as np
+import polars as pl
+import pyarrow as pa
+import pyarrow.csv
+import pyarrow.parquet
+
+from carousel.errors import BadInput
+from carousel.inputs.source import Source, not_utf8, reading, shown
+
+MAX_LINES_ABOVE_HEADER = 50
+MAX_LINE_BYTES = 1 << 20
+SEPARATORS = ",;\t|"
+# Splits nothing in a real list, so that each line is one cell.
+_NO_SEPARATOR = "\x1f"
+
+FILE_NAMES = ("file", "path", "lfn", "filename", "filepath", "name")
+
+
+@dataclass(frozen=True)
+class Columns:
+    """The columns wanted from a table, each with the headings that it may have, best first."""
+
+    headings: Mapping[str, Sequence[str]]
+    required: Sequence[str]
+
+    def find(self, cells: Sequence[str]) -> dict[str, int]:
+        plain = [_plain(cell) for cell in cells]
+        found = {
+            column: [plain.index(heading) for heading in headings if heading in plain]
+            for column, headings in self.headings.items()
+        }
+        return {column: places[0] for column, places in found.items() if places}
+
+    def fault(self, cells: Sequence[str]) -> str | None:
+        """Why these cells will not do as the header."""
+        found, plain = self.find(cells), [_plain(cell) for cell in cells]
+        if missing := [column for column in self.required if column not in found]:
+            return (
+                f"the header has no column {shown(missing[0])}; it needs "
+                f"{', '.join(self.required)}, and has {shown(', '.join(cells))}"
+            )
+        for place in found.values():
+            if plain.count(plain[place]) > 1:
+                return f"two columns are called {shown(cells[place])}"
+        # Other columns are ignored, but a misspelt one would lose its checksums without a word.
+        absent = {_plain(column): column for column in self.headings if column not in found}
+        for place, cell in enumerate(plain):
+            close = difflib.get_close_matches(cell, absent, n=1, cutoff=0.85)
+            if close and place not in found.values():
+                return f"unknown column {shown(cells[place])}; did you mean {absent[close[0]]!r}?"
+        return None
+
+
+def read_table(path: Path, columns: Columns) -> tuple[Source, pl.DataFrame]:
+    """The wanted columns that the file has, and `line`. Text gives strings, null where empty."""
+    with reading(path):
+        if path.suffix.lower() in (".parquet", ".pq"):
+            source, frame = Source(str(path), "row"), _read_parquet(path, columns)
+        else:
+            source = Source(str(path))
+            frame = _read_delimited(path, source, columns)
+    if not frame.height:
+        raise BadInput(f"{path}: the table has no rows")
+    return source, frame
+
+
+def read_lines(path: Path) -> tuple[Source, pl.DataFrame]:
+    """`text` and `line` for each line that is neither blank nor a comment."""
+    source = Source(str(path))
+    with reading(path):
+        empty = not _head(path)
+        frame = None if empty else _parse(path, source, _NO_SEPARATOR, width=1, skip=0)
+    if frame is not None:
+        text = pl.col("0")
+        frame = frame.filter(~text.str.starts_with("#")).select("line", text=text)
+    if frame is None or not frame.height:
+        raise BadInput(f"{path}: the list is empty")
+    return source, frame
+
+
+def _plain(heading: str) -> str:
+    return re.sub(r"[\W_]", "", heading.lower())
+
+
+def _read_parquet(path: Path, columns: Columns) -> pl.DataFrame:
+    try:
+        with path.open("rb") as stream:
+            names = pyarrow.parquet.read_schema(stream).names
+        if fault := columns.fault(names):
+            raise BadInput(f"{path}: {fault}")
+        wanted = {column: pl.nth(place) for column, place in columns.find(names).items()}
+        rows = pl.scan_parquet(path.absolute(), glob=False).select(**wanted)
+        return rows.with_row_index("line", offset=1).collect()
+    except (pa.ArrowException, pl.exceptions.PolarsError) as error:
+        raise BadInput(f"{path}: this is not a whole Parquet file: {error}") from error
+
+
+def _head(path: Path) -> list[str]:
+    with pa.input_stream(path) as stream:
+        start = stream.read(MAX_LINE_BYTES)
+    lines = b"\n".join(start.splitlines()[: MAX_LINES_ABOVE_HEADER + 1])
+    if len(lines) == MAX_LINE_BYTES or b"\0" in lines:
+        raise not_utf8(Source(str(path)), 1)
+    text = io.StringIO(lines.decode("utf-8-sig"))
+    return [line.rstrip("\n") for line in islice(text, MAX_LINES_ABOVE_HEADER + 1)]
+
+
+def _cells(line: str, separator: str) -> list[str]:
+    return next(csv.reader([line[: csv.field_size_limit()]], delimiter=separator), [])
+
+
+def _find_header(head: list[str], source: Source, columns: Columns) -> tuple[int, str]:
+    """The index of the header among the first lines, and its separator."""
+    if not any(line.strip() for line in head):
+        raise BadInput(f"{source.name}: the file is empty")
+
+    def score(choice: tuple[int, str]) -> int:
+        found = columns.find(_cells(head[choice[0]], choice[1]))
+        return sum(column in found for column in columns.required)
+
+    index, separator = max(((i, s) for i in range(len(head)) for s in SEPARATORS), key=score)
+    header = _cells(head[index], separator)
+    if fault := columns.fault(header):
+        raise source.error(index + 1, fault)
+    found = columns.find(header)
+    for line, text in enumerate(head[:index], start=1):
+        cells = _cells(text, separator)
+        whole = len(cells) == len(header) and not text.startswith("#")
+        if whole and all(cells[found[column]].strip() for column in columns.required):
+            raise source.error(line, f"this looks like data, but the header is on line {index + 1}")
+    return index, separator
+
+
+def _read_delimited(path: Path, source: Source, columns: Columns) -> pl.DataFrame:
+    head = _head(path)
+    index, separator = _find_header(head, source, columns)
+    header = _cells(head[index], separator)
+    frame = _parse(path, source, separator, len(header), skip=index + 1)
+    places = columns.find(header)
+    # Joining files with `cat` repeats the header, and any byte-order mark with it.
+    again = [
+        pl.col(str(places[column])).eq_missing(header[places[column]].strip())
+        for column in columns.required
+    ]
+    frame = frame.filter(~pl.all_horizontal(again))
+    remark = pl.col("0").str.starts_with("#").fill_null(False)
+    frame = frame.filter(~(remark & pl.all_horizontal(pl.exclude("0", "line").is_null())))
+    source.refuse(
+        frame,
+        remark,
+        lambda row: f"{shown(row['0'])} may be a comment or data; delete the line or the '#'",
+    )
+    return frame.select("line", **{column: str(place) for column, place in places.items()})
+
+
+def _parse(path: Path, source: Source, separator: str, width: int, skip: int) -> pl.DataFrame:
+    """Cells in columns "0", "1", ..., trimmed, without the blank rows."""
+    names = [str(place) for place in range(width)]
+    passed_over: list[int] = []
+    ragged: list[BadInput] = []
+
+    def on_ragged(row: pyarrow.csv.InvalidRow) -> str:
+        if row.text.lstrip().startswith("#") or not row.text.strip(f' \t"\ufeff{separator}'):
+            passed_over.append(row.number)
+            return "skip"
+        cause = f"{row.actual_columns} cells where {width} are expected: {shown(row.text)}"
+        ragged.append(source.error(row.number, cause))
+        return "error"
+
+    try:
+        table = pyarrow.csv.read_csv(
+            path,
+            # Only a single thread can number the ragged rows.
+            pyarrow.csv.ReadOptions(
+                use_threads=False, block_size=MAX_LINE_BYTES, skip_rows=skip, column_names=names
+            ),
+            pyarrow.csv.ParseOptions(
+                delimiter=separator,
+                quote_char='"' if width > 1 else False,
+                newlines_in_values=True,
+                ignore_empty_lines=False,
+                invalid_row_handler=on_ragged,
+            ),
+            pyarrow.csv.ConvertOptions(column_types=dict.fromkeys(names, pa.large_string())),
+        )
+    except pa.ArrowInvalid as error:
+        raise (ragged[0] if ragged else _explain(source, str(error))) from error
+    lines = np.arange(1, table.num_rows + len(passed_over) + 1, dtype=np.uint32) + skip
+    lines = np.delete(lines, np.array(passed_over, dtype=np.int64) - skip - 1)
+    frame = pl.DataFrame(table).with_columns(line=lines)
+    cells = pl.col(names)
+    # A stray quote swallows the lines after it, so no cell may span lines.
+    source.refuse(
+        frame,
+        pl.any_horizontal(cells.str.contains(r"[\r\n]")),
+        lambda _: "a quote opens here and does not close on the same line",
+    )
+    trimmed = cells.str.strip_chars(" \t\ufeff\u00a0").replace("", None)
+    return frame.with_columns(trimmed).filter(pl.any_horizontal(cells.is_not_null()))
+
+
+def _explain(source: Source, message: str) -> BadInput:
+    if match := re.search(r"Row #(\d+).*invalid UTF8", message):
+        return not_utf8(source, int(match[1]))
+    if "straddl" in message:
+        return BadInput(f"{source.name}: a quote never closes, or a line is over 1 MiB long")
+    if "Could not skip" in message or "Empty CSV" in message:
+        return BadInput(f"{source.name}: the table has no rows")
+    return BadInput(f"{source.name}: {message}")

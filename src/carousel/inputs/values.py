@@ -1,0 +1,108 @@
+"""Turns a column of cells into names, exact numbers or checksums, or refuses it."""
+
+import polars as pl
+
+from carousel.errors import BadInput
+from carousel.inputs.source import Row, Source, shown
+from carousel.protocol.base import NO_CHECKSUM
+
+MAX_FILE_NAME_BYTES = 4_096
+MAX_LABEL_BYTES = 255  # cartridges and tasks
+MAX_DATASET_BYTES = 1_024
+# A petabyte: beyond any cartridge, and exact as a float.
+MAX_NUMBER = 10**15
+
+# One comma or dot could be a decimal mark, so it takes two to show that they group digits.
+_GROUPED = (
+    r"^[0-9]{1,3}(?:(?:[ _'\u00a0\u202f\u2019][0-9]{3})+|(?:,[0-9]{3}){2,}|(?:\.[0-9]{3}){2,})$"
+)
+_NO_CHECKSUM = ["", "-", "-1", "none", "(none)", "null", "na", "n/a", "nan"]
+_HEX_PREFIX = r"^(?:(?:adler-?32|ad)\s*[:= ]\s*)?(?:0x)?"
+
+
+def text(
+    source: Source, frame: pl.DataFrame, column: str, max_bytes: int, optional: bool = False
+) -> pl.Series:
+    kind = frame.schema[column]
+    if not (kind.is_integer() or kind in (pl.String, pl.Categorical, pl.Enum, pl.Null)):
+        raise BadInput(f"{source.name}: column {column!r} must hold text, not {kind}")
+    cell = pl.col(column)
+    frame = frame.select("line", cell.cast(pl.String))
+    if not optional:
+        source.refuse(frame, cell.is_null() | (cell == ""), lambda _: f"{column} is empty")
+    source.refuse(
+        frame,
+        cell.str.len_bytes() > max_bytes,
+        lambda row: f"{column} {shown(row[column])} is longer than {max_bytes:,} bytes",
+    )
+    source.refuse(
+        frame,
+        cell.str.contains(r"[\x00-\x1f\x7f]"),
+        lambda row: f"{column} {shown(row[column])} has a control character",
+    )
+    return frame[column]
+
+
+def whole(source: Source, frame: pl.DataFrame, column: str, optional: bool = False) -> pl.Series:
+    """Exact, non-negative integers."""
+    cells = frame[column]
+    if cells.dtype.is_integer() or cells.dtype == pl.Null:
+        numbers = cells.cast(pl.Int64, strict=False)
+    elif cells.dtype in (pl.String, pl.Float64, pl.Decimal):
+        numbers = _parse_whole(cells.cast(pl.String))
+    else:
+        raise BadInput(f"{source.name}: column {column!r} must hold integers, not {cells.dtype}")
+
+    def cause(row: Row) -> str:
+        if row["cell"] is None:
+            return f"{column} is empty"
+        if row["number"] is not None:
+            return f"{column} {shown(row['cell'])} is not between 0 and {MAX_NUMBER:,}"
+        return (
+            f"{column} {shown(row['cell'])} is not an exact whole number; "
+            "give every digit, with no unit, exponent or rounding"
+        )
+
+    wrong = ~pl.col("number").is_between(0, MAX_NUMBER).fill_null(False)
+    if optional:
+        wrong &= pl.col("cell").is_not_null()
+    source.refuse(frame.select("line", cell=cells, number=numbers), wrong, cause)
+    return numbers
+
+
+def _parse_whole(cells: pl.Series) -> pl.Series:
+    numbers = cells.cast(pl.Int64, strict=False)
+    if numbers.null_count() == cells.null_count():
+        return numbers
+    cell = pl.lit(cells)
+    digits = (
+        pl.when(cell.str.contains(_GROUPED))
+        .then(cell.str.replace_all(r"[^0-9]", ""))
+        .otherwise(cell.str.replace(r"[.,]00?$", ""))
+    )
+    return pl.select(digits.cast(pl.Int64, strict=False).alias(cells.name)).to_series()
+
+
+def adler32(source: Source, frame: pl.DataFrame) -> pl.Series:
+    """The column `adler32` as integers, with NO_CHECKSUM for none."""
+    cells = frame["adler32"]
+    if cells.dtype.is_integer():
+        given = cells.is_not_null() & (cells != NO_CHECKSUM)
+        numbers = cells.cast(pl.Int64, strict=False)
+    else:
+        lower = text(source, frame, "adler32", MAX_LABEL_BYTES, optional=True).str.to_lowercase()
+        given = ~lower.fill_null("").is_in(_NO_CHECKSUM)
+        # Hex has 8 digits at most, so a column with longer numbers and no letter is decimal.
+        present = lower.filter(given)
+        if present.str.contains(r"^[0-9]+$").all() and present.str.contains(r"^[1-9].{8}").any():
+            numbers = lower.cast(pl.Int64, strict=False)
+        else:
+            digits = lower.str.replace(_HEX_PREFIX, "").str.extract(r"^([0-9a-f]{1,8})$")
+            numbers = digits.str.to_integer(base=16)
+    checked = frame.select("line", cell=cells, given=given, number=numbers)
+    source.refuse(
+        checked,
+        pl.col("given") & ~pl.col("number").is_between(0, 2**32 - 1).fill_null(False),
+        lambda row: f"adler32 {shown(row['cell'])} is not 8 hex digits, such as 0a1b2c3d",
+    )
+    return checked.select(adler32=pl.when("given").then("number").otherwise(NO_CHECKSUM))["adler32"]
