@@ -3,27 +3,30 @@
 import datetime as dt
 import re
 from collections.abc import Callable, Collection, Mapping
-from pathlib import Path, PurePosixPath
+from pathlib import Path
 from typing import Annotated, Any
 
 import msgspec
 import polars as pl
 import pyarrow as pa
 
-from carousel.inputs import listings, selection, units, values
+from carousel import units
+from carousel.errors import BadInput
+from carousel.inputs import listings, selection, values
 from carousel.inputs.document import Document, Keys
 from carousel.inputs.selection import FilesPerTask, Rules
 from carousel.inputs.source import Source, shown
 from carousel.protocol.commands import CampaignSpec, Destination, Strict
+from carousel.worker import template
 
 Names = Annotated[list[str], msgspec.Meta(min_length=1)]
 
 # A bare `memory = 2000` means megabytes to Slurm's users, so these keys insist on a unit.
 _WITH_UNITS: dict[str, tuple[str, Callable[[str], float]]] = {
-    "time_limit": ("time_limit_s", units.duration_s),
-    "estimate": ("estimate_s", units.duration_s),
-    "memory": ("memory_bytes", units.size_bytes),
-    "scratch": ("scratch_bytes", units.size_bytes),
+    "time_limit": ("time_limit_s", units.parse_duration),
+    "estimate": ("estimate_s", units.parse_duration),
+    "memory": ("memory_bytes", units.parse_size),
+    "scratch": ("scratch_bytes", units.parse_size),
 }
 _TOP_KEYS = (*CampaignSpec.__struct_fields__, *_WITH_UNITS, "inputs")
 _FILE_READERS = {
@@ -78,7 +81,7 @@ def _section(document: Document, name: str, known: Collection[str]) -> dict[str,
 def _parsed(document: Document, keys: Keys, value: object, parse: Callable[[str], float]) -> float:
     try:
         return parse(str(value))
-    except ValueError as error:
+    except (BadInput, ValueError) as error:
         raise document.error(keys, f"{keys[-1]}: {error}") from error
 
 
@@ -89,6 +92,8 @@ def _read_spec(document: Document) -> CampaignSpec:
         if key in table:
             if field in table:
                 raise document.error((key,), f"give {key!r} or {field!r}, not both")
+            if not str(table[key]).rstrip()[-1:].isalpha():
+                raise document.error((key,), f'{key} needs a unit, as in "2 GB" or "30 min"')
             table[field], written[field] = _parsed(document, (key,), table.pop(key), parse), key
     if "deadline" in table:
         table["deadline"] = _parsed(document, ("deadline",), table["deadline"], _deadline)
@@ -123,16 +128,14 @@ def _deadline(text: str) -> float:
 
 
 def _check_payload(document: Document, spec: CampaignSpec) -> None:
-    if not spec.command[0] or any("\0" in word for word in spec.command):
-        raise document.error(("command",), "the command names no program, or has a NUL character")
+    for key, required in (("command", []), ("required_outputs", spec.required_outputs)):
+        try:
+            template.check(spec.command, required)
+        except BadInput as error:
+            raise document.error((key,), str(error)) from error
     for name, value in spec.env.items():
         if not name or "=" in name or "\0" in name + value:
             raise document.error(("env", name), f"{shown(name)} cannot be set in an environment")
-    for name in spec.required_outputs:
-        output = PurePosixPath(name)
-        if not output.parts or output.is_absolute() or ".." in output.parts:
-            cause = f"required output {shown(name)} must be a path inside the output folder"
-            raise document.error(("required_outputs",), cause)
 
 
 def _read_inputs(document: Document) -> _Inputs:
@@ -156,7 +159,7 @@ def _read_inputs(document: Document) -> _Inputs:
             table[key] = [table[key]]
     if isinstance(size := table.get("bytes_per_task"), str):
         keys = ("inputs", "bytes_per_task")
-        table["bytes_per_task"] = _parsed(document, keys, size, units.size_bytes)
+        table["bytes_per_task"] = _parsed(document, keys, size, units.parse_size)
     inputs = document.convert(("inputs",), table, _Inputs, {})
     allowed = {"name", "scope", "hash"} if inputs.rucio else {"name"}
     if inputs.path is not None:

@@ -21,8 +21,8 @@ def sample(tasks: pa.Table, inventory: pa.Table, count: int) -> pa.Table:
         return tasks
     files = tasks["files"].combine_chunks()
     starts = files.offsets.to_numpy()[:-1] - files.offsets[0].as_py()
-    labels = pa.chunked_array([inventory["cartridge"]]).combine_chunks().dictionary_encode()
-    cartridges = labels.chunk(0).indices.to_numpy()[files.flatten().to_numpy()]
+    labels = inventory["cartridge"].combine_chunks().dictionary_encode()
+    cartridges = labels.indices.to_numpy()[files.flatten().to_numpy()]
     home = cartridges[starts]
     away = cartridges != np.repeat(home, files.value_lengths().to_numpy())
     strays = np.add.reduceat(away, starts, dtype=np.int32)
