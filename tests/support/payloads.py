@@ -1,0 +1,52 @@
+"""Attempts and payloads for tests of the worker, and a data plane that lives in memory."""
+
+import hashlib
+from collections import Counter
+from pathlib import Path
+
+from carousel.errors import NotFound
+from carousel.protocol.worker import Attempt, Input, OutputFile, Payload, Receipt, Resources
+from carousel.storage.client import Stored
+
+
+def payload(*command: str, campaign: int = 0, **fields) -> Payload:
+    defaults = {"env": {}, "required_outputs": [], "time_limit_s": None, "resources": Resources()}
+    return Payload(campaign, 1, "reco", list(command), **defaults | fields)
+
+
+def attempt(number: int, *inputs: Input, campaign: int = 0, name: str = "t") -> Attempt:
+    return Attempt(number, campaign, number, 1, 0, list(inputs), name)
+
+
+def alive(pid: int) -> bool:
+    try:
+        return Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[0] != "Z"
+    except (FileNotFoundError, ProcessLookupError):
+        return False
+
+
+class MemoryStorage:
+    def __init__(self) -> None:
+        self.copies: dict[int, bytes] = {}
+        self.fetches: Counter[int] = Counter()
+        self.outputs: dict[int, dict[str, bytes]] = {}
+
+    def stage(self, content: bytes, path: str = "/raw/a.dat", shared: bool = False) -> Input:
+        copy = len(self.copies)
+        self.copies[copy] = content
+        return Input(copy, copy, "s1", len(content), shared, path)
+
+    def update(self, directory) -> None:
+        self.directory = directory
+
+    async def fetch_to(self, source: Input, path: Path, patience_s: float) -> None:
+        if source.copy not in self.copies:
+            raise NotFound(f"no copy {source.copy}")
+        self.fetches[source.copy] += 1
+        path.write_bytes(self.copies[source.copy])
+
+    async def store_files(self, key, folder: Path, names, earlier=()) -> Stored:
+        files = self.outputs[key.attempt] = {name: (folder / name).read_bytes() for name in names}
+        whole = b"".join(files.values())
+        listing = [OutputFile(name, len(data)) for name, data in files.items()]
+        return Stored(len(whole), hashlib.sha256(whole).digest(), listing, [Receipt("s1", 1)])

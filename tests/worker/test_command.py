@@ -1,0 +1,176 @@
+"""Real commands, through the real warden."""
+
+import asyncio
+import gzip
+import json
+import os
+import signal
+import sys
+
+import pytest
+
+from carousel.worker.command import CommandRunner, payload_environment
+from carousel.worker.job import Job, NoResult
+from tests.support.payloads import MemoryStorage, alive, attempt, payload
+from tests.support.sites import until
+
+# A child that leaves its parent, its group and its session, and ignores TERM.
+DAEMON = '(setsid sh -c \'trap "" TERM; echo $$ > "$0.new"; mv "$0.new" "$0"; exec sleep 600\''
+DAEMON += ' "$PIDS" &); until [ -e "$PIDS" ]; do sleep 0.01; done; '
+
+
+class Bench:
+    def __init__(self, folder):
+        self.scratch, self.pids = folder / "scratch", folder / "pids"
+        self.runner = CommandRunner(self.scratch, 100, os.environ | {"PIDS": str(self.pids)})
+        self.storage = MemoryStorage()
+        self._count = 0
+
+    async def run(self, *command, inputs=(), name="t", **fields):
+        self._count = number = self._count + 1
+        inputs = inputs or [self.storage.stage(b"data")]
+        job = Job(attempt(number, *inputs, name=name), payload(*command, **fields))
+        (await self.runner.run(job, self.storage)).discard()
+        return self.storage.outputs[number]
+
+    async def fail(self, *command, **options):
+        with pytest.raises(NoResult) as raised:
+            await self.run(*command, **options)
+        return raised.value
+
+    def daemon_alive(self):
+        return alive(int(self.pids.read_text()))
+
+
+@pytest.fixture
+async def bench(tmp_path):
+    made = Bench(tmp_path)
+    yield made
+    await until(lambda: not list(made.scratch.glob("*/[0-9]*")))
+    await made.runner.close()
+    assert not list(made.scratch.iterdir())
+
+
+async def test_a_filter_writes_its_output_with_no_shell(bench):
+    files = await bench.run("gzip", "-c", "{input}", ">", "z/{input_name}.gz")
+    assert gzip.decompress(files["z/a.dat.gz"]) == b"data"
+
+
+async def test_inputs_with_one_name_stay_apart_and_in_order(bench):
+    inputs = [bench.storage.stage(b"%d," % n, f"/run{n}/a") for n in range(40)]
+    files = await bench.run("cat", "{inputs}", ">", "all", inputs=inputs)
+    assert files == {"all": b"".join(b"%d," % n for n in range(40))}
+
+
+async def test_the_command_starts_in_an_empty_folder_and_is_told_its_task(bench):
+    program = "import json, os; print(json.dumps([os.listdir(), dict(os.environ)]))"
+    files = await bench.run(sys.executable, "-c", program, ">", "x", name="a/b", env={"K": "v"})
+    listing, environment = json.loads(files["x"])
+    assert (listing, environment["CAROUSEL_TASK"], environment["K"]) == ([], "a/b", "v")
+
+
+async def test_a_name_does_not_run_in_a_script(bench):
+    name = "a b; echo $(echo ran) 'x'"
+    inputs = [bench.storage.stage(b"data", f"/raw/{name}")]
+    script = "cat {input} > {output}/{task}"
+    files = await bench.run("sh", "-c", script, inputs=inputs, name=name)
+    assert list(files.values()) == [b"data"]
+
+
+def test_the_token_is_not_in_the_environment():
+    given = {"PATH": "/bin", "CAROUSEL_CLUSTER": "/c", "AUTH": "Bearer s3cret"}
+    assert payload_environment(given, "s3cret") == {"PATH": "/bin"}
+
+
+@pytest.mark.parametrize(
+    ("script", "cause"),
+    [
+        ("exit 3", "exit 3"),
+        ("kill -SEGV $$", "signal 11"),
+        ("true", "required output missing"),
+        (": > {output}/x", "required output empty"),
+        ("ln -s {input} {output}/x", "output is not a regular file"),
+        ("mkfifo {output}/x", "output is not a regular file"),
+        ("rmdir {output}; ln -s / {output}", "output is not a regular file"),
+        ("rmdir {output}", "output cannot be read"),
+        ("echo > {output}/$(printf '\\377')", "output name is not UTF-8"),
+    ],
+)
+async def test_failures_have_a_cause_and_a_log(bench, script, cause):
+    why = await bench.fail("sh", "-c", f"echo oops >&2; {script}", required_outputs=["x"])
+    assert why.outcome == "failed"
+    assert why.cause.startswith(cause)
+    assert "oops" in why.log_tail
+    assert not bench.storage.outputs
+
+
+async def test_a_missing_program(bench):
+    why = await bench.fail("no-such-program")
+    assert (why.outcome, why.cause) == ("failed", "cannot start: ENOENT")
+    assert "no-such-program" in why.log_tail
+
+
+async def test_only_the_end_of_a_long_log_is_kept(bench):
+    why = await bench.fail("sh", "-c", "seq 300000; exit 1")
+    assert why.log_tail.endswith("299999\n300000\n")
+    assert len(why.log_tail) == 4096
+
+
+async def test_a_missing_input_is_not_the_tasks_fault(bench):
+    inputs = [bench.storage.stage(b"x") for _ in range(30)]
+    del bench.storage.copies[inputs[20].copy]
+    assert (await bench.fail("true", inputs=inputs)).outcome == "input"
+
+
+async def test_a_daemon_dies_with_a_command_that_succeeds(bench):
+    await bench.run("sh", "-c", DAEMON)
+    assert not bench.daemon_alive()
+
+
+async def test_the_time_limit_kills_everything(bench):
+    why = await bench.fail("sh", "-c", DAEMON + "sleep 600", time_limit_s=2)
+    assert why.cause == "time limit"
+    assert not bench.daemon_alive()
+
+
+async def test_a_cancelled_attempt_ends_only_once_its_processes_have(bench):
+    running = asyncio.create_task(bench.run("sh", "-c", DAEMON + "sleep 600"))
+    await until(bench.pids.exists)
+    running.cancel()
+    await asyncio.wait([running])
+    assert running.cancelled()
+    assert not bench.daemon_alive()
+
+
+async def test_a_killed_keeper_leaves_nothing_and_spares_other_attempts(bench, tmp_path):
+    go = tmp_path / "go"
+    other = asyncio.create_task(bench.run("sh", "-c", f"until [ -e {go} ]; do sleep 0.01; done"))
+    with pytest.raises(ChildProcessError):
+        await bench.run("sh", "-c", DAEMON + "kill -9 $PPID; sleep 600")
+    assert not bench.daemon_alive()
+    go.touch()
+    assert await other == {}
+
+
+async def test_a_killed_warden_is_replaced(bench):
+    files = await bench.run("sh", "-c", "cut -d' ' -f4 /proc/$PPID/stat", ">", "pid")
+    os.kill(int(files["pid"]), signal.SIGKILL)
+    await until(lambda: not alive(int(files["pid"])))
+    assert await bench.run("echo", ">", "x") == {"x": b"\n"}
+
+
+async def test_a_shared_input_is_fetched_once_and_cannot_be_spoilt(bench):
+    hot = bench.storage.stage(b"dark", shared=True)
+    spoil = ("sh", "-c", "cat {input}; echo spoilt > {input}", ">", "x")
+    outputs = await asyncio.gather(*(bench.run(*spoil, inputs=[hot]) for _ in range(8)))
+    assert outputs == [{"x": b"dark"}] * 8
+    assert bench.storage.fetches[hot.copy] == 1
+
+
+async def test_the_cache_stays_within_its_limit(bench):
+    first, second = (bench.storage.stage(bytes(60), shared=True) for _ in range(2))
+    large = bench.storage.stage(bytes(101), shared=True)
+    for wanted in (first, second, large, second, large, first):
+        await bench.run("true", inputs=[wanted])
+        assert sum(path.stat().st_size for path in bench.scratch.glob("*/cached-*")) <= 100
+    assert [bench.storage.fetches[wanted.copy] for wanted in (first, second, large)] == [2, 1, 2]

@@ -1,0 +1,214 @@
+"""The worker against a leader that only says what the test tells it to."""
+
+import asyncio
+import time
+from collections import defaultdict
+from contextlib import asynccontextmanager
+
+import pytest
+
+from carousel import eventlog
+from carousel.errors import TooLarge, Unavailable
+from carousel.protocol.worker import (
+    Assign,
+    Cancel,
+    Receipt,
+    Report,
+    Resources,
+    Verdicts,
+    WorkerHello,
+)
+from carousel.storage.client import Stored
+from carousel.worker.job import NoResult, Output
+from carousel.worker.node import Offer, Worker
+from carousel.worker.pilot import serve
+from tests.support.payloads import MemoryStorage, attempt, payload
+from tests.support.sites import fake_leader, running, until
+
+
+class Puppet:
+    """Attempts run until the test ends them."""
+
+    def __init__(self):
+        self.endings = defaultdict(asyncio.Future)
+        self.started, self.discarded = [], []
+        self.again = Stored(1, b"sum", [], [Receipt("s3", 1)])
+
+    async def run(self, job, storage):
+        number = job.attempt.attempt
+        self.started.append(number)
+        await self.endings[number]
+        stored = Stored(1, b"sum", [], [Receipt("s1", 1)])
+        return Output(stored, self._store_again, lambda: self.discarded.append(number))
+
+    async def _store_again(self, earlier):
+        assert earlier == [Receipt("s1", 1)]
+        if isinstance(self.again, Exception):
+            raise self.again
+        return self.again
+
+    def finish(self, *numbers):
+        for number in numbers:
+            self.endings[number].set_result(None)
+
+
+def make_worker(site, puppet, journal=None, **offer):
+    offer = Offer("host", "default", **{"slots": 2} | offer)
+    return Worker(site, offer, puppet, MemoryStorage(), eventlog.EventLog(journal, "w"))
+
+
+@asynccontextmanager
+async def working(site, *numbers, needs=None, main=Worker.run, **offer):
+    puppet = Puppet()
+    worker = make_worker(site, puppet, **offer)
+    async with fake_leader(site) as leader, running(main(worker)) as task:
+        await assign(leader, *numbers, needs=needs)
+        yield leader, puppet, worker, task
+
+
+async def assign(leader, *numbers, needs=None):
+    await until(lambda: leader.peers)
+    leader.broadcast(payload("x", resources=needs or Resources()))
+    leader.broadcast(Assign([attempt(number) for number in numbers]))
+
+
+def told(leader, part):
+    return [item for report in leader.of(Report) for item in getattr(report, part)]
+
+
+def endings(leader):
+    return {ended.attempt: ended.outcome for ended in told(leader, "ended")}
+
+
+async def test_attempts_wait_for_a_slot_and_results_for_a_verdict(site, tmp_path):
+    async with working(site, 1, 2, 3, 1, journal=tmp_path) as (leader, puppet, worker, _):
+        await until(lambda: told(leader, "started") == [1, 2])
+        assert [row[2] for row in eventlog.read(tmp_path, "w")] == [1, 2]
+        puppet.finish(1, 2, 3)
+        await until(lambda: len(told(leader, "results")) == 3)
+        assert (puppet.started, puppet.discarded) == ([1, 2, 3], [])
+        leader.broadcast(Verdicts(accepted=[1, 3, 99], refused=[2]))
+        await until(lambda: worker.idle)
+        assert sorted(puppet.discarded) == [1, 2, 3]
+
+
+async def test_a_new_leader_learns_everything_and_nothing_runs_again(site):
+    puppet = Puppet()
+    async with running(make_worker(site, puppet).run()):
+        async with fake_leader(site) as leader:
+            await assign(leader, 1, 2, 3, 4, 5)
+            puppet.finish(1)
+            await until(lambda: told(leader, "results"))
+        await asyncio.sleep(0)
+        async with fake_leader(site, epoch=2) as leader:
+            await until(lambda: told(leader, "results"))
+            [hello] = leader.of(WorkerHello)
+    waiting = {held.attempt: held.running_s < 0 for held in hello.attempts}
+    assert waiting == {1: False, 2: False, 3: False, 4: True, 5: True}
+    assert [result.attempt for result in leader.of(Report)[0].results] == [1]
+    assert puppet.started == [1, 2, 3]
+
+
+async def test_what_ends_with_no_leader_is_told_to_the_next(site, caplog):
+    puppet = Puppet()
+    caplog.set_level("INFO", "carousel.net.link")
+    async with running(make_worker(site, puppet).run()):
+        async with fake_leader(site) as leader:
+            await assign(leader, 1, 2, 3)
+            await until(lambda: told(leader, "started"))
+        await until(lambda: "disconnected" in caplog.messages)
+        puppet.endings[1].set_exception(NoResult("failed", "exit 1"))
+        puppet.finish(2)
+        await until(lambda: 3 in puppet.started)
+        async with fake_leader(site, epoch=2) as leader:
+            await until(lambda: told(leader, "results"))
+    assert endings(leader) == {1: "failed"}
+    assert {held.attempt for held in leader.of(WorkerHello)[0].attempts} == {1, 2, 3}
+
+
+async def test_a_stale_result_is_stored_and_offered_again(site):
+    async with working(site, 1) as (leader, puppet, _, _):
+        puppet.finish(1)
+        await until(lambda: told(leader, "results"))
+        leader.broadcast(Verdicts(stale=[1, 1]))
+        await until(lambda: len(told(leader, "results")) == 2)
+        assert told(leader, "results")[1].receipts == [Receipt("s3", 1)]
+        assert (puppet.started, puppet.discarded) == ([1], [])
+
+
+@pytest.mark.parametrize("again", [FileNotFoundError(2, "gone"), Stored(1, b"other", [], [])])
+async def test_an_output_that_the_worker_has_lost_is_not_offered_again(site, again):
+    async with working(site, 1) as (leader, puppet, worker, _):
+        puppet.again = again
+        puppet.finish(1)
+        await until(lambda: told(leader, "results"))
+        leader.broadcast(Verdicts(stale=[1]))
+        assert await until(lambda: endings(leader)) == {1: "worker"}
+        assert worker.idle
+
+
+async def test_cancel(site):
+    async with working(site, 1, 2, 3, 4, 5) as (leader, puppet, _, _):
+        puppet.finish(1)
+        await until(lambda: told(leader, "results"))
+        leader.broadcast(Cancel([2, 4], only_waiting=True))
+        leader.broadcast(Cancel([1, 3, 3, 99]))
+        await until(lambda: 5 in puppet.started and len(endings(leader)) == 2)
+        assert endings(leader) == {3: "cancelled", 4: "cancelled"}
+
+
+@pytest.mark.parametrize(
+    ("error", "outcome"),
+    [(TooLarge("x"), "failed"), (OSError(28, "full"), "worker"), (Unavailable("x"), "worker")],
+)
+async def test_only_the_tasks_own_faults_are_failures(site, error, outcome):
+    async with working(site, 1) as (leader, puppet, _, _):
+        puppet.endings[1].set_exception(error)
+        assert await until(lambda: endings(leader)) == {1: outcome}
+
+
+async def test_a_bug_ends_the_worker(site):
+    with pytest.raises(ZeroDivisionError):
+        async with working(site, 1, main=serve) as (_, puppet, _, task):
+            puppet.endings[1].set_exception(ZeroDivisionError())
+            await asyncio.wait([task])
+
+
+async def test_it_runs_only_what_fits(site):
+    has, needs = Resources(memory_bytes=10), Resources(cores=64, memory_bytes=4)
+    async with working(site, 1, 2, 3, slots=8, resources=has, needs=needs) as (leader, puppet, *_):
+        await assign(leader, 4, needs=Resources(memory_bytes=11))
+        assert await until(lambda: endings(leader)) == {4: "worker"}
+        assert told(leader, "started") == [1, 2]
+        puppet.finish(2)
+        await until(lambda: 3 in puppet.started)
+
+
+async def test_a_drained_worker_finishes_what_runs_and_leaves(site):
+    async with working(site, 1, 2, 3, main=serve) as (leader, puppet, worker, task):
+        await until(lambda: puppet.started)
+        worker.drain()
+        await assign(leader, 4)
+        puppet.finish(1, 2)
+        await until(lambda: len(told(leader, "results")) == len(endings(leader)) == 2)
+        assert endings(leader) == {3: "returned", 4: "returned"}
+        assert leader.of(Report)[-1].draining
+        assert not task.done()
+        leader.broadcast(Verdicts(accepted=[1, 2]))
+        await task
+
+
+async def test_it_hands_its_work_back_at_the_deadline(site):
+    deadline = time.monotonic() + 3
+    async with working(site, 1, 2, 3, main=serve, deadline=deadline) as (leader, _, _, task):
+        await task
+        await until(lambda: not leader.peers)
+        assert time.monotonic() >= deadline - 0.01
+        assert 0 < leader.of(WorkerHello)[0].seconds_left <= 3
+        assert endings(leader) == dict.fromkeys([1, 2, 3], "returned")
+
+
+async def test_it_leaves_when_idle_even_with_no_leader(site):
+    worker = make_worker(site, Puppet())
+    await serve(worker, idle_timeout_s=0.05)
+    assert worker.draining
