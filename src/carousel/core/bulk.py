@@ -87,7 +87,7 @@ class TaskBatch:
         starts = self.offsets[tasks]
         counts = self.offsets[tasks + 1] - starts
         shift = np.repeat(starts - (np.cumsum(counts) - counts), counts)
-        return self.inputs.take(shift + np.arange(len(shift)))
+        return np.asarray(self.inputs[shift + np.arange(len(shift))])
 
 
 Bulk = FileBatch | TaskBatch

@@ -48,6 +48,7 @@ class CampaignDetail(View, kw_only=True):
     commands: list[list[str]]  # revision 1 is the first
     redoes: str | None
     active: list[tuple[float, float | None]]  # the spans in which it held claims
+    active_sequences: list[int]  # the log entries that opened and closed them, in turn
     history: list[Moment]
 
 

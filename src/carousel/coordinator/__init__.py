@@ -1,0 +1,1 @@
+"""The process around the core: the log below it, and the links and the HTTP API above."""

@@ -1,0 +1,210 @@
+"""The HTTP API: routes, roles and bodies. docs/api.md describes it."""
+
+from collections.abc import Awaitable, Callable, Collection
+from pathlib import Path
+from typing import Any, Protocol
+
+import aiohttp
+import msgspec
+from aiohttp import web
+
+from carousel.config import Role, Site
+from carousel.consensus.backup import BACKUP_PATH
+from carousel.consensus.interface import Log
+from carousel.coordinator import changes, inquiries, tables
+from carousel.coordinator.desk import Desk
+from carousel.coordinator.watch import Watch
+from carousel.core.campaign import Campaign
+from carousel.errors import BadInput
+from carousel.net import http, hub, wire
+from carousel.protocol.api import InventoryRequest, Submission, Upload
+from carousel.protocol.commands import AnyCommand
+from carousel.protocol.status import CoordinatorStatus
+
+OPERATORS: tuple[Role, ...] = ("operator",)
+READERS: tuple[Role, ...] = ("operator", "viewer")
+OPERATOR_REQUESTS_PER_S = 200
+PARQUET = {"Content-Type": "application/vnd.apache.parquet"}
+
+Handler = Callable[[Desk, web.Request], Awaitable[Any]]
+
+
+class Host(Protocol):
+    site: Site
+    log: Log
+    watch: Watch
+    session: aiohttp.ClientSession
+    desk: Desk | None  # while it leads
+
+    def member(self) -> CoordinatorStatus: ...
+
+
+def roles_for(request: web.Request) -> Collection[Role]:
+    path = request.path
+    if path == wire.PATH:
+        return hub.LINK_ROLES
+    if path == BACKUP_PATH or path.startswith("/v1/uploads"):
+        return OPERATORS
+    if path.startswith("/v1/consensus/"):
+        return ("node",)
+    if path in ("/v1/member", "/v1/history"):
+        return (*READERS, "node")
+    if request.method not in ("GET", "HEAD"):
+        return OPERATORS
+    return READERS if path.startswith(("/v1/", "/metrics")) else http.PUBLIC
+
+
+class Api:
+    def __init__(self, host: Host) -> None:
+        self._host = host
+        self._changes = http.RateLimit("operators' changes", OPERATOR_REQUESTS_PER_S)
+
+    def routes(self) -> list[web.RouteDef]:
+        reads: dict[str, Handler] = {
+            "/v1/status": self._status,
+            "/v1/history": self._history,
+            "/v1/cartridges": _cartridges,
+            "/v1/story": _story,
+            "/v1/campaigns/{name}": _detail,
+            "/v1/campaigns/{name}/failures": _failures,
+            "/v1/campaigns/{name}/skipped": _skipped,
+            "/v1/campaigns/{name}/manifest": _manifest,
+            "/v1/uploads/{id}": _download,
+        }
+        writes: dict[str, Handler] = {
+            "/v1/uploads": _upload,
+            "/v1/inventory": _inventory,
+            "/v1/campaigns": _submit,
+            "/v1/commands": _command,
+        }
+        return [
+            web.get(wire.PATH, self._link),
+            web.get("/v1/member", self._member),
+            *(web.get(path, self._on_leader(handler)) for path, handler in reads.items()),
+            *(web.post(path, self._on_leader(handler)) for path, handler in writes.items()),
+        ]
+
+    def _on_leader(
+        self, handler: Handler
+    ) -> Callable[[web.Request], Awaitable[web.StreamResponse]]:
+        async def handle(request: web.Request) -> web.StreamResponse:
+            desk = self._host.desk
+            if desk is None:
+                return await self._elsewhere(request)
+            if request.method == "POST":
+                self._changes.take()
+            answer = await handler(desk, request)
+            return answer if isinstance(answer, web.StreamResponse) else _json(answer)
+
+        return handle
+
+    async def _elsewhere(self, request: web.Request) -> web.StreamResponse:
+        """Our own clients go to the leader. A browser cannot, so its reads are fetched for it."""
+        host = self._host
+        refusal = self._not_leader()
+        leader = refusal.headers.get(wire.LEADER_HEADER)
+        if not leader or request.method != "GET" or http.PROTOCOL_HEADER in request.headers:
+            return refusal
+        token = {"Authorization": request.headers["Authorization"]}
+        try:
+            async with host.session.get(leader + request.path_qs, headers=token) as reply:
+                relay = web.StreamResponse(status=reply.status)
+                relay.content_type, relay.content_length = reply.content_type, reply.content_length
+                await relay.prepare(request)
+                async for chunk in reply.content.iter_any():
+                    await relay.write(chunk)
+                return relay
+        except http.UNREACHABLE as error:
+            raise http.explain(leader, error) from None
+
+    def _not_leader(self) -> web.Response:
+        log = self._host.log
+        return hub.not_leader(self._host.site, log.leader(), log.waiting_for())
+
+    async def _link(self, request: web.Request) -> web.StreamResponse:
+        desk = self._host.desk
+        return await desk.leader.hub.handle(request) if desk else self._not_leader()
+
+    async def _member(self, request: web.Request) -> web.Response:
+        return _json(self._host.member())
+
+    async def _status(self, desk: Desk, request: web.Request) -> object:
+        status = self._host.watch.status(desk.leader)
+        await desk.leader.confirm()  # a commit is not reported before it is durable
+        return status
+
+    async def _history(self, desk: Desk, request: web.Request) -> object:
+        return self._host.watch.history
+
+
+def _json(answer: object) -> web.Response:
+    return web.Response(body=msgspec.json.encode(answer), content_type="application/json")
+
+
+async def _body(request: web.Request, kind: Any) -> Any:
+    try:
+        return msgspec.json.decode(await request.read(), type=kind)
+    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+        raise BadInput(f"the request's body is wrong: {error}") from None
+
+
+def _campaign(desk: Desk, request: web.Request) -> Campaign:
+    return desk.catalog.campaign(request.match_info["name"])
+
+
+def _parquet(path: Path) -> web.FileResponse:
+    return web.FileResponse(path, headers=PARQUET)
+
+
+async def _cartridges(desk: Desk, request: web.Request) -> object:
+    return desk.engine.scheduler.cartridge_map()
+
+
+async def _story(desk: Desk, request: web.Request) -> object:
+    match dict(request.query):
+        case {"file": file, **rest} if not rest:
+            return await inquiries.file_story(desk, file)
+        case {"campaign": campaign, "task": task, **rest} if not rest:
+            return await inquiries.task_story(desk, desk.catalog.campaign(campaign), task)
+    raise BadInput("ask for the story of a `file`, or of a `campaign` and a `task`")
+
+
+async def _detail(desk: Desk, request: web.Request) -> object:
+    await desk.leader.confirm()
+    return inquiries.detail(desk, _campaign(desk, request))
+
+
+async def _failures(desk: Desk, request: web.Request) -> object:
+    return inquiries.failures(_campaign(desk, request))
+
+
+async def _skipped(desk: Desk, request: web.Request) -> object:
+    return _parquet(inquiries.skipped(desk, _campaign(desk, request)))
+
+
+async def _manifest(desk: Desk, request: web.Request) -> object:
+    path, with_inputs = desk.uploads.fresh(), request.query.get("inputs") != "0"
+    await inquiries.write_manifest(desk, _campaign(desk, request), with_inputs, path)
+    return _parquet(path)
+
+
+async def _download(desk: Desk, request: web.Request) -> object:
+    return _parquet(desk.uploads.path(request.match_info["id"]))
+
+
+async def _upload(desk: Desk, request: web.Request) -> object:
+    path = await desk.uploads.receive(request)
+    tables.upload_rows(path)
+    return Upload(id=path.name)
+
+
+async def _inventory(desk: Desk, request: web.Request) -> object:
+    return await changes.add_inventory(desk, await _body(request, InventoryRequest))
+
+
+async def _submit(desk: Desk, request: web.Request) -> object:
+    return await changes.submit(desk, await _body(request, Submission))
+
+
+async def _command(desk: Desk, request: web.Request) -> object:
+    return await changes.command(desk, await _body(request, AnyCommand))

@@ -1,0 +1,62 @@
+"""How records are laid in the log. A batch takes effect whole or not at all, whatever its size."""
+
+import msgspec
+
+from carousel.consensus.interface import MAX_ENTRY_BYTES, Entry
+from carousel.core import records
+from carousel.errors import VersionMismatch
+
+FORMAT = 1
+_FIRST, _LAST = 1, 2
+_HEADER_BYTES = 2  # the format, and whether the entry begins or ends a batch
+
+
+class Segment(msgspec.Struct, array_like=True):
+    """Two blobs with the commits and the failures of the batches up to `through`."""
+
+    through: int
+    commits: str
+    failures: str
+    rows: int
+
+
+class Batch(msgspec.Struct, array_like=True):
+    records: list[records.AnyRecord] = []
+    sealed: list[Segment] = []
+
+
+encode = msgspec.msgpack.Encoder().encode
+decode = msgspec.msgpack.Decoder(Batch).decode
+
+
+def to_entries(batch: Batch, data: bytes, after: int) -> list[Entry]:
+    room = MAX_ENTRY_BYTES - _HEADER_BYTES
+    entries = []
+    for sequence, start in enumerate(range(0, len(data), room), after + 1):
+        marks = _FIRST * (start == 0) | _LAST * (start + room >= len(data))
+        entries.append(Entry(sequence, bytes((FORMAT, marks)) + data[start : start + room]))
+    entries[-1].blobs = [
+        *(blob for record in batch.records for blob in records.blobs_of(record)),
+        *(blob for segment in batch.sealed for blob in (segment.commits, segment.failures)),
+    ]
+    return entries
+
+
+class Assembler:
+    """Joins entries into batches, and forgets one that its leader never finished."""
+
+    def __init__(self) -> None:
+        self._parts: list[bytes] = []
+
+    def add(self, entry: Entry) -> bytes | None:
+        version, marks = entry.data[:_HEADER_BYTES]
+        check_format(version, f"log entry {entry.sequence}")
+        if marks & _FIRST:
+            self._parts.clear()
+        self._parts.append(entry.data[_HEADER_BYTES:])
+        return b"".join(self._parts) if marks & _LAST else None
+
+
+def check_format(version: int, what: str) -> None:
+    if version != FORMAT:
+        raise VersionMismatch(f"{what} has format {version}; this release reads {FORMAT}")

@@ -1,0 +1,117 @@
+"""The requests that change the catalog."""
+
+import asyncio
+from pathlib import Path
+from typing import TypeVar
+
+import numpy as np
+
+from carousel.coordinator import preparation, tables
+from carousel.coordinator.desk import Desk
+from carousel.core.bulk import FileBatch, TaskBatch
+from carousel.core.records import TaskState
+from carousel.errors import BadInput, Conflict
+from carousel.protocol.api import InventoryRequest, Submission, Submitted
+from carousel.protocol.commands import ChangeTasks, Command, Outcome, Redo
+from carousel.worker import template
+
+B = TypeVar("B", FileBatch, TaskBatch)
+
+
+async def add_inventory(desk: Desk, request: InventoryRequest) -> Outcome:
+    upload = desk.uploads.path(request.upload)
+    async with desk.inventory_lock:  # new files are numbered from the inventory that they met
+        rows = tables.upload_rows(upload) + len(desk.catalog.files)
+        with desk.scratch() as added, desk.scratch() as moved:
+            await desk.offload.run(
+                rows, preparation.compare_inventory, desk.inventory_paths(), upload, added, moved
+            )
+            first, second = [
+                await _publish(desk, path, FileBatch) if path.exists() else None
+                for path in (added, moved)
+            ]
+        return await desk.leader.ask(desk.engine.add_files, first, second)
+
+
+async def resolve(desk: Desk, submission: Submission, tasks: Path) -> Submitted:
+    """Write the submission's tasks, unless it is not accepted."""
+    template.check(submission.spec.command, submission.spec.required_outputs)
+    upload, unknown = desk.uploads.path(submission.upload), desk.uploads.fresh()
+    rows = tables.upload_rows(upload) + len(desk.catalog.files)
+    count, news = await desk.offload.run(
+        rows, preparation.resolve_tasks, desk.inventory_paths(), upload, submission, tasks, unknown
+    )
+    return Submitted(
+        accepted=tasks.exists(),
+        outcome=Outcome(changed=False, message=news),
+        unknown=count,
+        unknown_upload=unknown.name if count else None,
+    )
+
+
+async def submit(desk: Desk, submission: Submission) -> Submitted:
+    with desk.scratch() as tasks:
+        answer = await resolve(desk, submission, tasks)
+        if not answer.accepted:
+            return answer
+        blob, batch = await _publish(desk, tasks, TaskBatch)
+    skipped = None
+    if answer.unknown_upload:
+        with desk.scratch() as path:
+            path.hardlink_to(desk.uploads.path(answer.unknown_upload))
+            skipped = await desk.blobs.publish(path)
+    answer.outcome = await desk.leader.ask(
+        desk.engine.submit, submission.spec, blob, batch, answer.unknown, skipped
+    )
+    return answer
+
+
+async def command(desk: Desk, command: Command) -> Outcome:
+    if argv := getattr(command, "command", None):
+        template.check(argv, [])
+    if isinstance(command, Redo):
+        return await _redo(desk, command)
+    tasks = None
+    if isinstance(command, ChangeTasks) and command.tasks is not None:
+        tasks = await desk.task_ids(desk.catalog.campaign(command.campaign), command.tasks)
+    return await desk.leader.ask(desk.engine.command, command, tasks)
+
+
+async def _redo(desk: Desk, redo: Redo) -> Outcome:
+    parent = desk.catalog.campaign(redo.campaign)
+    if redo.tasks is not None and redo.revision is None:
+        tasks = await desk.task_ids(parent, redo.tasks)
+    elif redo.tasks is None and redo.revision is not None:
+        await desk.leader.confirm()
+        pages = desk.ledger.pages()
+        tasks = await desk.offload.run(
+            pages.rows, preparation.tasks_of_revision, pages, parent.id, redo.revision
+        )
+        if redo.name in desk.catalog.campaign_ids:
+            return await _redone_before(desk, redo, parent.id)
+        tasks = tasks[parent.state[tasks] == TaskState.COMMITTED]
+    else:
+        raise BadInput("name either a revision or some tasks to redo")
+    if not len(tasks):
+        raise Conflict(f"{parent.name} has no such outputs to redo")
+    tasks = np.unique(tasks)
+    with desk.scratch() as path:
+        source = desk.blobs.path(parent.facts.declared.blob)
+        await desk.offload.run(len(tasks), preparation.copy_tasks, source, tasks, path)
+        blob, batch = await _publish(desk, path, TaskBatch)
+    return await desk.leader.ask(desk.engine.redo, redo, tasks, blob, batch)
+
+
+async def _redone_before(desk: Desk, redo: Redo, parent: int) -> Outcome:
+    """The outputs of that revision are superseded by now, so the link is all there is to compare."""
+    known = desk.catalog.campaign(redo.name)
+    if known.facts.declared.parent != parent or redo.command not in (None, known.spec.command):
+        raise Conflict(f"a campaign named {redo.name!r} exists with other content: use a new name")
+    await desk.leader.confirm()
+    message = f"{redo.name} redoes {known.tasks.count:,} tasks of {redo.campaign} already"
+    return Outcome(changed=False, message=message, tasks=known.tasks.count)
+
+
+async def _publish(desk: Desk, path: Path, kind: type[B]) -> tuple[str, B]:
+    blob = await desk.blobs.publish(path)
+    return blob, await asyncio.to_thread(lambda: kind(tables.read(desk.blobs.path(blob))))

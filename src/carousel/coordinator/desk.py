@@ -1,0 +1,50 @@
+"""What the API's handlers have to hand during one term."""
+
+import asyncio
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+import numpy as np
+from numpy.typing import NDArray
+
+from carousel.config import Site
+from carousel.coordinator import preparation
+from carousel.coordinator.leader import Leader
+from carousel.coordinator.offload import Offload
+from carousel.coordinator.uploads import Uploads
+from carousel.core.campaign import Campaign
+from carousel.core.records import FilesAdded
+
+
+class Desk:
+    def __init__(self, site: Site, leader: Leader, offload: Offload, uploads: Uploads) -> None:
+        self.site, self.leader, self.offload, self.uploads = site, leader, offload, uploads
+        self.engine, self.catalog = leader.engine, leader.catalog
+        self.blobs, self.ledger = leader.replica.blobs, leader.replica.ledger
+        self.inventory_lock = asyncio.Lock()
+
+    @contextmanager
+    def scratch(self) -> Iterator[Path]:
+        path = self.blobs.scratch()
+        try:
+            yield path
+        finally:
+            path.unlink(missing_ok=True)
+
+    def inventory_paths(self, *, moves: bool = True) -> list[Path]:
+        records = self.catalog.site.inventory
+        return [self.blobs.path(x.blob) for x in records if moves or isinstance(x, FilesAdded)]
+
+    async def task_ids(self, campaign: Campaign, names: list[str]) -> NDArray[np.int32]:
+        paths = [self.blobs.path(campaign.facts.declared.blob)]
+        return await self.offload.run(
+            campaign.tasks.count, preparation.find, paths, "task", names, campaign.name
+        )
+
+    async def file_id(self, name: str) -> int:
+        paths = self.inventory_paths(moves=False)
+        rows = await self.offload.run(
+            len(self.catalog.files), preparation.find, paths, "file", [name], "the inventory"
+        )
+        return int(rows[0])

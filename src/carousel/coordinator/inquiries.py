@@ -1,0 +1,150 @@
+"""The requests that look something up."""
+
+import asyncio
+from pathlib import Path
+from typing import Literal
+
+import numpy as np
+import polars as pl
+
+from carousel.coordinator import manifest
+from carousel.coordinator.desk import Desk
+from carousel.coordinator.ledger import Pages
+from carousel.core.campaign import LAST_CLAIMING, NO_NODE, Campaign
+from carousel.core.records import TaskFlag, TaskState
+from carousel.errors import NotFound
+from carousel.protocol.api import CampaignDetail, FailureGroup, Moment, Story
+from carousel.units import duration, size
+
+MAX_STORY_LINES = 20  # inputs of a task, or readers of a file in one campaign
+FAILURE_KINDS: tuple[Literal["cause", "host", "cartridge"], ...] = ("cause", "host", "cartridge")
+
+
+def detail(desk: Desk, campaign: Campaign) -> CampaignDetail:
+    facts, parent = campaign.facts, campaign.facts.declared.parent
+    return CampaignDetail(
+        id=campaign.id,
+        spec=campaign.spec,
+        commands=facts.commands.copy(),
+        redoes=None if parent is None else desk.catalog.campaigns[parent].name,
+        active=facts.spans.copy(),
+        active_sequences=desk.leader.replica.span_sequences.get(campaign.id, []).copy(),
+        history=[Moment(at=decision.at, what=decision.what) for decision in facts.decisions],
+    )
+
+
+def failures(campaign: Campaign) -> list[FailureGroup]:
+    return [
+        FailureGroup(
+            by=kind,
+            key=key,
+            count=group.count,
+            at=group.at,
+            task=campaign.tasks.names[group.latest.task],
+            host=group.latest.host,
+            cause=group.latest.cause,
+            log_tail=group.latest.log_tail,
+        )
+        for kind in FAILURE_KINDS
+        for key, group in sorted(
+            campaign.facts.failure_groups.get(kind, {}).items(), key=lambda item: -item[1].count
+        )
+    ]
+
+
+def skipped(desk: Desk, campaign: Campaign) -> Path:
+    blob = campaign.facts.declared.skipped_blob
+    if blob is None:
+        raise NotFound(f"{campaign.name} skipped no input")
+    return desk.blobs.path(blob)
+
+
+async def write_manifest(desk: Desk, campaign: Campaign, with_inputs: bool, path: Path) -> None:
+    books = manifest.Books.of(desk.catalog, campaign)
+    await desk.leader.confirm()
+    pages, tasks = desk.ledger.pages(), desk.blobs.path(campaign.facts.declared.blob)
+    inventory = desk.inventory_paths(moves=False) if with_inputs else []
+    rows = pages.rows + campaign.tasks.count + len(desk.catalog.files) * with_inputs
+    await desk.offload.run(rows, manifest.write, books, pages, tasks, inventory, path)
+
+
+async def task_story(desk: Desk, campaign: Campaign, name: str) -> Story:
+    task = int((await desk.task_ids(campaign, [name]))[0])
+    scheduler, inputs = desk.engine.scheduler, campaign.inputs(task)
+    now = [_task_now(desk, campaign, task)]
+    now += [
+        f"reads {desk.catalog.files.names[file]}: {scheduler.file_story(file)}"
+        for file in inputs[:MAX_STORY_LINES]
+    ]
+    if len(inputs) > MAX_STORY_LINES:
+        now.append(f"and {len(inputs) - MAX_STORY_LINES:,} more inputs")
+    history = await _history(desk, {(campaign.id, task): ""})
+    history.insert(0, Moment(at=campaign.facts.declared.at, what="submitted"))
+    return Story(subject=f"task {name} of {campaign.name}", now=now, history=history)
+
+
+async def file_story(desk: Desk, name: str) -> Story:
+    file, files = await desk.file_id(name), desk.catalog.files
+    now = [
+        f"{size(int(files.size[file]))} on cartridge "
+        f"{files.cartridge_names[files.cartridge[file]]} at {files.position[file]:,}",
+        desk.engine.scheduler.file_story(file),
+    ]
+    readers = {}
+    for campaign in desk.catalog.campaigns.copy():
+        tasks = await asyncio.to_thread(_readers, campaign, file)
+        for task in tasks[:MAX_STORY_LINES]:
+            label = f"task {campaign.tasks.names[task]} of {campaign.name}"
+            claims = campaign.active and campaign.state_at[task] <= LAST_CLAIMING
+            verb = "claimed" if claims else "no claim"
+            now.append(f"{verb} by {label}: {_task_now(desk, campaign, task)}")
+            readers[campaign.id, task] = f"{label} "
+        if len(tasks) > MAX_STORY_LINES:
+            now.append(f"and {len(tasks) - MAX_STORY_LINES:,} more readers in {campaign.name}")
+    return Story(subject=f"file {name}", now=now, history=await _history(desk, readers))
+
+
+def _readers(campaign: Campaign, file: int) -> list[int]:
+    """Those that still claim the file come first."""
+    rows = np.flatnonzero(campaign.tasks.inputs == file)
+    tasks = np.searchsorted(campaign.tasks.offsets, rows, side="right") - 1
+    ordered: list[int] = tasks[np.argsort(campaign.state[tasks], kind="stable")].tolist()
+    return ordered
+
+
+def _task_now(desk: Desk, campaign: Campaign, task: int) -> str:
+    state = TaskState(campaign.state_at[task])
+    if state < TaskState.COMMITTED:
+        return f"{state.name.lower()}; {desk.engine.scheduler.task_story(campaign, task)}"
+    nodes, flags = desk.catalog.site.nodes, TaskFlag(int(campaign.flags[task]))
+    holders = [nodes[node] for node in campaign.holders[task] if node != NO_NODE]
+    names = " and ".join(node.name for node in holders if node.standing == "good")
+    facts = [state.name.lower()] + ["delivered"] * (TaskFlag.DELIVERED in flags)
+    if TaskFlag.DROPPED not in flags:
+        facts.append(f"its output is on {names}" if names else "NO COPY OF ITS OUTPUT IS LEFT")
+    return "; ".join(facts)
+
+
+async def _history(desk: Desk, labels: dict[tuple[int, int], str]) -> list[Moment]:
+    await desk.leader.confirm()
+    pages = desk.ledger.pages()
+    return await desk.offload.run(pages.rows, _attempts, pages, labels) if labels else []
+
+
+def _attempts(pages: Pages, labels: dict[tuple[int, int], str]) -> list[Moment]:
+    campaigns, tasks = zip(*labels, strict=True)
+    near = pl.col("campaign").is_in(campaigns) & pl.col("task_id").is_in(tasks)
+    moments = []
+    for rows in (pages.failures(), pages.commits()):
+        for row in rows.filter(near).collect().iter_rows(named=True):
+            label = labels.get((row["campaign"], row["task_id"]))
+            if label is None:
+                continue
+            run = f"on {row['worker']} after {duration(row['seconds'])}, revision {row['revision']}"
+            if "sha256" in row:
+                what = f"committed {run}: {size(row['size'])}, SHA-256 {row['sha256'].hex()}"
+            else:
+                free = "" if row["counts"] else " (no retry used)"
+                what = f"failed {run}: {row['cause']}{free}\n{row['log_tail']}".rstrip()
+            moments.append(Moment(at=row["at"], what=label + what))
+    return sorted(moments, key=lambda moment: moment.at)

@@ -1,0 +1,244 @@
+"""One term as the leader: the core, between the links and the log.
+
+The core runs ahead of the log. Whatever depends on a record waits here until that record is durable.
+"""
+
+import asyncio
+import itertools
+import time
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass, field
+from functools import partial
+from typing import Any, TypeVarTuple
+
+from carousel.config import Site
+from carousel.consensus.interface import Lost, Term
+from carousel.coordinator import batches
+from carousel.coordinator.batches import Batch, Segment
+from carousel.coordinator.checkpoints import Checkpoints
+from carousel.coordinator.offload import Offload
+from carousel.coordinator.replica import Replica
+from carousel.core import records as r
+from carousel.core.engine import Engine
+from carousel.core.interface import Job, Peer, Ready, Settings
+from carousel.core.scheduler import Scheduler
+from carousel.errors import CarouselError, Unavailable
+from carousel.net.hub import Hub
+from carousel.protocol.base import Message
+from carousel.protocol.commands import Outcome
+from carousel.protocol.storage import Delete
+from carousel.protocol.tape import Recall
+from carousel.protocol.worker import Assign
+
+Arguments = TypeVarTuple("Arguments")
+
+JOB_THREADS = 2
+MIN_STEP_GAP_S = 0.001  # a step has a fixed cost, which a busy leader spreads over more events
+
+
+@dataclass(slots=True)
+class _Pending:
+    """A batch, and all that waits for it."""
+
+    batch: Batch = field(default_factory=Batch)
+    sends: list[tuple[Peer, Message]] = field(default_factory=list)
+    then: list[Callable[[], None]] = field(default_factory=list)
+    numbers_files: bool = False  # until it is durable, a file's id could yet mean another file
+
+    def __bool__(self) -> bool:
+        return bool(self.batch.records or self.then)
+
+
+class Leader:
+    def __init__(self, site: Site, replica: Replica, term: Term, offload: Offload) -> None:
+        cluster = site.cluster
+        settings = Settings(
+            cap_bytes=cluster.cap_bytes,
+            pools=tuple(cluster.pools),
+            storage_nodes={node.name: node.buffer_bytes for node in cluster.storage},
+            worker_grace_s=cluster.timers.worker_grace_s,
+            storage_grace_s=cluster.timers.storage_grace_s,
+        )
+        self._clock_offset = time.time() - time.monotonic()
+        self._loop = asyncio.get_running_loop()
+        self.replica, self.catalog, self.term = replica, replica.catalog, term
+        self.engine = Engine(replica.catalog, settings, term.epoch, self.now(), Scheduler)
+        self.hub = Hub(
+            site,
+            term.epoch,
+            partial(self.feed, self.engine.receive),
+            partial(self.feed, self.engine.gone),
+        )
+        self._checkpoints = Checkpoints(replica, term, offload, self._seal)
+        self._threads = ThreadPoolExecutor(JOB_THREADS, "core-job")
+        self._next, self._in_flight = _Pending(), _Pending()
+        self._append_due = asyncio.Event()
+        self._requests = itertools.count()
+        self._replies: dict[int, asyncio.Future[Outcome]] = {}
+        self._step_due = False
+        self._stepped_at = self._alarm_at = 0.0
+        self._alarm: asyncio.TimerHandle | None = None
+        self.ended: asyncio.Future[None] = self._loop.create_future()
+
+    def now(self) -> float:
+        """Unix time that never jumps."""
+        return time.monotonic() + self._clock_offset
+
+    async def run(self) -> None:
+        """Return when the term is over. The replica is then ahead of the log, and of no use."""
+        chores = [self.term.lost(), self._append_forever(), self._checkpoints.run()]
+        tasks = [asyncio.create_task(chore) for chore in chores]
+        self._step_soon()
+        try:
+            done, _ = await asyncio.wait([self.ended, *tasks], return_when=asyncio.FIRST_COMPLETED)
+            for task in done:
+                task.result()
+        except Lost:
+            pass
+        finally:
+            self.ended.cancel()
+            for task in tasks:
+                task.cancel()
+            if self._alarm:
+                self._alarm.cancel()
+            self._threads.shutdown(wait=False, cancel_futures=True)
+            await self.hub.close()
+            await asyncio.gather(*tasks, return_exceptions=True)
+
+    def feed(self, call: Callable[[float, *Arguments], None], *arguments: *Arguments) -> None:
+        """Tell the core of something."""
+        self._guarded(call, self.now(), *arguments)
+        self._step_soon()
+
+    async def ask(
+        self, call: Callable[[float, int, *Arguments], None], *arguments: *Arguments
+    ) -> Outcome:
+        """Make a request of the core, and wait for its durable answer."""
+        request = next(self._requests)
+        reply = self._replies[request] = self._loop.create_future()
+        self.feed(call, request, *arguments)
+        return await self._unless_ended(reply)
+
+    async def confirm(self) -> None:
+        """Return once all that the catalog holds now is durable, and we are known to lead."""
+        done: asyncio.Future[None] = self._loop.create_future()
+        self._next.then.append(partial(done.set_result, None))
+        self._append_due.set()
+        await self._unless_ended(done)
+
+    async def _unless_ended(self, future: asyncio.Future[Any]) -> Any:
+        await asyncio.wait([future, self.ended], return_when=asyncio.FIRST_COMPLETED)
+        if not future.done():
+            raise Unavailable("the leader changed before it could answer; it is safe to ask again")
+        return future.result()
+
+    async def _seal(self, segment: Segment) -> None:
+        self._next.batch.sealed.append(segment)
+        await self.confirm()
+
+    def _guarded(self, call: Callable[[*Arguments], None], *arguments: *Arguments) -> None:
+        """A bug in the core must end the process, not just the connection that met it."""
+        if not self.ended.done():
+            try:
+                call(*arguments)
+            except Exception as bug:
+                self.ended.set_exception(bug)
+
+    def _step_soon(self) -> None:
+        if not self._step_due:
+            self._step_due = True
+            pause_s = MIN_STEP_GAP_S if self.now() - self._stepped_at < MIN_STEP_GAP_S else 0
+            self._loop.call_later(pause_s, self._step_if_due)
+
+    def _step_if_due(self) -> None:
+        if self._step_due:
+            self._guarded(self._step)
+
+    def _step(self) -> None:
+        self._step_due = False
+        ready = self.engine.step(self.now())
+        self._route(ready)
+        for peer in ready.drops:
+            self.hub.drop(peer)
+        for job in ready.jobs:
+            running = self._loop.run_in_executor(self._threads, job.work)
+            running.add_done_callback(partial(self._job_done, job))
+        self._stepped_at = now = self.now()
+        if ready.wake_at < (self._alarm_at if self._alarm else float("inf")):
+            if self._alarm:
+                self._alarm.cancel()
+            self._alarm = self._loop.call_later(max(ready.wake_at - now, 0), self._ring)
+            self._alarm_at = ready.wake_at
+
+    def _ring(self) -> None:
+        self._alarm = None
+        self._step_soon()
+
+    def _job_done(self, job: Job, running: asyncio.Future[Any]) -> None:
+        if not running.cancelled():
+            self.feed(lambda now: self.engine.job_done(now, job, running.result()))
+
+    def _route(self, ready: Ready) -> None:
+        waiting, in_flight = self._next, self._in_flight
+        for record in ready.records:
+            waiting.numbers_files |= isinstance(record, r.FilesAdded)
+        waiting.batch.records.extend(ready.records)  # type: ignore[arg-type]
+        # Even an answer that changed nothing takes an append, since a deposed leader's may be stale.
+        waiting.then.extend(partial(self._reply, *reply) for reply in ready.replies)
+        if waiting.numbers_files or in_flight.numbers_files:
+            (waiting if waiting.numbers_files else in_flight).sends.extend(ready.eager)
+        else:
+            self._send(ready.eager)
+        if waiting:
+            waiting.sends.extend(ready.sends)
+            self._append_due.set()
+        elif in_flight:
+            in_flight.sends.extend(ready.sends)
+        else:
+            self._send(ready.sends)
+
+    def _reply(self, request: int, answer: Outcome | CarouselError) -> None:
+        reply = self._replies.pop(request)
+        if isinstance(answer, CarouselError):
+            reply.set_exception(answer)
+        else:
+            reply.set_result(answer)
+
+    def _send(self, sends: list[tuple[Peer, Message]]) -> None:
+        paths, campaigns = self.catalog.files.names, self.catalog.campaigns
+        for peer, message in sends:
+            if type(message) is Assign:
+                for attempt in message.attempts:
+                    attempt.name = campaigns[attempt.campaign].tasks.names[attempt.task]
+                    for item in attempt.inputs:
+                        item.path = paths[item.file]
+            elif type(message) is Recall:
+                for read in message.reads:
+                    read.path = paths[read.file]
+            elif type(message) is Delete:
+                message.sequence = self.replica.sequence
+            self.hub.send(peer, message)
+
+    async def _append_forever(self) -> None:
+        replica = self.replica
+        while await self._append_due.wait():
+            self._step_if_due()  # so that every record in the catalog is in this batch
+            if self.ended.done():
+                await self.ended
+            self._append_due.clear()
+            self._in_flight = pending = self._next
+            self._next = _Pending()
+            data = batches.encode(pending.batch)
+            entries = batches.to_entries(pending.batch, data, replica.sequence)
+            sequence = entries[-1].sequence
+            replica.note_spans(sequence, pending.batch)
+            self._checkpoints.offer(sequence)
+            for entry in entries:
+                await self.term.append(entry)
+            replica.note_durable(sequence, pending.batch, data)
+            self._checkpoints.durable(sequence)
+            self._in_flight = _Pending()
+            self._send(pending.sends)
+            for then in pending.then:
+                then()

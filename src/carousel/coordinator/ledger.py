@@ -1,0 +1,131 @@
+"""Every commit and failure in full. The catalog keeps only what scheduling needs of them."""
+
+from collections.abc import Iterator
+from dataclasses import dataclass
+from pathlib import Path
+
+import polars as pl
+
+from carousel.consensus.interface import Blobs
+from carousel.coordinator import batches
+from carousel.coordinator.batches import Segment
+from carousel.core import records as r
+
+# Decoding a row of the tail in Python costs about as much as this many rows of columnar work.
+_TAIL_ROWS_PER_BYTE = 0.2
+
+_COMMON = {
+    "campaign": pl.Int32(),
+    "task_id": pl.Int32(),
+    "attempt": pl.Int64(),
+    "revision": pl.Int32(),
+    "seconds": pl.Float64(),
+    "worker": pl.String(),
+    "at": pl.Float64(),
+    "sequence": pl.Int64(),
+}
+COMMITS = pl.Schema(_COMMON | {"size": pl.Int64(), "sha256": pl.Binary()})
+_FILES = pl.Schema(
+    {"row": pl.Int64(), "name": pl.String(), "size": pl.Int64(), "sha256": pl.Binary()}
+)
+FAILURES = pl.Schema(
+    _COMMON | {"cause": pl.String(), "log_tail": pl.String(), "counts": pl.Boolean()}
+)
+
+Tail = list[tuple[int, bytes]]  # batches that no segment has yet, with their sequence numbers
+
+
+@dataclass(frozen=True)
+class Pages:
+    """The ledger at one moment. Reading it is slow, so hand it to `Offload`."""
+
+    segments: list[tuple[Path, Path]]
+    tail: Tail
+    rows: int
+
+    def commits(self) -> pl.LazyFrame:
+        """The columns of COMMITS, and `files`: a list of name, size and sha256."""
+        sealed = [pl.scan_parquet(path, glob=False) for path, _ in self.segments]
+        return pl.concat([*sealed, _commits(self.tail).lazy()])
+
+    def failures(self) -> pl.LazyFrame:
+        sealed = [pl.scan_parquet(path, glob=False) for _, path in self.segments]
+        return pl.concat([*sealed, _failures(self.tail).lazy()])
+
+
+class Ledger:
+    def __init__(self, blobs: Blobs, segments: list[Segment]) -> None:
+        self._blobs = blobs
+        self.segments = segments
+        self.tail: Tail = []
+        self.tail_bytes = 0
+
+    def add(self, sequence: int, data: bytes) -> None:
+        self.tail.append((sequence, data))
+        self.tail_bytes += len(data)
+
+    def seal(self, segment: Segment) -> None:
+        if self.segments and self.segments[-1].through >= segment.through:
+            return  # it came with a checkpoint, ahead of its own entry
+        self.segments.append(segment)
+        self.tail = [batch for batch in self.tail if batch[0] > segment.through]
+        self.tail_bytes = sum(len(data) for _, data in self.tail)
+
+    def pages(self) -> Pages:
+        path = self._blobs.path
+        return Pages(
+            [(path(segment.commits), path(segment.failures)) for segment in self.segments],
+            self.tail.copy(),
+            sum(segment.rows for segment in self.segments) + tail_cost_rows(self.tail_bytes),
+        )
+
+
+def tail_cost_rows(tail_bytes: int) -> int:
+    return int(tail_bytes * _TAIL_ROWS_PER_BYTE)
+
+
+def write_segment(tail: Tail, commits_path: Path, failures_path: Path) -> int:
+    """Sorted, so that a search for one task can skip most of the file."""
+    commits = _commits(tail).sort("campaign", "task_id")
+    commits.write_parquet(commits_path, row_group_size=50_000)
+    _failures(tail).write_parquet(failures_path)
+    return commits.height
+
+
+def _records(tail: Tail) -> Iterator[tuple[int, r.Record]]:
+    for sequence, data in tail:
+        for record in batches.decode(data).records:
+            yield sequence, record
+
+
+def _frame(rows: list[tuple[object, ...]], schema: pl.Schema) -> pl.DataFrame:
+    return pl.DataFrame(list(zip(*rows, strict=True)) or None, schema, orient="col")
+
+
+def _commits(tail: Tail) -> pl.DataFrame:
+    rows: list[tuple[object, ...]] = []
+    files: list[tuple[object, ...]] = []
+    for sequence, record in _records(tail):
+        if isinstance(record, r.Committed):
+            for x, host in zip(record.results, record.hosts, strict=True):
+                files += [(len(rows), f.name, f.size, f.sha256 or x.sha256) for f in x.files]
+                common = (x.campaign, x.task, x.attempt, x.revision, x.seconds, host)
+                rows.append((*common, record.at, sequence, x.size, x.sha256))
+    lists = _frame(files, _FILES).group_by("row").agg(files=pl.struct("name", "size", "sha256"))
+    return (
+        _frame(rows, COMMITS)
+        .with_columns(row=pl.int_range(pl.len()))
+        .join(lists, on="row", how="left", maintain_order="left")
+        .with_columns(pl.col("files").fill_null([]))
+        .drop("row")
+    )
+
+
+def _failures(tail: Tail) -> pl.DataFrame:
+    rows: list[tuple[object, ...]] = []
+    for sequence, record in _records(tail):
+        if isinstance(record, r.Failed):
+            for x in record.failures:
+                common = (x.campaign, x.task, x.attempt, x.revision, x.seconds, x.host)
+                rows.append((*common, record.at, sequence, x.cause, x.log_tail, x.counts))
+    return _frame(rows, FAILURES)

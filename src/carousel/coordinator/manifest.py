@@ -1,0 +1,111 @@
+"""A campaign's books: a row for each task, with its output if it has one."""
+
+from dataclasses import dataclass
+from pathlib import Path
+
+import numpy as np
+import polars as pl
+import pyarrow as pa
+import pyarrow.parquet as pq
+from numpy.typing import NDArray
+
+from carousel.coordinator import tables
+from carousel.coordinator.ledger import Pages
+from carousel.core.campaign import NO_NODE, Campaign
+from carousel.core.catalog import Catalog
+from carousel.core.records import Phase, TaskFlag, TaskState
+
+PAGE_ROWS = 2_000_000  # written at a time, which bounds the memory
+
+
+@dataclass(frozen=True)
+class Books:
+    """A copy of what the catalog says of one campaign."""
+
+    campaign: int
+    cancelled: bool
+    state: NDArray[np.uint8]
+    flags: NDArray[np.uint8]
+    holders: NDArray[np.int16]
+    nodes: list[str | None]  # by id; None for one whose copies are written off
+
+    @classmethod
+    def of(cls, catalog: Catalog, campaign: Campaign) -> "Books":
+        return cls(
+            campaign.id,
+            campaign.facts.phase == Phase.CANCELLED,
+            campaign.state.copy(),
+            campaign.flags.copy(),
+            campaign.holders.copy(),
+            [node.name if node.standing == "good" else None for node in catalog.site.nodes],
+        )
+
+
+def write(books: Books, pages: Pages, tasks: Path, inventory: list[Path], path: Path) -> None:
+    """`pages` must be no older than `books`. With no inventory, the inputs are left out."""
+    declared, commits = tables.read(tasks), pages.commits().filter(campaign=books.campaign)
+    names = pl.concat(pl.Series(tables.read(p)["file"]) for p in inventory) if inventory else None
+
+    def page(start: int) -> pa.Table:
+        rows = _tasks(books, declared, slice(start, start + PAGE_ROWS), names)
+        wanted = commits.filter(pl.col("task_id").is_between(start, start + PAGE_ROWS - 1))
+        return _with_outputs(rows, wanted.collect()).to_arrow()
+
+    first = page(0)
+    with pq.ParquetWriter(path, first.schema, compression="zstd") as writer:
+        writer.write_table(first)
+        for start in range(PAGE_ROWS, len(declared), PAGE_ROWS):
+            writer.write_table(page(start))
+
+
+def _tasks(books: Books, declared: pa.Table, rows: slice, names: pl.Series | None) -> pl.DataFrame:
+    state, flags, holders = books.state[rows], books.flags[rows], books.holders[rows]
+    words = [
+        "cancelled" if books.cancelled and s < TaskState.ABANDONED else s.name.lower()
+        for s in TaskState
+    ]
+    nodes = pl.Series([*books.nodes, None], dtype=pl.String)
+    holders = np.where(holders == NO_NODE, len(books.nodes), holders)
+    columns = {
+        "task": pl.Series(declared["task"][rows]),
+        "task_id": np.arange(rows.start, rows.start + len(state), dtype=np.int32),
+        "state": pl.Series(words).gather(state),
+    }
+    if names is not None:
+        files = declared["files"][rows].combine_chunks()
+        offsets = files.offsets.to_numpy()
+        inputs = names.gather(files.flatten().to_numpy()).to_arrow()
+        columns["inputs"] = pl.Series(pa.LargeListArray.from_arrays(offsets - offsets[0], inputs))
+    return pl.DataFrame(columns).with_columns(
+        made=pl.Series(state >= TaskState.COMMITTED),
+        first=nodes.gather(holders[:, 0].clip(max=len(books.nodes))),
+        second=nodes.gather(holders[:, 1].clip(max=len(books.nodes))),
+        dropped=pl.Series(flags & TaskFlag.DROPPED != 0),
+        delivered=pl.Series(flags & TaskFlag.DELIVERED != 0),
+    )
+
+
+def _with_outputs(rows: pl.DataFrame, commits: pl.DataFrame) -> pl.DataFrame:
+    holder = [pl.when(~pl.col("dropped")).then(which) for which in ("first", "second")]
+    copies = pl.sum_horizontal(node.is_not_null() for node in holder)
+    hexed = pl.element().struct.with_fields(pl.field("sha256").bin.encode("hex"))
+    output = {
+        "attempt": pl.col("attempt"),
+        "revision": pl.col("revision"),
+        "worker": pl.col("worker"),
+        "seconds": pl.col("seconds"),
+        "committed_at": pl.col("at"),
+        "sequence": pl.col("sequence"),
+        "size": pl.col("size"),
+        "sha256": pl.col("sha256").bin.encode("hex"),
+        "files": pl.col("files").list.eval(hexed),
+        "nodes": pl.concat_list(holder).list.drop_nulls(),
+        "output": pl.when("dropped")
+        .then(pl.lit("dropped"))
+        .otherwise(copies.replace_strict({0: "lost", 1: "degraded", 2: "present"})),
+        "delivered": pl.col("delivered"),
+    }
+    kept = [name for name in ("task", "task_id", "state", "inputs") if name in rows.columns]
+    return rows.join(commits, on="task_id", how="left", maintain_order="left").select(
+        *kept, **{name: pl.when("made").then(value) for name, value in output.items()}
+    )

@@ -1,0 +1,103 @@
+"""A coordinator: it follows the log, leads when elected, and starts over when deposed."""
+
+import asyncio
+import gc
+import logging
+import sys
+from collections.abc import Coroutine
+from contextlib import suppress
+from pathlib import Path
+from typing import Any, TypeVar
+
+import aiohttp
+
+from carousel.config import Site
+from carousel.consensus.interface import Lost, Term
+from carousel.consensus.open import open_log
+from carousel.coordinator import api
+from carousel.coordinator.desk import Desk
+from carousel.coordinator.leader import Leader
+from carousel.coordinator.offload import Offload
+from carousel.coordinator.replica import Replica
+from carousel.coordinator.uploads import Uploads
+from carousel.coordinator.watch import Watch
+from carousel.net import http
+from carousel.protocol.status import CoordinatorStatus
+
+log = logging.getLogger(__name__)
+
+T = TypeVar("T")
+
+# The loop gives up the interpreter lock at every socket call, and by default would then wait 5 ms
+# for a planning thread to hand it back.
+SWITCH_INTERVAL_S = 0.0002
+# The window holds a few objects for each of up to 200,000 attempts, and they form no cycles.
+GC_THRESHOLDS = (50_000, 20, 100)
+RESIGN_TIMEOUT_S = 2
+
+
+class Coordinator:
+    def __init__(self, site: Site, name: str, data: Path, session: aiohttp.ClientSession) -> None:
+        self.site, self.session, self._name = site, session, name
+        self.log = open_log(site, name, data)
+        self.watch = Watch(site, name, session)
+        self.desk: Desk | None = None
+        self._uploads, self._offload = Uploads(data / "uploads"), Offload()
+        self._replica = Replica(self.log.blobs)
+
+    def member(self) -> CoordinatorStatus:
+        waiting = self.log.waiting_for()
+        return CoordinatorStatus(
+            name=self._name,
+            role="leader" if self.desk else "waiting" if waiting else "follower",
+            sequence=self._replica.sequence,
+            detail=waiting or "",
+        )
+
+    async def take_part(self) -> None:
+        while True:
+            await self._lead(
+                await _beside(self._replica.follow(self.log), self.watch.copy_history())
+            )
+            self._replica = Replica(self.log.blobs)
+            gc.collect()  # the old catalog goes before the new one is read
+
+    async def _lead(self, term: Term) -> None:
+        log.info("leading", extra={"epoch": term.epoch, "sequence": self._replica.sequence})
+        try:
+            leader = Leader(self.site, self._replica, term, self._offload)
+            self.desk = Desk(self.site, leader, self._offload, self._uploads)
+            await _beside(leader.run(), self.watch.record_history(leader))
+        finally:
+            self.desk = None
+            log.info("no longer leading", extra={"epoch": term.epoch})
+            with suppress(Lost, TimeoutError):
+                await asyncio.wait_for(term.resign(), RESIGN_TIMEOUT_S)
+
+
+async def _beside(main: Coroutine[Any, Any, T], *chores: Coroutine[Any, Any, None]) -> T:
+    """Run chores for as long as `main` runs. The first error ends all, `main` before the others."""
+    first = asyncio.create_task(main)
+    tasks = [first, *map(asyncio.create_task, chores)]
+    try:
+        done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+        for task in done:
+            task.result()
+        return first.result()
+    finally:
+        for task in tasks:
+            task.cancel()
+            await asyncio.wait([task])
+
+
+async def run(site: Site, name: str, data: Path) -> None:
+    sys.setswitchinterval(SWITCH_INTERVAL_S)
+    gc.set_threshold(*GC_THRESHOLDS)
+    async with http.session(site, "node") as session:
+        coordinator = Coordinator(site, name, data, session)
+        app = http.application(site, api.roles_for)
+        app.add_routes([*api.Api(coordinator).routes(), *coordinator.log.routes()])
+        async with http.serve(app, site, site.coordinator(name)):
+            await _beside(
+                coordinator.take_part(), coordinator.watch.poll_others(), coordinator.log.run()
+            )

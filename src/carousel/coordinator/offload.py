@@ -1,0 +1,57 @@
+"""Bulk work, kept away from the event loop."""
+
+import asyncio
+import multiprocessing
+from collections.abc import Callable
+from multiprocessing.connection import Connection
+from typing import Any, TypeVar, TypeVarTuple
+
+from carousel.errors import CarouselError, Unavailable
+
+T = TypeVar("T")
+Arguments = TypeVarTuple("Arguments")
+
+# A process takes most of a second to start, but shares no interpreter lock with the loop and gives
+# all its memory back.
+THREAD_LIMIT_ROWS = 500_000
+MAX_PROCESSES = 3
+
+
+class Offload:
+    def __init__(self) -> None:
+        self._processes = asyncio.Semaphore(MAX_PROCESSES)
+
+    async def run(self, rows: int, work: Callable[[*Arguments], T], *arguments: *Arguments) -> T:
+        """`rows` says roughly how much there is to do. The work and its result must pickle."""
+        if rows <= THREAD_LIMIT_ROWS:
+            return await asyncio.to_thread(work, *arguments)
+        async with self._processes:
+            spawn = multiprocessing.get_context("spawn")
+            ours, theirs = spawn.Pipe()
+            process = spawn.Process(target=_serve, args=(theirs,), daemon=True)
+            process.start()
+            theirs.close()
+            try:
+                result: T | CarouselError = await asyncio.to_thread(_ask, ours, work, arguments)
+            finally:
+                process.kill()
+        if isinstance(result, CarouselError):
+            raise result
+        return result
+
+
+def _ask(pipe: Connection, work: Callable[..., Any], arguments: tuple[Any, ...]) -> Any:
+    with pipe:
+        try:
+            pipe.send((work, arguments))
+            return pipe.recv()
+        except (EOFError, ConnectionError):
+            return Unavailable("the leader's bulk process died, perhaps out of memory: see its log")
+
+
+def _serve(pipe: Connection) -> None:
+    work, arguments = pipe.recv()
+    try:
+        pipe.send(work(*arguments))
+    except CarouselError as error:
+        pipe.send(error)

@@ -1,0 +1,58 @@
+"""From what a client sends to what the core takes. All of it is slow, and runs under `Offload`."""
+
+from pathlib import Path
+
+import numpy as np
+import polars as pl
+import pyarrow as pa
+import pyarrow.parquet as pq
+from numpy.typing import NDArray
+
+from carousel.coordinator import tables
+from carousel.coordinator.ledger import Pages
+from carousel.errors import NotFound
+from carousel.inputs import inventory, lookup, resolve, sample
+from carousel.protocol.api import Submission
+
+
+def compare_inventory(known: list[Path], upload: Path, added: Path, moved: Path) -> None:
+    """Write the new and the moved files, each only if there are any."""
+    held = tables.inventory(known, inventory.SCHEMA)
+    changes = inventory.compare(held, tables.read_upload(upload))
+    for table, path in zip(changes, (added, moved), strict=True):
+        if len(table):
+            tables.write(table, path)
+
+
+def resolve_tasks(
+    known: list[Path], upload: Path, submission: Submission, tasks: Path, unknown: Path
+) -> tuple[int, str]:
+    """Write the tasks if they may run, and any unknown inputs. Return their count and the news."""
+    held = tables.inventory(known, inventory.SCHEMA)
+    resolved = resolve.resolve(tables.read_upload(upload), held, submission.skip_unknown)
+    if len(resolved.tasks):
+        count = submission.sample
+        tables.write(sample.sample(resolved.tasks, held, count) if count else resolved.tasks, tasks)
+    if not len(resolved.unknown):
+        return 0, ""
+    pq.write_table(resolved.unknown, unknown)
+    return len(resolved.unknown), resolve.describe_unknown(resolved.unknown)
+
+
+def find(paths: list[Path], column: str, names: list[str], where: str) -> NDArray[np.int32]:
+    """The rows that have these names."""
+    chunks = [chunk for path in paths for chunk in tables.read(path)[column].chunks]
+    known = pl.Series(pa.chunked_array(chunks, pa.large_string()))
+    rows = lookup.rows_of(pl.Series(names, dtype=pl.String), known)
+    if lookup.ABSENT in rows:
+        raise NotFound(f"{where} has no {column} named {names[int(rows.argmin())]!r}")
+    return rows
+
+
+def tasks_of_revision(pages: Pages, campaign: int, revision: int) -> NDArray[np.int32]:
+    commits = pages.commits().filter(campaign=campaign, revision=revision)
+    return commits.select("task_id").collect().to_series().to_numpy()
+
+
+def copy_tasks(source: Path, rows: NDArray[np.int32], target: Path) -> None:
+    tables.write(tables.read(source).take(rows), target)

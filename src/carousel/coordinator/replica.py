@@ -1,0 +1,104 @@
+"""One coordinator's copy of the catalog and the ledger, kept in step with the log."""
+
+import asyncio
+import time
+from contextlib import aclosing
+from typing import Any, cast
+
+import msgspec
+
+from carousel.consensus.interface import Blobs, Checkpoint, Entry, Log, Restored, Term
+from carousel.coordinator import batches, tables
+from carousel.coordinator.batches import Batch, Segment
+from carousel.coordinator.ledger import Ledger
+from carousel.core import records as r
+from carousel.core import snapshot
+from carousel.core.catalog import Catalog
+from carousel.protocol.base import first_id
+
+MAX_TURN_S = 0.02  # of catching up, before the loop may do something else
+
+
+class CheckpointHead(msgspec.Struct):
+    """What a checkpoint holds in the log itself."""
+
+    format: int
+    body: str  # a blob
+
+
+class CheckpointBody(msgspec.Struct):
+    facts: bytes
+    pages: list[tuple[snapshot.PageKey, str]]
+    segments: list[Segment]
+    span_sequences: dict[int, list[int]]
+
+
+class Replica:
+    def __init__(self, blobs: Blobs) -> None:
+        self.blobs = blobs
+        self.catalog = Catalog()
+        self.ledger = Ledger(blobs, [])
+        self.sequence = 0  # of the last entry known to be durable
+        self.checkpointed = 0
+        # For each campaign, the batches that opened and closed its active spans, in turn.
+        self.span_sequences: dict[int, list[int]] = {}
+
+    async def follow(self, log: Log) -> Term:
+        """Apply the log until this coordinator is elected."""
+        assembler, turn_began = batches.Assembler(), time.monotonic()
+        async with aclosing(cast(Any, log.follow(self.sequence))) as items:
+            async for item in items:
+                match item:
+                    case Entry():
+                        if data := assembler.add(item):
+                            await self._apply(item.sequence, data)
+                    case Checkpoint():
+                        await self._restore(item)
+                    case Restored():
+                        self.catalog.apply(r.RestoredFromBackup(0, first_id(item.epoch)))
+                    case _:
+                        return cast(Term, item)
+                self.sequence = item.sequence
+                if time.monotonic() - turn_began > MAX_TURN_S:
+                    await asyncio.sleep(0)
+                    turn_began = time.monotonic()
+        raise RuntimeError("the log ended without an election")
+
+    def note_spans(self, sequence: int, batch: Batch) -> None:
+        """Call this while the catalog is just as the batch left it."""
+        for record in batch.records:
+            if isinstance(record, r.Settled | r.PhaseChanged):
+                facts = self.catalog.campaigns[record.campaign].facts
+                edges = self.span_sequences.setdefault(record.campaign, [])
+                edges += [sequence] * (2 * len(facts.spans) - facts.settled - len(edges))
+
+    def note_durable(self, sequence: int, batch: Batch, data: bytes) -> None:
+        self.sequence = sequence
+        self.ledger.add(sequence, data)
+        for segment in batch.sealed:
+            self.ledger.seal(segment)
+            self.checkpointed = segment.through
+
+    async def _apply(self, sequence: int, data: bytes) -> None:
+        batch = batches.decode(data)
+        for record in batch.records:
+            for blob in r.blobs_of(record)[:1]:
+                bulk = await asyncio.to_thread(tables.load, self.blobs.path(blob))
+                self.catalog.attach(blob, bulk)
+            self.catalog.apply(record)
+        self.note_spans(sequence, batch)
+        self.note_durable(sequence, batch, data)
+
+    async def _restore(self, checkpoint: Checkpoint) -> None:
+        path = self.blobs.path
+        head = msgspec.msgpack.decode(checkpoint.data, type=CheckpointHead)
+        batches.check_format(head.format, f"the checkpoint at {checkpoint.sequence}")
+        self.catalog = Catalog()  # the old one goes first, so that two are never in memory
+        data = await asyncio.to_thread(path(head.body).read_bytes)
+        body = msgspec.msgpack.decode(data, type=CheckpointBody)
+        pages = ((key, tables.read(path(blob))) for key, blob in body.pages)
+        self.catalog = await asyncio.to_thread(
+            snapshot.restore, body.facts, pages, lambda blob: tables.load(path(blob))
+        )
+        self.ledger = Ledger(self.blobs, body.segments)
+        self.span_sequences, self.checkpointed = body.span_sequences, checkpoint.sequence

@@ -1,0 +1,59 @@
+"""Tables as blobs: Arrow files, which are mapped rather than read."""
+
+from pathlib import Path
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+
+from carousel.core import bulk
+from carousel.errors import BadInput, TooLarge
+from carousel.protocol.api import MAX_ROWS
+
+
+def write(table: pa.Table, path: Path, compression: str | None = None) -> None:
+    """The same rows always give the same bytes, which is how a repeated submission is known."""
+    table = table.replace_schema_metadata().combine_chunks()
+    options = pa.ipc.IpcWriteOptions(compression=compression)
+    with pa.ipc.new_file(str(path), table.schema, options=options) as writer:
+        writer.write_table(table)
+
+
+def read(path: Path) -> pa.Table:
+    return pa.ipc.open_file(pa.memory_map(str(path))).read_all()
+
+
+def load(path: Path) -> bulk.Bulk:
+    return bulk.prepare(read(path))
+
+
+def inventory(paths: list[Path], schema: pa.Schema) -> pa.Table:
+    """The inventory as it stands after these additions and moves."""
+    tables = [read(path) for path in paths]
+    moves = [table for table in tables if "id" in table.column_names]
+    added = [table for table in tables if "id" not in table.column_names]
+    whole = pa.concat_tables(added) if added else schema.empty_table()
+    if not moves:
+        return whole
+    moved = pa.concat_tables(moves)
+    rows = np.arange(len(whole))
+    np.maximum.at(rows, moved["id"].to_numpy(), len(whole) + np.arange(len(moved)))
+    return pa.concat_tables([whole, moved.drop_columns("id")]).take(rows)
+
+
+def upload_rows(path: Path) -> int:
+    try:
+        rows: int = pq.read_metadata(path).num_rows
+    except (pa.ArrowException, OSError) as error:
+        raise BadInput(f"the upload is not a Parquet file: {error}") from None
+    if rows > MAX_ROWS:
+        raise TooLarge(f"the upload has {rows:,} rows; the limit is {MAX_ROWS:,}")
+    return rows
+
+
+def read_upload(path: Path) -> pa.Table:
+    try:
+        with pq.ParquetFile(path) as file:
+            return file.read()
+    except (pa.ArrowException, OSError) as error:
+        raise BadInput(f"the upload cannot be read: {error}") from None

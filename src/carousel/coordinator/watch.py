@@ -1,0 +1,90 @@
+"""What a coordinator knows beyond its core: how the others are, and the history of the charts."""
+
+import asyncio
+from itertools import count
+
+import aiohttp
+import msgspec
+
+from carousel.config import CoordinatorConfig, Site
+from carousel.coordinator.leader import Leader
+from carousel.errors import CarouselError
+from carousel.net import http
+from carousel.protocol.status import CoordinatorStatus, Sample, Status
+
+MAX_SAMPLES = 600
+POLL_S = 1
+HISTORY_COPY_POLLS = 10  # a follower copies the leader's history this rarely
+POLL_TIMEOUT = aiohttp.ClientTimeout(total=2)
+
+
+class Watch:
+    def __init__(self, site: Site, name: str, session: aiohttp.ClientSession) -> None:
+        self._site, self._name, self._session = site, name, session
+        self._others: dict[str, CoordinatorStatus] = {}
+        self.history: list[Sample] = []
+
+    def status(self, leader: Leader) -> Status:
+        engine = leader.engine
+        status = engine.scheduler.status()
+        for row in status.campaigns:
+            campaign = leader.catalog.campaign(row.name)
+            row.outputs_lost = engine.custody.lost(campaign)
+            row.outputs_degraded = engine.custody.degraded(campaign)
+        me = CoordinatorStatus(name=self._name, role="leader", sequence=leader.replica.sequence)
+        status.coordinators = sorted([me, *self._others.values()], key=lambda row: row.name)
+        status.alarms += engine.custody.alarms()
+        status.alarms += [
+            f"coordinator {row.name} is {row.role}{f': {row.detail}' if row.detail else ''}"
+            for row in self._others.values()
+            if row.role in ("waiting", "unreachable")
+        ]
+        return status
+
+    async def poll_others(self) -> None:
+        while True:
+            others = [node for node in self._site.cluster.coordinator if node.name != self._name]
+            found = await asyncio.gather(*map(self._member, others))
+            self._others = {row.name: row for row in found}
+            await asyncio.sleep(POLL_S)
+
+    async def record_history(self, leader: Leader) -> None:
+        """Samples thin out as the history grows. Its counters go on from the last leader's."""
+        read_bytes, mounts = (
+            (self.history[-1].read_bytes, self.history[-1].mounts) if self.history else (0, 0)
+        )
+        while True:
+            sample = leader.engine.scheduler.sample()
+            sample.at = leader.now()
+            sample.read_bytes += read_bytes
+            sample.mounts += mounts
+            self.history.append(sample)
+            if len(self.history) > MAX_SAMPLES:
+                del self.history[1::2]
+            await asyncio.sleep(max(POLL_S, (sample.at - self.history[0].at) / MAX_SAMPLES))
+
+    async def copy_history(self) -> None:
+        """So that the charts outlive the leader."""
+        for turn in count():
+            await asyncio.sleep(POLL_S)
+            leaders = [row.name for row in self._others.values() if row.role == "leader"]
+            if leaders and turn % HISTORY_COPY_POLLS == 0:
+                data = await self._get(self._site.coordinator(leaders[0]), "/v1/history")
+                if data:
+                    self.history = msgspec.json.decode(data, type=list[Sample])
+
+    async def _member(self, node: CoordinatorConfig) -> CoordinatorStatus:
+        data = await self._get(node, "/v1/member")
+        if data is None:
+            return CoordinatorStatus(name=node.name, role="unreachable", sequence=0)
+        return msgspec.json.decode(data, type=CoordinatorStatus)
+
+    async def _get(self, node: CoordinatorConfig, path: str) -> bytes | None:
+        try:
+            async with self._session.get(
+                self._site.url(node) + path, timeout=POLL_TIMEOUT
+            ) as reply:
+                await http.check(reply)
+                return await reply.read()
+        except (*http.UNREACHABLE, CarouselError):
+            return None
