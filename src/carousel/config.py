@@ -1,6 +1,7 @@
 """A cluster's folder: `cluster.toml`, its secrets, and by default the nodes' data."""
 
 import ipaddress
+import re
 from collections import Counter
 from pathlib import Path
 from typing import Annotated, Literal, get_args
@@ -15,6 +16,7 @@ FORMAT = 1
 FILE_NAME = "cluster.toml"
 
 Port = Annotated[int, Meta(ge=1, le=65_535)]
+Host = Annotated[str, Meta(pattern=r"^[A-Za-z0-9:][A-Za-z0-9_.:-]{0,252}\Z")]
 Positive = Annotated[int, Meta(ge=1)]
 Role = Literal["operator", "worker", "node", "viewer"]
 ROLES: tuple[Role, ...] = get_args(Role)
@@ -23,9 +25,9 @@ TAPE = "tape"  # the tape service's name, as a node
 
 class Listener(Strict, frozen=True, kw_only=True):
     name: Name
-    host: str = "127.0.0.1"
+    host: Host = "127.0.0.1"
     port: Port
-    listen: str | None = None  # the address to bind, where it is not the one that others dial
+    listen: Host | None = None  # the address to bind, where it is not the one that others dial
 
     @property
     def ports(self) -> tuple[int, ...]:
@@ -100,7 +102,7 @@ class RestConfig(TapeConfig, frozen=True, kw_only=True, tag="rest"):
 class Timers(Strict, frozen=True, kw_only=True):
     """In wall seconds."""
 
-    leader_lease_s: Positive = 2
+    leader_lease_s: Positive = 3  # of silence before a takeover; a crash is noticed sooner
     link_lease_s: Seconds = 15  # a silent connection is closed
     worker_grace_s: Seconds = 15  # from a lost connection until its attempts run elsewhere
     storage_grace_s: Seconds = 60  # from a lost connection until the node is written off
@@ -109,7 +111,7 @@ class Timers(Strict, frozen=True, kw_only=True):
 class Cluster(Strict, frozen=True, kw_only=True):
     format: int = FORMAT
     id: str  # drawn by `init`, so that a node never joins the wrong cluster
-    cap_bytes: Count
+    cap_bytes: Annotated[int, Meta(ge=1, le=2**62)]
     pools: list[Name]
     consensus: Literal["etcd", "local"]
     tls: bool = False
@@ -141,6 +143,8 @@ class Cluster(Strict, frozen=True, kw_only=True):
         if self.consensus == "local" and len(self.coordinator) > 1:
             raise BadInput('consensus = "local" allows one coordinator only')
         for node in self.listeners:
+            if node.host.count(":") == 1:
+                raise BadInput(f"the host {node.host} of {node.name} must come without a port")
             self.require_tls(node)
         for worker in self.worker:
             if worker.pool not in self.pools:
@@ -188,6 +192,16 @@ def _is_loopback(host: str) -> bool:
         return host == "localhost"
 
 
+def _located(path: Path, cause: str) -> BadInput:
+    from carousel.inputs.document import Document  # slow to import, and only an error needs it
+
+    what, _, where = cause.partition(" - at ")
+    unknown = re.findall(r"unknown field `(.+)`", what)
+    if "[" in where and not unknown:  # a key that each table of an array has: `where` says which
+        return BadInput(f"{path}: {cause}")
+    return Document(path).error((*re.findall(r"\.(\w+)", where), *unknown), cause)
+
+
 def _load(path: Path) -> Cluster:
     try:
         keys = msgspec.toml.decode(path.read_text("utf-8-sig"))
@@ -200,5 +214,7 @@ def _load(path: Path) -> Cluster:
         return cluster
     except (FileNotFoundError, NotADirectoryError):
         raise NotFound(f"{path} does not exist: run `carousel init`, or pass --cluster") from None
+    except msgspec.ValidationError as error:
+        raise _located(path, str(error)) from None
     except (msgspec.DecodeError, UnicodeDecodeError, BadInput) as error:
         raise BadInput(f"{path}: {error}") from None

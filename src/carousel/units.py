@@ -1,33 +1,48 @@
 """Sizes and durations, as people write and read them."""
 
 import re
+from datetime import UTC, datetime
 from decimal import Decimal
 
 from carousel.errors import BadInput
 
+_LAST_MOMENT = 253_402_300_799  # the end of the year 9999
 _PREFIXES = "kMGTPE"
-_BYTES = {"": 1, "b": 1} | {
+_BYTES = {"b": 1} | {
     f"{prefix.lower()}{suffix}": base**power
     for power, prefix in enumerate(_PREFIXES, 1)
-    for suffix, base in (("", 1_000), ("b", 1_000), ("ib", 1_024))
+    for suffix, base in (("b", 1_000), ("ib", 1_024))
 }
-_SECONDS = {"": 1, "s": 1, "m": 60, "min": 60, "h": 3_600, "d": 86_400}
-_QUANTITY = re.compile(r"\s*([0-9][0-9_]*(?:\.[0-9]+)?)\s*([a-z]*)\s*")
+_SECONDS = {
+    name: seconds
+    for seconds, names in {
+        1: "s sec second seconds",
+        60: "m min minute minutes",
+        3_600: "h hour hours",
+        86_400: "d day days",
+        604_800: "w week weeks",
+    }.items()
+    for name in names.split()
+}
+_QUANTITY = re.compile(r"\s*([0-9]{1,20}(?:\.[0-9]{1,20})?)\s*([a-z]*)\s*")
 
 
-def parse_size(text: str) -> int:
-    return int(_parse(text, _BYTES, "a size, such as 500MB, 1.5TB or 4GiB"))
+def parse_size(text: str, bare: bool = True) -> int:
+    """`10 GB` is decimal, and `10 GiB` binary. A `bare` number, where allowed, is in bytes."""
+    return int(_parse(text, _BYTES, bare, 'a size with a unit, such as "500 MB" or "2 GiB"'))
 
 
-def parse_duration(text: str) -> float:
-    return float(_parse(text, _SECONDS, "a duration, such as 90s, 15m, 2h or 3d"))
+def parse_duration(text: str, bare: bool = True) -> float:
+    """In seconds, as is a `bare` number, where allowed."""
+    wanted = 'a time with a unit, such as "90 s", "30 min" or "2 h"'
+    return float(_parse(text, _SECONDS, bare, wanted))
 
 
-def _parse(text: str, units: dict[str, int], expected: str) -> Decimal:
+def _parse(text: str, units: dict[str, int], bare: bool, wanted: str) -> Decimal:
     match = _QUANTITY.fullmatch(text.lower())
-    if not match or match[2] not in units:
-        raise BadInput(f"{text!r} is not {expected}")
-    return Decimal(match[1]) * units[match[2]]
+    if not match or not (match[2] in units or (bare and not match[2])):
+        raise BadInput(f"{text!r} is not {wanted}")
+    return Decimal(match[1]) * units.get(match[2], 1)
 
 
 def size(size_bytes: float) -> str:
@@ -45,3 +60,8 @@ def duration(seconds: float) -> str:
         if seconds >= 2 * length_s:
             return f"{seconds / length_s:.1f} {unit}"
     return f"{seconds:.2g} s" if seconds < 10 else f"{seconds:.0f} s"
+
+
+def moment(at: float) -> str:
+    """A Unix time, in UTC."""
+    return f"{datetime.fromtimestamp(min(at, _LAST_MOMENT), UTC):%Y-%m-%d %H:%M:%S}Z"

@@ -4,12 +4,15 @@ import sys
 from collections.abc import Iterable, Sequence
 from enum import IntEnum
 from pathlib import Path
-from typing import Annotated
+from typing import TYPE_CHECKING, Annotated
 
 import msgspec
 import typer
 
 from carousel import errors
+
+if TYPE_CHECKING:
+    from carousel.client import Client
 
 DEFAULT_CLUSTER = Path("cluster")
 
@@ -19,6 +22,7 @@ ClusterOption = Annotated[
         "--cluster", "-c", envvar="CAROUSEL_CLUSTER", metavar="DIR", help="The cluster's folder."
     ),
 ]
+CampaignArgument = Annotated[str, typer.Argument(help="The campaign's name.")]
 JsonOption = Annotated[bool, typer.Option("--json", help="Print JSON, for scripts.")]
 YesOption = Annotated[bool, typer.Option("--yes", "-y", help="Do not ask first.")]
 DryRunOption = Annotated[
@@ -64,6 +68,12 @@ def exit_code(error: errors.CarouselError) -> Exit:
     return Exit.FAILED
 
 
+def connect(cluster: Path) -> "Client":
+    from carousel.client import Client
+
+    return Client(cluster)
+
+
 def plain(text: str) -> str:
     """Spell out control characters, so that a name or a log cannot drive the terminal."""
     return "".join(
@@ -85,6 +95,10 @@ def emit(value: object, as_json: bool, text: str) -> None:
         print(msgspec.json.format(msgspec.json.encode(value, enc_hook=str)).decode(), flush=True)
     else:
         say(text)
+
+
+def fields(value: msgspec.Struct) -> dict[str, object]:
+    return msgspec.structs.asdict(value)
 
 
 def table(header: Sequence[str], rows: Iterable[Sequence[object]]) -> str:

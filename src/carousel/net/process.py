@@ -2,8 +2,10 @@
 
 import asyncio
 import logging
+import os
 import resource
 import signal
+import sys
 from collections.abc import Coroutine
 from datetime import UTC, datetime
 from typing import Any
@@ -14,6 +16,8 @@ import uvloop
 log = logging.getLogger(__name__)
 
 MAX_OPEN_FILES = 65_536
+# Set by a parent that holds the other end of stdin: stop when that closes, since it has died.
+LIFELINE = "CAROUSEL_STOP_WITH_STDIN"
 _RECORD_FIELDS = frozenset(vars(logging.makeLogRecord({})))
 
 
@@ -58,16 +62,23 @@ async def _until_signalled(main: Coroutine[Any, Any, object]) -> None:
     task = asyncio.create_task(main)
     stopping = False
 
-    def stop(number: signal.Signals) -> None:
+    def stop(cause: str) -> None:
         nonlocal stopping
         # A second cancellation would cut the graceful stop short.
         if not stopping:
             stopping = True
-            log.info("stopping", extra={"signal": number.name})
+            log.info("stopping", extra={"cause": cause})
             task.cancel()
 
+    def orphaned() -> None:
+        loop.remove_reader(sys.stdin)
+        stop("the parent has gone")
+
+    loop = asyncio.get_running_loop()
     for number in (signal.SIGTERM, signal.SIGINT):
-        asyncio.get_running_loop().add_signal_handler(number, stop, number)
+        loop.add_signal_handler(number, stop, number.name)
+    if os.environ.pop(LIFELINE, None):
+        loop.add_reader(sys.stdin, orphaned)
     try:
         await task
     except asyncio.CancelledError:

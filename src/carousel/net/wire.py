@@ -40,7 +40,9 @@ SPEAKERS: dict[type[Message], tuple[Role, tuple[type[Message], ...]]] = {
         (
             storage.BarrierPassed,
             storage.OutputListing,
+            storage.OutputsChecked,
             storage.OutputsCopied,
+            storage.OutputsDelivered,
             storage.OutputsLost,
             storage.OutputSpace,
             storage.Removed,

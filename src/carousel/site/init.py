@@ -20,6 +20,7 @@ from carousel.config import (
     Timers,
     WorkerConfig,
 )
+from carousel.consensus.open import bootstrap
 from carousel.errors import BadInput, Conflict
 from carousel.site import credentials, ports
 
@@ -86,6 +87,33 @@ def save(folder: Path, cluster: Cluster) -> Site:
     return Site(folder)
 
 
+def add_storage(
+    site: Site,
+    name: str,
+    host: str,
+    port: int | None = None,
+    buffer_bytes: int | None = None,
+    output_bytes: int | None = None,
+) -> StorageConfig:
+    """What is not given is as for the last node. A repeat changes nothing."""
+    cluster = site.cluster
+    like = next((node for node in cluster.storage if node.name == name), cluster.storage[-1])
+    next_port = 1 + max(number for node in cluster.listeners for number in node.ports)
+    node = StorageConfig(
+        name=name,
+        host=host,
+        port=port or (like.port if like.name == name else next_port),
+        buffer_bytes=like.buffer_bytes if buffer_bytes is None else buffer_bytes,
+        output_bytes=like.output_bytes if output_bytes is None else output_bytes,
+    )
+    if node != like:
+        grown = msgspec.structs.replace(cluster, storage=[*cluster.storage, node])
+        _as_toml(grown)  # refuses a bad name before it is used as a folder's
+        credentials.issue(site, node)
+        save(site.folder, grown)
+    return node
+
+
 def _as_toml(cluster: Cluster) -> bytes:
     keys = _without_none(msgspec.to_builtins(cluster))
     try:
@@ -109,6 +137,8 @@ def _place(prefix: str, hosts: int | Sequence[str]) -> list[tuple[str, str]]:
 
 def _found(folder: Path, cluster: Cluster) -> Site:
     text = _as_toml(cluster)
+    if len(cluster.coordinator) % 2 == 0:
+        raise BadInput("take an odd number of coordinators: an even one survives no more failures")
     for name in (config.FILE_NAME, "secrets", "data"):
         if (folder / name).exists():
             raise Conflict(f"{folder / name} exists already: `init` needs a new folder")
@@ -117,9 +147,12 @@ def _found(folder: Path, cluster: Cluster) -> Site:
     site = Site(folder)
     try:
         credentials.create(site)
+        for node in cluster.coordinator:
+            bootstrap(site, node.name, site.data(node.name))
     except BaseException:
         # Half a cluster would only make the next `init` refuse.
         (folder / config.FILE_NAME).unlink()
-        shutil.rmtree(site.secrets, ignore_errors=True)
+        for name in ("secrets", "data"):
+            shutil.rmtree(folder / name, ignore_errors=True)
         raise
     return site

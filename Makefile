@@ -1,0 +1,35 @@
+# Each target sets up what it needs in .venv. Nothing needs root, or starts a system service.
+PYTHON ?= python3
+VENV ?= .venv
+export PATH := $(abspath $(VENV))/bin:$(PATH)
+
+.PHONY: demo install test lint etcd
+
+demo: install
+	$(VENV)/bin/carousel demo
+
+install: $(VENV)/installed etcd
+
+test: $(VENV)/installed-dev etcd
+	$(VENV)/bin/pytest --numprocesses=auto --maxprocesses=6 --dist=worksteal $(TESTS)
+
+lint: $(VENV)/installed-dev
+	$(VENV)/bin/ruff check .
+	$(VENV)/bin/ruff format --check .
+	$(VENV)/bin/mypy
+
+# Without etcd the demo runs one coordinator, so a failure here is reported and is not fatal.
+etcd: $(VENV)/bin/pip
+	@command -v etcd >/dev/null || scripts/unpack-etcd $(VENV)/bin \
+		|| echo "etcd could not be fetched: install etcd 3.4 to 3.6 for more than one coordinator"
+
+$(VENV)/bin/pip:
+	scripts/make-venv $(PYTHON) $(VENV)
+
+$(VENV)/installed: pyproject.toml | $(VENV)/bin/pip
+	$(VENV)/bin/pip install --quiet --disable-pip-version-check --editable .
+	touch $@
+
+$(VENV)/installed-dev: pyproject.toml | $(VENV)/bin/pip
+	$(VENV)/bin/pip install --quiet --disable-pip-version-check --editable '.[dev]'
+	touch $@ $(VENV)/installed

@@ -1,0 +1,200 @@
+"""From an inventory and a campaign file to outputs in a folder."""
+
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated, Any
+
+import typer
+
+from carousel import units
+from carousel.cli import common, views
+from carousel.cli.common import DEFAULT_CLUSTER, CampaignArgument, ClusterOption, Exit, JsonOption
+
+if TYPE_CHECKING:
+    from carousel.client import Client
+    from carousel.client.answers import Fetched
+    from carousel.protocol.status import CampaignStatus
+
+
+def inventory_add(
+    inventory: Annotated[
+        Path, typer.Argument(help="CSV, Parquet, CTA's JSON listing, or a folder of them.")
+    ],
+    paths: Annotated[
+        Path | None, typer.Option(metavar="FILE", help="For CTA: the path of each disk id.")
+    ] = None,
+    cluster: ClusterOption = DEFAULT_CLUSTER,
+    as_json: JsonOption = False,
+) -> None:
+    """Tell the cluster which files are on tape, and where. Known files at new places have moved."""
+    with common.connect(cluster) as client:
+        outcome = client.add_inventory(inventory, paths)
+    common.emit(outcome, as_json, outcome.message)
+
+
+def submit(
+    campaign: Annotated[Path, typer.Argument(help="The campaign's TOML file.")],
+    skip_unknown: Annotated[
+        bool,
+        typer.Option("--skip-unknown", help="Leave out, on the record, inputs not on tape."),
+    ] = False,
+    unknown_to: Annotated[
+        Path | None,
+        typer.Option(
+            metavar="FILE", help="Where to list unknown inputs.", show_default="NAME.unknown.txt"
+        ),
+    ] = None,
+    sample: Annotated[
+        int | None,
+        typer.Option(min=1, metavar="N", help="Only try N tasks, now, and report their cost."),
+    ] = None,
+    wait: Annotated[bool, typer.Option("--wait", help="Then go on as `wait` does.")] = False,
+    cluster: ClusterOption = DEFAULT_CLUSTER,
+    as_json: JsonOption = False,
+) -> None:
+    """Submit a campaign. Safe to repeat: the same file a second time changes nothing."""
+    unknown_to = unknown_to or Path(f"{campaign.stem}.unknown.txt")
+    with common.connect(cluster) as client:
+        accepted = client.submit(campaign, skip_unknown, sample, unknown_to)
+        outcome = accepted.submitted.outcome
+        if not (sample or wait):
+            answer = {"name": accepted.name, "skipped": accepted.submitted.unknown}
+            common.emit(answer | common.fields(outcome), as_json, outcome.message)
+            return
+        common.warn(outcome.message)
+        if sample:
+            _report_sample(client, accepted.name, as_json)
+        else:
+            _wait(client, [accepted.name], None, as_json)
+
+
+def _report_sample(client: "Client", name: str, as_json: bool) -> None:
+    from carousel.cli.progress import Bars
+    from carousel.protocol.commands import ChangeCampaign
+
+    with Bars() as bars:
+        (trial,) = client.wait([name], watch=bars.campaigns, give_up_on_breaker=True)
+    failures = [group for group in client.failures(name) if group.by == "cause"]
+    if trial.committed < trial.tasks:
+        # A trial must not keep files in the buffer until somebody remembers it.
+        client.command(ChangeCampaign(campaign=name, verb="cancel"))
+    rows = client.manifest(name, inputs=False).select(["seconds", "size"]).drop_null().to_pydict()
+    answer = {"name": name, "tasks": trial.tasks, "committed": trial.committed}
+    answer |= {"seconds": rows["seconds"], "output_bytes": rows["size"], "failures": failures}
+    text = views.sample(trial, rows["seconds"], rows["size"])
+    common.emit(answer, as_json, "\n\n".join([text, *map(views.failure, failures)]))
+    raise typer.Exit(Exit.OK if trial.committed == trial.tasks else Exit.INCOMPLETE)
+
+
+def wait(
+    campaigns: Annotated[
+        list[str] | None, typer.Argument(help="Their names.", show_default="all unfinished")
+    ] = None,
+    timeout: Annotated[
+        str | None, typer.Option(metavar="DURATION", help="Stop waiting after this long.")
+    ] = None,
+    cluster: ClusterOption = DEFAULT_CLUSTER,
+    as_json: JsonOption = False,
+) -> None:
+    """Wait for campaigns to end, through any failover.
+
+    Exits with 0 if every task has its output, 3 if only held tasks are left, 6 after the timeout,
+    and 7 if tasks were given up or outputs lost.
+    """
+    timeout_s = None if timeout is None else units.parse_duration(timeout)
+    with common.connect(cluster) as client:
+        _wait(client, campaigns or [], timeout_s, as_json)
+
+
+def _wait(client: "Client", names: list[str], timeout_s: float | None, as_json: bool) -> None:
+    from carousel.cli.progress import Bars
+    from carousel.client.answers import ending
+    from carousel.errors import Unavailable
+
+    latest: list[CampaignStatus] = []
+
+    def watch(news: "list[CampaignStatus] | Unavailable") -> None:
+        bars.campaigns(news)
+        if not isinstance(news, Unavailable):
+            latest[:] = news
+
+    try:
+        with Bars() as bars:
+            endings = set(map(ending, client.wait(names, timeout_s, watch)))
+        code = Exit.INCOMPLETE if "incomplete" in endings else Exit.OK
+        code = Exit.HELD if "held" in endings else code
+    except TimeoutError:
+        common.warn("The time ran out; the campaigns go on.")
+        code = Exit.TIMED_OUT
+    common.emit(latest, as_json, "\n".join(map(views.ending, latest)))
+    raise typer.Exit(code)
+
+
+def outputs(
+    campaign: CampaignArgument,
+    fetch: Annotated[
+        Path | None, typer.Option(metavar="DIR", help="Copy the outputs here, and verify them.")
+    ] = None,
+    path: Annotated[
+        str,
+        typer.Option(
+            metavar="TEMPLATE",
+            help="Of each fetched file: {campaign} {task} {file} {input_dir} {input_name} "
+            "{input_stem}.",
+        ),
+    ] = "{task}/{file}",
+    overwrite: Annotated[
+        bool, typer.Option("--overwrite", help="Replace fetched files that differ.")
+    ] = False,
+    manifest: Annotated[
+        Path | None,
+        typer.Option(metavar="FILE", help="Write every task, with checksums: .csv or .parquet."),
+    ] = None,
+    remainder: Annotated[
+        Path | None,
+        typer.Option(metavar="FILE", help="Write the tasks with no output, as a task table."),
+    ] = None,
+    cluster: ClusterOption = DEFAULT_CLUSTER,
+    as_json: JsonOption = False,
+) -> None:
+    """Show a campaign's books; write its manifest or remainder; fetch its outputs. At any time."""
+    with common.connect(cluster) as client:
+        books = client.books(campaign)
+        answer: dict[str, Any] = {"books": books}
+        lines = [views.books(campaign, books)]
+        if manifest:
+            client.save_manifest(campaign, manifest)
+            answer["manifest"] = manifest
+            lines.append(f"The manifest is in {manifest}.")
+        if remainder:
+            count = client.save_remainder(campaign, remainder)
+            answer |= {"remainder": remainder, "remainder_tasks": count}
+            lines.append(f"{remainder} has the {count:,} tasks left: name it as [inputs] tasks.")
+        if fetch:
+            answer["fetched"] = _fetch(client, campaign, fetch, path, overwrite, books.output_bytes)
+            lines.append(views.fetched(answer["fetched"], fetch))
+        if not (manifest or remainder or fetch):
+            lines.append("--manifest FILE lists them with checksums; --fetch DIR copies them here.")
+    common.emit(answer, as_json, "\n".join(lines))
+    if books.lost or (fetch and answer["fetched"].failed):
+        raise typer.Exit(Exit.FAILED)
+
+
+def _fetch(
+    client: "Client", campaign: str, folder: Path, path: str, overwrite: bool, total_bytes: int
+) -> "Fetched":
+    from carousel.cli.progress import Bars
+
+    def watch(so_far: "Fetched") -> None:
+        note = f"{so_far.files:,} files, {units.size(so_far.bytes)}"
+        bars.show(campaign, so_far.bytes, total_bytes, note)
+
+    with Bars() as bars:
+        return client.fetch(campaign, folder, path, overwrite, watch)
+
+
+def register(app: typer.Typer) -> None:
+    inventory = typer.Typer(no_args_is_help=True, help="The list of the files on tape.")
+    inventory.command("add")(inventory_add)
+    app.add_typer(inventory, name="inventory", rich_help_panel=common.CAMPAIGNS)
+    for command in (submit, wait, outputs):
+        app.command(rich_help_panel=common.CAMPAIGNS)(command)

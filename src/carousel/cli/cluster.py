@@ -1,0 +1,208 @@
+"""Making a cluster, starting and stopping it here, and spreading it over machines."""
+
+import os
+import time
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+
+from carousel import units
+from carousel.cli import common
+from carousel.cli.common import DEFAULT_CLUSTER, ClusterOption, JsonOption
+from carousel.errors import BadInput
+
+if TYPE_CHECKING:
+    from carousel.site.local import LocalCluster
+
+MAX_COORDINATORS = 7
+MAX_STORAGE_NODES = 200
+MAX_DEFAULT_SLOTS = 8
+# On one machine the library is a stand-in, and nobody wants to wait 90 s for its mounts.
+TRIAL_TIME_SCALE = 100
+
+NodesArgument = Annotated[
+    list[str] | None, typer.Argument(help="Only these nodes.", show_default="all")
+]
+
+
+def init(
+    cap: Annotated[str, typer.Option(metavar="SIZE", help="The buffer's cap, in all.")] = "10GB",
+    coordinators: Annotated[
+        str | None,
+        typer.Option(
+            metavar="N|HOSTS",
+            help="How many on this machine, or their hosts with commas between.",
+            show_default="3, or 1 without etcd",
+        ),
+    ] = None,
+    storage: Annotated[str, typer.Option(metavar="N|HOSTS", help="Storage nodes, likewise.")] = "3",
+    output_size: Annotated[
+        str, typer.Option(metavar="SIZE", help="Each storage node's output area.")
+    ] = "100GB",
+    node_buffer: Annotated[
+        str | None,
+        typer.Option(metavar="SIZE", help="The most one node may stage.", show_default="the cap"),
+    ] = None,
+    pool: Annotated[
+        list[str] | None,
+        typer.Option(metavar="NAME", help="A pool of workers; repeatable.", show_default="default"),
+    ] = None,
+    slots: Annotated[
+        int, typer.Option(min=0, help="Slots of the worker that `up` starts for each pool.")
+    ] = min(os.cpu_count() or 1, MAX_DEFAULT_SLOTS),
+    drives: Annotated[int, typer.Option(min=1, help="Tape drives.")] = 4,
+    time_scale: Annotated[
+        float, typer.Option(help="How many times faster than life the simulated library runs.")
+    ] = TRIAL_TIME_SCALE,
+    tls: Annotated[bool, typer.Option("--tls", help="Use TLS on loopback too.")] = False,
+    port: Annotated[
+        int, typer.Option(min=0, max=65_535, help="The first of the ports; 0 picks free ones.")
+    ] = 7_400,
+    cluster: ClusterOption = DEFAULT_CLUSTER,
+    as_json: JsonOption = False,
+) -> None:
+    """Make a cluster's folder: cluster.toml, tokens and certificates. Nothing is started."""
+    from carousel.config import FILE_NAME, LibraryConfig, WorkerConfig
+    from carousel.site import init
+
+    members = _hosts("--coordinators", coordinators or _default_coordinators(), 1, MAX_COORDINATORS)
+    pools = list(dict.fromkeys(pool or ["default"]))
+    workers = [
+        WorkerConfig(name=f"w{n}", pool=name, slots=slots) for n, name in enumerate(pools, 1)
+    ]
+    site = init.create(
+        cluster,
+        cap_bytes=units.parse_size(cap),
+        coordinators=members,
+        storage=_hosts("--storage", storage, 2, MAX_STORAGE_NODES),
+        workers=workers if slots else [],
+        pools=pools,
+        buffer_bytes=units.parse_size(node_buffer) if node_buffer else None,
+        output_bytes=units.parse_size(output_size),
+        tape=LibraryConfig(drives=drives, time_scale=time_scale),
+        tls=tls,
+        free_ports=port == 0,
+        first_port=port,
+    )
+    made = site.cluster
+    here = all(node.on_loopback for node in made.listeners)
+    option = "" if cluster == DEFAULT_CLUSTER else f" --cluster {cluster}"
+    text = (
+        f"Made {cluster / FILE_NAME}: {len(made.coordinator)} coordinators, "
+        f"{len(made.storage)} storage nodes, a buffer of {units.size(made.cap_bytes)}.\n"
+        f"Next: carousel {'up' if here else 'bundle NODE --to DIR'}{option}"
+    )
+    common.emit(made, as_json, text)
+
+
+def _default_coordinators() -> str:
+    from carousel.consensus.binary import find_etcd
+
+    if find_etcd():
+        return "3"
+    common.warn("etcd is not installed, so there is one coordinator, on a local log.")
+    return "1"
+
+
+def _hosts(option: str, text: str, least: int, most: int) -> int | list[str]:
+    hosts = [host.strip() for host in text.split(",")]
+    count = int(text) if text.isdecimal() else len(hosts)
+    if not least <= count <= most:
+        raise BadInput(f"{option} takes {least} to {most} nodes, not {count}")
+    return count if text.isdecimal() else hosts
+
+
+def up(
+    nodes: NodesArgument = None,
+    foreground: Annotated[
+        bool, typer.Option("--foreground", help="Stay, and stop the nodes at Ctrl-C.")
+    ] = False,
+    cluster: ClusterOption = DEFAULT_CLUSTER,
+    as_json: JsonOption = False,
+) -> None:
+    """Start every node on this machine that is not running, and wait until they work together."""
+    from carousel.config import Site
+    from carousel.errors import CarouselError
+    from carousel.site.local import LocalCluster
+
+    site = Site(cluster)
+    local = LocalCluster(site, detached=not foreground)
+    started = local.start(*nodes or ())
+    try:
+        # A few nodes alone may have no majority to join.
+        status = None if nodes and not local.has_majority() else local.wait_ready()
+    except (CarouselError, KeyboardInterrupt):
+        if started:
+            local.stop(*started)
+        raise
+    pids = {name: pid for name in local.names if (pid := local.pid(name))}
+    lines = [f"Started {', '.join(started)}." if started else "Nothing needed starting."]
+    for member in status.coordinators if status else ():
+        if member.role == "leader":
+            lines.append(f"The cluster is ready, and {member.name} leads.")
+    lines.append(f"Logs are in {local.log('*').parent}. `carousel page` gives the live page.")
+    common.emit({"started": started, "pids": pids}, as_json, "\n".join(lines))
+    if foreground:
+        _stay(local)
+
+
+def _stay(local: "LocalCluster") -> None:
+    from carousel.site.local import NodeDied
+
+    with local:
+        while any(map(local.pid, local.names)):
+            time.sleep(0.5)
+            try:
+                local.check()
+            except NodeDied as death:
+                common.warn(str(death))
+
+
+def down(
+    nodes: NodesArgument = None,
+    cluster: ClusterOption = DEFAULT_CLUSTER,
+    as_json: JsonOption = False,
+) -> None:
+    """Stop the nodes that `up` started. All data stays, and `up` carries on from there."""
+    from carousel.config import Site
+    from carousel.site.local import LocalCluster
+
+    stopped = LocalCluster(Site(cluster)).stop(*nodes or ())
+    text = f"Stopped {', '.join(stopped)}." if stopped else "Nothing was running."
+    common.emit({"stopped": stopped}, as_json, text)
+
+
+def bundle(
+    names: Annotated[
+        list[str],
+        typer.Argument(help="Nodes (c1, s2, tape) and roles (worker, operator, viewer)."),
+    ],
+    to: Annotated[Path, typer.Option(metavar="DIR", help="A new folder, to copy to the machine.")],
+    cluster: ClusterOption = DEFAULT_CLUSTER,
+    as_json: JsonOption = False,
+) -> None:
+    """Make a cluster's folder for one machine, with only the secrets that it needs."""
+    from carousel.config import Site
+    from carousel.site.bundle import bundle
+
+    paths = bundle(Site(cluster), names, to)
+    common.emit({"files": paths}, as_json, "\n".join(str(to / path) for path in paths))
+
+
+def page(cluster: ClusterOption = DEFAULT_CLUSTER, as_json: JsonOption = False) -> None:
+    """Print the address of the live page. It holds the viewer's token, which can only read."""
+    from carousel.net import security
+
+    with common.connect(cluster) as client:
+        site, members = client.site, client.status().coordinators
+    leader = next(member.name for member in members if member.role == "leader")
+    # A browser keeps what follows the # to itself, so the token reaches no log.
+    url = f"{site.url(site.coordinator(leader))}/#token={security.token(site, 'viewer')}"
+    common.emit({"url": url}, as_json, url)
+
+
+def register(app: typer.Typer) -> None:
+    for command in (init, up, down, bundle):
+        app.command(rich_help_panel=common.START)(command)
+    app.command(rich_help_panel=common.SEE)(page)

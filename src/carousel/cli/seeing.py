@@ -1,0 +1,84 @@
+"""Questions about a running cluster. None changes anything."""
+
+from typing import Annotated
+
+import typer
+
+from carousel.cli import common, views
+from carousel.cli.common import DEFAULT_CLUSTER, CampaignArgument, ClusterOption, JsonOption
+
+SomeCampaign = Annotated[str | None, typer.Argument(help="Only this campaign.", show_default="all")]
+
+
+def status(
+    campaign: SomeCampaign = None,
+    everything: Annotated[
+        bool, typer.Option("--all", help="Every campaign, queued cartridge and storage node.")
+    ] = False,
+    cluster: ClusterOption = DEFAULT_CLUSTER,
+    as_json: JsonOption = False,
+) -> None:
+    """Each campaign's progress, rate and finish; the buffer, the drives, slots and nodes."""
+    with common.connect(cluster) as client:
+        if campaign is None:
+            now = client.status()
+            common.emit(now, as_json, views.status(now, everything))
+        else:
+            one, detail = client.campaign(campaign), client.detail(campaign)
+            common.emit(
+                common.fields(one) | {"detail": detail}, as_json, views.campaign(one, detail)
+            )
+
+
+def why(
+    campaign: CampaignArgument,
+    cluster: ClusterOption = DEFAULT_CLUSTER,
+    as_json: JsonOption = False,
+) -> None:
+    """What limits a campaign now, and the command that would help."""
+    with common.connect(cluster) as client:
+        now = client.campaign(campaign)
+    common.emit(now.why, as_json, views.why(now))
+
+
+def story(
+    subject: Annotated[
+        str, typer.Argument(metavar="FILE|CAMPAIGN", help="A file's name on tape, or a campaign.")
+    ],
+    task: Annotated[str | None, typer.Argument(help="After a campaign: one of its tasks.")] = None,
+    cluster: ClusterOption = DEFAULT_CLUSTER,
+    as_json: JsonOption = False,
+) -> None:
+    """One file's history, with who claims it; or one task's."""
+    with common.connect(cluster) as client:
+        told = client.file_story(subject) if task is None else client.task_story(subject, task)
+    common.emit(told, as_json, views.story(told))
+
+
+def failures(
+    campaign: SomeCampaign = None,
+    cluster: ClusterOption = DEFAULT_CLUSTER,
+    as_json: JsonOption = False,
+) -> None:
+    """Failures by cause, host and cartridge, with the ends of their logs."""
+    with common.connect(cluster) as client:
+        if campaign is None:
+            names = [c.name for c in client.status().campaigns if c.failures or c.unreadable]
+        else:
+            names = [client.campaign(campaign).name]
+        groups = {name: client.failures(name) for name in names}
+    text = "\n\n".join(views.failures(name, found) for name, found in groups.items())
+    common.emit(groups, as_json, text or "No campaign has had a failure.")
+
+
+def audit(cluster: ClusterOption = DEFAULT_CLUSTER, as_json: JsonOption = False) -> None:
+    """Compare the catalog with the storage nodes' disks. Exits with 1 if they disagree."""
+    with common.connect(cluster) as client:
+        found = client.audit()
+    common.emit(found, as_json, views.audit(found))
+    raise typer.Exit(common.Exit.FAILED if found.problems else common.Exit.OK)
+
+
+def register(app: typer.Typer) -> None:
+    for command in (status, why, story, failures, audit):
+        app.command(rich_help_panel=common.SEE)(command)

@@ -1,0 +1,276 @@
+"""Operators' verbs. Each is recorded in the catalog, and safe to repeat."""
+
+from collections.abc import Callable
+from pathlib import Path
+from typing import Annotated, Literal
+
+import msgspec
+import typer
+
+from carousel import units
+from carousel.cli import common
+from carousel.cli.common import (
+    DEFAULT_CLUSTER,
+    CampaignArgument,
+    ClusterOption,
+    DryRunOption,
+    JsonOption,
+    YesOption,
+)
+from carousel.errors import BadInput
+from carousel.protocol import commands
+from carousel.protocol.commands import AnyCommand
+
+TasksArgument = Annotated[
+    list[str] | None, typer.Argument(help="The tasks' names.", show_default="the held ones")
+]
+TasksFileOption = Annotated[
+    Path | None, typer.Option(metavar="FILE", help="Read the tasks' names here, one a line.")
+]
+ReasonOption = Annotated[str, typer.Option(help="Shown in `status`.")]
+UndoOption = Annotated[bool, typer.Option("--undo", help="Put it back in service.")]
+Argv = Annotated[
+    list[str] | None, typer.Argument(metavar="-- COMMAND...", help="The new command's words.")
+]
+
+CAMPAIGN_VERBS: dict[Literal["pause", "resume", "suspend", "cancel"], str] = {
+    "pause": "Start no more of a campaign's tasks. It keeps its claims, and its staged files.",
+    "resume": "Let a paused or suspended campaign go on.",
+    "suspend": "Withdraw a campaign's claims until `resume`. What it had staged is read again.",
+    "cancel": "End a campaign for good, and withdraw its claims. Committed outputs stay.",
+}
+TASK_VERBS: dict[Literal["retry", "abandon", "defer"], str] = {
+    "retry": "Give held and deferred tasks their retries anew; by name, abandoned ones too.",
+    "abandon": "Give tasks up, and withdraw their claims.",
+    "defer": "Withdraw tasks' claims now, and run them in a later sweep.",
+}
+WITHDRAWING = ("suspend", "cancel", "abandon", "defer")
+
+
+def _send(cluster: Path, command: AnyCommand, as_json: bool, ask: bool = False) -> None:
+    try:
+        msgspec.convert(msgspec.to_builtins(command), type(command))
+    except msgspec.ValidationError as error:
+        raise BadInput(str(error)) from None
+    with common.connect(cluster) as client:
+        if ask and not command.dry_run:
+            effect = client.command(msgspec.structs.replace(command, dry_run=True))
+            if not effect.changed:
+                common.emit(effect, as_json, effect.message)
+                return
+            common.confirm(f"{effect.message}. Go ahead?", yes=False)
+        outcome = client.command(command)
+    common.emit(outcome, as_json, outcome.message)
+
+
+def _task_names(tasks: list[str] | None, file: Path | None) -> list[str] | None:
+    if file is None:
+        return tasks or None
+    try:
+        lines = file.read_text("utf-8-sig").split("\n")
+    except UnicodeDecodeError as error:
+        raise BadInput(f"{file} is not UTF-8 text: {error}") from None
+    # An empty file must not come to mean every held task.
+    if not (names := [*(tasks or []), *filter(None, map(str.strip, lines))]):
+        raise BadInput(f"{file} names no task")
+    return names
+
+
+def _campaign_verb(verb: Literal["pause", "resume", "suspend", "cancel"]) -> Callable[..., None]:
+    def run(
+        campaign: CampaignArgument,
+        dry_run: DryRunOption = False,
+        yes: YesOption = False,
+        cluster: ClusterOption = DEFAULT_CLUSTER,
+        as_json: JsonOption = False,
+    ) -> None:
+        command = commands.ChangeCampaign(campaign=campaign, verb=verb, dry_run=dry_run)
+        _send(cluster, command, as_json, ask=verb in WITHDRAWING and not yes)
+
+    return run
+
+
+def _task_verb(verb: Literal["retry", "abandon", "defer"]) -> Callable[..., None]:
+    def run(
+        campaign: CampaignArgument,
+        tasks: TasksArgument = None,
+        from_file: TasksFileOption = None,
+        dry_run: DryRunOption = False,
+        yes: YesOption = False,
+        cluster: ClusterOption = DEFAULT_CLUSTER,
+        as_json: JsonOption = False,
+    ) -> None:
+        names = _task_names(tasks, from_file)
+        command = commands.ChangeTasks(campaign=campaign, verb=verb, tasks=names, dry_run=dry_run)
+        _send(cluster, command, as_json, ask=verb in WITHDRAWING and not yes)
+
+    return run
+
+
+def amend(
+    campaign: CampaignArgument,
+    command: Argv = None,
+    priority: Annotated[
+        int | None, typer.Option(min=-1_000, max=1_000, help="Higher goes first.")
+    ] = None,
+    dry_run: DryRunOption = False,
+    cluster: ClusterOption = DEFAULT_CLUSTER,
+    as_json: JsonOption = False,
+) -> None:
+    """Change a campaign's priority, or replace its command after a bad release.
+
+    Example: `carousel amend reco -- reduce-2.1 {input} {output}`
+    """
+    if priority is None and not command:
+        raise BadInput("give --priority, or a new command after --")
+    change = commands.Amend(
+        campaign=campaign, priority=priority, command=_checked(command), dry_run=dry_run
+    )
+    _send(cluster, change, as_json)
+
+
+def _checked(command: list[str] | None) -> list[str] | None:
+    from carousel.worker import template
+
+    if command:
+        template.check(command, [])
+    return command or None
+
+
+def redo(
+    campaign: CampaignArgument,
+    name: Annotated[str, typer.Option(help="A name for the linked campaign.")],
+    command: Argv = None,
+    revision: Annotated[
+        int | None, typer.Option(min=1, help="The outputs that this revision made.")
+    ] = None,
+    task: Annotated[list[str] | None, typer.Option(help="Or this task's; repeatable.")] = None,
+    from_file: TasksFileOption = None,
+    dry_run: DryRunOption = False,
+    yes: YesOption = False,
+    cluster: ClusterOption = DEFAULT_CLUSTER,
+    as_json: JsonOption = False,
+) -> None:
+    """Supersede outputs of a bad release, and run their tasks again. Shows the cost in tape first.
+
+    Without a new command, it uses the campaign's current one.
+    """
+    names = _task_names(task, from_file)
+    if (revision is None) == (names is None):
+        raise BadInput("say which outputs are bad: either --revision, or --task or --from-file")
+    change = commands.Redo(
+        campaign=campaign,
+        name=name,
+        revision=revision,
+        tasks=names,
+        command=_checked(command),
+        dry_run=dry_run,
+    )
+    _send(cluster, change, as_json, ask=not yes)
+
+
+def limit(
+    drives: Annotated[int | None, typer.Option(min=0, help="Use at most this many.")] = None,
+    buffer: Annotated[
+        str | None, typer.Option(metavar="SIZE", help="Shrink to this, as files are released.")
+    ] = None,
+    lift: Annotated[bool, typer.Option("--lift", help="Remove both limits.")] = False,
+    dry_run: DryRunOption = False,
+    cluster: ClusterOption = DEFAULT_CLUSTER,
+    as_json: JsonOption = False,
+) -> None:
+    """Lend drives, or shrink the buffer, while campaigns run. With no option, show the limits."""
+    buffer_bytes = None if buffer is None else units.parse_size(buffer)
+    command = commands.Limit(drives=drives, buffer_bytes=buffer_bytes, lift=lift, dry_run=dry_run)
+    _send(cluster, command, as_json)
+
+
+def hold(
+    cartridge: Annotated[str, typer.Argument(help="Its label.")],
+    reason: ReasonOption = "",
+    undo: UndoOption = False,
+    cluster: ClusterOption = DEFAULT_CLUSTER,
+    as_json: JsonOption = False,
+) -> None:
+    """Keep a cartridge out of the drives. Tasks that need it wait."""
+    command = commands.HoldCartridge(cartridge=cartridge, held=not undo, reason=reason)
+    _send(cluster, command, as_json)
+
+
+def drain(
+    host: Annotated[str, typer.Argument(help="The workers' host, as `failures` names it.")],
+    reason: ReasonOption = "",
+    undo: UndoOption = False,
+    cluster: ClusterOption = DEFAULT_CLUSTER,
+    as_json: JsonOption = False,
+) -> None:
+    """Give a host's workers no new task. For a storage node, see `node drain`."""
+    _send(cluster, commands.DrainWorker(host=host, drained=not undo, reason=reason), as_json)
+
+
+NodeArgument = Annotated[str, typer.Argument(help="The storage node's name.")]
+
+
+def node_add(
+    name: NodeArgument,
+    host: Annotated[str, typer.Option(help="Where the others reach it.")] = "127.0.0.1",
+    port: Annotated[
+        int | None, typer.Option(min=1, max=65_535, show_default="the next unused one")
+    ] = None,
+    buffer: Annotated[
+        str | None,
+        typer.Option(metavar="SIZE", help="The most it may stage.", show_default="as the last"),
+    ] = None,
+    output_size: Annotated[
+        str | None,
+        typer.Option(metavar="SIZE", help="Its output area.", show_default="as the last"),
+    ] = None,
+    cluster: ClusterOption = DEFAULT_CLUSTER,
+    as_json: JsonOption = False,
+) -> None:
+    """Add a storage node to cluster.toml, with a certificate. It joins when it starts."""
+    from carousel.config import Site
+    from carousel.site.init import add_storage
+
+    sizes = [None if text is None else units.parse_size(text) for text in (buffer, output_size)]
+    node = add_storage(Site(cluster), name, host, port, *sizes)
+    next_step = f"up {name}" if node.on_loopback else f"bundle {name} --to DIR"
+    common.emit(node, as_json, f"{name} is at {host}:{node.port}. Next: carousel {next_step}")
+
+
+def node_drain(
+    name: NodeArgument,
+    undo: UndoOption = False,
+    dry_run: DryRunOption = False,
+    cluster: ClusterOption = DEFAULT_CLUSTER,
+    as_json: JsonOption = False,
+) -> None:
+    """Move a node's outputs and its share to the others. Stop it once `status` says drained."""
+    command = commands.ChangeNode(node=name, verb="undrain" if undo else "drain", dry_run=dry_run)
+    _send(cluster, command, as_json)
+
+
+def node_destroyed(
+    name: NodeArgument,
+    dry_run: DryRunOption = False,
+    yes: YesOption = False,
+    cluster: ClusterOption = DEFAULT_CLUSTER,
+    as_json: JsonOption = False,
+) -> None:
+    """Declare that a node's disk is gone for good, so that its share can go to the others."""
+    command = commands.ChangeNode(node=name, verb="destroyed", dry_run=dry_run)
+    _send(cluster, command, as_json, ask=not yes)
+
+
+def register(app: typer.Typer) -> None:
+    for verb, text in CAMPAIGN_VERBS.items():
+        app.command(verb, help=text, rich_help_panel=common.STEER)(_campaign_verb(verb))
+    for task_verb, text in TASK_VERBS.items():
+        app.command(task_verb, help=text, rich_help_panel=common.STEER)(_task_verb(task_verb))
+    for command in (amend, redo, limit, hold, drain):
+        app.command(rich_help_panel=common.STEER)(command)
+    node = typer.Typer(no_args_is_help=True, help="Add, drain or write off a storage node.")
+    node.command("add")(node_add)
+    node.command("drain")(node_drain)
+    node.command("destroyed")(node_destroyed)
+    app.add_typer(node, name="node", rich_help_panel=common.REPAIR)

@@ -1,0 +1,248 @@
+"""The cluster's answers, in words and columns."""
+
+import shlex
+import textwrap
+from collections.abc import Sequence
+from pathlib import Path
+from typing import TYPE_CHECKING
+
+from carousel.cli.common import table
+from carousel.protocol.api import Audit, CampaignDetail, FailureGroup, Moment, Story
+from carousel.protocol.status import CampaignStatus, Status, TapeStatus
+from carousel.units import duration, moment, size
+
+if TYPE_CHECKING:
+    from carousel.client.answers import Books, Fetched
+
+QUEUE_ROWS = 10
+ENDED_ROWS = 10
+LOG_TAIL_LINES = 10
+ORDINARY_LIMITS = ("none", "drives", "slots", "buffer")
+
+
+def status(now: Status, everything: bool) -> str:
+    ended = [c for c in now.campaigns if c.state in ("done", "cancelled")]
+    hidden = {c.name for c in ([] if everything else ended[:-ENDED_ROWS])}
+    shown = [c for c in now.campaigns if c.name not in hidden]
+    parts = [
+        "\n".join(f"ALARM: {alarm}" for alarm in now.alarms),
+        _campaigns(shown) if shown else "No campaign has been submitted.",
+        f"{len(hidden)} earlier campaigns have ended: --all shows them." * bool(hidden),
+        "\n".join(why(c) for c in shown if c.why.limit not in ORDINARY_LIMITS),
+        "\n".join([_buffer(now), _tape(now), *_pools(now), *_health(now)]),
+        _drives(now.tape, now.at),
+        _queue(now.tape, now.at, None if everything else QUEUE_ROWS),
+        _nodes(now) if everything else "",
+    ]
+    return "\n\n".join(filter(None, parts))
+
+
+def _campaigns(campaigns: Sequence[CampaignStatus]) -> str:
+    header = ["CAMPAIGN", "STATE", ">COMMITTED", ">TASKS", ">%", ">RUNNING", ">HELD", ">TASKS/S"]
+    rows = [
+        [
+            *(c.name, c.state, c.committed, c.tasks, 100 * c.committed // max(c.tasks, 1)),
+            *(c.running, c.held + c.unreadable, f"{c.tasks_per_s:,.1f}", size(c.buffer_bytes)),
+            *("" if c.why.limit == "none" else c.why.limit, _finish(c)),
+        ]
+        for c in campaigns
+    ]
+    return table([*header, ">BUFFER", "LIMIT", "FINISH"], rows)
+
+
+def _finish(campaign: CampaignStatus) -> str:
+    at = campaign.finished_at or campaign.forecast_at
+    if at is None:
+        return ""
+    late = campaign.deadline is not None and at > campaign.deadline
+    return moment(at) + " (past the deadline)" * late
+
+
+def _buffer(now: Status) -> str:
+    buffer = now.buffer
+    usable = f" ({size(buffer.usable_bytes)} usable)" * (
+        buffer.usable_bytes < buffer.cap_bytes * 0.99
+    )
+    return (
+        f"Buffer        {size(buffer.staged_bytes)} of {size(buffer.cap_bytes)}{usable} in "
+        f"{buffer.files:,} files, {size(buffer.shared_bytes)} shared, "
+        f"{size(buffer.arriving_bytes)} on the way; oldest claim "
+        f"{duration(buffer.oldest_claim_s)}, release lag {duration(buffer.release_lag_s)}"
+    )
+
+
+def _tape(now: Status) -> str:
+    tape = now.tape
+    facts = [] if tape.connected else ["THE TAPE SERVICE IS NOT CONNECTED"]
+    facts.append(f"{size(tape.bytes_per_s)}/s, {size(tape.bytes_to_read)} to read")
+    if tape.mounts:
+        facts.append(f"{size(tape.read_bytes / tape.mounts)} a mount over {tape.mounts:,} mounts")
+    if tape.drive_limit is not None:
+        facts.append(f"limited to {tape.drive_limit} drives")
+    facts += [
+        f"{name} is held ({why})".removesuffix(" ()") for name, why in tape.held_cartridges.items()
+    ]
+    return (
+        f"Archive       {now.files:,} files, {size(now.archive_bytes)}, on {now.cartridges:,} "
+        f"cartridges\nTape          {'; '.join(facts)}"
+    )
+
+
+def _pools(now: Status) -> list[str]:
+    return [
+        f"Pool          {pool.name}: {pool.busy:,} of {pool.slots:,} slots busy, "
+        f"{pool.workers:,} workers"
+        + f"; failing every task: {', '.join(pool.quarantined)}" * bool(pool.quarantined)
+        + f"; drained: {', '.join(pool.drained)}" * bool(pool.drained)
+        for pool in now.pools
+    ]
+
+
+def _health(now: Status) -> list[str]:
+    troubled = [
+        f"; {n.name} is {n.state.replace('_', ' ')}" for n in now.storage if n.state != "up"
+    ]
+    members = [f"{c.name} {c.role} ({c.detail})".removesuffix(" ()") for c in now.coordinators]
+    return [
+        f"Storage       {len(now.storage) - len(troubled)} of {len(now.storage)} nodes up, outputs "
+        f"{size(sum(node.output_bytes for node in now.storage))} of "
+        f"{size(sum(node.output_limit_bytes for node in now.storage))}{''.join(troubled)}",
+        f"Coordinators  {', '.join(members)}",
+    ]
+
+
+def _drives(tape: TapeStatus, at: float) -> str:
+    if all(drive.state == "idle" for drive in tape.drives):
+        return ""
+    rows = [
+        [d.drive, d.state, d.cartridge, duration(max(0, at - d.since)), d.files, size(d.bytes)]
+        for d in tape.drives
+    ]
+    return table([">DRIVE", "STATE", "CARTRIDGE", ">FOR", ">FILES", ">READ"], rows)
+
+
+def _queue(tape: TapeStatus, at: float, most: int | None) -> str:
+    rows = [
+        [visit.cartridge, visit.files, size(visit.bytes), duration(max(0, at - visit.since))]
+        for visit in tape.queue
+        if not visit.mounted
+    ]
+    return table(["WAITS FOR A DRIVE", ">FILES", ">SIZE", ">FOR"], rows[:most]) if rows else ""
+
+
+def _nodes(now: Status) -> str:
+    header = ["NODE", "STATE", ">BUFFER", ">SHARE", ">OUTPUTS", ">LIMIT", "ADDRESS"]
+    rows = [
+        [
+            *(n.name, n.state),
+            *map(size, (n.buffer_bytes, n.share_bytes, n.output_bytes, n.output_limit_bytes)),
+            n.url,
+        ]
+        for n in now.storage
+    ]
+    return table(header, rows)
+
+
+def campaign(now: CampaignStatus, detail: CampaignDetail) -> str:
+    counts = ("open", "ready", "running", "held", "unreadable", "deferred", "abandoned")
+    others = ("superseded", "skipped", "failures", "delivered", "outputs_degraded", "outputs_lost")
+    facts = [
+        f"{getattr(now, n):,} {n.replace('_', ' ')}" for n in counts + others if getattr(now, n)
+    ]
+    lines = [
+        _campaigns([now]),
+        "",
+        f"Tasks     {', '.join([f'{now.committed:,} committed', *facts])}",
+        f"Inputs    {size(now.committed_input_bytes)} of {size(now.input_bytes)} processed",
+        f"Outputs   {size(now.output_bytes)}",
+        f"Command   {shlex.join(detail.commands[-1])} (revision {now.revision})",
+        f"Priority  {now.priority}",
+        "",
+        why(now),
+        "",
+        _history(detail.history),
+    ]
+    return "\n".join(lines).rstrip()
+
+
+def why(now: CampaignStatus) -> str:
+    return "\n  ".join([f"{now.name}: {now.why.message}", *now.why.commands])
+
+
+def ending(now: CampaignStatus) -> str:
+    text = f"{now.name} is {now.state}: {now.committed:,} of {now.tasks:,} tasks committed"
+    for state in ("held", "unreadable", "deferred", "abandoned", "superseded", "outputs_lost"):
+        if count := getattr(now, state):
+            text += f", {count:,} {state.replace('_', ' ')}"
+    return "\n  ".join([text, *now.why.commands])
+
+
+def _history(moments: Sequence[Moment]) -> str:
+    return "\n".join(f"{moment(event.at)}  {event.what}" for event in moments)
+
+
+def story(told: Story) -> str:
+    now = "".join(f"\n  {line}" for line in told.now)
+    return f"{told.subject}{now}\n\n{_history(told.history)}".rstrip()
+
+
+def failures(name: str, groups: Sequence[FailureGroup]) -> str:
+    if not groups:
+        return f"{name} has had no failure."
+    parts = [failure(group) for group in groups if group.by == "cause"]
+    for by in ("host", "cartridge"):
+        if rows := [[g.key, g.count, g.cause] for g in groups if g.by == by]:
+            parts.append(table([by.upper(), ">FAILURES", "LATEST CAUSE"], rows))
+    return "\n\n".join([f"Failures of {name}", *parts])
+
+
+def failure(group: FailureGroup) -> str:
+    tail = "\n".join(group.log_tail.splitlines()[-LOG_TAIL_LINES:])
+    where = f" on {group.host}" * bool(group.host)
+    return (
+        f"{group.count:,} x {group.key}; latest: task {group.task}{where} at {moment(group.at)}\n"
+        + textwrap.indent(tail, "  | ", lambda line: True)
+    ).rstrip()
+
+
+def sample(trial: CampaignStatus, seconds: list[float], sizes: list[int]) -> str:
+    text = f"{trial.name}: {trial.committed:,} of {trial.tasks:,} tasks worked."
+    if not seconds:
+        return text
+    mean_s, ratio = sum(seconds) / len(seconds), sum(sizes) / max(trial.committed_input_bytes, 1)
+    return (
+        f"{text}\nRun time  {duration(mean_s)} a task, at most {duration(max(seconds))}\n"
+        f"Output    {size(sum(sizes) / len(sizes))} a task, at most {size(max(sizes))}; "
+        f"{ratio:.1%} of the input\n"
+        f'For `carousel plan`, add to the campaign: estimate = "{max(mean_s, 0.001):.3f} s"'
+    )
+
+
+def books(name: str, held: "Books") -> str:
+    rest = ("superseded", "abandoned", "unreadable", "held", "deferred", "cancelled", "open")
+    terms = [f"{held.committed:,} committed"]
+    terms += [f"{getattr(held, n):,} {n}" for n in (*rest, "skipped") if getattr(held, n)]
+    return (
+        f"{name}: {held.declared:,} declared = {' + '.join(terms)}"
+        f"; {size(held.output_bytes)} of outputs."
+        + f"\nLOST: {held.lost:,} committed outputs have no copy left."
+        * bool(held.lost)
+    )
+
+
+def fetched(result: "Fetched", folder: Path) -> str:
+    text = f"{folder} has {result.files:,} files, {size(result.bytes)}, all verified"
+    text += f" ({result.already_there:,} were there already)." if result.already_there else "."
+    if result.failed:
+        text += "\n  ".join([f"\nNOT FETCHED: {result.failed:,} outputs.", *result.problems])
+    return text
+
+
+def audit(found: Audit) -> str:
+    verdict = f"{len(found.problems):,} problems." if found.problems else "The catalog agrees."
+    lines = [*(f"PROBLEM: {p}" for p in found.problems), *(f"Note: {n}" for n in found.notes)]
+    lines.append(
+        f"The disks hold {found.staged_files:,} staged files ({size(found.buffer_bytes)}) and "
+        f"{found.outputs:,} outputs. {verdict}"
+    )
+    return "\n".join(lines)

@@ -1,0 +1,12 @@
+"""The Python client: all that the command line does to a running cluster.
+
+with Client("cluster") as client:
+    name = client.submit(Path("reco.toml")).name
+    client.wait([name])
+    client.fetch(name, Path("results"))
+"""
+
+from carousel.client.blocking import Client
+from carousel.client.calls import AsyncClient
+
+__all__ = ["AsyncClient", "Client"]

@@ -1,0 +1,68 @@
+"""What the client works out for itself, beyond the bodies of the HTTP API."""
+
+from typing import Literal
+
+import msgspec
+
+from carousel.protocol.api import Submitted
+from carousel.protocol.status import CampaignStatus
+
+Ending = Literal["complete", "incomplete", "held"]
+
+
+class Acceptance(msgspec.Struct, kw_only=True):
+    name: str
+    submitted: Submitted
+
+
+class Books(msgspec.Struct, kw_only=True):
+    """Tasks by what became of them. `declared` is the sum of the fields down to `skipped`."""
+
+    declared: int
+    committed: int
+    superseded: int
+    abandoned: int
+    unreadable: int
+    held: int
+    deferred: int
+    cancelled: int
+    open: int
+    skipped: int  # inputs that the inventory lacked
+    lost: int  # of the committed: no good copy is left
+    output_bytes: int
+
+
+class Fetched(msgspec.Struct, kw_only=True):
+    files: int = 0
+    bytes: int = 0
+    already_there: int = 0  # of the files: found with the right checksum, and left alone
+    failed: int = 0  # outputs
+    problems: list[str] = []  # the first few
+
+
+def ending(campaign: CampaignStatus) -> Ending | None:
+    """None while the campaign can still get further without its owner."""
+    if campaign.state == "held":
+        return "held"
+    if campaign.state not in ("done", "cancelled"):
+        return None
+    whole = campaign.committed + campaign.superseded == campaign.tasks
+    return "complete" if whole and not campaign.outputs_lost else "incomplete"
+
+
+def books(campaign: CampaignStatus) -> Books:
+    unfinished = {
+        state: getattr(campaign, state) for state in ("unreadable", "held", "deferred", "open")
+    }
+    cancelled = campaign.state == "cancelled"
+    return Books(
+        declared=campaign.tasks + campaign.skipped,
+        committed=campaign.committed,
+        superseded=campaign.superseded,
+        abandoned=campaign.abandoned,
+        cancelled=sum(unfinished.values()) * cancelled,
+        skipped=campaign.skipped,
+        lost=campaign.outputs_lost,
+        output_bytes=campaign.output_bytes,
+        **{state: count * (not cancelled) for state, count in unfinished.items()},
+    )

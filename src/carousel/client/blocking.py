@@ -1,0 +1,91 @@
+"""The client for code that has no event loop."""
+
+import asyncio
+import functools
+import threading
+from collections.abc import Callable, Coroutine
+from pathlib import Path
+from typing import Any, Concatenate, ParamSpec, Self, TypeVar
+
+from carousel.client.calls import PATIENCE_S, AsyncClient
+from carousel.config import Site
+
+P = ParamSpec("P")
+T = TypeVar("T")
+
+
+def _blocking(
+    call: Callable[Concatenate[AsyncClient, P], Coroutine[Any, Any, T]],
+) -> Callable[Concatenate["Client", P], T]:
+    @functools.wraps(call)
+    def method(client: "Client", /, *args: P.args, **kwargs: P.kwargs) -> T:
+        return client._run(call(client._client, *args, **kwargs))
+
+    return method
+
+
+class Client:
+    """AsyncClient's calls, on a loop in a thread of its own, so that it works in a notebook too."""
+
+    def __init__(self, site: Site | Path | str, patience_s: float = PATIENCE_S) -> None:
+        async def create() -> AsyncClient:
+            return AsyncClient(site, patience_s)
+
+        self._runner = asyncio.Runner(loop_factory=asyncio.new_event_loop)
+        self._loop = self._runner.get_loop()
+        self._thread = threading.Thread(target=self._serve, name="carousel", daemon=True)
+        self._thread.start()
+        try:
+            self._client = self._run(create())
+        except BaseException:
+            self._stop()
+            raise
+        self.site = self._client.site
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        if self._thread.is_alive():
+            self._run(self._client.close())
+            self._stop()
+
+    def _serve(self) -> None:
+        with self._runner:
+            self._loop.run_forever()
+
+    def _stop(self) -> None:
+        self._loop.call_soon_threadsafe(self._loop.stop)
+        self._thread.join()
+
+    def _run(self, call: Coroutine[Any, Any, T]) -> T:
+        future = asyncio.run_coroutine_threadsafe(call, self._loop)
+        try:
+            return future.result()
+        finally:
+            future.cancel()  # after Ctrl-C
+
+    status = _blocking(AsyncClient.status)
+    campaign = _blocking(AsyncClient.campaign)
+    detail = _blocking(AsyncClient.detail)
+    cartridges = _blocking(AsyncClient.cartridges)
+    history = _blocking(AsyncClient.history)
+    failures = _blocking(AsyncClient.failures)
+    task_story = _blocking(AsyncClient.task_story)
+    file_story = _blocking(AsyncClient.file_story)
+    command = _blocking(AsyncClient.command)
+    audit = _blocking(AsyncClient.audit)
+    add_inventory = _blocking(AsyncClient.add_inventory)
+    submit = _blocking(AsyncClient.submit)
+    upload = _blocking(AsyncClient.upload)
+    submit_upload = _blocking(AsyncClient.submit_upload)
+    wait = _blocking(AsyncClient.wait)
+    books = _blocking(AsyncClient.books)
+    manifest = _blocking(AsyncClient.manifest)
+    save_manifest = _blocking(AsyncClient.save_manifest)
+    save_remainder = _blocking(AsyncClient.save_remainder)
+    fetch = _blocking(AsyncClient.fetch)
+    plan = _blocking(AsyncClient.plan)

@@ -1,0 +1,316 @@
+"""The calls of the client. Arrow is imported only by those that need it, since that is slow."""
+
+import asyncio
+import difflib
+import tempfile
+from collections.abc import AsyncIterator, Callable, Sequence
+from contextlib import asynccontextmanager
+from pathlib import Path
+from typing import TYPE_CHECKING, Any, Self, TypeVar
+from urllib.parse import quote
+
+import aiohttp
+import msgspec
+
+from carousel import files
+from carousel.client import answers
+from carousel.client.transport import Transport
+from carousel.config import Role, Site
+from carousel.errors import NotFound, TooLarge, Unavailable
+from carousel.net import security
+from carousel.protocol import api
+from carousel.protocol.commands import AnyCommand, CampaignSpec, Outcome
+from carousel.protocol.status import CampaignStatus, CartridgeMap, Sample, Status
+
+if TYPE_CHECKING:
+    import pyarrow as pa
+
+T = TypeVar("T")
+
+PATIENCE_S = 30
+FIRST_POLL_S = 0.1
+LAST_POLL_S = 1.0
+DEFAULT_PATH = "{task}/{file}"
+
+
+class AsyncClient:
+    """Create it inside the event loop. Errors are the classes of `carousel.errors`.
+
+    It uses the operator's token, or the viewer's if the cluster's folder has only that.
+    """
+
+    def __init__(self, site: Site | Path | str, patience_s: float = PATIENCE_S) -> None:
+        self.site = site if isinstance(site, Site) else Site(Path(site))
+        has_operator = security.token_path(self.site, "operator").exists()
+        self._role: Role = "operator" if has_operator else "viewer"
+        self._transport = Transport(self.site, self._role, patience_s)
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        await self.close()
+
+    async def close(self) -> None:
+        await self._transport.close()
+
+    async def status(self) -> Status:
+        return await self._get("/v1/status", Status)
+
+    async def campaign(self, name: str) -> CampaignStatus:
+        return named(await self.status(), name)
+
+    async def detail(self, campaign: str) -> api.CampaignDetail:
+        return await self._get(_campaign_path(campaign), api.CampaignDetail)
+
+    async def cartridges(self) -> CartridgeMap:
+        return await self._get("/v1/cartridges", CartridgeMap)
+
+    async def history(self) -> list[Sample]:
+        return await self._get("/v1/history", list[Sample])
+
+    async def failures(self, campaign: str) -> list[api.FailureGroup]:
+        return await self._get(f"{_campaign_path(campaign)}/failures", list[api.FailureGroup])
+
+    async def task_story(self, campaign: str, task: str) -> api.Story:
+        return await self._get("/v1/story", api.Story, campaign=campaign, task=task)
+
+    async def file_story(self, file: str) -> api.Story:
+        return await self._get("/v1/story", api.Story, file=file)
+
+    async def command(self, command: AnyCommand) -> Outcome:
+        """Pause, cancel, retry, limit and the rest: see `carousel.protocol.commands`."""
+        return await self._post("/v1/commands", Outcome, command)
+
+    async def audit(self) -> api.Audit:
+        return await self._post("/v1/audit", api.Audit, {})
+
+    async def add_inventory(
+        self, inventory: "Path | pa.Table", paths: Path | None = None
+    ) -> Outcome:
+        """A file or a folder as `inventory add` takes, or a table of `inputs.inventory.SCHEMA`."""
+        from carousel.inputs.inventory import read
+
+        table = read(inventory, paths) if isinstance(inventory, Path) else inventory
+        return await self._with_upload(
+            table, "/v1/inventory", Outcome, lambda upload: api.InventoryRequest(upload=upload)
+        )
+
+    async def submit(
+        self,
+        campaign: "Path | tuple[CampaignSpec, pa.Table]",
+        skip_unknown: bool = False,
+        sample: int | None = None,
+        unknown_to: Path | None = None,
+    ) -> answers.Acceptance:
+        """Submit a campaign file, or what `inputs.campaign.read` makes of one. Safe to repeat.
+
+        Inputs that the inventory lacks are written to `unknown_to`, and raise BadInput unless they
+        are to be skipped. A `sample` is a small campaign of its own, which goes ahead of the rest.
+        """
+        from carousel.client import submission
+
+        spec, selection = submission.prepare(self.site, campaign, sample)
+
+        def body(upload: str) -> api.Submission:
+            return api.Submission(
+                spec=spec, upload=upload, skip_unknown=skip_unknown, sample=sample
+            )
+
+        submitted = await self._with_upload(selection, "/v1/campaigns", api.Submitted, body)
+        unknown = None
+        if unknown_to and submitted.unknown_upload:
+            unknown = await self._table(f"/v1/uploads/{submitted.unknown_upload}")
+        submission.conclude(submitted, unknown, unknown_to)
+        return answers.Acceptance(name=spec.name, submitted=submitted)
+
+    async def plan(
+        self, spec: CampaignSpec, selection: "pa.Table", kind: type[T], skip_unknown: bool = False
+    ) -> T:
+        """What a campaign would cost, as the forecast type `kind`. Nothing is submitted."""
+        return await self._with_upload(
+            selection,
+            "/v1/plan",
+            kind,
+            lambda upload: api.Submission(spec=spec, upload=upload, skip_unknown=skip_unknown),
+        )
+
+    async def upload(self, table: "pa.Table") -> str:
+        """For `submit_upload`. The id holds for an hour, or until another coordinator leads."""
+        async with _as_parquet(table) as path:
+            return await self._transport.with_leader(lambda url: self._send(url, path))
+
+    async def submit_upload(self, submission: api.Submission) -> api.Submitted:
+        return await self._post("/v1/campaigns", api.Submitted, submission)
+
+    async def wait(
+        self,
+        campaigns: Sequence[str] = (),
+        timeout_s: float | None = None,
+        watch: Callable[[list[CampaignStatus] | Unavailable], object] = lambda _: None,
+        give_up_on_breaker: bool = False,
+    ) -> list[CampaignStatus]:
+        """Until each campaign has ended, with its outputs delivered, or only its owner can help.
+
+        With no names, it waits for all that are unfinished now. It outlasts any outage, and raises
+        TimeoutError after `timeout_s`. `watch` is told of progress, and of outages.
+        """
+        status = await self.status()
+        names = campaigns or _unfinished(status)
+        latest = [named(status, name) for name in names]
+        delivering = {name for name in names if (await self.detail(name)).spec.destination}
+        pause_s = FIRST_POLL_S
+
+        def settled(campaign: CampaignStatus) -> bool:
+            owed = campaign.committed - campaign.outputs_lost - campaign.delivered
+            if campaign.name in delivering and campaign.state != "cancelled" and owed > 0:
+                return False
+            broken = give_up_on_breaker and campaign.why.limit == "breaker"
+            return broken or answers.ending(campaign) is not None
+
+        watch(latest)
+        async with asyncio.timeout(timeout_s):
+            while not all(map(settled, latest)):
+                await asyncio.sleep(pause_s)
+                pause_s = min(1.05 * pause_s, LAST_POLL_S)
+                try:
+                    status = await self.status()
+                except Unavailable as outage:
+                    watch(outage)
+                else:
+                    latest = [named(status, name) for name in names]
+                    watch(latest)
+        return latest
+
+    async def books(self, campaign: str) -> answers.Books:
+        return answers.books(await self.campaign(campaign))
+
+    async def manifest(self, campaign: str, inputs: bool = True) -> "pa.Table":
+        """A row for each task, whatever its state. `save_manifest` needs far less memory."""
+        return await self._table(_manifest_path(campaign, inputs))
+
+    async def save_manifest(self, campaign: str, path: Path) -> None:
+        """As Parquet or CSV, by the path's suffix."""
+        from carousel.client import exports
+
+        exports.require_known_format(path)
+        async with self._downloaded(_manifest_path(campaign, True)) as manifest:
+            await asyncio.to_thread(exports.write_manifest, manifest, path)
+
+    async def save_remainder(self, campaign: str, path: Path) -> int:
+        """Write the tasks that have no output as a task table, and count them."""
+        from carousel.client import exports
+
+        exports.require_known_format(path)
+        skipped = None
+        if (await self.campaign(campaign)).skipped:
+            skipped = await self._table(f"{_campaign_path(campaign)}/skipped")
+        async with self._downloaded(_manifest_path(campaign, True)) as manifest:
+            return await asyncio.to_thread(exports.write_remainder, manifest, skipped, path)
+
+    async def fetch(
+        self,
+        campaign: str,
+        folder: Path,
+        path: str = DEFAULT_PATH,
+        overwrite: bool = False,
+        watch: Callable[[answers.Fetched], object] = lambda _: None,
+    ) -> answers.Fetched:
+        """Copy the committed outputs into a folder, each checked against the manifest's SHA-256.
+
+        A repeat fetches only what is missing. One bad output does not stop the rest: see `failed`.
+        """
+        from carousel.client.fetching import Fetch
+        from carousel.placement import Placement
+
+        placement = Placement(path)
+        fetch = Fetch(campaign, (await self.detail(campaign)).id, folder, placement, overwrite)
+        nodes = (await self.status()).storage
+        async with self._downloaded(_manifest_path(campaign, placement.needs_input)) as manifest:
+            return await fetch.run(self.site, self._role, nodes, manifest, watch)
+
+    async def _get(self, path: str, kind: type[T], **query: str) -> T:
+        transport = self._transport
+        return await transport.with_leader(
+            lambda url: transport.json("GET", url + path, kind, params=query)
+        )
+
+    async def _post(self, path: str, kind: type[T], body: object) -> T:
+        return await self._transport.with_leader(lambda url: self._post_to(url + path, kind, body))
+
+    async def _post_to(self, url: str, kind: type[T], body: object) -> T:
+        data = aiohttp.BytesPayload(msgspec.json.encode(body), content_type="application/json")
+        return await self._transport.json("POST", url, kind, data=data)
+
+    async def _send(self, url: str, path: Path) -> str:
+        with path.open("rb") as file:
+            return (
+                await self._transport.json("POST", f"{url}/v1/uploads", api.Upload, data=file)
+            ).id
+
+    async def _with_upload(
+        self, table: "pa.Table", path: str, kind: type[T], body: Callable[[str], Any]
+    ) -> T:
+        """An upload stays with one leader, so a failover repeats both steps."""
+        async with _as_parquet(table) as parquet:
+
+            async def attempt(url: str) -> T:
+                return await self._post_to(url + path, kind, body(await self._send(url, parquet)))
+
+            return await self._transport.with_leader(attempt)
+
+    @asynccontextmanager
+    async def _downloaded(self, path: str) -> AsyncIterator[Path]:
+        with tempfile.TemporaryDirectory(prefix="carousel-") as folder:
+            target = Path(folder) / "table.parquet"
+
+            async def save(response: aiohttp.ClientResponse) -> None:
+                with files.replacing(target) as file:
+                    async for chunk in response.content.iter_any():
+                        file.write(chunk)
+
+            transport = self._transport
+            await transport.with_leader(lambda url: transport.request("GET", url + path, save))
+            yield target
+
+    async def _table(self, path: str) -> "pa.Table":
+        import pyarrow.parquet as pq
+
+        async with self._downloaded(path) as parquet:
+            return await asyncio.to_thread(lambda: pq.ParquetFile(parquet).read())
+
+
+def named(status: Status, name: str) -> CampaignStatus:
+    campaigns = {campaign.name: campaign for campaign in status.campaigns}
+    if name not in campaigns:
+        hint = "".join(f"; is it {n}?" for n in difflib.get_close_matches(name, campaigns, n=1))
+        raise NotFound(f"there is no campaign named {name!r}{hint}")
+    return campaigns[name]
+
+
+def _unfinished(status: Status) -> list[str]:
+    """Or, if all have ended, the latest: a quick campaign may end before anyone waits for it."""
+    if not status.campaigns:
+        raise NotFound("there is no campaign to wait for: `carousel submit` one")
+    names = [c.name for c in status.campaigns if c.state not in ("done", "cancelled")]
+    return names or [max(status.campaigns, key=lambda campaign: campaign.submitted_at).name]
+
+
+def _campaign_path(name: str) -> str:
+    return f"/v1/campaigns/{quote(name, safe='')}"
+
+
+def _manifest_path(name: str, inputs: bool) -> str:
+    return f"{_campaign_path(name)}/manifest{'' if inputs else '?inputs=0'}"
+
+
+@asynccontextmanager
+async def _as_parquet(table: "pa.Table") -> AsyncIterator[Path]:
+    import pyarrow.parquet as pq
+
+    if table.num_rows > api.MAX_ROWS:
+        raise TooLarge(f"{table.num_rows:,} rows are past the limit of {api.MAX_ROWS:,} at a time")
+    with tempfile.TemporaryDirectory(prefix="carousel-") as folder:
+        path = Path(folder) / "upload.parquet"
+        await asyncio.to_thread(pq.write_table, table, path, compression="zstd")
+        yield path

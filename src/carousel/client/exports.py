@@ -1,0 +1,97 @@
+"""A campaign's manifest and remainder as files, written a batch at a time."""
+
+import shutil
+from collections.abc import Iterable, Iterator
+from pathlib import Path
+
+import polars as pl
+import pyarrow as pa
+import pyarrow.parquet as pq
+
+from carousel import files
+from carousel.errors import BadInput
+
+BATCH_ROWS = 100_000
+FORMATS = (".csv", ".parquet")
+_REMAINDER = pl.Schema({"task": pl.String, "file": pl.String})
+_FORMULA = r"^([=+\-@\t\r])"  # what a spreadsheet would run
+
+
+def require_known_format(path: Path) -> None:
+    if path.suffix.lower() not in FORMATS:
+        raise BadInput(f"{path}: the name must end in {' or '.join(FORMATS)}")
+    if not path.parent.is_dir():
+        raise BadInput(f"{path}: there is no folder {path.parent}")
+
+
+def write_manifest(manifest: Path, path: Path) -> None:
+    if _is_csv(path):
+        _write_csv(map(_flattened, _batches(manifest)), path)
+        return
+    with manifest.open("rb") as source, files.replacing(path) as file:
+        shutil.copyfileobj(source, file)
+
+
+def write_remainder(manifest: Path, skipped: pa.Table | None, path: Path) -> int:
+    """The tasks with no output to show, and a task of its own for each skipped input."""
+    tasks = 0
+
+    def parts() -> Iterator[pl.DataFrame]:
+        nonlocal tasks
+        for batch in _batches(manifest, ["task", "state", "inputs", "output"]):
+            unfinished = ~pl.col("state").cast(pl.String).is_in(["committed", "superseded"])
+            lost = (pl.col("state") == "committed") & (pl.col("output") == "lost")
+            left = batch.filter(unfinished | lost)
+            tasks += left.height
+            yield left.select("task", file="inputs").explode("file").cast(_REMAINDER)
+        if skipped is not None:
+            names = pl.DataFrame(skipped)
+            tasks += names.height
+            yield names.select(task="skipped:" + pl.col("name"), file="name")
+
+    if _is_csv(path):
+        _write_csv(map(_without_formulas, parts()), path)
+        return tasks
+    schema = pl.DataFrame(schema=_REMAINDER).to_arrow().schema
+    with files.replacing(path) as file, pq.ParquetWriter(file, schema) as writer:
+        for part in parts():
+            writer.write_table(part.to_arrow())
+    return tasks
+
+
+def _is_csv(path: Path) -> bool:
+    return path.suffix.lower() == ".csv"
+
+
+def _batches(manifest: Path, columns: list[str] | None = None) -> Iterator[pl.DataFrame]:
+    with pq.ParquetFile(manifest) as parquet:
+        yield from map(pl.DataFrame, parquet.iter_batches(BATCH_ROWS, columns=columns))
+
+
+def _write_csv(parts: Iterable[pl.DataFrame], path: Path) -> None:
+    with files.replacing(path) as file:
+        for number, part in enumerate(parts):
+            part.write_csv(file, include_header=number == 0)
+
+
+def _flattened(batch: pl.DataFrame) -> pl.DataFrame:
+    """Lists become JSON, times become UTC, and a name that looks like a formula gets a quote."""
+    lists = [name for name, kind in batch.schema.items() if isinstance(kind, pl.List)]
+    as_json = [
+        pl.when(pl.col(name).is_not_null()).then(
+            pl.struct(name).struct.json_encode().str.slice(len(f'{{"{name}":')).str.head(-1)
+        )
+        for name in lists
+    ]
+    at = (pl.col("committed_at") * 1_000).cast(pl.Int64).cast(pl.Datetime("ms"))
+    batch = batch.with_columns(pl.col(pl.String).str.replace(_FORMULA, "'$1"))
+    return batch.with_columns(*as_json, at.dt.strftime("%Y-%m-%dT%H:%M:%S%.3fZ"))
+
+
+def _without_formulas(part: pl.DataFrame) -> pl.DataFrame:
+    """A remainder is read back, so its names cannot be given a quote as the manifest's are."""
+    for name in part.filter(pl.any_horizontal(pl.all().str.contains(_FORMULA))).head(1).rows():
+        raise BadInput(
+            f"a spreadsheet would take {name!r} for a formula: write the remainder as .parquet"
+        )
+    return part

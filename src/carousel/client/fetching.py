@@ -1,0 +1,120 @@
+"""Copies a campaign's outputs from the storage nodes into a folder."""
+
+import asyncio
+import hashlib
+from collections.abc import Callable, Iterator, Sequence
+from pathlib import Path
+from typing import Any
+
+import pyarrow.parquet as pq
+
+from carousel import files
+from carousel.client.answers import Fetched
+from carousel.config import Role, Site
+from carousel.errors import BadInput, CarouselError, Conflict, Forbidden, NotFound
+from carousel.placement import Placement
+from carousel.protocol.status import NodeStatus
+from carousel.protocol.storage import Address, Directory, OutputKey
+from carousel.storage.client import StorageClient
+
+Row = dict[str, Any]  # of the manifest
+
+AT_ONCE = 16
+BATCH_ROWS = 10_000
+MAX_PROBLEMS = 20
+
+
+class Fetch:
+    def __init__(
+        self, campaign: str, campaign_id: int, folder: Path, placement: Placement, overwrite: bool
+    ) -> None:
+        self._campaign, self._campaign_id = campaign, campaign_id
+        self._folder, self._placement, self._overwrite = folder, placement, overwrite
+        self._result = Fetched()
+
+    async def run(
+        self,
+        site: Site,
+        role: Role,
+        nodes: Sequence[NodeStatus],
+        manifest: Path,
+        watch: Callable[[Fetched], object],
+    ) -> Fetched:
+        if role != "operator":
+            raise Forbidden("fetching outputs needs the operator's token")
+        if not self._placement.distinct:
+            self._refuse_clashes(manifest)
+        files.make_folder(self._folder)
+        away = {node.name for node in nodes if node.state not in ("up", "draining")}
+        storage = StorageClient(site, role)
+        storage.update(Directory([Address(node.name, node.url, 0, False) for node in nodes]))
+        rows = _committed(manifest)
+
+        async def work() -> None:
+            for row in rows:
+                try:
+                    await self._fetch(storage, row, sorted(row["nodes"], key=away.__contains__))
+                except (CarouselError, OSError) as error:
+                    self._result.failed += 1
+                    if len(self._result.problems) < MAX_PROBLEMS:
+                        self._result.problems.append(f"task {row['task']}: {error}")
+                watch(self._result)
+
+        try:
+            await asyncio.gather(*(work() for _ in range(AT_ONCE)))
+        finally:
+            await storage.close()
+        return self._result
+
+    def _paths(self, row: Row) -> list[Path]:
+        first_input = row["inputs"][0] if self._placement.needs_input else ""
+        place = self._placement.path
+        return [
+            self._folder / place(self._campaign, row["task"], file["name"], first_input)
+            for file in row["files"]
+        ]
+
+    def _refuse_clashes(self, manifest: Path) -> None:
+        owners: dict[str, str] = {}
+        for row in _committed(manifest):
+            for path in map(str, self._paths(row)):
+                if path in owners:
+                    raise BadInput(
+                        f"outputs of tasks {owners[path]} and {row['task']} would both be {path}: "
+                        "put {task} and {file} in the path"
+                    )
+                owners[path] = row["task"]
+
+    async def _fetch(self, storage: StorageClient, row: Row, nodes: list[str]) -> None:
+        paths = self._paths(row)
+        there = 0
+        for path, file in zip(paths, row["files"], strict=True):
+            if not path.exists():
+                continue
+            if await asyncio.to_thread(_sha256, path) == (file["sha256"] or row["sha256"]):
+                there += 1
+            elif not self._overwrite:
+                raise Conflict(f"{path} exists with other content: move it, or pass --overwrite")
+        if there < len(paths):
+            if row["output"] == "dropped":
+                raise NotFound("its output was delivered, and dropped from the storage nodes")
+            await storage.save_output(
+                OutputKey(self._campaign_id, row["task_id"], row["attempt"]),
+                nodes,
+                bytes.fromhex(row["sha256"]),
+                [(path, file["size"]) for path, file in zip(paths, row["files"], strict=True)],
+            )
+        self._result.files += len(paths)
+        self._result.already_there += there
+        self._result.bytes += row["size"]
+
+
+def _committed(manifest: Path) -> Iterator[Row]:
+    with pq.ParquetFile(manifest) as parquet:
+        for batch in parquet.iter_batches(BATCH_ROWS):
+            yield from (row for row in batch.to_pylist() if row["state"] == "committed")
+
+
+def _sha256(path: Path) -> str:
+    with path.open("rb") as file:
+        return hashlib.file_digest(file, "sha256").hexdigest()

@@ -1,0 +1,50 @@
+"""The client's own part in submitting a campaign."""
+
+import hashlib
+from pathlib import Path
+
+import msgspec
+import pyarrow as pa
+
+from carousel import files
+from carousel.config import Site
+from carousel.errors import BadInput
+from carousel.inputs import campaign as campaign_file
+from carousel.protocol.api import Submitted
+from carousel.protocol.commands import CampaignSpec
+
+SAMPLE_PRIORITY = 1_000
+SAMPLE_PREFIX_LENGTH = 50  # leaves room for the suffix in a campaign's name
+
+
+def prepare(
+    site: Site, campaign: Path | tuple[CampaignSpec, pa.Table], sample: int | None
+) -> tuple[CampaignSpec, pa.Table]:
+    if isinstance(campaign, Path):
+        campaign = campaign_file.read(campaign, site.cluster.pools)
+    spec, selection = campaign
+    if sample is None:
+        return spec, selection
+    # Named after its content, so that a corrected command can be tried at once.
+    mark = hashlib.sha256(msgspec.json.encode([spec, sample, selection.num_rows])).hexdigest()
+    trial = msgspec.structs.replace(
+        spec,
+        name=f"{spec.name[:SAMPLE_PREFIX_LENGTH]}-sample-{mark[:6]}",
+        priority=SAMPLE_PRIORITY,
+        retries=0,
+        out_of_retries="hold",
+        deadline=None,
+        destination=None,
+    )
+    return trial, selection
+
+
+def conclude(submitted: Submitted, unknown: pa.Table | None, unknown_to: Path | None) -> None:
+    """Write the unknown inputs down, and raise if the campaign was refused."""
+    if unknown is not None and unknown_to is not None:
+        with files.replacing(unknown_to) as file:
+            for names in unknown["name"].chunks:
+                file.writelines(f"{name}\n".encode() for name in names.to_pylist())
+        submitted.outcome.message += f". The unknown inputs are listed in {unknown_to}"
+    if not submitted.accepted:
+        raise BadInput(submitted.outcome.message)

@@ -1,0 +1,144 @@
+"""Gets a request to whichever coordinator leads. Every request of the API is safe to repeat."""
+
+import asyncio
+import time
+from collections.abc import Awaitable, Callable
+from typing import Any, TypeVar
+
+import aiohttp
+import msgspec
+
+from carousel.config import Role, Site
+from carousel.errors import CarouselError, TooFast, Unavailable
+from carousel.net import http
+from carousel.net.search import jittered
+from carousel.protocol.status import CoordinatorStatus
+
+T = TypeVar("T")
+Attempt = Callable[[str], Awaitable[T]]  # given the leader's URL
+
+MEMBER_TIMEOUT = aiohttp.ClientTimeout(total=3)
+# A request may rightly take minutes, so what ends the wait for it is a new leader, or none.
+NO_TIMEOUT = aiohttp.ClientTimeout(sock_connect=http.CONNECT_TIMEOUT_S)
+WATCH_S = 1.0
+RETRY_S = 0.2
+
+
+class _Down(Unavailable):
+    """No coordinator is even listening."""
+
+
+class Transport:
+    def __init__(self, site: Site, role: Role, patience_s: float) -> None:
+        self._session = http.session(site, role)
+        self._members = {node.name: site.url(node) for node in site.cluster.coordinator}
+        self._patience_s = patience_s
+        self._leader: str | None = None
+        self._has_answered = False
+
+    async def close(self) -> None:
+        await self._session.close()
+
+    async def with_leader(self, attempt: Attempt[T]) -> T:
+        """Try again through a failover, until there has been no leader for `patience_s`."""
+        give_up_at = None
+        while True:
+            url = self._leader
+            try:
+                url = self._leader = url or await self._find_leader()
+                return await self._watched(attempt, url)
+            except (Unavailable, TooFast) as error:
+                self._leader = None
+                give_up_at = give_up_at or time.monotonic() + self._patience_s
+                never_up = isinstance(error, _Down) and not self._has_answered
+                if never_up or time.monotonic() >= give_up_at:
+                    raise
+            await asyncio.sleep(jittered(RETRY_S))
+
+    async def request(
+        self,
+        method: str,
+        url: str,
+        read: Callable[[aiohttp.ClientResponse], Awaitable[T]],
+        **options: Any,
+    ) -> T:
+        try:
+            options.setdefault("timeout", NO_TIMEOUT)
+            async with self._session.request(method, url, **options) as response:
+                await http.check(response)
+                return await read(response)
+        except http.UNREACHABLE as error:
+            raise http.explain(url.partition("/v1/")[0], error) from error
+
+    async def json(self, method: str, url: str, kind: type[T], **options: Any) -> T:
+        data = await self.request(method, url, aiohttp.ClientResponse.read, **options)
+        try:
+            return msgspec.json.decode(data, type=kind)
+        except msgspec.DecodeError as error:
+            raise CarouselError(f"{url} gave an answer that cannot be read: {error}") from None
+
+    async def _member(self, name: str) -> tuple[str, CoordinatorStatus | CarouselError]:
+        url = f"{self._members[name]}/v1/member"
+        try:
+            found = await self.json("GET", url, CoordinatorStatus, timeout=MEMBER_TIMEOUT)
+        except CarouselError as error:
+            return name, error
+        self._has_answered = True
+        return name, found
+
+    async def _find_leader(self) -> str:
+        answers: dict[str, CoordinatorStatus | CarouselError] = {}
+        asked = [asyncio.create_task(self._member(name)) for name in self._members]
+        try:
+            for next_answer in asyncio.as_completed(asked):
+                name, answer = await next_answer
+                if isinstance(answer, CoordinatorStatus) and answer.role == "leader":
+                    return self._members[name]
+                answers[name] = answer
+        finally:
+            for task in asked:
+                task.cancel()
+        raise _no_leader(answers)
+
+    async def _watched(self, attempt: Attempt[T], url: str) -> T:
+        """A paused or cut-off leader never answers, and never closes the connection either."""
+        work = asyncio.ensure_future(attempt(url))
+        watch = asyncio.create_task(self._until_deposed(url))
+        try:
+            await asyncio.wait([work, watch], return_when=asyncio.FIRST_COMPLETED)
+            if not work.done():
+                raise watch.result()
+            return work.result()
+        finally:
+            work.cancel()
+            watch.cancel()
+            await asyncio.wait([work, watch])
+
+    async def _until_deposed(self, url: str) -> CarouselError:
+        seen_at = time.monotonic()
+        while True:
+            await asyncio.sleep(WATCH_S)
+            try:
+                if await self._find_leader() != url:
+                    return Unavailable(f"{url} no longer leads")
+                seen_at = time.monotonic()
+            except CarouselError as error:
+                if time.monotonic() - seen_at > self._patience_s:
+                    return error
+
+
+def _no_leader(answers: dict[str, CoordinatorStatus | CarouselError]) -> CarouselError:
+    failures = [answer for answer in answers.values() if isinstance(answer, CarouselError)]
+    if len(failures) == len(answers):
+        for failure in failures:
+            if not isinstance(failure, Unavailable):
+                return failure
+        if all(isinstance(f.__cause__, aiohttp.ClientConnectorError) for f in failures):
+            return _Down("no coordinator is running: start the cluster with `carousel up`")
+    lines = [
+        f"{name}: {answer}"
+        if isinstance(answer, CarouselError)
+        else f"{name} is {answer.role}{': ' * bool(answer.detail)}{answer.detail}"
+        for name, answer in sorted(answers.items())
+    ]
+    return Unavailable("no coordinator leads\n  " + "\n  ".join(lines))

@@ -1,0 +1,74 @@
+"""Limits that keep the code readable, and the core pure."""
+
+import ast
+import os
+from pathlib import Path
+
+ROOT = Path(__file__).parent.parent
+SOURCE = ROOT / "src"
+MAX_FUNCTION_LINES = 70
+MAX_MODULE_LINES = 800
+# Unchanged copies of the benchmark's generator and judge.
+COPIES = {ROOT / "bench" / "referee.py", ROOT / "bench" / "workloads.py"}
+IMPURE = {
+    "aiohttp", "asyncio", "concurrent", "fcntl", "http", "io", "multiprocessing", "os", "pathlib",
+    "secrets", "selectors", "shutil", "signal", "socket", "ssl", "subprocess", "tempfile",
+    "threading", "time", "urllib", "uuid", "uvloop",
+}  # fmt: skip
+
+
+def modules(*folders: str) -> dict[Path, ast.Module]:
+    paths = [path for folder in folders for path in (ROOT / folder).rglob("*.py")]
+    return {path: ast.parse(path.read_text()) for path in paths if path not in COPIES}
+
+
+def imported(tree: ast.Module) -> set[str]:
+    names = set()
+    for node in ast.walk(tree):
+        if isinstance(node, ast.Import):
+            names.update(alias.name for alias in node.names)
+        elif isinstance(node, ast.ImportFrom):
+            names.update([node.module, *(f"{node.module}.{alias.name}" for alias in node.names)])
+    return names
+
+
+def source_of(name: str) -> Path | None:
+    base = SOURCE / name.replace(".", os.sep)
+    return next((p for p in (base.with_suffix(".py"), base / "__init__.py") if p.exists()), None)
+
+
+def test_no_module_or_function_is_too_long():
+    too_long = []
+    for path, tree in modules("src", "tests", "bench", "examples").items():
+        if len(path.read_text().splitlines()) > MAX_MODULE_LINES:
+            too_long.append(str(path.relative_to(ROOT)))
+        too_long += [
+            f"{path.relative_to(ROOT)}:{node.lineno} {node.name}"
+            for node in ast.walk(tree)
+            if isinstance(node, ast.FunctionDef | ast.AsyncFunctionDef)
+            and node.end_lineno - node.lineno + 1 > MAX_FUNCTION_LINES
+        ]
+    assert too_long == []
+
+
+def test_nothing_that_the_core_imports_does_io_or_reads_a_clock():
+    waiting, seen, impure = list(modules("src/carousel/core")), set(), []
+    assert waiting
+    while waiting:
+        path = waiting.pop()
+        if path not in seen:
+            seen.add(path)
+            names = imported(ast.parse(path.read_text()))
+            impure += [f"{path.relative_to(ROOT)} imports {name}" for name in names & IMPURE]
+            waiting += filter(None, map(source_of, names))
+    assert impure == []
+
+
+def test_no_invariant_rests_on_assert():
+    found = [
+        f"{path.relative_to(ROOT)}:{node.lineno}"
+        for path, tree in modules("src").items()
+        for node in ast.walk(tree)
+        if isinstance(node, ast.Assert)
+    ]
+    assert found == []
