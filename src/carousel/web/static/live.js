@@ -1,0 +1,149 @@
+"use strict";
+// Signs in, polls the coordinator and draws.
+
+const POLL_MS = 2000;
+const TIMEOUT_MS = 10000;
+const TOKEN_KEY = "carousel-token";
+// The history is asked for again once it is stale by this share of its span: a few pixels.
+const HISTORY_STALE_SHARE = 0.005;
+
+const view = { status: null, map: null, history: [], colours: new Map() };
+
+class Refusal extends Error {
+  constructor(response, message) {
+    super(message);
+    this.status = response.status;
+    this.leader = response.headers.get("Carousel-Leader");
+  }
+}
+
+async function get(path, token) {
+  const response = await fetch(`v1/${path}`, {
+    headers: { Authorization: `Bearer ${token}` },
+    signal: AbortSignal.timeout(TIMEOUT_MS),
+    cache: "no-store",
+  });
+  if (response.ok) return response.json();
+  const body = await response.json().catch(() => ({}));
+  throw new Refusal(response, body.message ?? `the answer was ${response.status}`);
+}
+
+function historyIsStale({ status, history }) {
+  if (history.length < 2) return true;
+  const last = history.at(-1).at;
+  return status.at - last > HISTORY_STALE_SHARE * (last - history[0].at);
+}
+
+function draw() {
+  const { status, map, history } = view;
+  if (!status) return;
+  const campaigns = shownCampaigns(status);
+  const [troubles, needed] = [problems(status), neededRate(status)];
+  view.colours = assignColours(campaigns.map((campaign) => campaign.name), view.colours);
+  const open = campaigns.filter(isOpen).length;
+  const parts = {
+    archive: `${plural(status.files, "file")}, ${size(status.archive_bytes)} on ${plural(status.cartridges, "cartridge")}`,
+    updated: `${utc(status.at, { ...DATE, ...SECOND })} UTC`,
+    verdict: troubles.length ? pill(plural(troubles.length, "alarm"), "warn") : pill("cluster healthy", "good"),
+    alarms: alarmBanners(troubles),
+    tiles: tiles(status),
+    "drives-note": drivesNote(status),
+    drives: driveCards(status, map),
+    "throughput-note": needed ? `${needed.name} needs ${speed(needed.rate)} from now on` : "",
+    "campaigns-note": `${count(open)} open, ${count(status.campaigns.length - open)} ended`,
+    campaigns: campaignRows(campaigns, view.colours, status.at),
+    epoch: `epoch ${status.epoch}`,
+    coordinators: coordinatorRows(status),
+    pools: poolRows(status),
+    storage: storageCards(status),
+  };
+  for (const [id, content] of Object.entries(parts)) fill(byId(id), content);
+
+  const { tape, buffer } = status;
+  const axis = { from: history[0]?.at ?? status.at, to: history.at(-1)?.at ?? status.at, clock: WALL_CLOCK };
+  const fullSpeed = usableDrives(tape) * tape.drive_bytes_per_s;
+  drawRing(byId("ring"), byId("ring-legend"), map, tape);
+  throughputChart(byId("throughput"), axis, history, { fullSpeed, needed });
+  bufferChart(byId("buffer"), axis, history, view.colours, { cap: buffer.cap_bytes, usable: buffer.usable_bytes });
+  progressChart(byId("progress"), axis, history, view.colours, campaigns);
+  slotsChart(byId("slots"), axis, history);
+}
+
+// Shows the form or the cluster, and what is wrong if anything is.
+function show(...trouble) {
+  const signedIn = TOKEN_KEY in sessionStorage;
+  byId("sign-in").hidden = signedIn;
+  byId("sign-out").hidden = !signedIn;
+  byId("main").hidden = !view.status;
+  byId("main").classList.toggle("stale", trouble.length > 0);
+  byId("trouble").hidden = !trouble.length;
+  fill(byId("trouble"), trouble);
+}
+
+function signOut(...trouble) {
+  sessionStorage.removeItem(TOKEN_KEY);
+  Object.assign(view, { status: null, map: null, history: [] });
+  for (const id of ["archive", "updated", "verdict"]) fill(byId(id));
+  show(...trouble);
+  byId("token").focus();
+}
+
+function showFailure(error) {
+  if (error.status === 403) return signOut("That is not this cluster's viewer token.");
+  const cause = error instanceof Refusal ? error.message : "this coordinator does not answer";
+  const link = /^https?:\/\//.test(error.leader)
+    ? [" ", Object.assign(el("a", "Go to the leader."), { href: error.leader })]
+    : [];
+  fill(byId("verdict"), pill("out of date", "bad"));
+  show(`No fresh figures: ${cause}. Trying again.`, ...link);
+}
+
+let polling = false;
+
+async function poll() {
+  const token = sessionStorage.getItem(TOKEN_KEY);
+  if (!token || polling || document.hidden) return;
+  polling = true;
+  const history = historyIsStale(view) ? get("history", token) : view.history;
+  const [answer] = await Promise.allSettled([
+    Promise.all([get("status", token), get("cartridges", token), history]),
+  ]);
+  polling = false;
+  if (token !== sessionStorage.getItem(TOKEN_KEY)) return;
+  if (answer.status === "rejected") return showFailure(answer.reason);
+  [view.status, view.map, view.history] = answer.value;
+  show();
+  draw();
+}
+
+function signIn(token) {
+  // Anything else cannot go in a header.
+  if (!/^[!-~]+$/.test(token)) return signOut("That is not this cluster's viewer token.");
+  sessionStorage.setItem(TOKEN_KEY, token);
+  show();
+  poll();
+}
+
+// A fragment is never sent to a server. It is wiped so that a copied address holds no token.
+function signInFromLink() {
+  const token = location.hash.match(/^#token=(.+)$/)?.[1];
+  if (!token) return;
+  window.history.replaceState(null, "", location.pathname);
+  signIn(token);
+}
+
+byId("sign-in").addEventListener("submit", (event) => {
+  event.preventDefault();
+  const token = byId("token").value.trim();
+  event.target.reset();
+  signIn(token);
+});
+byId("sign-out").addEventListener("click", () => signOut());
+addEventListener("hashchange", signInFromLink);
+addEventListener("resize", draw);
+matchMedia("(prefers-color-scheme: dark)").addEventListener("change", draw);
+document.addEventListener("visibilitychange", poll);
+setInterval(poll, POLL_MS);
+show();
+signInFromLink();
+poll();

@@ -1,0 +1,230 @@
+"use strict";
+// The parts of the live page that are made of elements. Each takes the status, and returns them.
+
+const STATE_TONES = { running: "good", done: "quiet", cancelled: "quiet", held: "bad" };
+const NODE_TONES = { up: "good", leader: "good", follower: "quiet", drained: "quiet" };
+const BROKEN = ["written_off", "unreachable"];
+const LIMITS = {
+  drives: ["Drives", "quiet"],
+  slots: ["Slots", "quiet"],
+  buffer: ["Buffer", "warn"],
+  campaign: ["Another campaign", "warn"],
+  held: ["Held tasks", "bad"],
+  cartridge: ["A cartridge", "bad"],
+  breaker: ["Failures", "bad"],
+  outputs: ["Output area", "bad"],
+  owner: ["Its owner", "warn"],
+};
+const MOST_ENDED_CAMPAIGNS = 50;
+const MOST_ALARMS = 5;
+const RELEASE_LAG_ALARM_S = 120;
+
+const isOpen = (campaign) => !["done", "cancelled"].includes(campaign.state);
+const isLate = (campaign) =>
+  isOpen(campaign) && campaign.deadline !== null && campaign.forecast_at > campaign.deadline;
+const toneOf = (state) => own(NODE_TONES, state) ?? (BROKEN.includes(state) ? "bad" : "warn");
+const usableDrives = (tape) =>
+  Math.min(tape.drive_limit ?? Infinity, tape.drives.filter((d) => d.state !== "down").length);
+
+// The open ones, largest first, and then the latest to end.
+function shownCampaigns(status) {
+  const ended = status.campaigns.filter((campaign) => !isOpen(campaign)).reverse();
+  const open = status.campaigns.filter(isOpen).sort((a, b) => b.tasks - a.tasks);
+  return [...open, ...ended.slice(0, MOST_ENDED_CAMPAIGNS)];
+}
+
+// The highest rate from tape that any one campaign needs from now on to meet its deadline.
+function neededRate(status) {
+  const needs = status.campaigns
+    .filter((campaign) => isOpen(campaign) && campaign.deadline > status.at)
+    .map((campaign) => {
+      const left = campaign.input_bytes - campaign.committed_input_bytes - campaign.buffer_bytes;
+      const bytes = Math.min(left, status.tape.bytes_to_read);
+      return { name: campaign.name, rate: bytes / (campaign.deadline - status.at) };
+    });
+  return needs.filter((need) => need.rate > 0).sort((a, b) => b.rate - a.rate)[0];
+}
+
+function problems({ alarms, tape, buffer, storage, coordinators }) {
+  const missing = [
+    ...coordinators.filter((member) => ["unreachable", "waiting"].includes(member.role)),
+    ...storage.filter((node) => ["away", "written_off"].includes(node.state)),
+  ];
+  return [
+    ...alarms,
+    !tape.connected && "The tape service is not connected.",
+    missing.length > 0 && `Out of service: ${missing.map((node) => node.name).join(", ")}.`,
+    buffer.release_lag_s > RELEASE_LAG_ALARM_S &&
+      `A delete has had no answer for ${duration(buffer.release_lag_s)}.`,
+  ].filter(Boolean);
+}
+
+function alarmBanners(texts) {
+  const more = texts.length - MOST_ALARMS;
+  const shown = more > 0 ? [...texts.slice(0, MOST_ALARMS), `And ${more} more.`] : texts;
+  return shown.map((text) => el("div.banner.warn", text));
+}
+
+function finishTile(status) {
+  const open = status.campaigns.filter(isOpen);
+  if (!open.length) return tile("Finish", "–", "no campaign is open");
+  const [late, dated] = [open.filter(isLate), open.filter((c) => c.forecast_at !== null)];
+  if (!dated.length) return tile("Finish", "–", "no forecast yet");
+  const last = Math.max(...dated.map((campaign) => campaign.forecast_at));
+  const figure = `in ${duration(last - status.at)}`;
+  if (late.length) return tile("Finish", figure, `${plural(late.length, "deadline")} at risk`, "bad");
+  const undated = open.length - dated.length;
+  if (undated) return tile("Finish", figure, `${count(undated)} more with no forecast`, "warn");
+  return tile("Finish", figure, `${moment(last, status.at)} UTC`);
+}
+
+function tiles(status) {
+  const { tape, buffer, pools } = status;
+  const open = status.campaigns.filter(isOpen);
+  const counted = open.length ? open : status.campaigns;
+  const [done, tasks] = [sum(counted, (c) => c.committed), sum(counted, (c) => c.tasks)];
+  const full = usableDrives(tape) * tape.drive_bytes_per_s;
+  const [busy, slots] = [sum(pools, (pool) => pool.busy), sum(pools, (pool) => pool.slots)];
+  return [
+    tile("Committed", percent(done / tasks), `${count(done)} of ${plural(tasks, "task")}`),
+    finishTile(status),
+    tile("From tape", speed(tape.bytes_per_s), `the drives can do ${speed(full)}`),
+    tile("Each mount", tape.mounts ? size(tape.read_bytes / tape.mounts) : "–", plural(tape.mounts, "mount")),
+    tile(
+      "Buffer",
+      size(buffer.staged_bytes + buffer.arriving_bytes),
+      `of ${size(buffer.cap_bytes)}; ${size(buffer.shared_bytes)} shared`,
+    ),
+    tile("Busy slots", count(busy), `of ${count(slots)}; ${plural(sum(open, (c) => c.ready), "task")} ready`),
+  ];
+}
+
+function drivesNote({ tape }) {
+  const reading = tape.drives.filter((drive) => drive.state === "reading").length;
+  const waiting = tape.queue.filter((visit) => !visit.mounted).length;
+  const limit = tape.drive_limit === null ? "" : `; limited to ${tape.drive_limit}`;
+  return `${reading} of ${tape.drives.length} reading; ${plural(waiting, "cartridge")} queued${limit}`;
+}
+
+function driveCards({ tape, at }, map) {
+  return tape.drives.map((drive) => {
+    const left = map.to_read_bytes[map.names.indexOf(drive.cartridge)] ?? 0;
+    const colour = driveColour(drive);
+    return el(
+      "div.unit",
+      el("div.pair", el("b", drive.cartridge || "empty"), el("span.quiet", `#${drive.drive}`)),
+      el(
+        "div.pair.quiet",
+        el("span", drive.state),
+        el("span", drive.bytes ? size(drive.bytes) : duration(at - drive.since)),
+      ),
+      drive.state === "down" ? bar(1, [1, colour]) : bar(drive.bytes + left + 1, [drive.bytes || 1, colour]),
+    );
+  });
+}
+
+function progressCell(campaign, colour) {
+  const { tasks, committed, running, ready, held, unreadable, deferred, abandoned } = campaign;
+  const others = { running, ready, held, unreadable, deferred, abandoned, "outputs lost": campaign.outputs_lost };
+  const notes = Object.entries(others).filter(([, number]) => number);
+  return el(
+    "td",
+    bar(
+      tasks,
+      [committed, colour],
+      [running + ready, "window"],
+      [held + unreadable, "bad"],
+      [deferred + abandoned + campaign.superseded, "other"],
+    ),
+    el(
+      "small.quiet",
+      el("b", percent(committed / tasks)),
+      ` of ${count(tasks)}`,
+      notes.map(([name, number]) => `, ${count(number)}\u00a0${name}`),
+    ),
+  );
+}
+
+function finishCell(campaign, now) {
+  const { deadline } = campaign;
+  const end = isOpen(campaign) ? campaign.forecast_at : campaign.finished_at;
+  let note = null;
+  if (deadline !== null && end === null) note = el("small.quiet", `due ${moment(deadline, now)}`);
+  else if (deadline !== null && end > deadline) note = el("small.bad", `${duration(end - deadline)} late`);
+  else if (deadline !== null) note = el("small.good", `${duration(deadline - end)} to spare`);
+  return el("td.tight", end === null ? "–" : moment(end, now), note);
+}
+
+function whyCell({ limit, message, commands }) {
+  const [name, tone] = own(LIMITS, limit) ?? [];
+  return el(
+    "td",
+    name ? [pill(name, tone), " "] : null,
+    message,
+    el("div", commands.map((command) => el("code", command))),
+  );
+}
+
+function taskRate(perS) {
+  if (!perS) return "–";
+  return perS >= 0.1 ? `${rounded(perS)}/s` : `${rounded(perS * 3600)}/h`;
+}
+
+function campaignRows(campaigns, colours, now) {
+  if (!campaigns.length) {
+    const cell = el("td.quiet", "None yet. Start one with ", el("code", "carousel submit campaign.toml"));
+    return el("tr", Object.assign(cell, { colSpan: 7 }));
+  }
+  return campaigns.map((campaign) => {
+    const colour = colours.get(campaign.name) ?? "other";
+    return el(
+      "tr",
+      el(
+        "td",
+        swatch(colour),
+        el("b", campaign.name),
+        campaign.priority !== 0 && el("small.quiet", `priority ${campaign.priority}`),
+      ),
+      el("td", pill(campaign.state, own(STATE_TONES, campaign.state) ?? "warn")),
+      progressCell(campaign, colour),
+      el("td.number", taskRate(campaign.tasks_per_s)),
+      el("td.number", size(campaign.buffer_bytes)),
+      finishCell(campaign, now),
+      whyCell(campaign.why),
+    );
+  });
+}
+
+function coordinatorRows({ coordinators }) {
+  return coordinators.map(({ name, role, sequence, detail }) => {
+    const note = detail || (role === "unreachable" ? "" : `at entry ${count(sequence)}`);
+    return el("div.pair", el("span", el("b", name), " ", el("span.quiet", note)), pill(role, toneOf(role)));
+  });
+}
+
+function poolRows({ pools }) {
+  return pools.map(({ name, workers, slots, busy, quarantined, drained }) => {
+    const note = `${count(busy)} of ${plural(slots, "slot")} busy, ${plural(workers, "worker")}`;
+    const hosts = (list, what) => list.length > 0 && el("div.warn", `${plural(list.length, "host")} ${what}`);
+    return el(
+      "div",
+      el("div.pair", el("b", name), el("span.quiet", note)),
+      bar(slots, [busy, "good"]),
+      hosts(quarantined, "quarantined"),
+      hosts(drained, "drained"),
+    );
+  });
+}
+
+function storageCards({ storage }) {
+  return storage.map((node) => {
+    const filling = node.output_bytes > 0.8 * node.output_limit_bytes;
+    return el(
+      "div.unit",
+      el("div.pair", el("b", node.name), el(`span.${toneOf(node.state)}`, node.state.replace("_", " "))),
+      el("div.pair.quiet", el("span", size(node.buffer_bytes)), el("span", `out ${size(node.output_bytes)}`)),
+      bar(node.share_bytes, [node.buffer_bytes, "window"]),
+      bar(node.output_limit_bytes, [node.output_bytes, filling ? "bad" : "tape"]),
+    );
+  });
+}
