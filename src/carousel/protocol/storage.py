@@ -62,10 +62,11 @@ class Delete(Message):
 
     copies: list[int]
     reason: Literal["released", "lost"] = "released"
+    sequence: int = 0  # of the log, durable when this was sent; only for the node's event log
 
 
 class Barrier(Message):
-    """Answer once every earlier message has taken effect and been answered."""
+    """Answer once every earlier SetShare and Delete has taken effect and been answered."""
 
     token: int
 
@@ -96,20 +97,33 @@ class OutputSpace(Message):
 
 
 class ListOutputs(Message):
-    """Ask for the outputs held of a campaign's tasks from `first_task` up to `end_task`."""
+    """Ask for the first `limit` outputs held whose attempt is above `after_attempt`."""
 
     token: int
-    campaign: int
-    first_task: int
-    end_task: int
+    after_attempt: int
+    limit: int
 
 
 class OutputListing(Message):
-    """Covers every output stored before the request arrived. Both are little-endian int64."""
+    """Parallel lists, in order of attempt."""
 
     token: int
-    tasks: bytes
-    attempts: bytes
+    campaigns: list[int]
+    tasks: list[int]
+    attempts: list[int]
+
+
+class CheckOutputs(Message):
+    """Ask which of these attempts' outputs the node lacks."""
+
+    token: int
+    attempts: list[int]
+    deep: bool = False  # read each one through; a bad one is removed, and counts as lacking
+
+
+class OutputsChecked(Message):
+    token: int
+    missing: list[int]
 
 
 class CollectOutputs(Message):
@@ -117,10 +131,13 @@ class CollectOutputs(Message):
 
 
 class CopyOutputs(Message):
-    """Fetch these from the node named `source`, check them and store them durably."""
+    """Fetch these from the node named `source`, check them and store them durably. A good copy
+    that the node has already counts as stored.
+    """
 
     keys: list[OutputKey]
     source: str
+    token: int = 0
 
 
 class OutputsCopied(Message):
@@ -130,9 +147,37 @@ class OutputsCopied(Message):
     stored: list[OutputKey]
     absent: list[OutputKey]
     failed: list[OutputKey]
+    token: int = 0
 
 
 class OutputsLost(Message):
     """These were found corrupt or missing, and are no longer served."""
 
     keys: list[OutputKey]
+
+
+class Parcel(Row):
+    """An output, and where each of its files goes: a path under the destination, and a size."""
+
+    key: OutputKey
+    sha256: bytes
+    files: list[tuple[str, int]]
+
+
+class DeliverOutputs(Message):
+    """Write these to the folder or object store at `url`, and read them back."""
+
+    token: int
+    url: str
+    parcels: list[Parcel]
+    first: bool  # nothing has been delivered yet, so a missing folder is made, and is no outage
+
+
+class OutputsDelivered(Message):
+    """The answer to one DeliverOutputs: attempts that arrived, and why the others did not."""
+
+    token: int
+    delivered: list[int]
+    absent: list[int] = []  # this node has no good copy
+    refused: list[tuple[int, str]] = []  # something else is in the way at the destination
+    outage: str = ""  # the destination failed, and the rest were not tried

@@ -1,13 +1,15 @@
 """Many small requests to one storage node, batched on one connection."""
 
 import asyncio
+import contextlib
 import itertools
+import time
 from collections import deque
 from typing import Any, Protocol
 
 import aiohttp
 
-from carousel.errors import CarouselError, Unavailable, from_code
+from carousel.errors import CarouselError, Forbidden, Unavailable, VersionMismatch, from_code
 from carousel.storage import wire
 
 TICK_S = 0.5
@@ -23,29 +25,40 @@ class Outbox:
 
     def __init__(self) -> None:
         self._items: deque[tuple[int, Any]] = deque()
+        self._size_bytes = 0
         self._filled = asyncio.Event()
+        self._empty = asyncio.Event()
+
+    @property
+    def full(self) -> bool:
+        return self._size_bytes >= wire.FRAME_BYTES
 
     def add(self, number: int, item: wire.Request | wire.Reply) -> None:
         self._items.append((number, item))
+        self._size_bytes += _weight_bytes(item)
         self._filled.set()
 
-    async def flush(self, socket: _Socket) -> None:
-        while self._items:
-            batch, size_bytes = [], 0
-            while self._items and size_bytes < wire.FRAME_BYTES:
-                batch.append(self._items.popleft())
-                size_bytes += wire.ITEM_BYTES + len(getattr(batch[-1][1], "data", b""))
-            await socket.send_bytes(wire.encode(batch))
+    async def emptied(self) -> None:
+        self._empty.clear()
+        await self._empty.wait()
 
     async def pump(self, socket: _Socket) -> None:
-        """Send until the connection breaks, which whoever reads from it will notice too."""
-        try:
-            while True:
-                await self._filled.wait()
-                self._filled.clear()
-                await self.flush(socket)
-        except ConnectionError:
-            return
+        """Until cancelled. A broken connection is for whoever reads from it to notice."""
+        while True:
+            await self._filled.wait()
+            while self._items:
+                batch, left_bytes = [], self._size_bytes - wire.FRAME_BYTES
+                while self._items and self._size_bytes > left_bytes:
+                    batch.append(self._items.popleft())
+                    self._size_bytes -= _weight_bytes(batch[-1][1])
+                with contextlib.suppress(OSError):
+                    await socket.send_bytes(wire.encode(batch))
+            self._filled.clear()
+            self._empty.set()
+
+
+def _weight_bytes(item: wire.Request | wire.Reply) -> int:
+    return wire.ITEM_BYTES + len(getattr(item, "data", b""))
 
 
 class Channel:
@@ -54,6 +67,7 @@ class Channel:
     def __init__(self, session: aiohttp.ClientSession, name: str, url: str) -> None:
         self.url = url
         self.closed = False
+        self.closed_at = 0.0
         self._name = name
         self._loop = asyncio.get_running_loop()
         self._numbers = itertools.count()
@@ -74,7 +88,7 @@ class Channel:
         self.task.cancel()
 
     def _fail(self, error: CarouselError) -> None:
-        self.closed = True
+        self.closed, self.closed_at = True, time.monotonic()
         self._timer.cancel()
         waiting, self._waiting = self._waiting, {}
         for future in waiting.values():
@@ -106,7 +120,7 @@ class Channel:
                 self._fail(failure)
                 await _hang_up(socket)
         except aiohttp.WSServerHandshakeError as error:
-            kinds = {kind.http_status: kind for kind in CarouselError.__subclasses__()}
+            kinds = {kind.http_status: kind for kind in (Forbidden, VersionMismatch)}
             failure = kinds.get(error.status, Unavailable)(
                 f"storage node {self._name} refused the connection (HTTP {error.status})"
             )

@@ -10,7 +10,14 @@ import hashlib
 import random
 import time
 import zlib
-from collections.abc import AsyncIterable, AsyncIterator, Awaitable, Callable, Sequence
+from collections.abc import (
+    AsyncGenerator,
+    AsyncIterable,
+    AsyncIterator,
+    Awaitable,
+    Callable,
+    Sequence,
+)
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -82,6 +89,13 @@ class StorageClient:
         if self._channels:
             await asyncio.wait([channel.task for channel in self._channels.values()])
         await self._session.close()
+
+    def reachable(self, node: str) -> bool:
+        """False if no address is known, or the last connection to it failed a moment ago."""
+        channel = self._channels.get(node)
+        return node in self._urls and (
+            channel is None or not channel.closed or time.monotonic() > channel.closed_at + SHUN_S
+        )
 
     async def deliver(
         self, read: Read, data: bytes | AsyncIterable[bytes], patience_s: float = 0
@@ -161,7 +175,7 @@ class StorageClient:
 
     async def read_output(
         self, key: OutputKey, node: str, sha256: bytes | None = None
-    ) -> AsyncIterator[bytes]:
+    ) -> AsyncGenerator[bytes, None]:
         """Stream one node's copy of an output. Raises Corrupt at the end if it was bad."""
         reply = await self.peek_output(key, node)
         digest = hashlib.sha256(reply.data)

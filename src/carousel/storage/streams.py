@@ -2,11 +2,13 @@
 
 import asyncio
 import contextlib
+import functools
 import hashlib
 import os
 import uuid
 import zlib
 from collections.abc import AsyncIterable, AsyncIterator, Callable, Iterator, Sequence
+from io import FileIO
 from pathlib import Path
 from typing import TypeVar
 
@@ -66,9 +68,32 @@ async def consume(chunks: AsyncIterable[bytes], *sinks: Callable[[bytes], object
     return size_bytes
 
 
-def pieces_of(path: Path) -> Iterator[bytes]:
-    with path.open("rb", buffering=0) as file:
-        while piece := file.read(CHUNK_BYTES):
+async def at_most(chunks: AsyncIterable[bytes], size_bytes: int) -> AsyncIterator[bytes]:
+    """No byte past the space that was set aside gets through."""
+    left_bytes = size_bytes
+    async for chunk in chunks:
+        left_bytes -= len(chunk)
+        if left_bytes < 0:
+            raise Corrupt(f"the stream is longer than the {size_bytes} bytes that were declared")
+        yield chunk
+
+
+def write_all(file: FileIO, data: bytes) -> None:
+    view = memoryview(data)
+    while view:
+        view = view[file.write(view) :]
+
+
+def writer(file: FileIO) -> Callable[[bytes], None]:
+    return functools.partial(write_all, file)
+
+
+def pieces_of(source: Path | str | int) -> Iterator[bytes]:
+    """A descriptor is closed at the end."""
+    with FileIO(source) as file:
+        # Asking for a whole chunk would allocate one, for every tiny file.
+        piece_bytes = min(CHUNK_BYTES, max(SMALL_BYTES, os.fstat(file.fileno()).st_size))
+        while piece := file.read(piece_bytes):
             yield piece
 
 
@@ -78,9 +103,9 @@ async def read_files(paths: Sequence[Path]) -> AsyncIterator[bytes]:
         yield piece
 
 
-def adler32_of(path: Path) -> int:
+def adler32_of(source: Path | str | int) -> int:
     checksum = Adler32()
-    for piece in pieces_of(path):
+    for piece in pieces_of(source):
         checksum.update(piece)
     return checksum.value
 
@@ -88,15 +113,6 @@ def adler32_of(path: Path) -> int:
 def sha256_of(path: Path) -> bytes:
     with path.open("rb") as file:
         return hashlib.file_digest(file, "sha256").digest()
-
-
-def sync(path: Path) -> None:
-    """Make a file's bytes, or a folder's names, durable."""
-    descriptor = os.open(path, os.O_RDONLY)
-    try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)
 
 
 async def once(data: bytes) -> AsyncIterator[bytes]:

@@ -1,7 +1,10 @@
 """The data plane: small transfers share one WebSocket, and each large one is an HTTP request."""
 
+from typing import Annotated
+
 import msgspec
 
+from carousel.protocol.base import NO_CHECKSUM
 from carousel.protocol.storage import OutputKey
 
 SMALL_BYTES = 64 * 1024  # up to this, a copy or an output travels inside a batch
@@ -17,14 +20,34 @@ OUTPUT_PATH = "/v1/outputs/{campaign}/{task}/{attempt}"
 ADLER32_HEADER = "Carousel-Adler32"
 
 
+Number = Annotated[int, msgspec.Meta(ge=0, le=2**63 - 1)]
+
+
+class CopyQuery(msgspec.Struct):
+    """A stream's path and query. Only an upload has more than the path."""
+
+    copy: Number
+    file: Number = 0
+    size: Number = 0
+    adler32: int = NO_CHECKSUM
+
+
+class OutputQuery(msgspec.Struct):
+    campaign: Number
+    task: Number
+    attempt: Number
+    size: Number = 0
+    sha256: Annotated[str, msgspec.Meta(pattern=r"^[0-9a-f]{64}\Z")] = ""
+
+
 class _Request(msgspec.Struct, array_like=True, tag=True, gc=False):
     """Safe to repeat."""
 
 
 class PutCopy(_Request):
-    copy: int
-    file: int
-    size: int
+    copy: Number
+    file: Number
+    size: Number
     adler32: int
     data: bytes
 
@@ -32,12 +55,12 @@ class PutCopy(_Request):
 class OfferCopy(_Request):
     """Would this copy be admitted now? Asked before a stream, which cannot be sent twice."""
 
-    copy: int
-    size: int
+    copy: Number
+    size: Number
 
 
 class GetCopy(_Request):
-    copy: int
+    copy: Number
 
 
 class PutOutput(_Request):
@@ -49,7 +72,7 @@ class PutOutput(_Request):
 class OfferOutput(_Request):
     """Is there room for a large output? Asked first, so that a refusal wastes no upload."""
 
-    size: int
+    size: Number
 
 
 class GetOutput(_Request):

@@ -1,0 +1,189 @@
+"""Keeps two good copies of each committed output, and clears away outputs that can never win."""
+
+from collections.abc import Sequence
+
+import numpy as np
+
+from carousel.core import records as r
+from carousel.core.campaign import NO_NODE, Campaign
+from carousel.core.catalog import Unclaimed
+from carousel.core.context import Context
+from carousel.core.custody import verdicts
+from carousel.core.custody.needs import Need, Needs, Tasks, keys_of
+from carousel.core.custody.reconcile import Reconciler
+from carousel.core.custody.repair import Repair
+from carousel.core.interface import Peer
+from carousel.protocol import storage as m
+from carousel.protocol.base import Message
+from carousel.protocol.worker import Result
+
+GRACES_PER_ROUTINE_PASS = 10_000  # a week with the default grace
+_ANY_NEED = (Need.MOVE, Need.COPY, Need.STRANDED, Need.LOST)
+
+
+class Custody:
+    def __init__(self, context: Context) -> None:
+        self._context = context
+        self._needs = Needs(context)
+        self._repair = Repair(context, self._needs)
+        self._reconciler = Reconciler(context, self._needs, self._repair)
+        self._restarted: set[str] = set()  # nodes whose hello is about to come
+        self._losses_seen = 0
+        self._routine_at = context.now + self._routine_s
+        self._tidy_at = context.now  # the earliest next look for garbage on full nodes
+        self._room: list[bool] = []
+
+    @property
+    def _routine_s(self) -> float:
+        return self._context.settings.storage_grace_s * GRACES_PER_ROUTINE_PASS
+
+    def receive(self, peer: Peer, message: Message) -> None:
+        node = self._context.node_at[peer]
+        if isinstance(message, m.StorageHello):
+            # Whatever it told an earlier connection may have been lost with it.
+            self._reconciler.start(peer, check=True, urgent=message.name in self._restarted)
+            self._restarted.discard(message.name)
+            self._repair.nudge()
+        elif isinstance(message, m.OutputListing | m.OutputsChecked):
+            self._reconciler.answered(peer, message)
+        elif isinstance(message, m.OutputsCopied):
+            self._repair.copied(node, message)
+        elif isinstance(message, m.OutputsLost):
+            self.strike(node.facts.id, message.keys)
+
+    def strike(self, node: int, keys: Sequence[m.OutputKey]) -> None:
+        """A node has said that it has no good copy of these."""
+        for found in verdicts.of_keys(self._context.catalog, keys):
+            self._needs.strike(found.campaign, found.winners(), node)
+
+    def gone(self, peer: Peer) -> None:
+        if peer in self._context.node_at:
+            self._reconciler.gone(peer)
+            self._repair.gone(peer)
+
+    def dismissed(self, results: list[Result]) -> None:
+        """Collect refused results now, rather than at their nodes' next listing."""
+        context, catalog = self._context, self._context.catalog
+        for peer, node in context.node_at.items():
+            keys = [
+                m.OutputKey(result.campaign, result.task, result.attempt)
+                for result in results
+                if any(receipt.node == node.facts.name for receipt in result.receipts)
+            ]
+            for found in verdicts.of_keys(catalog, keys) if keys else ():
+                garbage = found.keys(found.garbage(catalog.site.restored_floor, context.next_id))
+                if garbage:
+                    context.send(peer, m.CollectOutputs(garbage))
+
+    def applied(self, record: r.Record, unclaimed: Unclaimed) -> None:
+        campaigns = self._context.catalog.campaigns
+        if isinstance(record, r.Committed):
+            if campaigns[record.results[-1].campaign].facts.finished_at is not None:
+                self._list_all()
+        elif isinstance(record, r.OutputsMoved):
+            self._needs.update(campaigns[record.campaign], r.unpack(record.tasks))
+        elif isinstance(record, r.OutputsFlagged) and record.flags & r.TaskFlag.DROPPED:
+            self._drop(campaigns[record.campaign], r.unpack(record.tasks))
+        elif isinstance(record, r.NodeJoined | r.WrittenOff | r.NodeDraining):
+            self._nodes_changed(record)
+        elif isinstance(record, r.PhaseChanged) and record.phase == r.Phase.CANCELLED:
+            self._list_all()
+
+    def advance(self) -> None:
+        context, needs = self._context, self._needs
+        if needs.scan():
+            context.wake(context.now)
+        elif needs.losses != self._losses_seen:  # some node may have a spare copy
+            self._losses_seen = needs.losses
+            self._list_all()
+        if context.now >= self._routine_at:
+            self._routine_at = context.now + self._routine_s
+            self._list_all(check=True)
+        room = [node.output_full for node in context.node_at.values()]
+        if room != self._room:
+            self._room = room
+            self._repair.nudge()
+        if any(room):
+            self._tidy_full_nodes()
+        self._repair.advance()
+
+    @property
+    def reconciling(self) -> bool:
+        """While this is true, the catalog may still count a copy that a node has lost."""
+        return self._reconciler.busy
+
+    def lost(self, campaign: int) -> int:
+        """Committed outputs with no good copy, though a written-off node may bring one back."""
+        return self._count(campaign, Need.STRANDED, Need.LOST)
+
+    def degraded(self, campaign: int) -> int:
+        return self._count(campaign, Need.COPY)
+
+    def holds_outputs(self, node: int) -> bool:
+        """For a draining or written-off node: does any output still count on it?"""
+        return any(
+            (campaign.holders[tasks] == node).any()
+            for campaign in self._context.catalog.campaigns
+            if self._count(campaign.id, *_ANY_NEED)
+            for tasks in self._needs.needy(campaign, *_ANY_NEED)
+        )
+
+    def alarms(self) -> list[str]:
+        context, alarms, waiting = self._context, [], 0
+        for campaign in context.catalog.campaigns:
+            if count := self._count(campaign.id, Need.LOST):
+                alarms.append(
+                    f"LOST: every copy of {count:,} committed outputs of {campaign.name} is gone. "
+                    f"`carousel outputs {campaign.name}` names them, and `carousel redo` runs "
+                    "their tasks again"
+                )
+            if count := self._count(campaign.id, Need.STRANDED):
+                away = [n.facts.name for n in context.nodes if n.facts.standing == "written_off"]
+                alarms.append(
+                    f"{count:,} committed outputs of {campaign.name} cannot be read: their only "
+                    f"copies are on written-off nodes. Bring back {' or '.join(away)}"
+                )
+            waiting += self._count(campaign.id, Need.COPY, Need.MOVE)
+        if waiting and sum(node.writable for node in context.nodes) < 2:
+            alarms.append(
+                f"{waiting:,} outputs wait for a second copy, and fewer than two storage nodes "
+                "have room: bring a node back, or add one"
+            )
+        elif waiting and self._repair.failures:
+            alarms.append(f"{waiting:,} outputs wait for a second copy, and copying has failed")
+        return alarms
+
+    def _count(self, campaign: int, *needs: Need) -> int:
+        while self._needs.scan():  # a figure is never too low because the scan is behind
+            pass
+        return self._needs.count(campaign, *needs)
+
+    def _nodes_changed(self, record: r.NodeJoined | r.WrittenOff | r.NodeDraining) -> None:
+        self._needs.review_nodes()
+        self._repair.nudge()
+        if isinstance(record, r.NodeJoined):
+            self._restarted.add(record.name)
+        elif (peer := self._context.nodes[record.node].peer) is not None:
+            self._reconciler.start(peer, check=False)  # a draining node's spare copies go too
+
+    def _list_all(self, check: bool = False) -> None:
+        for peer in self._context.node_at:
+            self._reconciler.start(peer, check)
+
+    def _tidy_full_nodes(self) -> None:
+        context = self._context
+        if context.now >= self._tidy_at:
+            self._tidy_at = context.now + context.settings.storage_grace_s
+            for peer, node in context.node_at.items():
+                if node.output_full:
+                    self._reconciler.start(peer, check=False)
+        context.wake(self._tidy_at)
+
+    def _drop(self, campaign: Campaign, tasks: Tasks) -> None:
+        """A holder that is away loses its copies when it is next listed."""
+        self._needs.update(campaign, tasks)
+        holders = campaign.holders[tasks]
+        for node in np.unique(holders[holders != NO_NODE]).tolist():
+            if (peer := self._context.nodes[node].peer) is not None:
+                held = tasks[(holders == node).any(axis=1)]
+                self._context.send(peer, m.CollectOutputs(keys_of(campaign, held)))

@@ -1,0 +1,148 @@
+"""Which committed outputs are short of a copy. It is derived from the catalog, a page at a time."""
+
+from collections.abc import Iterator
+from enum import IntEnum
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from carousel.core import records as r
+from carousel.core.campaign import NO_NODE, Campaign
+from carousel.core.catalog import COMMITTED
+from carousel.core.context import Context
+from carousel.protocol.storage import OutputKey
+
+PAGE_TASKS = 1 << 17
+DROPPED = np.uint8(r.TaskFlag.DROPPED)
+
+Tasks = NDArray[Any]
+
+
+class Worth(IntEnum):
+    """What a copy on a node is worth."""
+
+    GONE = 0
+    WRITTEN_OFF = 1  # its node may yet come back
+    LEAVING = 2
+    SAFE = 3
+
+
+class Need(IntEnum):
+    NONE = 0
+    MOVE = 1  # two good copies, but one is on a draining node
+    COPY = 2  # one good copy
+    STRANDED = 3  # none, except on nodes that are written off
+    LOST = 4
+
+
+def _need(first: Worth, second: Worth) -> Need:
+    worse, better = sorted((first, second))
+    if better < Worth.LEAVING:
+        return Need.STRANDED if better == Worth.WRITTEN_OFF else Need.LOST
+    if worse < Worth.LEAVING:
+        return Need.COPY
+    return Need.MOVE if worse == Worth.LEAVING else Need.NONE
+
+
+_NEED_BY_WORTHS = np.array([[_need(a, b) for b in Worth] for a in Worth], np.uint8)
+
+
+def kept(campaign: Campaign, tasks: Tasks | slice) -> NDArray[np.bool_]:
+    """Which of these have an output that belongs on the storage nodes."""
+    wanted: NDArray[np.bool_] = campaign.flags[tasks] & DROPPED == 0
+    return (campaign.state[tasks] >= COMMITTED) & wanted
+
+
+def pages(campaign: Campaign) -> Iterator[slice]:
+    """None for a campaign without a commit."""
+    if any(campaign.facts.counts[COMMITTED:]):
+        for start in range(0, campaign.tasks.count, PAGE_TASKS):
+            yield slice(start, start + PAGE_TASKS)
+
+
+def keys_of(campaign: Campaign, tasks: Tasks) -> list[OutputKey]:
+    winners = zip(tasks.tolist(), campaign.attempt[tasks].tolist(), strict=True)
+    return [OutputKey(campaign.id, task, attempt) for task, attempt in winners]
+
+
+class Needs:
+    """A commit has two good copies by construction, so commits cost nothing here."""
+
+    def __init__(self, context: Context) -> None:
+        self._context = context
+        self._columns: dict[int, NDArray[np.uint8]] = {}  # by campaign, from its first need
+        self._counts: dict[int, NDArray[np.int64]] = {}
+        self._unscanned: list[tuple[Campaign, slice]] = []
+        self.worth: NDArray[np.uint8] = np.zeros(1, np.uint8)  # by node id; the last is NO_NODE's
+        self.changes = 0  # rises whenever a need arises or changes
+        self.losses = 0  # rises whenever an output is left with no good copy
+        self.review_nodes()
+
+    def review_nodes(self) -> None:
+        catalog = self._context.catalog
+        by_standing = {"destroyed": Worth.GONE, "written_off": Worth.WRITTEN_OFF}
+        worth = [
+            by_standing.get(node.standing, Worth.LEAVING if node.draining else Worth.SAFE)
+            for node in catalog.site.nodes
+        ]
+        if self.worth[:NO_NODE].tolist() != worth:
+            self.worth = np.array([*worth, Worth.GONE], np.uint8)
+            self._unscanned = [(c, page) for c in catalog.campaigns for page in pages(c)]
+
+    def scan(self) -> bool:
+        """Bring one more page up to date. False if all are."""
+        if not self._unscanned:
+            return False
+        campaign, page = self._unscanned.pop()
+        all_safe = self.worth[:NO_NODE].min() == Worth.SAFE and campaign.id not in self._columns
+        if not all_safe or campaign.holders[page].min() == NO_NODE:
+            self.update(campaign, page)
+        return True
+
+    def update(self, campaign: Campaign, tasks: Tasks | slice) -> None:
+        needs = self.of(campaign, tasks)
+        if campaign.id not in self._columns:
+            if not needs.any():
+                return
+            self._columns[campaign.id] = np.zeros(campaign.tasks.count, np.uint8)
+            self._counts[campaign.id] = np.zeros(len(Need), np.int64)
+        column = self._columns[campaign.id]
+        changed = needs != column[tasks]
+        old, new = column[tasks][changed], needs[changed]
+        self._counts[campaign.id] += np.bincount(new, minlength=len(Need))
+        self._counts[campaign.id] -= np.bincount(old, minlength=len(Need))
+        self.changes += bool(new.any())
+        self.losses += bool((new >= Need.STRANDED).any())
+        column[tasks] = needs
+
+    def of(self, campaign: Campaign, tasks: Tasks | slice) -> NDArray[np.uint8]:
+        worths = self.worth[campaign.holders[tasks]]
+        needs: NDArray[np.uint8] = _NEED_BY_WORTHS[worths[:, 0], worths[:, 1]]
+        return needs * kept(campaign, tasks)
+
+    def count(self, campaign: int, *needs: Need) -> int:
+        """As far as the scan has got."""
+        counts = self._counts.get(campaign)
+        return 0 if counts is None else sum(int(counts[need]) for need in needs)
+
+    def needy(self, campaign: Campaign, *needs: Need) -> Iterator[Tasks]:
+        """The tasks with one of these needs, by page."""
+        for page in pages(campaign):
+            if not self.count(campaign.id, *needs):
+                return
+            column = self._columns[campaign.id][page]
+            tasks = np.flatnonzero(column != Need.NONE)
+            yield tasks[np.isin(column[tasks], needs)] + page.start
+
+    def set_holders(self, campaign: Campaign, tasks: Tasks, holders: NDArray[np.int16]) -> None:
+        if len(tasks):
+            now = self._context.now
+            self._context.record(r.OutputsMoved(now, campaign.id, r.pack(tasks), r.pack(holders)))
+
+    def strike(self, campaign: Campaign, tasks: Tasks, node: int) -> None:
+        """Record that a node does not have these outputs."""
+        tasks = tasks[kept(campaign, tasks) & (campaign.holders[tasks] == node).any(axis=1)]
+        holders = campaign.holders[tasks]
+        holders[holders == node] = NO_NODE
+        self.set_holders(campaign, tasks, holders)

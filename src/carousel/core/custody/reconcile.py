@@ -1,0 +1,135 @@
+"""Compares a storage node's disk with the catalog, both ways, a page at a time.
+
+No page depends on another, and a node is only ever asked about outputs that had committed before
+the question, so outputs may be stored and committed throughout.
+"""
+
+from collections.abc import Callable, Generator
+from dataclasses import dataclass
+from functools import partial
+from typing import Any
+
+import numpy as np
+
+from carousel.core.context import Context, LiveNode
+from carousel.core.custody import verdicts
+from carousel.core.custody.needs import Need, Needs, kept, keys_of, pages
+from carousel.core.custody.repair import Repair
+from carousel.core.interface import Peer
+from carousel.protocol.storage import (
+    CheckOutputs,
+    CollectOutputs,
+    ListOutputs,
+    OutputListing,
+    OutputsChecked,
+)
+
+PAGE_OUTPUTS = 4_096
+PAGES_PER_GRACE = 6_000  # of all nodes together: 100 a second with the default grace
+
+Question = CheckOutputs | ListOutputs
+Steps = Generator[Question | None, Any, None]  # a question gets its answer, and None just a pause
+
+
+@dataclass(slots=True)
+class _Pass:
+    node: LiveNode
+    steps: Steps | None = None
+    token: int = 0  # of the question that is out
+    check: bool = False  # these two are wanted, and have not begun
+    listing: bool = False
+    urgent: bool = False
+
+
+class Reconciler:
+    def __init__(self, context: Context, needs: Needs, repair: Repair) -> None:
+        self._context, self._needs, self._repair = context, needs, repair
+        self._passes: dict[Peer, _Pass] = {}
+
+    @property
+    def busy(self) -> bool:
+        return bool(self._passes)
+
+    def start(self, peer: Peer, check: bool, urgent: bool = False) -> None:
+        """List the node's outputs. With `check`, first look for those it should have."""
+        current = self._passes.get(peer)
+        if current is None:
+            current = self._passes[peer] = _Pass(self._context.node_at[peer])
+            self._context.at(self._context.now, partial(self._step, peer, None))
+        current.listing = True
+        current.check |= check
+        current.urgent |= urgent
+
+    def gone(self, peer: Peer) -> None:
+        self._passes.pop(peer, None)
+
+    def answered(self, peer: Peer, answer: OutputsChecked | OutputListing) -> None:
+        current = self._passes.get(peer)
+        if current and current.token == answer.token:
+            current.token = 0
+            self._step(peer, answer)
+
+    def _step(self, peer: Peer, answer: OutputsChecked | OutputListing | None) -> None:
+        context, current = self._context, self._passes.get(peer)
+        if current is None:
+            return
+        current.steps = current.steps or self._steps(peer, current)
+        try:
+            question = current.steps.send(answer)
+        except StopIteration:
+            del self._passes[peer]
+            return
+        if question:
+            current.token = question.token
+            context.send(peer, question)
+            return
+        turns = 1 if current.urgent else len(self._passes)
+        pause_s = turns * context.settings.storage_grace_s / PAGES_PER_GRACE
+        context.at(context.now + pause_s, partial(self._step, peer, None))
+
+    def _steps(self, peer: Peer, current: _Pass) -> Steps:
+        while current.listing:
+            if current.check:
+                current.check = False
+                yield from self._find_missing(current.node)
+            current.listing, current.urgent = current.check, False
+            yield from self._find_extra(current.node, partial(self._context.send, peer))
+
+    def _find_missing(self, node: LiveNode) -> Steps:
+        context, mine = self._context, node.facts.id
+        for campaign in context.catalog.campaigns:
+            for page in pages(campaign):
+                holders = campaign.holders[page]
+                held = (holders[:, 0] == mine) | (holders[:, 1] == mine)
+                tasks = np.flatnonzero(held & kept(campaign, page)) + page.start
+                for start in range(0, len(tasks), PAGE_OUTPUTS):
+                    asked = tasks[start : start + PAGE_OUTPUTS]
+                    attempts = campaign.attempt[asked]
+                    answer = yield CheckOutputs(context.new_id(), np.sort(attempts).tolist())
+                    if answer.missing:
+                        self._needs.strike(campaign, asked[np.isin(attempts, answer.missing)], mine)
+                    yield None
+                if not len(tasks):
+                    yield None
+
+    def _find_extra(self, node: LiveNode, send: Callable[[CollectOutputs], None]) -> Steps:
+        context, after_attempt = self._context, -1
+        while True:
+            page = yield ListOutputs(context.new_id(), after_attempt, PAGE_OUTPUTS)
+            columns = page.campaigns, page.tasks, page.attempts
+            for found in verdicts.by_campaign(context.catalog, *columns):
+                campaign, floor = found.campaign, context.catalog.site.restored_floor
+                unwanted = found.keys(found.garbage(floor, context.next_id))
+                winners = found.winners()
+                spares = winners[(campaign.holders[winners] != node.facts.id).all(axis=1)]
+                needs = self._needs.of(campaign, spares)
+                if node.facts.draining:
+                    unwanted += keys_of(campaign, spares[needs <= Need.MOVE])
+                if len(wanted := spares[needs >= Need.COPY]):
+                    self._repair.adopt(node, campaign, wanted)
+                if unwanted:
+                    send(CollectOutputs(unwanted))
+            if len(page.attempts) < PAGE_OUTPUTS:
+                return
+            after_attempt = page.attempts[-1]
+            yield None

@@ -1,0 +1,400 @@
+"""The buffer area: staged inputs, one file a copy, never more than the node's share.
+
+A copy is charged whole from before its first byte until after its unlink. Its file is named
+`COPY-FILE-SIZE-ADLER32.STATE`, so the folder alone says what is there after a restart.
+"""
+
+import asyncio
+import contextlib
+import logging
+import os
+import re
+import time
+import zlib
+from collections import OrderedDict
+from collections.abc import AsyncIterable, Callable, Coroutine
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+from io import FileIO
+from pathlib import Path
+from typing import Literal
+
+from carousel import files
+from carousel.errors import CarouselError, Conflict, Corrupt, NoRoom, NotFound, Unavailable
+from carousel.eventlog import EventLog
+from carousel.protocol.base import NO_CHECKSUM, Message
+from carousel.protocol.storage import Copy, Removed, Staged
+from carousel.storage import disk, streams
+from carousel.storage.wire import SMALL_BYTES
+
+log = logging.getLogger(__name__)
+
+MAX_TOMBSTONES = 200_000
+DISK_THREADS = 4
+UNLINK_RETRY_S = 1.0
+
+# `part`: arriving. `new`: checked, but power loss may tear it. `ok`: checked and fsynced.
+_NAME = re.compile(r"(\d+)-(\d+)-(\d+)-(\d+)\.(part|new|ok)")
+
+
+@dataclass(slots=True)
+class Entry:
+    copy: int
+    file: int
+    size: int
+    adler32: int = 0
+    suffix: str = "part"
+    state: Literal["arriving", "staged", "leaving"] = "arriving"
+    reason: str = "broken"  # for the event log, once it is gone
+    sequence: int = 0  # likewise
+    deadline: asyncio.Timeout | None = None  # ends the stream that writes it
+
+    @property
+    def name(self) -> str:
+        return f"{self.copy}-{self.file}-{self.size}-{self.adler32}.{self.suffix}"
+
+
+class Buffer:
+    def __init__(
+        self, folder: Path, most_bytes: int, events: EventLog, send: Callable[[Message], None]
+    ) -> None:
+        self.most_bytes = most_bytes
+        self.used_bytes = 0
+        self._share_bytes: int | None = None  # none until the leader has spoken
+        self._folder = folder
+        self._prefix = f"{folder}{os.sep}"
+        self._events = events
+        self._send = send
+        self._loop = asyncio.get_running_loop()
+        self._entries: dict[int, Entry] = {}
+        self._tombstones: OrderedDict[int, None] = OrderedDict()
+        self._leaving: dict[int, asyncio.Future[None]] = {}
+        self._rechecks: dict[int, asyncio.Future[int]] = {}
+        self._staged: list[Copy] = []  # these two are news that has not been sent yet
+        self._removed: list[int] = []
+        self._chores: set[asyncio.Task[None]] = set()
+        # Apart, so that a backlog of syncs never holds up a removal.
+        self._syncers = ThreadPoolExecutor(DISK_THREADS, "sync")
+        self._unlinkers = ThreadPoolExecutor(DISK_THREADS, "unlink")
+
+    @property
+    def share_bytes(self) -> int:
+        return self._share_bytes or 0
+
+    def set_share(self, share_bytes: int) -> None:
+        self._share_bytes = min(share_bytes, self.most_bytes)
+
+    async def open(self) -> None:
+        """Count the disk again, and keep every copy that is provably whole."""
+        self._folder.mkdir(parents=True, exist_ok=True)
+        found = []
+        for item in os.scandir(self._folder):
+            if match := _NAME.fullmatch(item.name):
+                copy, file, size, adler32 = map(int, match.groups()[:4])
+                found.append(Entry(copy, file, size, adler32, match[5]))
+                self._events.add("found", time.time(), copy, file, size)
+            else:
+                # Not ours to remove, but it is on the disk that the cap is about.
+                log.warning("%s is not a staged copy, and counts against the share", item.path)
+                self.used_bytes += _tree_bytes(Path(item.path))
+        verdicts = await streams.in_thread(lambda: list(self._syncers.map(self._whole, found)))
+        for entry, whole in zip(found, verdicts, strict=True):
+            if whole and entry.copy not in self._entries:
+                entry.state = "staged"
+                self._entries[entry.copy] = entry
+                self.used_bytes += entry.size
+                self._settle_later(entry)
+            else:
+                os.unlink(self._path(entry))
+                self._note("removed", entry, "broken" if entry.suffix == "part" else "torn", 0)
+
+    async def close(self) -> None:
+        """Unlinks under way finish. Copies not yet fsynced are checked at the next start."""
+        if self._leaving:
+            await asyncio.wait(self._leaving.values(), timeout=UNLINK_RETRY_S)
+        for chore in self._chores:
+            chore.cancel()
+        self._syncers.shutdown(wait=False, cancel_futures=True)
+        self._unlinkers.shutdown(wait=False)
+        self.flush()
+
+    def listing(self) -> tuple[list[Copy], list[Copy]]:
+        """The staged copies, and the others. It replaces any news not yet sent."""
+        self._staged, self._removed = [], []
+        staged: list[Copy] = []
+        others: list[Copy] = []
+        for entry in self._entries.values():
+            copy = Copy(entry.copy, entry.file, entry.size)
+            (staged if entry.state == "staged" else others).append(copy)
+        return staged, others
+
+    def flush(self) -> None:
+        """Send the news, after the event log has it."""
+        self._events.flush()
+        if self._staged:
+            self._send(Staged(self._staged))
+        if self._removed:
+            self._send(Removed(self._removed))
+        self._staged, self._removed = [], []
+
+    def unlinks(self) -> list[asyncio.Future[None]]:
+        """The removals that have been ordered and have not finished."""
+        return list(self._leaving.values())
+
+    def offer(self, copy: int, size: int) -> bool:
+        """Raise unless this copy can be admitted. False if it is staged already."""
+        entry = self._entries.get(copy)
+        if entry and entry.state == "staged":
+            return False
+        if entry or copy in self._tombstones:
+            raise Conflict(f"copy {copy} has been delivered or removed already")
+        if self._share_bytes is None:
+            raise Unavailable("the storage node has not been given its share yet")
+        if self.used_bytes + size > self._share_bytes:
+            raise NoRoom(
+                f"copy {copy} needs {size} bytes, and {self.used_bytes} of the node's share of "
+                f"{self._share_bytes} are taken"
+            )
+        return True
+
+    def put(self, copy: int, file: int, size: int, adler32: int, data: bytes) -> None:
+        """Stage a small copy. It is never fsynced: checking it at a restart costs less."""
+        entry = self._admit(Entry(copy, file, size, zlib.adler32(data), "new"))
+        if entry is None:
+            return
+        try:
+            self._check(entry, len(data), entry.adler32, adler32)
+            self._events.flush()
+            with FileIO(self._path(entry), "x") as out:
+                streams.write_all(out, data)
+        except (OSError, Corrupt) as error:
+            self._remove(entry)
+            raise _operating(error) from None
+        self._stage(entry)
+
+    async def receive(
+        self, copy: int, file: int, size: int, adler32: int, chunks: AsyncIterable[bytes]
+    ) -> None:
+        """Stage a stream. It is served at once, and fsynced behind the drive's back."""
+        entry = self._admit(Entry(copy, file, size))
+        if entry is None:
+            return
+        self._events.flush()
+        checksum = streams.Adler32()
+        try:
+            async with asyncio.timeout(None) as entry.deadline:
+                with FileIO(self._path(entry), "x") as out:
+                    sink = streams.writer(out)
+                    got = await streams.consume(
+                        streams.at_most(chunks, size), checksum.update, sink
+                    )
+            if entry.state == "leaving":
+                raise TimeoutError
+            self._check(entry, got, checksum.value, adler32)
+            self._rename(entry, checksum.value, "new")
+            self._stage(entry)
+            self._settle_later(entry)
+        except (OSError, Corrupt) as error:
+            if entry.state == "leaving":
+                raise Conflict(f"copy {copy} was deleted while it arrived") from None
+            raise _operating(error) from None
+        finally:
+            entry.deadline = None
+            if entry.state != "staged":
+                self._remove(entry)
+
+    def get(self, copy: int) -> tuple[bytes, int]:
+        """A small copy's bytes and their adler32."""
+        entry = self._find(copy)
+        if entry.size > SMALL_BYTES:
+            raise Conflict(f"copy {copy} has {entry.size} bytes, and must be streamed")
+        with self._opened(entry) as file:
+            try:
+                return file.readall(), entry.adler32
+            except OSError as error:
+                raise self._condemn(entry, f"cannot be read: {error.strerror}") from None
+
+    def reading(self, copy: int) -> tuple[FileIO, int]:
+        """A copy's file, for the caller to close, and its adler32."""
+        entry = self._find(copy)
+        return self._opened(entry), entry.adler32
+
+    async def recheck(self, copy: int) -> None:
+        """A fetcher found this copy bad. If so, remove it and raise Corrupt."""
+        entry = self._find(copy)
+        if copy not in self._rechecks:
+            with self._opened(entry) as file:
+                descriptor = os.dup(file.fileno())
+            future = self._loop.run_in_executor(None, streams.adler32_of, descriptor)
+            future.add_done_callback(lambda _: self._rechecks.pop(copy))
+            self._rechecks[copy] = future
+        try:
+            good = await asyncio.shield(self._rechecks[copy]) == entry.adler32
+        except OSError:
+            good = False
+        if not good:
+            raise self._condemn(self._find(copy), "fails its checksum")
+
+    def delete(self, copies: list[int], reason: str, sequence: int = 0) -> None:
+        for copy in copies:
+            entry = self._entries.get(copy)
+            if entry is None:
+                self._bury(copy)
+            elif entry.state != "leaving":
+                entry.reason, entry.sequence = reason, sequence
+                self._remove(entry)
+
+    def _path(self, entry: Entry) -> str:
+        return self._prefix + entry.name
+
+    def _note(self, kind: str, entry: Entry, *more: object) -> None:
+        self._events.add(kind, time.time(), entry.copy, entry.file, entry.size, *more)
+
+    def _whole(self, entry: Entry) -> bool:
+        path = self._path(entry)
+        try:
+            if entry.suffix == "part" or os.stat(path).st_size != entry.size:
+                return False
+            return entry.suffix == "ok" or streams.adler32_of(path) == entry.adler32
+        except OSError as error:
+            if not disk.is_damage(error):
+                raise
+            return False
+
+    def _admit(self, entry: Entry) -> Entry | None:
+        try:
+            if not self.offer(entry.copy, entry.size):
+                return None
+        except CarouselError:
+            self._note("refused", entry)
+            raise
+        self._entries[entry.copy] = entry
+        self.used_bytes += entry.size
+        self._note("begin", entry)
+        return entry
+
+    def _check(self, entry: Entry, size: int, adler32: int, wanted_adler32: int) -> None:
+        if size != entry.size:
+            problem = f"has {size} bytes, not {entry.size}"
+        elif wanted_adler32 not in (adler32, NO_CHECKSUM):
+            problem = f"has adler32 {adler32:08x}, not {wanted_adler32:08x}"
+        else:
+            return
+        entry.reason = "corrupt"
+        raise Corrupt(f"copy {entry.copy} of file {entry.file} {problem}")
+
+    def _rename(self, entry: Entry, adler32: int, suffix: str) -> None:
+        renamed = Entry(entry.copy, entry.file, entry.size, adler32, suffix)
+        os.rename(self._path(entry), self._path(renamed))
+        entry.adler32, entry.suffix = adler32, suffix
+
+    def _stage(self, entry: Entry) -> None:
+        entry.state = "staged"
+        self._note("staged", entry)
+        self._flush_soon()
+        self._staged.append(Copy(entry.copy, entry.file, entry.size))
+
+    def _flush_soon(self) -> None:
+        if not (self._staged or self._removed):
+            self._loop.call_soon(self.flush)
+
+    def _find(self, copy: int) -> Entry:
+        entry = self._entries.get(copy)
+        if entry is None or entry.state != "staged":
+            raise NotFound(f"copy {copy} is not staged on this node")
+        return entry
+
+    def _opened(self, entry: Entry) -> FileIO:
+        try:
+            file = FileIO(self._path(entry))
+        except OSError as error:
+            if disk.is_damage(error):
+                raise self._condemn(entry, f"cannot be read: {error.strerror}") from None
+            raise disk.failure(error) from None
+        if os.fstat(file.fileno()).st_size != entry.size:
+            file.close()
+            raise self._condemn(entry, "has changed in size")
+        return file
+
+    def _condemn(self, entry: Entry, problem: str) -> Corrupt:
+        error = Corrupt(f"copy {entry.copy} of file {entry.file} {problem}, and was removed")
+        log.warning("%s", error)
+        entry.reason = "corrupt"
+        self._remove(entry)
+        return error
+
+    def _settle_later(self, entry: Entry) -> None:
+        if entry.size > SMALL_BYTES and entry.suffix == "new":
+            self._chore(self._settle(entry))
+
+    def _chore(self, work: Coroutine[None, None, None]) -> None:
+        task = self._loop.create_task(work)
+        self._chores.add(task)
+        task.add_done_callback(self._chores.discard)
+
+    async def _settle(self, entry: Entry) -> None:
+        try:
+            await self._loop.run_in_executor(self._syncers, files.sync, Path(self._path(entry)))
+            if entry.state == "staged":
+                self._rename(entry, entry.adler32, "ok")
+        except OSError as error:
+            # It stays `new`, so both a fetcher and a restart will check it.
+            if entry.state == "staged":
+                log.warning("copy %d could not be fsynced: %s", entry.copy, error)
+
+    def _remove(self, entry: Entry) -> None:
+        entry.state = "leaving"
+        if entry.size <= SMALL_BYTES and entry.deadline is None:
+            # Handing a small unlink to a thread costs more than the unlink.
+            with contextlib.suppress(OSError):
+                os.unlink(self._path(entry))
+                return self._gone(entry, time.time())
+        if entry.copy not in self._leaving:
+            self._leaving[entry.copy] = self._loop.create_future()
+        if entry.deadline is None:
+            self._chore(self._unlink(entry))
+        elif not entry.deadline.expired():
+            entry.deadline.reschedule(0)  # `receive` stops writing, and then calls again
+
+    async def _unlink(self, entry: Entry) -> None:
+        while True:
+            try:
+                at = await self._loop.run_in_executor(self._unlinkers, _free, self._path(entry))
+            except OSError as error:
+                log.error("copy %d cannot be unlinked, and keeps its space: %s", entry.copy, error)
+                await asyncio.sleep(UNLINK_RETRY_S)
+            else:
+                return self._gone(entry, at)
+
+    def _gone(self, entry: Entry, at: float) -> None:
+        del self._entries[entry.copy]
+        self.used_bytes -= entry.size
+        self._events.add(
+            "removed", at, entry.copy, entry.file, entry.size, entry.reason, entry.sequence
+        )
+        self._bury(entry.copy)
+        if waiter := self._leaving.pop(entry.copy, None):
+            waiter.set_result(None)
+
+    def _bury(self, copy: int) -> None:
+        self._tombstones[copy] = None
+        if len(self._tombstones) > MAX_TOMBSTONES:
+            self._tombstones.popitem(last=False)
+        self._flush_soon()
+        self._removed.append(copy)
+
+
+def _free(path: str) -> float:
+    """Unlink a file, and empty it, or a stalled reader would keep its blocks on the disk."""
+    with contextlib.suppress(FileNotFoundError), FileIO(path, "r+") as file:
+        os.unlink(path)
+        file.truncate(0)
+    return time.time()
+
+
+def _operating(error: OSError | Corrupt) -> CarouselError:
+    return disk.failure(error) if isinstance(error, OSError) else error
+
+
+def _tree_bytes(path: Path) -> int:
+    return sum(item.lstat().st_size for item in (path, *path.rglob("*")) if not item.is_dir())

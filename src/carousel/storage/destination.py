@@ -1,0 +1,68 @@
+"""Where a campaign's outputs may go, and under which paths. Names never lead out of it."""
+
+import re
+from pathlib import Path
+from urllib.parse import quote, unquote, urlsplit
+
+from carousel.errors import BadInput, Conflict
+from carousel.protocol.commands import Destination
+
+SCHEMES = ("s3", "gs", "az")
+PLACEHOLDERS = ("campaign", "task", "file", "attempt", "revision")
+
+_PLACEHOLDER = re.compile(r"\{([^{}]*)\}")
+_UNSAFE = re.compile(r"[\x00-\x1f\x7f]")
+_NOT_NAMES = ("", ".", "..")
+
+
+def folder_of(url: str) -> Path | None:
+    """None for an object store."""
+    if url.startswith("file://"):
+        return Path(unquote(url.removeprefix("file://")))
+    return None if "://" in url else Path(url)
+
+
+def check(destination: Destination) -> None:
+    """Raise BadInput unless outputs could be delivered there."""
+    folder = folder_of(destination.url)
+    if _UNSAFE.search(str(folder or destination.url) + destination.path):
+        raise BadInput("the destination has a control character in it")
+    if folder and not folder.is_absolute():
+        raise BadInput(f"the destination {destination.url!r} must be an absolute path")
+    if not folder:
+        _check_bucket(destination.url)
+    names = _PLACEHOLDER.findall(destination.path)
+    if unknown := [name for name in names if name not in PLACEHOLDERS]:
+        known = ", ".join(f"{{{name}}}" for name in PLACEHOLDERS)
+        raise BadInput(f"the destination's path has {{{unknown[0]}}}; it may use {known}")
+    if not {"task", "file", "attempt"} & set(names):
+        raise BadInput("the destination's path needs {task} or {file}, or all would share one")
+    if any(part in _NOT_NAMES for part in destination.path.split("/")):
+        raise BadInput(
+            f"the destination's path {destination.path!r} must be relative, with no '.' or '..'"
+        )
+
+
+def _check_bucket(url: str) -> None:
+    try:
+        parts = urlsplit(url)
+    except ValueError as error:
+        raise BadInput(f"the destination is not a URL: {error}") from None
+    if "@" in parts.netloc or parts.query:
+        raise BadInput("the destination holds a secret: put it in the storage nodes' environment")
+    if parts.scheme not in SCHEMES or not parts.netloc:
+        kinds = ", ".join(f"{scheme}://BUCKET/PREFIX" for scheme in SCHEMES)
+        raise BadInput(f"the destination {url!r} must be a folder, or one of {kinds}")
+
+
+def render(template: str, **values: object) -> str:
+    """A slash in a name makes a folder. A part that could lead elsewhere is percent-encoded."""
+    path = _PLACEHOLDER.sub(lambda match: str(values[match[1]]), template)
+    path = _UNSAFE.sub(lambda match: quote(match[0]), path)
+    parts = [part for part in path.split("/") if part]
+    return "/".join(part.replace(".", "%2E") if part in _NOT_NAMES else part for part in parts)
+
+
+def check_path(path: str) -> None:
+    if _UNSAFE.search(path) or any(part in _NOT_NAMES for part in path.split("/")):
+        raise Conflict(f"{path!r} is not a path under the destination")

@@ -1,0 +1,16 @@
+"""What an error from the node's own disk means."""
+
+import errno
+
+from carousel.errors import CarouselError, NoRoom, Unavailable
+
+
+def failure(error: OSError) -> CarouselError:
+    if error.errno in (errno.ENOSPC, errno.EDQUOT):
+        return NoRoom(f"the storage node's disk is full: {error}")
+    return Unavailable(f"the storage node could not complete the transfer: {error}")
+
+
+def is_damage(error: OSError) -> bool:
+    """Is the file itself lost? Running out of descriptors, say, is no reason to remove it."""
+    return error.errno in (errno.ENOENT, errno.EIO, errno.EBADMSG, errno.EUCLEAN)

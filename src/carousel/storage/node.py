@@ -1,0 +1,227 @@
+"""A storage node: its two areas, its data plane, and its link to the leader."""
+
+import asyncio
+import contextlib
+import logging
+import secrets
+import time
+from collections.abc import Awaitable, Callable, Coroutine
+from pathlib import Path
+from typing import Any
+
+from carousel import files
+from carousel.config import Site
+from carousel.consensus import witness
+from carousel.errors import CarouselError, Corrupt, NotFound
+from carousel.eventlog import EventLog
+from carousel.net import http
+from carousel.net.link import LeaderLink
+from carousel.protocol import storage as m
+from carousel.protocol.base import Message
+from carousel.storage import server, streams
+from carousel.storage.buffer import Buffer
+from carousel.storage.client import StorageClient
+from carousel.storage.export import Exporter
+from carousel.storage.outputs import Outputs
+from carousel.storage.wire import SMALL_BYTES
+
+log = logging.getLogger(__name__)
+
+FORMAT = 1
+INCARNATION_BITS = 53  # so that it survives JSON in any language
+DRAIN_S = 25.0
+LAST_WORDS_S = 1.0
+LARGE_COPIES_AT_ONCE = 4
+RETRY_S = 1.0
+
+
+async def run(site: Site, name: str, data: Path, journal: Path | None = None) -> None:
+    """Until cancelled. Then transfers under way finish, and the leader hears of them."""
+    site.storage(name)
+    with files.locked(data):
+        files.check_format(data, "storage", FORMAT, f"{site.cluster.id}/{name}")
+        with contextlib.closing(EventLog(journal, f"storage-{name}")) as events:
+            await StorageNode(site, name, data, events).run()
+
+
+class StorageNode:
+    def __init__(self, site: Site, name: str, data: Path, events: EventLog) -> None:
+        self._site, self._data, self._config = site, data, site.storage(name)
+        self.incarnation = secrets.randbits(INCARNATION_BITS)
+        events.add("start", time.time(), name, self.incarnation)
+        self._link = LeaderLink(site, "node", self._hello, self._receive, data / "epoch")
+        self.buffer = Buffer(data / "buffer", self._config.buffer_bytes, events, self._link.send)
+        self.outputs = Outputs(data / "outputs", self._config.output_bytes, self._link.send)
+        self._exporter = Exporter(name, self.outputs)
+        self._client = StorageClient(site, "node")
+        self._large_copies = asyncio.Semaphore(LARGE_COPIES_AT_ONCE)
+        self._last_barrier: asyncio.Task[None] | None = None
+        self._tasks: set[asyncio.Task[None]] = set()
+        self._failed: asyncio.Future[BaseException] = asyncio.get_running_loop().create_future()
+
+    async def run(self) -> None:
+        plane = server.Server(self.buffer, self.outputs, self.incarnation)
+        app = http.application(self._site, server.roles_for)
+        app.add_routes([*plane.routes(), *witness.routes(self._site, self._data)])
+        async with contextlib.AsyncExitStack() as stack:
+            stack.push_async_callback(self._client.close)
+            stack.push_async_callback(self.outputs.close)
+            stack.push_async_callback(self.buffer.close)
+            await self.buffer.open()
+            await stack.enter_async_context(http.serve(app, self._site, self._config))
+            stack.push_async_callback(self._stop, plane)
+            for part in (self._link.run(), self.outputs.watch(), self.outputs.scrub_for_ever()):
+                self._spawn(part)
+            log.info("serving", extra={"buffer_bytes": self.buffer.used_bytes})
+            raise await asyncio.shield(self._failed)
+
+    async def _stop(self, plane: server.Server) -> None:
+        self._exporter.close()
+        try:
+            await plane.drain(0 if self._failed.done() else DRAIN_S)
+            self.buffer.flush()
+            with contextlib.suppress(TimeoutError):
+                await asyncio.wait_for(self._link.flush(), LAST_WORDS_S)
+        finally:
+            for task in self._tasks:
+                task.cancel()
+            if self._tasks:
+                await asyncio.wait(self._tasks)
+
+    def _spawn(self, work: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
+        """A task that fails stops the node."""
+
+        def ended(task: asyncio.Task[None]) -> None:
+            self._tasks.discard(task)
+            if not task.cancelled() and (error := task.exception()) and not self._failed.done():
+                self._failed.set_result(error)
+
+        task = asyncio.create_task(work)
+        self._tasks.add(task)
+        task.add_done_callback(ended)
+        return task
+
+    def _hello(self) -> m.StorageHello:
+        space = self.outputs.space()
+        self._link.send(space)
+        return m.StorageHello(
+            self._config.name,
+            self._site.url(self._config),
+            self.incarnation,
+            self.buffer.most_bytes,
+            self.buffer.share_bytes,
+            *self.buffer.listing(),
+            space.output_bytes,
+            space.output_limit_bytes,
+        )
+
+    def _receive(self, message: Message) -> None:
+        match message:
+            case m.Delete(copies, reason, sequence):
+                self.buffer.delete(copies, reason, sequence)
+            case m.Barrier(token):
+                self._barrier(token)
+            case m.SetShare(share_bytes):
+                self.buffer.set_share(share_bytes)
+            case m.Directory():
+                self._client.update(message)
+            case m.CollectOutputs(keys):
+                self._spawn(_logged(self.outputs.collect(keys)))
+            case m.ListOutputs():
+                self._answer(lambda: self._list(message))
+            case m.CheckOutputs():
+                self._answer(lambda: self._check(message))
+            case m.CopyOutputs():
+                self._answer(lambda: self._copy_all(message))
+            case m.DeliverOutputs():
+                self._answer(lambda: self._exporter.deliver(message))
+
+    def _answer(self, work: Callable[[], Awaitable[Message]]) -> asyncio.Task[None]:
+        """An answer is for the connection that asked, which waits for it however long it takes."""
+        connection = self._link.connection
+
+        async def answer() -> None:
+            while connection == self._link.connection:
+                try:
+                    message = await work()
+                except CarouselError as error:
+                    log.warning("cannot answer the leader yet", extra={"cause": str(error)})
+                    await asyncio.sleep(RETRY_S)
+                    continue
+                if connection == self._link.connection:
+                    self._link.send(message)
+                return
+
+        return self._spawn(answer())
+
+    def _barrier(self, token: int) -> None:
+        """It waits for unlinks that an earlier connection ordered, too."""
+        earlier: list[asyncio.Future[None]] = self.buffer.unlinks()
+        if self._last_barrier and not self._last_barrier.done():
+            earlier.append(self._last_barrier)
+
+        def passed() -> m.BarrierPassed:
+            self.buffer.flush()
+            return m.BarrierPassed(token, self.buffer.used_bytes)
+
+        async def wait() -> m.BarrierPassed:
+            await asyncio.wait(earlier)
+            return passed()
+
+        if earlier:
+            self._last_barrier = self._answer(wait)
+        else:
+            self._link.send(passed())
+
+    async def _list(self, ask: m.ListOutputs) -> m.OutputListing:
+        columns = await self.outputs.read(lambda shelf: shelf.listing(ask.after_attempt, ask.limit))
+        return m.OutputListing(ask.token, *columns)
+
+    async def _check(self, ask: m.CheckOutputs) -> m.OutputsChecked:
+        return m.OutputsChecked(ask.token, await self.outputs.missing(ask.attempts, ask.deep))
+
+    async def _copy_all(self, order: m.CopyOutputs) -> m.OutputsCopied:
+        answer = m.OutputsCopied(order.source, [], [], [], order.token)
+        lacking = set(await self.outputs.missing([key.attempt for key in order.keys], deep=True))
+
+        async def copy(key: m.OutputKey) -> None:
+            if key.attempt not in lacking:
+                answer.stored.append(key)
+            elif order.source == self._config.name:
+                answer.absent.append(key)
+            else:
+                (await self._copy(key, order.source, answer)).append(key)
+
+        await asyncio.gather(*map(copy, order.keys))
+        return answer
+
+    async def _copy(
+        self, key: m.OutputKey, source: str, answer: m.OutputsCopied
+    ) -> list[m.OutputKey]:
+        """Returns the list of the answer in which the key belongs."""
+        try:
+            found = await self._client.peek_output(key, source)
+        except (NotFound, Corrupt):
+            return answer.absent
+        except CarouselError:
+            return answer.failed
+        try:
+            if found.size <= SMALL_BYTES:
+                await self.outputs.receive(key, found.size, found.sha256, streams.once(found.data))
+            else:
+                async with self._large_copies:
+                    chunks = self._client.read_output(key, source)
+                    async with contextlib.aclosing(chunks):
+                        await self.outputs.receive(key, found.size, found.sha256, chunks)
+        except CarouselError as error:
+            # If it was the source's copy that was bad, the source has now dropped it and said so.
+            log.debug("cannot copy an output", extra={"cause": str(error)})
+            return answer.failed
+        return answer.stored
+
+
+async def _logged(write: Awaitable[None]) -> None:
+    try:
+        await write
+    except CarouselError as error:
+        log.warning("cannot collect outputs yet", extra={"cause": str(error)})

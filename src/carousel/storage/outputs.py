@@ -1,0 +1,338 @@
+"""The output area: write-once, checked, fsynced before any receipt, and within its own limit."""
+
+import asyncio
+import hashlib
+import logging
+import shutil
+import sqlite3
+import time
+import uuid
+from collections import deque
+from collections.abc import AsyncIterable, Callable, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+from io import FileIO
+from pathlib import Path
+from typing import TypeVar
+
+from carousel import files
+from carousel.errors import (
+    CarouselError,
+    Conflict,
+    Corrupt,
+    NoRoom,
+    NotFound,
+    TooLarge,
+    Unavailable,
+)
+from carousel.protocol.base import Message
+from carousel.protocol.storage import OutputKey, OutputsLost, OutputSpace
+from carousel.storage import disk, streams
+from carousel.storage.shelf import ROW_BYTES, ROWS_PER_STATEMENT, Layout, Output, Shelf
+from carousel.storage.wire import SMALL_BYTES
+
+log = logging.getLogger(__name__)
+
+T = TypeVar("T")
+Done = Callable[[CarouselError | None], None]
+
+# Dispatch stops at the first. What is left is for attempts that are running, and for repairs.
+FULL_FRACTION = 0.9
+FREE_AGAIN_FRACTION = 0.85
+LEAST_FREE_DISK_BYTES = 256 << 20
+MAX_WAITING_BYTES = 64 << 20  # of small outputs that wait for their fsync
+REPORT_S = 1.0
+
+PAGE = 256  # of outputs held in memory to be checked
+SCRUB_OUTPUTS_PER_S = 2_000
+SCRUB_BYTES_PER_S = 50e6
+SCRUB_REST_S = 600.0  # before each pass
+
+
+class Outputs:
+    def __init__(self, folder: Path, limit_bytes: int, send: Callable[[Message], None]) -> None:
+        self.layout = Layout(folder)
+        self.limit_bytes = limit_bytes
+        self.used_bytes = 0
+        self._send = send
+        self._loop = asyncio.get_running_loop()
+        self._reserved_bytes = 0
+        self._full = self._disk_full = False
+        self._waiting: deque[tuple[Output, Done]] = deque()
+        self._waiting_bytes = 0
+        self._committing = False
+        self._broken: asyncio.Future[CarouselError] = self._loop.create_future()
+        # One thread writes, in order. Another reads, so that no listing holds up a receipt.
+        self._write_thread = ThreadPoolExecutor(1, "write")
+        self._read_thread = ThreadPoolExecutor(1, "read")
+        try:
+            self._writer = Shelf(self.layout)
+            self._writer.recover()
+            self._reader = Shelf(self.layout)
+            self.used_bytes = self._writer.used_bytes()
+        except sqlite3.DatabaseError as error:
+            raise self._failure(error) from None
+
+    async def close(self) -> None:
+        await self._loop.run_in_executor(self._read_thread, self._reader.close)
+        await self._loop.run_in_executor(self._write_thread, self._writer.close)
+        self._read_thread.shutdown()
+        self._write_thread.shutdown()
+
+    @property
+    def busy(self) -> bool:
+        return self._committing
+
+    def space(self) -> OutputSpace:
+        return OutputSpace(self.used_bytes, self.limit_bytes, self._full)
+
+    def offer(self, size: int) -> None:
+        """Raise unless there is room for an output of this size."""
+        if size + ROW_BYTES > self.limit_bytes:
+            raise TooLarge(
+                f"an output of {size} bytes exceeds a storage node's whole output area of "
+                f"{self.limit_bytes}: raise output_bytes in cluster.toml"
+            )
+        if self.used_bytes + self._reserved_bytes + size + ROW_BYTES > self.limit_bytes:
+            raise NoRoom(f"the output area of {self.limit_bytes} bytes has no room for {size} more")
+
+    def put(self, key: OutputKey, sha256: bytes, data: bytes, done: Done) -> None:
+        """Store a small output, with all the others that arrive during the previous fsync."""
+        if len(data) > SMALL_BYTES:
+            raise TooLarge(f"an output of more than {SMALL_BYTES} bytes must be streamed")
+        if hashlib.sha256(data).digest() != sha256:
+            raise _corrupt(key)
+        if self._waiting_bytes > MAX_WAITING_BYTES:
+            raise Unavailable("the storage node's disk is not keeping up")
+        self.offer(len(data))
+        self._reserved_bytes += len(data) + ROW_BYTES
+        self._waiting_bytes += len(data) + ROW_BYTES
+        output = Output(key.attempt, key.campaign, key.task, len(data), sha256, data)
+        self._waiting.append((output, done))
+        if not self._committing:
+            self._committing = True
+            self._loop.call_soon(self._commit)
+
+    async def receive(
+        self, key: OutputKey, size: int, sha256: bytes, chunks: AsyncIterable[bytes]
+    ) -> None:
+        """Store an output from a stream."""
+        if size <= SMALL_BYTES:
+            data = b"".join([chunk async for chunk in streams.at_most(chunks, size)])
+            stored: asyncio.Future[CarouselError | None] = self._loop.create_future()
+            self.put(key, sha256, data, stored.set_result)
+            if refusal := await asyncio.shield(stored):
+                raise refusal
+            return
+        self.offer(size)
+        self._reserved_bytes += size + ROW_BYTES
+        draft = self.layout.pending / f"{key.attempt}.{uuid.uuid4().hex}"
+        digest = hashlib.sha256()
+        try:
+            with FileIO(draft, "x") as file:
+                sink = streams.writer(file)
+                got = await streams.consume(streams.at_most(chunks, size), digest.update, sink)
+            if got != size or digest.digest() != sha256:
+                raise _corrupt(key)
+            await streams.in_thread(lambda: files.sync(draft))
+            output = Output(key.attempt, key.campaign, key.task, size, sha256, None)
+            await streams.finish(self.write(lambda shelf: shelf.add_large(output, draft)))
+        except OSError as error:
+            raise disk.failure(error) from None
+        finally:
+            draft.unlink(missing_ok=True)
+            self._reserved_bytes -= size + ROW_BYTES
+
+    async def get_many(self, keys: Sequence[OutputKey]) -> list[Output | CarouselError]:
+        """A small output is checked here; a large one only has to be there."""
+
+        def look(shelf: Shelf) -> tuple[dict[OutputKey, Output], list[Output]]:
+            rows = shelf.get_many([key.attempt for key in keys])
+            return {row.key: row for row in rows}, [r for r in rows if not self.layout.is_there(r)]
+
+        try:
+            found, suspects = await self.read(look)
+            bad = {output.key for output in await self.check(suspects)}
+        except CarouselError as error:
+            return [error] * len(keys)
+        return [_corrupt(key) if key in bad else found.get(key) or _absent(key) for key in keys]
+
+    async def get(self, key: OutputKey) -> Output:
+        (found,) = await self.get_many([key])
+        if isinstance(found, CarouselError):
+            raise found
+        return found
+
+    async def missing(self, attempts: Sequence[int], deep: bool) -> list[int]:
+        """A deep look comes after all earlier writes, so it never vouches for a doomed copy."""
+        if not deep:
+            return await self.read(lambda shelf: shelf.missing(attempts))
+        good = set()
+        for start in range(0, len(attempts), PAGE):
+            page = await self.write(partial(Shelf.get_many, attempts=attempts[start:][:PAGE]))
+            good |= {row.attempt for row in page} - {row.attempt for row in await self.check(page)}
+        return [attempt for attempt in attempts if attempt not in good]
+
+    async def verify(self, key: OutputKey) -> Output:
+        """Read an output through, after all earlier writes. A bad one is removed and reported."""
+        output = await self.write(lambda shelf: shelf.get(key.attempt))
+        if output is None or output.key != key:
+            raise _absent(key)
+        if not await self._is_good(output) and await self._discard(output):
+            raise _corrupt(key)
+        return output
+
+    def collect(self, keys: Sequence[OutputKey]) -> asyncio.Future[None]:
+        return self.write(lambda shelf: shelf.collect(keys))
+
+    async def read(self, work: Callable[[Shelf], T]) -> T:
+        try:
+            return await self._loop.run_in_executor(self._read_thread, work, self._reader)
+        except (sqlite3.DatabaseError, OSError) as error:
+            raise self._failure(error) from None
+
+    def write(self, work: Callable[[Shelf], T]) -> asyncio.Future[T]:
+        """Takes its turn from this call, not from when it is awaited."""
+        outcome: asyncio.Future[T] = self._loop.create_future()
+
+        def ended(future: asyncio.Future[tuple[T, int]]) -> None:
+            error = future.exception()
+            if error is None:
+                self.used_bytes = future.result()[1]
+                self._judge_space()
+            elif isinstance(error, sqlite3.DatabaseError | OSError):
+                error = self._failure(error)
+            if outcome.cancelled():
+                return
+            if error:
+                outcome.set_exception(error)
+            else:
+                outcome.set_result(future.result()[0])
+
+        self._loop.run_in_executor(
+            self._write_thread, lambda: (work(self._writer), self._writer.used_bytes())
+        ).add_done_callback(ended)
+        return outcome
+
+    async def watch(self) -> None:
+        """Keep the leader told of the space. Raises if the database turns out to be damaged."""
+        told = None
+        while not self._broken.done():
+            self._disk_full = shutil.disk_usage(self.layout.folder).free < LEAST_FREE_DISK_BYTES
+            self._judge_space()
+            if told != self.space():
+                told = self.space()
+                self._send(told)
+            await asyncio.wait([self._broken], timeout=REPORT_S)
+        raise self._broken.result()
+
+    async def scrub_for_ever(self) -> None:
+        while True:
+            try:
+                if await self.read(Shelf.scrubbed) < 0:
+                    await asyncio.sleep(SCRUB_REST_S)
+                await self.scrub()
+            except CarouselError as error:
+                log.warning("the scrub stopped, and will go on later: %s", error)
+                await asyncio.sleep(SCRUB_REST_S)
+
+    async def scrub(self) -> None:
+        """One slow pass over every output. A restart goes on from where the last one got."""
+        after = await self.read(Shelf.scrubbed)
+        saved_at = time.monotonic()
+        while page := await self.read(partial(Shelf.page, after_attempt=after, limit=PAGE)):
+            await self.check(page, SCRUB_BYTES_PER_S)
+            await asyncio.sleep(len(page) / SCRUB_OUTPUTS_PER_S)
+            after = page[-1].attempt
+            if time.monotonic() > saved_at + SCRUB_REST_S / 10:
+                await self.write(partial(Shelf.set_scrubbed, attempt=after))
+                saved_at = time.monotonic()
+        await self.write(lambda shelf: shelf.set_scrubbed(-1))
+
+    async def check(self, outputs: Sequence[Output], bytes_per_s: float = 0) -> list[Output]:
+        """Read these through, and return the bad ones, which are removed and reported."""
+        bad = []
+        for output in outputs:
+            if not await self._is_good(output) and await self._discard(output):
+                bad.append(output)
+            if bytes_per_s and output.data is None:
+                await asyncio.sleep(output.size / bytes_per_s)
+        return bad
+
+    async def _is_good(self, output: Output) -> bool:
+        if output.data is not None:
+            return self.layout.is_good(output)
+        try:
+            return await asyncio.to_thread(self.layout.is_good, output)
+        except OSError as error:
+            raise disk.failure(error) from None
+
+    async def _discard(self, suspect: Output) -> bool:
+        """Look again where no write can interfere: it may have been collected or stored anew."""
+
+        def discard(shelf: Shelf) -> tuple[bool, bool]:
+            output = shelf.get(suspect.attempt)
+            if output is None or self.layout.is_good(output):
+                return output is None, False
+            shelf.remove([output.attempt])
+            return True, True
+
+        gone, removed = await self.write(discard)
+        if removed:
+            log.error("the output of attempt %d was corrupt, and is removed", suspect.attempt)
+            self._send(OutputsLost([suspect.key]))
+        return gone
+
+    def _commit(self) -> None:
+        batch = [
+            self._waiting.popleft() for _ in range(min(len(self._waiting), ROWS_PER_STATEMENT))
+        ]
+        outputs = [output for output, _ in batch]
+
+        def ended(future: asyncio.Future[list[Conflict | None]]) -> None:
+            size_bytes = sum(output.size for output in outputs) + ROW_BYTES * len(outputs)
+            self._reserved_bytes -= size_bytes
+            self._waiting_bytes -= size_bytes
+            self._committing = bool(self._waiting)
+            if self._committing:
+                self._commit()
+            verdicts: Sequence[CarouselError | None]
+            try:
+                verdicts = future.result()
+            except CarouselError as error:
+                verdicts = [error] * len(batch)
+            for (_, done), verdict in zip(batch, verdicts, strict=True):
+                done(verdict)
+
+        self.write(lambda shelf: shelf.add_small(outputs)).add_done_callback(ended)
+
+    def _judge_space(self) -> None:
+        fraction = FREE_AGAIN_FRACTION if self._full else FULL_FRACTION
+        full = self._disk_full or self.used_bytes >= fraction * self.limit_bytes
+        if full != self._full:
+            self._full = full
+            self._send(self.space())
+
+    def _failure(self, error: sqlite3.DatabaseError | OSError) -> CarouselError:
+        if isinstance(error, OSError):
+            return disk.failure(error)
+        code = getattr(error, "sqlite_errorcode", 0) & 0xFF
+        if code == sqlite3.SQLITE_FULL:
+            return NoRoom("the storage node's disk is full")
+        if code not in (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB):
+            return Unavailable(f"{self.layout.database}: {error}")
+        damage = Unavailable(
+            f"{self.layout.database} is damaged ({error}): move {self.layout.folder} aside and "
+            "start the node again, and its outputs will be copied back from the other nodes"
+        )
+        if not self._broken.done():
+            self._broken.set_result(damage)
+        return damage
+
+
+def _absent(key: OutputKey) -> NotFound:
+    return NotFound(f"this node has no output of attempt {key.attempt}")
+
+
+def _corrupt(key: OutputKey) -> Corrupt:
+    return Corrupt(f"the output of attempt {key.attempt} fails its checksum")
