@@ -9,8 +9,7 @@ import msgspec
 from aiohttp import web
 
 from carousel.config import Role, Site
-from carousel.consensus.backup import BACKUP_PATH
-from carousel.consensus.interface import Log
+from carousel.consensus.interface import BACKUP_PATH, Log
 from carousel.coordinator import changes, inquiries, tables
 from carousel.coordinator.desk import Desk
 from carousel.coordinator.watch import Watch
@@ -22,6 +21,7 @@ from carousel.protocol.commands import AnyCommand
 from carousel.protocol.status import CoordinatorStatus
 
 OPERATORS: tuple[Role, ...] = ("operator",)
+NODES: tuple[Role, ...] = ("node",)
 READERS: tuple[Role, ...] = ("operator", "viewer")
 OPERATOR_REQUESTS_PER_S = 200
 PARQUET = {"Content-Type": "application/vnd.apache.parquet"}
@@ -46,9 +46,9 @@ def roles_for(request: web.Request) -> Collection[Role]:
     if path == BACKUP_PATH or path.startswith("/v1/uploads"):
         return OPERATORS
     if path.startswith("/v1/consensus/"):
-        return ("node",)
+        return NODES
     if path in ("/v1/member", "/v1/history"):
-        return (*READERS, "node")
+        return READERS + NODES
     if request.method not in ("GET", "HEAD"):
         return OPERATORS
     return READERS if path.startswith(("/v1/", "/metrics")) else http.PUBLIC

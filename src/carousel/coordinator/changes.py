@@ -103,7 +103,7 @@ async def _redo(desk: Desk, redo: Redo) -> Outcome:
 
 
 async def _redone_before(desk: Desk, redo: Redo, parent: int) -> Outcome:
-    """The outputs of that revision are superseded by now, so the link is all there is to compare."""
+    """That revision's outputs are superseded by now, so only the link can be compared."""
     known = desk.catalog.campaign(redo.name)
     if known.facts.declared.parent != parent or redo.command not in (None, known.spec.command):
         raise Conflict(f"a campaign named {redo.name!r} exists with other content: use a new name")

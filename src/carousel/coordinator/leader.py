@@ -1,6 +1,6 @@
 """One term as the leader: the core, between the links and the log.
 
-The core runs ahead of the log. Whatever depends on a record waits here until that record is durable.
+The core runs ahead of the log. Whatever depends on a record waits here until it is durable.
 """
 
 import asyncio
@@ -10,7 +10,7 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 from functools import partial
-from typing import Any, TypeVarTuple
+from typing import Any, TypeVar, TypeVarTuple
 
 from carousel.config import Site
 from carousel.consensus.interface import Lost, Term
@@ -31,6 +31,7 @@ from carousel.protocol.storage import Delete
 from carousel.protocol.tape import Recall
 from carousel.protocol.worker import Assign
 
+T = TypeVar("T")
 Arguments = TypeVarTuple("Arguments")
 
 JOB_THREADS = 2
@@ -67,8 +68,8 @@ class Leader:
         self.hub = Hub(
             site,
             term.epoch,
-            partial(self.feed, self.engine.receive),
-            partial(self.feed, self.engine.gone),
+            lambda peer, messages: self.feed(self.engine.receive, peer, messages),
+            lambda peer: self.feed(self.engine.gone, peer),
         )
         self._checkpoints = Checkpoints(replica, term, offload, self._seal)
         self._threads = ThreadPoolExecutor(JOB_THREADS, "core-job")
@@ -127,7 +128,7 @@ class Leader:
         self._append_due.set()
         await self._unless_ended(done)
 
-    async def _unless_ended(self, future: asyncio.Future[Any]) -> Any:
+    async def _unless_ended(self, future: asyncio.Future[T]) -> T:
         await asyncio.wait([future, self.ended], return_when=asyncio.FIRST_COMPLETED)
         if not future.done():
             raise Unavailable("the leader changed before it could answer; it is safe to ask again")
@@ -184,7 +185,7 @@ class Leader:
         for record in ready.records:
             waiting.numbers_files |= isinstance(record, r.FilesAdded)
         waiting.batch.records.extend(ready.records)  # type: ignore[arg-type]
-        # Even an answer that changed nothing takes an append, since a deposed leader's may be stale.
+        # Even an answer that changed nothing takes an append: a deposed leader's may be stale.
         waiting.then.extend(partial(self._reply, *reply) for reply in ready.replies)
         if waiting.numbers_files or in_flight.numbers_files:
             (waiting if waiting.numbers_files else in_flight).sends.extend(ready.eager)

@@ -11,6 +11,7 @@ from typing import Any, TypeVar
 
 import aiohttp
 
+from carousel import files
 from carousel.config import Site
 from carousel.consensus.interface import Lost, Term
 from carousel.consensus.open import open_log
@@ -93,6 +94,11 @@ async def _beside(main: Coroutine[Any, Any, T], *chores: Coroutine[Any, Any, Non
 async def run(site: Site, name: str, data: Path) -> None:
     sys.setswitchinterval(SWITCH_INTERVAL_S)
     gc.set_threshold(*GC_THRESHOLDS)
+    with files.locked(data):
+        await _serve(site, name, data)
+
+
+async def _serve(site: Site, name: str, data: Path) -> None:
     async with http.session(site, "node") as session:
         coordinator = Coordinator(site, name, data, session)
         app = http.application(site, api.roles_for)

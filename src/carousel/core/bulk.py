@@ -1,4 +1,4 @@
-"""Inventories and task lists as columns. Building these is slow and pure, so it runs off the loop."""
+"""Inventories and task lists as columns. Building these is slow and pure: do it off the loop."""
 
 from bisect import bisect_right
 from typing import Any

@@ -18,7 +18,7 @@ from carousel.core.campaign import (
     FailureGroup,
 )
 from carousel.core.files import Files
-from carousel.core.records import Phase, TaskFlag, TaskState
+from carousel.core.records import TaskFlag, TaskState
 from carousel.errors import NotFound
 
 MAX_FAILURE_GROUPS = 100  # of each kind, for each campaign; the rest go under OTHERS

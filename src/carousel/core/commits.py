@@ -40,7 +40,7 @@ class Judge:
             self._offers.append((peer, self._hosts[peer], report.results))
 
     def judge(self) -> list[Result]:
-        """Commit the winners and answer every offer. Return those that are over without a commit."""
+        """Commit the winners and answer every offer. Return those that end with no commit."""
         if not self._offers:
             return []
         context, campaigns = self._context, self._context.catalog.campaigns

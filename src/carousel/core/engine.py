@@ -23,7 +23,7 @@ S = TypeVar("S", bound=Scheduling)
 
 
 class Engine(Generic[S]):
-    """A `request` is the caller's number for an operator's call, which gets one reply in a Ready."""
+    """A `request` is the caller's number for an operator's call, and gets one reply in a Ready."""
 
     def __init__(
         self,

@@ -16,7 +16,7 @@ Peer = int  # one connection; a node that reconnects is a new peer, and opens wi
 class Settings:
     cap_bytes: int
     pools: tuple[str, ...]
-    # The most that each configured node will stage, so that the first to arrive gets only its share.
+    # The most that each configured node will stage, so that the first to come gets only its share.
     storage_nodes: Mapping[str, int]
     worker_grace_s: float
     storage_grace_s: float

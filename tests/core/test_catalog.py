@@ -1,0 +1,92 @@
+"""Claims always equal what the tasks' states imply, in the catalog and in its snapshots."""
+
+import numpy as np
+import pytest
+
+from carousel.core import bulk, snapshot
+from carousel.core import records as r
+from carousel.core.catalog import Catalog
+from carousel.protocol.commands import CampaignSpec
+from carousel.protocol.worker import Receipt, Result
+from tests.core.harness import inventory, task_table
+
+FILES = 40
+
+
+class History:
+    """Random records that the engine could have made."""
+
+    def __init__(self, seed: int):
+        self.rng = np.random.default_rng(seed)
+        self.catalog, self.tables, self.step = Catalog(), {}, 0
+        self.apply(r.FilesAdded(0, "a"), inventory(FILES // 2))
+        self.apply(r.FilesAdded(0, "b"), inventory(FILES // 2, FILES // 2))
+        for name in ("s1", "s2"):
+            self.apply(r.NodeJoined(0, name, 1, "", 1))
+
+    def apply(self, record, table=None):
+        if table is not None:
+            self.tables[record.blob] = table
+            self.catalog.attach(record.blob, bulk.prepare(table))
+        return self.catalog.apply(record)
+
+    def advance(self):
+        rng, campaigns = self.rng, self.catalog.campaigns
+        self.step = at = self.step + 1
+        if not campaigns or rng.random() < 0.03:
+            inputs = [rng.permutation(FILES)[: rng.integers(1, 4)].tolist() for _ in range(30)]
+            spec = CampaignSpec(name=f"c{at}", command=["true"])
+            return self.apply(r.Declared(at, spec, spec.name), task_table(inputs))
+        campaign = campaigns[rng.integers(len(campaigns))]
+        if campaign.active and not campaign.facts.settled:
+            return self.apply(r.Settled(at, campaign.id))
+        if rng.random() < 0.2:
+            phase = r.Phase(rng.choice([0, 1, 1, 1, 2, 3]))
+            return self.apply(r.PhaseChanged(at, campaign.id, phase, at))
+        if campaign.may_run and rng.random() < 0.6:
+            receipts = [Receipt("s1", 1), Receipt("s2", 1)]
+            tasks = rng.permutation(np.flatnonzero(campaign.state <= 2))[:3].tolist()
+            results = [Result(at, campaign.id, t, 1, 1, 1, bytes(32), [], receipts) for t in tasks]
+            return self.apply(r.Committed(at, results, ["host"] * len(results)))
+        tasks = rng.permutation(np.flatnonzero(campaign.state < r.TaskState.COMMITTED))[:5]
+        state = r.TaskState(rng.integers(r.TaskState.COMMITTED))
+        return self.apply(r.TasksChanged(at, campaign.id, r.pack(tasks), state, at, ""))
+
+
+def claims_by_hand(catalog: Catalog) -> list[int]:
+    claims = [0] * FILES
+    for campaign in catalog.campaigns:
+        for task in range(campaign.tasks.count):
+            if campaign.active and campaign.state[task] <= r.TaskState.UNREADABLE:
+                for file in campaign.inputs(task):
+                    claims[file] += 1
+    return claims
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_claims_follow_from_task_states(seed):
+    history = History(seed)
+    for _ in range(150):
+        before = history.catalog.files.claims.copy()
+        unclaimed = history.advance()
+        after = history.catalog.files.claims
+        assert after.tolist() == claims_by_hand(history.catalog)
+        assert sorted(unclaimed) == np.flatnonzero((before > 0) & (after == 0)).tolist()
+    for campaign in history.catalog.campaigns:
+        assert campaign.facts.counts == np.bincount(campaign.state, minlength=7).tolist()
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_pages_of_successive_snapshots_restore_the_catalog(seed):
+    history, pages = History(seed), {}
+    for _ in range(10):
+        for _ in range(15):
+            history.advance()
+        facts, changed = snapshot.take(history.catalog, whole=False)
+        pages |= changed
+    copy = snapshot.restore(facts, pages.items(), lambda blob: bulk.prepare(history.tables[blob]))
+    assert snapshot.take(copy, whole=True)[1] == snapshot.take(history.catalog, whole=True)[1]
+    assert copy.site == history.catalog.site
+    assert [c.facts for c in copy.campaigns] == [c.facts for c in history.catalog.campaigns]
+    assert copy.files.claims.tolist() == claims_by_hand(history.catalog)
+    assert copy.files.names[FILES - 1] == f"/raw/{FILES - 1}"

@@ -1,0 +1,94 @@
+"""Promise 3 across nodes, and the barrier behind promise 1."""
+
+from carousel.errors import Conflict
+from carousel.protocol.commands import ChangeCampaign, ChangeNode, ChangeTasks
+from carousel.protocol.storage import BarrierPassed, StorageHello
+from tests.core.harness import GRACE_S, Harness
+
+
+def shares(core: Harness) -> list[int]:
+    return [node.share_bytes for node in core.catalog.site.nodes]
+
+
+def test_a_new_node_gets_only_what_the_others_have_confirmed_giving_up():
+    core = Harness()
+    core.on_disk["s1"], core.deaf = 280, {"s2"}
+    core.join("s4")
+    assert shares(core) == [280, 300, 225, 95]
+    core.on_disk["s1"], core.deaf = 0, set()
+    core.join("s2")
+    core.wait(GRACE_S)
+    assert shares(core) == [225] * 4
+    assert [node.usable_bytes for node in core.context.nodes] == [225] * 4
+
+
+def test_a_written_off_node_keeps_its_share_until_its_disk_is_declared_destroyed():
+    core = Harness()
+    assert isinstance(core.command(ChangeNode(node="s3", verb="destroyed")), Conflict)
+    core.leave("s3")
+    core.wait(GRACE_S)
+    assert core.catalog.site.nodes[2].standing == "written_off"
+    assert shares(core) == [300, 300, 300]
+    core.command(ChangeNode(node="s3", verb="destroyed"))
+    assert shares(core) == [450, 450, 0]
+
+
+def test_a_node_that_returns_within_its_grace_is_not_written_off():
+    core = Harness()
+    core.leave("s3")
+    core.wait(GRACE_S - 1)
+    core.join("s3")
+    core.leave("s3")
+    core.wait(GRACE_S - 1)
+    assert core.catalog.site.nodes[2].standing == "good"
+
+
+def test_a_hello_overtaken_by_a_newer_connection_is_ignored():
+    core = Harness()
+    core.peers += 1
+    late = core.peers
+    core.join("s1", incarnation=2)
+    core.engine.receive(0, late, [StorageHello("s1", "url/s1", 1, 600, 0, [], [], 0, 100)])
+    assert core.engine.step(0).drops == [late]
+    assert core.catalog.site.nodes[0].incarnation == 2
+
+
+def test_a_submission_claims_at_once_but_is_answered_only_after_every_barrier():
+    core = Harness()
+    core.deaf = {"s2"}
+    assert core.submit("reco", [[0]]) is None
+    campaign, request = core.catalog.campaigns[0], core.requests
+    assert core.catalog.files.claims[0] == 1
+    assert not campaign.may_run
+    core.deaf = set()
+    core.join("s2")
+    assert core.replies[request].changed
+    assert campaign.may_run
+
+
+def test_a_retry_waits_for_an_absent_node_until_it_is_written_off():
+    core = Harness()
+    core.submit("reco", [[0]])
+    core.command(ChangeTasks(campaign="reco", verb="defer"), [0])
+    core.leave("s3")
+    assert core.command(ChangeTasks(campaign="reco", verb="retry")) is None
+    core.wait(GRACE_S)
+    assert core.replies[core.requests].tasks == 1
+
+
+def test_a_barrier_from_before_a_suspension_does_not_settle_the_return():
+    core = Harness()
+    core.deaf = {"s2"}
+    core.submit("reco", [[0]])
+    first_barrier = [message for peer, message in core.sent if peer == core.peer["s2"]][-1]
+    core.command(ChangeCampaign(campaign="reco", verb="suspend"))
+    core.command(ChangeCampaign(campaign="reco", verb="resume"))
+    core.say("s2", BarrierPassed(first_barrier.token, 0))
+    assert not core.catalog.campaigns[0].may_run
+
+
+def test_the_last_two_nodes_cannot_be_drained():
+    core = Harness()
+    assert core.command(ChangeNode(node="s1", verb="drain")).changed
+    assert isinstance(core.command(ChangeNode(node="s2", verb="drain")), Conflict)
+    assert shares(core) == [0, 450, 450]
