@@ -1,0 +1,168 @@
+"""Lays a folder of files out on new cartridges, and writes their inventory."""
+
+import csv
+import itertools
+import os
+import tempfile
+import zlib
+from collections.abc import Iterator
+from pathlib import Path
+from typing import NamedTuple
+from urllib.parse import quote
+
+import msgspec
+
+from carousel import files
+from carousel.config import LibraryConfig
+from carousel.errors import BadInput, Conflict
+from carousel.storage import streams
+from carousel.tape import cartridge
+
+FULL_CARTRIDGE_BYTES = 6_666_666_666_667
+MAX_FILES_PER_CARTRIDGE = 50_000  # an index is read in one go, between two reads of other drives
+CARTRIDGES_PER_DRIVE = 4  # so that a small folder still exercises every drive
+COLUMNS = ["file", "cartridge", "position", "size", "dataset", "adler32"]
+
+
+class Ingested(msgspec.Struct):
+    inventory: str
+    dataset: str
+    files: int
+    bytes: int
+    cartridges: list[str]
+    skipped: list[str]  # neither files nor folders, or links to folders
+
+
+class _Source(NamedTuple):
+    name: str
+    path: Path
+    size_bytes: int
+
+
+def ingest(
+    folder: Path,
+    cluster_folder: Path,
+    library: LibraryConfig,
+    inventory: Path | None = None,
+    dataset: str | None = None,
+    cartridge_bytes: int | None = None,
+) -> Ingested:
+    """Files are named `/DATASET/path/in/folder`. On an error, nothing is left behind."""
+    shelf = cartridge.Shelf(cluster_folder / library.path)
+    dataset = (folder.resolve().name if dataset is None else dataset).strip("/")
+    if not dataset:
+        raise BadInput("the dataset needs a name: pass --dataset")
+    inventory = inventory or cluster_folder / f"{quote(dataset, safe='')}.csv"
+    try:
+        own = {cluster_folder.resolve(), shelf.folder.resolve()}
+        sources, skipped = _survey(folder.resolve(), dataset, own)
+        _refuse_known(shelf, sources)
+        if inventory.exists():
+            raise Conflict(f"{inventory} exists already: name another with --inventory")
+        total_bytes = sum(source.size_bytes for source in sources)
+        spread_bytes = -(-total_bytes // (CARTRIDGES_PER_DRIVE * library.drives))
+        limit_bytes = min(FULL_CARTRIDGE_BYTES // library.size_scale, spread_bytes)
+        loads = list(_pack(sources, cartridge_bytes or limit_bytes))
+        labels = _lay_out(shelf, loads, library.size_scale, dataset, inventory)
+    except OSError as error:
+        raise BadInput(f"{error.filename or shelf.folder}: {error.strerror}") from None
+    return Ingested(str(inventory), dataset, len(sources), total_bytes, labels, skipped)
+
+
+def _survey(folder: Path, dataset: str, own: set[Path]) -> tuple[list[_Source], list[str]]:
+    """The files in order of name. The cluster's own folder, with its secrets, is left out."""
+    sources, skipped, pending = [], [], [folder]
+    while pending:
+        for path in pending.pop().iterdir():
+            if path.is_file():
+                name = f"/{dataset}/{path.relative_to(folder).as_posix()}"
+                if not name.isprintable():
+                    raise BadInput(f"{str(path)!r}: the name is not printable text; rename it")
+                sources.append(_Source(name, path, path.stat().st_size))
+            elif path.is_dir() and not path.is_symlink() and path not in own:
+                pending.append(path)
+            else:
+                skipped.append(str(path))
+    if not sources or folder in own:
+        raise BadInput(f"{folder} has no files to ingest")
+    return sorted(sources), sorted(skipped)
+
+
+def _refuse_known(shelf: cartridge.Shelf, sources: list[_Source]) -> None:
+    offered = {source.name for source in sources}
+    for label, names in shelf.names():
+        if known := offered.intersection(names):
+            raise Conflict(
+                f"{min(known)!r} is on cartridge {label} already, and tape is never rewritten: "
+                "use --dataset to ingest the folder under another name"
+            )
+
+
+def _pack(sources: list[_Source], limit_bytes: int) -> Iterator[list[_Source]]:
+    load: list[_Source] = []
+    load_bytes = 0
+    for source in sources:
+        full = load_bytes + source.size_bytes > limit_bytes or len(load) >= MAX_FILES_PER_CARTRIDGE
+        if load and full:
+            yield load
+            load, load_bytes = [], 0
+        load.append(source)
+        load_bytes += source.size_bytes
+    yield load
+
+
+def _lay_out(
+    shelf: cartridge.Shelf, loads: list[list[_Source]], scale: int, dataset: str, inventory: Path
+) -> list[str]:
+    taken = set(shelf.labels())
+    free = (label for n in itertools.count(1) if (label := f"TC{n:04d}") not in taken)
+    labels = list(itertools.islice(free, len(loads)))
+    shelf.folder.mkdir(parents=True, exist_ok=True)
+    with (
+        tempfile.TemporaryDirectory(prefix=".ingest-", dir=shelf.folder) as scratch,
+        tempfile.NamedTemporaryFile("w", encoding="utf-8", newline="", dir=inventory.parent) as out,
+    ):
+        drafts = cartridge.Shelf(Path(scratch))
+        table = csv.writer(out, lineterminator="\n")
+        table.writerow(COLUMNS)
+        for label, load in zip(labels, loads, strict=True):
+            index = cartridge.Index()
+            cartridge.write(drafts.path(label), index, _read(load, index, scale))
+            files.sync(drafts.path(label))
+            for source, at, adler32 in zip(load, index.positions, index.adler32s, strict=True):
+                size = source.size_bytes
+                table.writerow([source.name, label, at // scale, size, dataset, f"{adler32:08x}"])
+        out.flush()
+        os.fchmod(out.fileno(), 0o644)
+        os.fsync(out.fileno())
+        _publish([(Path(out.name), inventory), *((drafts.path(n), shelf.path(n)) for n in labels)])
+    files.sync(shelf.folder)
+    return labels
+
+
+def _publish(drafts: list[tuple[Path, Path]]) -> None:
+    """All or none. A link, unlike a rename, never replaces what another ingest has just made."""
+    for done, (draft, path) in enumerate(drafts):
+        try:
+            os.link(draft, path)
+        except OSError:
+            for _, published in drafts[:done]:
+                published.unlink()
+            raise
+
+
+def _read(load: list[_Source], index: cartridge.Index, scale: int) -> Iterator[bytes]:
+    position = 0
+    for source in load:
+        adler32, length = zlib.adler32(b""), 0
+        for piece in streams.pieces_of(source.path):
+            adler32, length = zlib.adler32(piece, adler32), length + len(piece)
+            yield piece
+        if length != source.size_bytes:
+            raise BadInput(f"{source.path} changed while it was being read")
+        index.names.append(source.name)
+        index.positions.append(position)
+        index.sizes.append(length * scale)
+        index.lengths.append(length)
+        index.adler32s.append(adler32)
+        position += length * scale

@@ -1,0 +1,136 @@
+"""Turns the tape service's event logs into the `mounts` and `reads` of a trace.
+
+Rows of the library, in full-scale seconds since the `origin` of their own log:
+
+    origin       wall time, time scale
+    mount        drive, cartridge, start
+    unmount      drive, end
+    began        drive, copy, file, start           only for a file that streams
+    read         drive, copy, file, start, end, aborted
+    undelivered  copy
+
+A row is written before any byte that it accounts for is sent. Behind the REST API the library
+knows no copies or file ids, so its `read` has a serial number and a path. The gateway then adds
+
+    copying      wall time, copy, file, path        the site has begun to send it
+"""
+
+from pathlib import Path
+from typing import Any
+
+import polars as pl
+
+from carousel import eventlog
+
+LIBRARY_LOG, SITE_LOG, GATEWAY_LOG = "tape-library", "tape-site", "tape-gateway"
+CLOCK_SLACK_WALL_S = 0.001
+
+_Schema = dict[str, type[pl.DataType]]
+_SPAN: _Schema = {"start_s": pl.Float64, "end_s": pl.Float64, "aborted": pl.Boolean}
+_MOUNTS: _Schema = {"drive": pl.Int64, "cartridge": pl.String, **_SPAN}
+_READS: _Schema = {"drive": pl.Int64, "copy": pl.Int64, "file": pl.Int64, **_SPAN}
+_COPYING: _Schema = {"wall_s": pl.Float64, "copy": pl.Int64, "file": pl.Int64, "path": pl.String}
+
+
+def tables(folder: Path, origin_wall_s: float) -> tuple[pl.DataFrame, pl.DataFrame]:
+    """Mounts and reads, in scenario seconds since `origin_wall_s`."""
+    if eventlog.files(folder, SITE_LOG):
+        mounts, reads = site_tables(folder, origin_wall_s)
+        return mounts, reads.drop_nulls("copy")
+    return _runs(folder, LIBRARY_LOG, _READS, origin_wall_s)[:2]
+
+
+def site_tables(folder: Path, origin_wall_s: float) -> tuple[pl.DataFrame, pl.DataFrame]:
+    """Each of the site's reads gets the first copy made from it, or none."""
+    mounts, reads, time_scale = _runs(folder, SITE_LOG, _READS | {"file": pl.String}, origin_wall_s)
+    reads = reads.drop("delivered").rename({"copy": "serial", "file": "path"})
+    rows = list(eventlog.read(folder, GATEWAY_LOG))
+    copying = _frame([row[1:] for row in rows if row[0] == "copying"], _COPYING)
+    undelivered = [row[1] for row in rows if row[0] == "undelivered"]
+    at_s = (pl.col("wall_s") + CLOCK_SLACK_WALL_S - origin_wall_s) * time_scale
+    copies = (
+        copying.with_columns(at_s=at_s, delivered=~pl.col("copy").is_in(undelivered))
+        .sort("at_s")
+        .join_asof(
+            reads.filter(~pl.col("aborted")).sort("end_s"),
+            left_on="at_s",
+            right_on="end_s",
+            by="path",
+            check_sortedness=False,
+        )
+        .sort("delivered", descending=True, maintain_order=True)
+        .unique("serial", keep="first")
+        .select("serial", "copy", "file", "delivered")
+    )
+    return mounts, reads.join(copies, on="serial", how="left").select(*_READS, "delivered")
+
+
+def _runs(
+    folder: Path, name: str, schema: _Schema, origin_wall_s: float
+) -> tuple[pl.DataFrame, pl.DataFrame, float]:
+    """Join the logs of every start. What one left open, or unmounting, ends at the next start."""
+    mounts, reads = [_frame([], _MOUNTS)], [_frame([], schema).with_columns(delivered=True)]
+    time_scale = 1.0
+    for path in eventlog.files(folder, name):
+        run = _Run(path, schema)
+        if run.origin is None:
+            continue
+        wall_s, time_scale = run.origin
+        offset_s = (wall_s - origin_wall_s) * time_scale
+        mounts[-1] = mounts[-1].with_columns(
+            end_s=pl.min_horizontal("end_s", offset_s),
+            aborted=pl.col("aborted") | (pl.col("end_s") > offset_s),
+        )
+        shifted = pl.col("start_s", "end_s") + offset_s
+        mounts.append(run.mounts().with_columns(shifted))
+        reads.append(run.reads().with_columns(shifted))
+    return pl.concat(mounts), pl.concat(reads), time_scale
+
+
+def _frame(rows: list[list[Any]], schema: _Schema) -> pl.DataFrame:
+    return pl.DataFrame(rows, schema=schema, orient="row")
+
+
+class _Run:
+    """The log of one start of the process."""
+
+    def __init__(self, path: Path, schema: _Schema) -> None:
+        self.origin: list[float] | None = None
+        self._schema = schema
+        self._mounts: list[list[Any]] = []
+        self._mounted: dict[int, list[Any]] = {}
+        self._begun: dict[int, list[Any]] = {}
+        self._undelivered: list[int] = []
+        self._reads: list[pl.DataFrame] = []
+        for batch in eventlog.batches(path):
+            self._take(batch)
+
+    def mounts(self) -> pl.DataFrame:
+        return _frame(self._mounts, _MOUNTS)
+
+    def reads(self) -> pl.DataFrame:
+        cut = _frame([[*row, row[-1], True] for row in self._begun.values()], self._schema)
+        failed = pl.col("aborted") | pl.col("copy").is_in(self._undelivered)
+        return pl.concat([*self._reads, cut]).with_columns(delivered=~failed)
+
+    def _take(self, batch: list[list[Any]]) -> None:
+        """An open mount counts as aborted, and as lasting until the last thing that it did."""
+        reads = []
+        for kind, *row in batch:
+            if kind == "read":
+                reads.append(row)
+                self._begun.pop(row[1], None)
+                self._mounted[row[0]][3] = row[4]
+            elif kind == "began":
+                self._begun[row[1]] = row
+                self._mounted[row[0]][3] = row[3]
+            elif kind == "mount":
+                self._mounted[row[0]] = [*row, row[2], True]
+                self._mounts.append(self._mounted[row[0]])
+            elif kind == "unmount":
+                self._mounted.pop(row[0])[3:] = row[1], False
+            elif kind == "undelivered":
+                self._undelivered += row
+            elif kind == "origin":
+                self.origin = row
+        self._reads.append(_frame(reads, self._schema))

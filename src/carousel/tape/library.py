@@ -1,0 +1,212 @@
+"""The simulated library as the leader's tape service. It has no call that writes to a cartridge."""
+
+import asyncio
+import contextlib
+from collections.abc import AsyncIterator, Iterable
+from pathlib import Path
+
+import msgspec
+
+from carousel.config import LibraryConfig
+from carousel.errors import Corrupt
+from carousel.eventlog import EventLog
+from carousel.protocol.base import NO_CHECKSUM
+from carousel.protocol.tape import Drive, Read, ReadFailure, Recall, TapeHello, TapeReport, Visit
+from carousel.storage.client import SMALL_BYTES
+from carousel.tape.backend import Send
+from carousel.tape.cartridge import CHUNK_BYTES, Extent
+from carousel.tape.courier import Courier
+from carousel.tape.machine import Machine, chunks_of, damage, timing_of
+
+# A drive runs this far ahead of its receivers, and then waits for them.
+DRIVE_BUFFER_BYTES = 32 * CHUNK_BYTES
+DRIVE_BUFFER_FILES = 2_048
+STOP_GRACE_S = 3.0
+_NOWHERE = Extent("", 0, 0, 0, 0, NO_CHECKSUM)  # on a cartridge whose mount will fail
+
+
+class _Transfer(msgspec.Struct):
+    """A read, from its order until its node has answered."""
+
+    read: Read
+    visit: int
+    cartridge: str
+    extent: Extent
+    drive: int = -1
+    unsent_bytes: int = 0
+    task: asyncio.Task[None] | None = None
+    ended: asyncio.Event | None = None  # for a stream: its modelled end has come
+
+
+class _Backlog(msgspec.Struct):
+    files: int = 0
+    bytes: int = 0
+    held: bool = False
+
+    def is_full(self) -> bool:
+        return self.files > DRIVE_BUFFER_FILES or self.bytes > DRIVE_BUFFER_BYTES
+
+
+class Library(Machine):
+    """A small file leaves in one piece at its modelled end. A large one streams at the drive's
+    pace, all but its last chunk, which waits for that end and for the row in the log.
+    """
+
+    def __init__(
+        self,
+        config: LibraryConfig,
+        folder: Path,
+        events: EventLog,
+        courier: Courier,
+        send: Send,
+        tasks: asyncio.TaskGroup,
+    ) -> None:
+        super().__init__(config, folder, events)
+        self._courier, self._send, self._tasks = courier, send, tasks
+        self._transfers: dict[int, _Transfer] = {}
+        self._backlogs = [_Backlog() for _ in range(config.drives)]
+
+    def hello(self) -> TapeHello:
+        """Lists copies that have left their drive but not reached their node, too."""
+        self.settle()
+        visits = {v.visit: Visit(v.visit, v.cartridge, []) for v in self.drives.visits()}
+        ended = []
+        for transfer in self._transfers.values():
+            if transfer.visit not in visits:
+                visits[transfer.visit] = Visit(transfer.visit, transfer.cartridge, [])
+                ended.append(transfer.visit)
+            visits[transfer.visit].reads.append(transfer.read)
+        if ended:
+            self._send(TapeReport(ended=ended))
+        timing = timing_of(self.config, self.config.time_scale, self.config.size_scale)
+        return TapeHello(timing, self._scaled(self.drives.drives(self.now())), [*visits.values()])
+
+    def recall(self, order: Recall) -> None:
+        cartridge = self.load(order.cartridge)
+        now, found = self.now(), []
+        for read in order.reads:
+            extent = cartridge.find(read.path) if cartridge else _NOWHERE
+            if extent is None or (cartridge and extent.length != read.size):
+                detail = f"cartridge {order.cartridge} has no {read.path!r} of {read.size} bytes"
+                self.drives.fail(now, order.visit, ReadFailure(read.copy, "missing", detail))
+            elif read.copy not in self._transfers:
+                if read.adler32 == NO_CHECKSUM:
+                    read.adler32 = extent.adler32
+                self._transfers[read.copy] = _Transfer(read, order.visit, order.cartridge, extent)
+                found.append(self._transfers[read.copy])
+        # A last order whose files are all missing must still make a visit, which then ends.
+        last = order.last and bool(found or not order.reads)
+        linger_s = 0 if order.last else order.linger_s * self.config.time_scale
+        self.drives.recall(
+            now,
+            Recall(order.visit, order.cartridge, [t.read for t in found], last, linger_s),
+            [t.extent.position for t in found],
+            [t.extent.size for t in found],
+        )
+        self.settle()
+
+    def take_back(self, copies: Iterable[int]) -> None:
+        self.drives.take_back(self.now(), copies)
+        self.settle()
+
+    async def run(self) -> None:
+        await self.follow_conditions()
+
+    async def stop(self) -> None:
+        self.take_back(self._transfers)
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(STOP_GRACE_S):
+                while self._transfers:
+                    await asyncio.sleep(STOP_GRACE_S / 100)
+        now = self.now()
+        for copy, transfer in list(self._transfers.items()):
+            self.drives.fail(now, transfer.visit, ReadFailure(copy, "drive", "the library stopped"))
+        self.settle()
+        self.wind_down()
+
+    def read_began(self, drive: int, read: Read, start_s: float, end_s: float) -> bool:
+        if self._courier.is_down(read.node):
+            return False
+        transfer, backlog = self._transfers[read.copy], self._backlogs[drive]
+        transfer.drive, transfer.unsent_bytes = drive, read.size
+        backlog.files += 1
+        backlog.bytes += read.size
+        if backlog.is_full():
+            backlog.held = True
+            self.drives.hold(drive)
+        if read.size > SMALL_BYTES:
+            self.events.add("began", drive, read.copy, read.file, start_s)
+            transfer.ended = asyncio.Event()
+            data = self._stream(transfer, transfer.ended, start_s, end_s)
+            transfer.task = self._tasks.create_task(self._deliver(transfer, data))
+        return True
+
+    def read_ended(
+        self, drive: int, read: Read, start_s: float, end_s: float, aborted: bool
+    ) -> None:
+        self.events.add("read", drive, read.copy, read.file, start_s, end_s, aborted)
+        if aborted:
+            return
+        transfer = self._transfers[read.copy]
+        if transfer.ended:
+            transfer.ended.set()
+        else:
+            transfer.task = self._tasks.create_task(self._deliver(transfer, None))
+
+    def reported(self, report: TapeReport) -> None:
+        for failure in report.failed:
+            transfer = self._transfers.pop(failure.copy, None)
+            if transfer and transfer.drive >= 0:
+                self.events.add("undelivered", failure.copy)
+                if transfer.task:
+                    transfer.task.cancel()
+                self._relieve(transfer, transfer.unsent_bytes, files=1)
+        self._scaled(report.drives)
+        self._send(report)
+
+    def _scaled(self, drives: list[Drive]) -> list[Drive]:
+        for drive in drives:
+            drive.since_s /= self.config.time_scale
+        return drives
+
+    async def _deliver(self, transfer: _Transfer, stream: AsyncIterator[bytes] | None) -> None:
+        read = transfer.read
+        try:
+            data = stream or damage(transfer.extent.read(), self.next_damage())
+            failure = await self._courier.deliver(read, data)
+        except Corrupt as error:
+            failure = ReadFailure(read.copy, "media", str(error))
+        if failure:
+            transfer.task = None
+            self.drives.fail(self.now(), transfer.visit, failure)
+            self.settle()
+        else:
+            del self._transfers[read.copy]
+            if self._relieve(transfer, transfer.unsent_bytes, files=1):
+                self.settle()
+
+    async def _stream(
+        self, transfer: _Transfer, ended: asyncio.Event, start_s: float, end_s: float
+    ) -> AsyncIterator[bytes]:
+        size, read_bytes = transfer.read.size, 0
+        async for chunk in chunks_of(transfer.extent, self.next_damage()):
+            read_bytes += CHUNK_BYTES
+            if read_bytes >= size:
+                await ended.wait()
+            elif (wait_s := self.wall_s_until(start_s + (end_s - start_s) * read_bytes / size)) > 0:
+                await asyncio.sleep(wait_s)
+            yield chunk
+            if self._relieve(transfer, min(len(chunk), transfer.unsent_bytes)):
+                self.settle()
+
+    def _relieve(self, transfer: _Transfer, size_bytes: int, files: int = 0) -> bool:
+        """Take bytes out of the drive's buffer. True if that has set the drive going again."""
+        backlog = self._backlogs[transfer.drive]
+        transfer.unsent_bytes -= size_bytes
+        backlog.bytes -= size_bytes
+        backlog.files -= files
+        if not backlog.held or backlog.is_full():
+            return False
+        backlog.held = False
+        self.drives.resume(self.now(), transfer.drive)
+        return True

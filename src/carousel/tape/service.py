@@ -1,0 +1,78 @@
+"""The tape service: one back end, linked to the leader."""
+
+import asyncio
+import contextlib
+from pathlib import Path
+
+from carousel import files
+from carousel.config import Site
+from carousel.errors import CarouselError
+from carousel.eventlog import EventLog
+from carousel.net.link import LeaderLink
+from carousel.protocol.base import Message
+from carousel.protocol.storage import Directory
+from carousel.protocol.tape import Recall, TakeBack
+from carousel.storage.client import StorageClient
+from carousel.tape.backend import Backend
+from carousel.tape.courier import Courier
+from carousel.tape.journal import LIBRARY_LOG
+from carousel.tape.library import Library
+
+FORMAT = 1
+FLUSH_S = 1.0
+
+
+async def run(site: Site, data: Path, journal: Path | None) -> None:
+    """Until cancelled. The queue outlives any leader, and each new one learns it from the hello."""
+    files.make_folder(data)
+    with files.locked(data):
+        files.check_format(data, "tape", FORMAT, f"{site.cluster.id}/tape")
+        try:
+            async with contextlib.AsyncExitStack() as stack, asyncio.TaskGroup() as tasks:
+                await _Service(site, data, journal, stack, tasks).run(tasks)
+        except* CarouselError as group:
+            raise group.exceptions[0] from None
+
+
+class _Service:
+    def __init__(
+        self,
+        site: Site,
+        data: Path,
+        journal: Path | None,
+        stack: contextlib.AsyncExitStack,
+        tasks: asyncio.TaskGroup,
+    ) -> None:
+        client = StorageClient(site, "node")
+        stack.push_async_callback(client.close)
+        self._courier = Courier(client)
+        self._link = LeaderLink(site, "node", self._hello, self._receive, data / "epoch")
+        self._stopping = False
+        tape = site.cluster.tape
+        events = stack.enter_context(contextlib.closing(EventLog(journal, LIBRARY_LOG)))
+        self._backend: Backend = Library(
+            tape, site.folder / tape.path, events, self._courier, self._link.send, tasks
+        )
+
+    async def run(self, tasks: asyncio.TaskGroup) -> None:
+        parts = [tasks.create_task(self._link.run()), tasks.create_task(self._backend.run())]
+        try:
+            await asyncio.Future()
+        finally:
+            if not any(part.done() or part.cancelling() for part in parts):
+                self._stopping = True
+                await self._backend.stop()
+                with contextlib.suppress(TimeoutError):
+                    await asyncio.wait_for(self._link.flush(), FLUSH_S)
+
+    def _hello(self) -> Message:
+        return self._backend.hello()
+
+    def _receive(self, message: Message) -> None:
+        match message:
+            case Directory():
+                self._courier.update(message)
+            case Recall() if not self._stopping:
+                self._backend.recall(message)
+            case TakeBack(copies):
+                self._backend.take_back(copies)
