@@ -19,6 +19,7 @@ from carousel.net import http, hub, wire
 from carousel.protocol.api import InventoryRequest, Submission, Upload
 from carousel.protocol.commands import AnyCommand
 from carousel.protocol.status import CoordinatorStatus
+from carousel.web import metrics, page
 
 OPERATORS: tuple[Role, ...] = ("operator",)
 NODES: tuple[Role, ...] = ("node",)
@@ -80,6 +81,8 @@ class Api:
         return [
             web.get(wire.PATH, self._link),
             web.get("/v1/member", self._member),
+            web.get("/metrics", self._metrics),
+            *page.routes(),
             *(web.get(path, self._on_leader(handler)) for path, handler in reads.items()),
             *(web.post(path, self._on_leader(handler)) for path, handler in writes.items()),
         ]
@@ -127,6 +130,12 @@ class Api:
 
     async def _member(self, request: web.Request) -> web.Response:
         return _json(self._host.member())
+
+    async def _metrics(self, request: web.Request) -> web.Response:
+        host = self._host
+        status = host.watch.status(host.desk.leader) if host.desk else None
+        body = metrics.render(status, host.member())
+        return web.Response(body=body, headers={"Content-Type": metrics.CONTENT_TYPE})
 
     async def _status(self, desk: Desk, request: web.Request) -> object:
         status = self._host.watch.status(desk.leader)

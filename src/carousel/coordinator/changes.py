@@ -13,6 +13,7 @@ from carousel.core.records import TaskState
 from carousel.errors import BadInput, Conflict
 from carousel.protocol.api import InventoryRequest, Submission, Submitted
 from carousel.protocol.commands import ChangeTasks, Command, Outcome, Redo
+from carousel.storage import destination
 from carousel.worker import template
 
 B = TypeVar("B", FileBatch, TaskBatch)
@@ -36,6 +37,8 @@ async def add_inventory(desk: Desk, request: InventoryRequest) -> Outcome:
 async def resolve(desk: Desk, submission: Submission, tasks: Path) -> Submitted:
     """Write the submission's tasks, unless it is not accepted."""
     template.check(submission.spec.command, submission.spec.required_outputs)
+    if submission.spec.destination:
+        destination.check(submission.spec.destination)
     upload, unknown = desk.uploads.path(submission.upload), desk.uploads.fresh()
     rows = tables.upload_rows(upload) + len(desk.catalog.files)
     count, news = await desk.offload.run(

@@ -28,9 +28,15 @@ class Watch:
         engine = leader.engine
         status = engine.scheduler.status()
         for row in status.campaigns:
-            campaign = leader.catalog.campaign(row.name)
+            campaign = leader.catalog.campaign_ids[row.name]
             row.outputs_lost = engine.custody.lost(campaign)
             row.outputs_degraded = engine.custody.degraded(campaign)
+        for node in status.storage:
+            if node.state in ("draining", "drained"):
+                empty = not node.buffer_bytes and not engine.custody.holds_outputs(
+                    leader.catalog.node_ids[node.name]
+                )
+                node.state = "drained" if empty else "draining"
         me = CoordinatorStatus(name=self._name, role="leader", sequence=leader.replica.sequence)
         status.coordinators = sorted([me, *self._others.values()], key=lambda row: row.name)
         status.alarms += engine.custody.alarms()

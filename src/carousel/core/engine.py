@@ -128,6 +128,7 @@ class Engine(Generic[S]):
         dismissed = self._judge.judge()
         if dismissed:
             self.scheduler.dismissed(dismissed)
+            self.custody.dismissed(dismissed)
         context.fire_timers()
         if self._roster.advance():
             context.ready.eager.extend((peer, self._roster.directory) for peer in self._peers)
