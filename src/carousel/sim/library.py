@@ -1,0 +1,80 @@
+"""The tape service in virtual time: the library's own drives, feeding modelled storage nodes."""
+
+from collections.abc import Mapping
+
+import numpy as np
+import numpy.typing as npt
+
+from carousel.protocol.base import Message
+from carousel.protocol.tape import Read, ReadFailure, Recall, TakeBack, TapeHello, TapeReport
+from carousel.sim.scenario import Scenario
+from carousel.sim.storage import StorageNode
+from carousel.sim.wire import Node, Observer, Wire
+from carousel.tape.drives import Drives
+
+
+class TapeService(Node):
+    def __init__(
+        self,
+        wire: Wire,
+        observer: Observer,
+        scenario: Scenario,
+        positions: npt.NDArray[np.int64],
+        storage: Mapping[str, StorageNode],
+    ) -> None:
+        super().__init__(wire, observer)
+        self._scenario, self._storage = scenario, storage
+        self._positions = positions.data
+        self._failures: list[ReadFailure] = []
+        self.drives = self._power_on(0)
+
+    def _power_on(self, now: float) -> Drives:
+        self.loaded = 0  # drives that hold a cartridge
+        count = self._scenario.library.drives
+        drives = Drives(self._scenario.library.timing, count, self, now)
+        for event in self._scenario.events:
+            if event.count and event.to_s > now:
+                for drive in range(count - event.count, count):
+                    drives.outage(drive, max(event.from_s, now), event.to_s)
+        return drives
+
+    def greet(self, now: float) -> None:
+        drives = self.drives
+        drives.take_report(now)
+        self._failures = []
+        self.send(TapeHello(drives.timing, drives.drives(now), drives.visits()))
+
+    def receive(self, message: Message, now: float) -> None:
+        if isinstance(message, Recall):
+            self.drives.recall(now, message, [self._positions[r.file] for r in message.reads])
+        elif isinstance(message, TakeBack):
+            self.drives.take_back(now, message.copies)
+
+    def flush(self, now: float) -> None:
+        if self._failures:
+            self.send(TapeReport(self._failures))
+            self._failures = []
+        if report := self.drives.take_report(now):
+            self.send(report)
+
+    def mount_began(self, drive: int, cartridge: str, start_s: float, /) -> None:
+        self.loaded += 1
+
+    def mount_ended(self, drive: int, cartridge: str, start_s: float, end_s: float, /) -> None:
+        self.loaded -= 1
+        self._observer.mounted(drive, cartridge, start_s, end_s)
+
+    def read_began(self, drive: int, read: Read, start_s: float, end_s: float, /) -> bool:
+        return self._storage[read.node].admit(read, start_s)
+
+    def read_ended(
+        self, drive: int, read: Read, start_s: float, end_s: float, aborted: bool, /
+    ) -> None:
+        self._observer.read(drive, read, start_s, end_s, aborted)
+        node = self._storage[read.node]
+        if aborted:
+            node.lose([read.copy], end_s)
+        elif not (node.reachable and node.complete(read.copy)):
+            self._failures.append(ReadFailure(read.copy, "node", "the transfer broke"))
+            if node.alive:
+                node.lose([read.copy], end_s)

@@ -1,0 +1,79 @@
+"""All the nodes of a simulated site, and what a scenario's events do to them."""
+
+from collections.abc import Iterator
+
+from carousel.config import Timers
+from carousel.core.bulk import FileBatch
+from carousel.core.interface import Peer, Settings
+from carousel.protocol.base import Message
+from carousel.sim.library import TapeService
+from carousel.sim.scenario import Scenario
+from carousel.sim.storage import Shelf, StorageNode, new_keys
+from carousel.sim.wire import Node, Observer, Wire
+from carousel.sim.workers import OUTPUT_COPIES, Farm, Worker
+
+
+class Nodes:
+    def __init__(
+        self, scenario: Scenario, files: FileBatch, observer: Observer, shares: list[int]
+    ) -> None:
+        """`shares` has the most that each storage node will stage."""
+        self.scenario, self.wire = scenario, Wire()
+        self.storage: dict[str, StorageNode] = {}
+        keys = new_keys()
+        for number, share in enumerate(shares + [0] * (OUTPUT_COPIES - len(shares)), 1):
+            name = f"s{number}"
+            self.storage[name] = StorageNode(
+                self.wire, observer, name, share, self.storage, Shelf(keys)
+            )
+        self.tape = TapeService(self.wire, observer, scenario, files.first.position, self.storage)
+        self.farm = Farm(self.storage, scenario.events)
+        self.workers = [
+            Worker(self.wire, observer, self.farm, pool, f"{pool.name}-{number}")
+            for pool in scenario.pools
+            for number in range(pool.nodes)
+        ]
+
+    def __iter__(self) -> Iterator[Node]:
+        return iter([*self.storage.values(), self.tape, *self.workers])
+
+    def settings(self, seed: int) -> Settings:
+        timers = Timers()
+        return Settings(
+            self.scenario.cap_bytes,
+            tuple(pool.name for pool in self.scenario.pools),
+            {name: node.most_bytes for name, node in self.storage.items()},
+            timers.worker_grace_s,
+            timers.storage_grace_s,
+            seed,
+        )
+
+    @property
+    def next_s(self) -> float:
+        return min(self.tape.drives.next_s, self.farm.next_s)
+
+    @property
+    def empty(self) -> bool:
+        """Nothing is on disk, and no drive holds a cartridge."""
+        on_disk = any(node.staged or node.arriving for node in self.storage.values())
+        return not on_disk and not self.tape.loaded
+
+    def advance(self, now: float) -> None:
+        """Play everything that is due by `now`, and put the news on the wire."""
+        self.tape.drives.advance(now)
+        for node in self.storage.values():
+            node.flush()
+        self.tape.flush(now)
+        self.farm.advance(now)
+
+    def deliver(self, messages: list[tuple[Peer, Message]], now: float) -> None:
+        nodes = self.wire.nodes
+        for peer, message in messages:
+            if node := nodes.get(peer):
+                node.receive(message, now)
+
+    def set_pool(self, pool: str, up: bool, now: float) -> None:
+        """A pool that goes down loses its workers, and new ones come when it is back."""
+        for worker in self.workers:
+            if worker.pool.name == pool:
+                (worker.restart if up else worker.kill)(now)

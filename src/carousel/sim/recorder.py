@@ -1,0 +1,175 @@
+"""Turn what happens in a simulated world into a trace, and into the figures of a summary."""
+
+from array import array
+from collections.abc import Sequence
+
+import msgspec
+import numpy as np
+import numpy.typing as npt
+import pyarrow as pa
+
+from carousel.core.bulk import FileBatch
+from carousel.protocol.storage import Copy
+from carousel.protocol.tape import Read
+from carousel.sim.scenario import Scenario
+from carousel.sim.trace import TraceWriter
+from carousel.sim.wire import FATES, Fate, Observer, Reason
+from carousel.sim.workers import Run, Script
+from carousel.tape.drives import travel_s
+
+Mount = tuple[int, str, float, float]  # drive, cartridge, start and end
+
+_FATE_NUMBER = {fate: number for number, fate in enumerate(FATES)}
+_REASONS: tuple[Reason, ...] = ("released", "lost")
+
+
+class DriveTime(msgspec.Struct):
+    """Where the time went, in seconds summed over the drives."""
+
+    reading_s: float = 0
+    mounting_s: float = 0  # and unmounting
+    locating_s: float = 0  # and rewinding
+    waiting_s: float = 0  # loaded, with nothing to read
+    idle_s: float = 0
+    down_s: float = 0
+
+
+class Tally(msgspec.Struct):
+    mounts: int = 0
+    reads: int = 0
+    read_bytes: int = 0
+    peak_buffer_bytes: int = 0
+    attempts: int = 0
+    slot_s: float = 0
+
+
+class Recorder(Observer):
+    """Rows gather as plain numbers, and get their names a batch at a time, in `flush`."""
+
+    def __init__(self, scenario: Scenario, files: FileBatch, trace: TraceWriter | None) -> None:
+        self.tally = Tally()
+        self.mounts: list[Mount] = []
+        self._scenario, self._files, self._trace = scenario, files, trace
+        self._timing = scenario.library.timing
+        self._position = files.first.position.data
+        self._heads = [0] * scenario.library.drives
+        self._loaded_s = self._locating_s = 0.0
+        self._buffer_bytes = 0
+        self._pools = {pool.name: number for number, pool in enumerate(scenario.pools)}
+        self._scripts: dict[int, Script] = {}
+        self._active: dict[str, float] = {}
+        self._spans: list[tuple[str, float, float | None]] = []
+        self._reads, self._removals, self._attempts = array("d"), array("d"), array("d")
+
+    @property
+    def backlog(self) -> int:
+        return len(self._reads) + len(self._removals) + len(self._attempts)
+
+    def mounted(self, drive: int, cartridge: str, start_s: float, end_s: float) -> None:
+        self.mounts.append((drive, cartridge, start_s, end_s))
+        self.tally.mounts += 1
+        self._loaded_s += end_s - start_s
+        self._locating_s += travel_s(self._timing, -self._heads[drive])
+        self._heads[drive] = 0
+
+    def read(self, drive: int, read: Read, start_s: float, end_s: float, aborted: bool) -> None:
+        self._reads.fromlist([drive, read.file, start_s, end_s, read.copy])
+        position = self._position[read.file]
+        if position != self._heads[drive]:
+            self._locating_s += travel_s(self._timing, position - self._heads[drive])
+        self._heads[drive] = position + read.size
+        self.tally.reads += 1
+        self.tally.read_bytes += read.size
+
+    def admitted(self, copy: Copy, now: float) -> None:
+        self._buffer_bytes += copy.size
+        if self._buffer_bytes > self.tally.peak_buffer_bytes:
+            self.tally.peak_buffer_bytes = self._buffer_bytes
+
+    def removed(self, copy: Copy, now: float, reason: Reason) -> None:
+        self._buffer_bytes -= copy.size
+        self._removals.fromlist([copy.file, now, reason == "lost", copy.copy])
+
+    def settled(self, run: Run, fate: Fate, now: float) -> None:
+        script = self._scripts[run.script.number] = run.script
+        if fate == "duplicate" and script.name not in self._active:
+            fate = "lost"  # nothing beat it: its campaign stood aside
+        pool, outcome = self._pools[run.worker.pool.name], _FATE_NUMBER[fate]
+        self._attempts.fromlist(
+            [script.number, run.attempt.task, pool, run.start_s, run.end_s, outcome, now]
+        )
+
+    def activity(self, campaign: str, active: bool, now: float) -> None:
+        if active:
+            self._active.setdefault(campaign, now)
+        elif campaign in self._active:
+            self._spans.append((campaign, self._active.pop(campaign), now))
+
+    def flush(self) -> None:
+        reads, removals = _drain(self._reads, 5), _drain(self._removals, 4)
+        attempts = _drain(self._attempts, 7)
+        self.tally.attempts += attempts.shape[1]
+        self.tally.slot_s += float((attempts[4] - attempts[3]).sum())
+        if self._trace is None:
+            return
+        names = self._files.names
+        drive, file, start_s, end_s, copy = reads
+        times = {"start_s": start_s, "end_s": end_s}
+        self._trace.add("reads", {"drive": drive, "file": _take(names, file), "copy": copy} | times)
+        file, at_s, lost, copy = removals
+        reasons = _take(pa.array(_REASONS), lost)
+        self._trace.add(
+            "removals", {"file": _take(names, file), "at_s": at_s, "reason": reasons, "copy": copy}
+        )
+        for number, script in self._scripts.items():
+            self._add_attempts(self._trace, script, attempts[1:, attempts[0] == number])
+
+    def _add_attempts(
+        self, trace: TraceWriter, script: Script, rows: npt.NDArray[np.float64]
+    ) -> None:
+        task, pool, start_s, end_s, outcome, heard_s = rows
+        columns = {
+            "campaign": pa.repeat(script.name, len(task)),
+            "task": _take(script.names, task),
+            "pool": _take(pa.array(list(self._pools)), pool),
+            "start_s": start_s,
+            "end_s": end_s,
+            "outcome": _take(pa.array(FATES), outcome),
+            "committed_s": pa.array(heard_s, mask=outcome != _FATE_NUMBER["committed"]),
+        }
+        trace.add("attempts", columns)
+
+    def close(self) -> None:
+        self.flush()
+        if self._trace is not None:
+            spans = self._spans + [(name, since, None) for name, since in self._active.items()]
+            self._trace.add("active", _columns(("campaign", "from_s", "to_s"), spans))
+            self._trace.add(
+                "mounts", _columns(("drive", "cartridge", "start_s", "end_s"), self.mounts)
+            )
+
+    def drive_time(self, end_s: float) -> DriveTime:
+        library = self._scenario.library
+        reading_s = self.tally.read_bytes / library.drive_bytes_per_s
+        mounting_s = self.tally.mounts * (library.mount_s + library.unmount_s)
+        waiting_s = max(0, self._loaded_s - reading_s - mounting_s - self._locating_s)
+        empty_s = max(0, library.drives * end_s - self._loaded_s)
+        outages = ((e.count or 0, min(e.to_s, end_s) - e.from_s) for e in self._scenario.events)
+        down_s = min(empty_s, sum(count * max(0, span_s) for count, span_s in outages))
+        return DriveTime(
+            reading_s, mounting_s, self._locating_s, waiting_s, empty_s - down_s, down_s
+        )
+
+
+def _drain(rows: "array[float]", width: int) -> npt.NDArray[np.float64]:
+    columns = np.array(rows).reshape(-1, width).T
+    del rows[:]
+    return columns
+
+
+def _take(names: pa.Array, rows: npt.NDArray[np.float64]) -> pa.Array:
+    return names.take(rows.astype(np.int64))
+
+
+def _columns(names: Sequence[str], rows: Sequence[Sequence[object]]) -> dict[str, list[object]]:
+    return {name: [row[number] for row in rows] for number, name in enumerate(names)}

@@ -1,0 +1,196 @@
+"""A storage node in virtual time: its share of the buffer, and the names of its outputs."""
+
+from array import array
+from collections import defaultdict
+from collections.abc import Mapping
+
+import numpy as np
+
+from carousel.protocol.base import Message
+from carousel.protocol.storage import (
+    Barrier,
+    BarrierPassed,
+    CheckOutputs,
+    CollectOutputs,
+    Copy,
+    CopyOutputs,
+    Delete,
+    ListOutputs,
+    OutputKey,
+    OutputListing,
+    OutputsChecked,
+    OutputsCopied,
+    Removed,
+    SetShare,
+    Staged,
+    StorageHello,
+)
+from carousel.protocol.tape import Read
+from carousel.sim.wire import Node, Observer, Reason, Wire
+
+OUTPUT_LIMIT_BYTES = 2**60  # scenarios say nothing of outputs, so the area never fills
+_PAGE = 4_096
+_MAX_TASKS = 2**32
+
+
+def new_keys() -> defaultdict[int, "array[int]"]:
+    """Pages that give each stored attempt's campaign and task. All shelves share one set."""
+    return defaultdict(lambda: array("q", bytes(8 * _PAGE)))
+
+
+class Shelf:
+    """The outputs on one node, at a byte an attempt: ids are dense, so they index pages."""
+
+    def __init__(self, keys: defaultdict[int, "array[int]"]) -> None:
+        self._keys = keys
+        self._held: defaultdict[int, bytearray] = defaultdict(lambda: bytearray(_PAGE))
+
+    def add(self, campaign: int, task: int, attempt: int) -> None:
+        page, row = divmod(attempt, _PAGE)
+        self._keys[page][row] = campaign * _MAX_TASKS + task
+        self._held[page][row] = True
+
+    def has(self, attempt: int) -> bool:
+        return bool(self._held[attempt // _PAGE][attempt % _PAGE])
+
+    def discard(self, attempt: int) -> None:
+        self._held[attempt // _PAGE][attempt % _PAGE] = False
+
+    def clear(self) -> None:
+        self._held.clear()
+
+    def listing(self, token: int, after_attempt: int, limit: int) -> OutputListing:
+        found = OutputListing(token, [], [], [])
+        for page in sorted(page for page in self._held if page >= after_attempt // _PAGE):
+            rows = np.flatnonzero(self._held[page])
+            rows = rows[rows + page * _PAGE > after_attempt][: limit - len(found.attempts)]
+            campaigns, tasks = np.divmod(np.asarray(self._keys[page])[rows], _MAX_TASKS)
+            found.campaigns += campaigns.tolist()
+            found.tasks += tasks.tolist()
+            found.attempts += (rows + page * _PAGE).tolist()
+            if len(found.attempts) == limit:
+                break
+        return found
+
+
+class StorageNode(Node):
+    def __init__(
+        self,
+        wire: Wire,
+        observer: Observer,
+        name: str,
+        most_bytes: int,
+        neighbours: Mapping[str, "StorageNode"],
+        outputs: Shelf,
+    ) -> None:
+        super().__init__(wire, observer)
+        self.name, self.most_bytes, self._neighbours = name, most_bytes, neighbours
+        self.incarnation = 1
+        self.reachable = True  # by the tape service, the workers and the other storage nodes
+        self.share_bytes = self.used_bytes = 0
+        self.staged: dict[int, Copy] = {}
+        self.arriving: dict[int, Copy] = {}
+        self.outputs = outputs
+        self._refused: set[int] = set()
+        self._untold: list[Copy] = []
+
+    def greet(self, now: float) -> None:
+        self._untold = []
+        self.send(
+            StorageHello(
+                self.name,
+                f"sim://{self.name}",
+                self.incarnation,
+                self.most_bytes,
+                self.share_bytes,
+                list(self.staged.values()),
+                list(self.arriving.values()),
+                0,
+                OUTPUT_LIMIT_BYTES,
+            )
+        )
+
+    def admit(self, read: Read, now: float) -> bool:
+        """The first byte of a read has come."""
+        known = read.copy in self._refused or read.copy in self.staged or read.copy in self.arriving
+        if known or not self.reachable or self.used_bytes + read.size > self.share_bytes:
+            return False
+        self.used_bytes += read.size
+        copy = self.arriving[read.copy] = Copy(read.copy, read.file, read.size)
+        self._observer.admitted(copy, now)
+        return True
+
+    def complete(self, copy: int) -> bool:
+        """The last byte has come. False if the copy was dropped on the way."""
+        arrived = self.arriving.pop(copy, None)
+        if arrived is not None:
+            self.staged[copy] = arrived
+            self._untold.append(arrived)
+        return arrived is not None
+
+    def flush(self) -> None:
+        if self._untold:
+            self.send(Staged(self._untold))
+            self._untold = []
+
+    def lose(self, copies: list[int], now: float) -> None:
+        """Transfers broke, or copies proved corrupt."""
+        present = [copy for copy in copies if copy in self.staged or copy in self.arriving]
+        if present:
+            self._delete(present, "lost", now)
+
+    def receive(self, message: Message, now: float) -> None:
+        if isinstance(message, Delete):
+            self._delete(message.copies, message.reason, now)
+        elif isinstance(message, SetShare):
+            self.share_bytes = min(message.share_bytes, self.most_bytes)
+        elif isinstance(message, Barrier):
+            self.flush()
+            self.send(BarrierPassed(message.token, self.used_bytes))
+        elif isinstance(message, ListOutputs):
+            self.send(self.outputs.listing(message.token, message.after_attempt, message.limit))
+        elif isinstance(message, CheckOutputs):
+            missing = [attempt for attempt in message.attempts if not self.outputs.has(attempt)]
+            self.send(OutputsChecked(message.token, missing))
+        elif isinstance(message, CollectOutputs):
+            for key in message.keys:
+                self.outputs.discard(key.attempt)
+        elif isinstance(message, CopyOutputs):
+            self._copy_outputs(message.keys, self._neighbours[message.source])
+
+    def _delete(self, copies: list[int], reason: Reason, now: float) -> None:
+        self.flush()
+        for number in copies:
+            copy = self.staged.pop(number, None) or self.arriving.pop(number, None)
+            if copy is None:
+                self._refused.add(number)
+            else:
+                self.used_bytes -= copy.size
+                self._observer.removed(copy, now, reason)
+        self.send(Removed(copies))
+
+    def _copy_outputs(self, keys: list[OutputKey], source: "StorageNode") -> None:
+        answer = OutputsCopied(source.name, [], [], [])
+        for key in keys:
+            if self.outputs.has(key.attempt):
+                answer.stored.append(key)
+            elif not (source.reachable and self.reachable):
+                answer.failed.append(key)
+            elif source.outputs.has(key.attempt):
+                self.outputs.add(key.campaign, key.task, key.attempt)
+                answer.stored.append(key)
+            else:
+                answer.absent.append(key)
+        self.send(answer)
+
+    def kill(self, now: float) -> None:
+        """The process dies. Its partial files stay on disk until it starts again."""
+        self.disconnect()
+        self.alive = self.reachable = False
+
+    def restart(self, now: float) -> None:
+        self.lose(list(self.arriving), now)
+        self.alive = self.reachable = True
+        self.incarnation += 1
+        self.share_bytes = 0
+        self._refused.clear()

@@ -1,0 +1,232 @@
+"""Workers in virtual time. Only they know how long a task runs, and whether it fails."""
+
+import math
+from array import array
+from collections import deque
+from collections.abc import Mapping, Sequence
+from heapq import heappop, heappush
+from typing import Literal
+
+from carousel.protocol.base import Message
+from carousel.protocol.storage import Directory
+from carousel.protocol.worker import (
+    Assign,
+    Attempt,
+    Cancel,
+    Ended,
+    Held,
+    OutputFile,
+    Payload,
+    Receipt,
+    Report,
+    Resources,
+    Result,
+    Verdicts,
+    WorkerHello,
+)
+from carousel.sim.scenario import Event, Pool, Work
+from carousel.sim.storage import StorageNode
+from carousel.sim.wire import Node, Observer, Wire
+
+OUTPUT_COPIES = 2
+_OUTPUT = [OutputFile("output", 1)]
+_SHA256 = bytes(32)
+
+
+class Script:
+    """What the stand-in payload does for one campaign, and what it has done so far."""
+
+    def __init__(self, number: int, name: str, work: Work, events: list[Event]) -> None:
+        self.number, self.name = number, name  # as in the scenario
+        self.names = work.tasks["task"]
+        self.mean_s = float(work.seconds.mean())
+        # Views, because they give up one number three times as fast as an array does.
+        self.seconds: Sequence[float] = work.seconds.data
+        self.straggle: Sequence[float] = work.straggle.data
+        self.fails: Sequence[int] = work.fails.data
+        self.broken = [(e.from_s, e.to_s) for e in events if e.campaign == name]
+        self.starts = array("i", bytes(4 * len(work.seconds)))
+
+
+class Run:
+    """An attempt that has taken a slot."""
+
+    __slots__ = ("attempt", "end_s", "failing", "script", "start_s", "worker")
+
+    def __init__(self, attempt: Attempt, worker: "Worker", script: Script, now: float) -> None:
+        self.attempt, self.worker, self.script, self.start_s = attempt, worker, script, now
+        task = attempt.task
+        earlier = script.starts[task]
+        script.starts[task] = earlier + 1
+        seconds = script.seconds[task] * (1 if earlier else script.straggle[task])
+        for from_s, to_s, factor in worker.slowdowns:
+            if from_s <= now < to_s:
+                seconds *= factor
+        self.end_s: float = now + seconds
+        self.failing: bool = earlier < script.fails[task] or worker.faulty
+        for from_s, to_s in script.broken:
+            self.failing |= from_s <= now < to_s
+
+
+class Farm:
+    """One agenda for all workers, so that results reach the leader in the order they were made."""
+
+    def __init__(self, storage: Mapping[str, StorageNode], events: list[Event]) -> None:
+        self.storage, self.events = storage, events
+        self.scripts: dict[str, Script] = {}
+        self.agenda: list[tuple[float, int, Run]] = []
+        self.unstored: list[Run] = []  # finished, and waiting for two storage nodes
+        self.lives = 0
+
+    @property
+    def next_s(self) -> float:
+        return self.agenda[0][0] if self.agenda else math.inf
+
+    @property
+    def busy(self) -> bool:
+        return any(run.worker.running.get(attempt) is run for _, attempt, run in self.agenda)
+
+    def advance(self, now: float) -> None:
+        if self.unstored:
+            runs, self.unstored = self.unstored, []
+            for run in runs:
+                run.worker.offer_again(run.attempt.attempt)
+        agenda = self.agenda
+        while agenda and agenda[0][0] <= now:
+            run = heappop(agenda)[2]
+            run.worker.finish(run)
+
+
+class Worker(Node):
+    def __init__(self, wire: Wire, observer: Observer, farm: Farm, pool: Pool, host: str) -> None:
+        super().__init__(wire, observer)
+        self.pool, self.host, self._farm = pool, host, farm
+        self.slowdowns = [
+            (e.from_s, e.to_s, e.factor) for e in farm.events if e.factor and e.pool == pool.name
+        ]
+        self.faulty = False  # a machine on which every task fails
+        self.running: dict[int, Run] = {}
+        self.waiting: deque[Attempt] = deque()
+        self.finished: dict[int, tuple[Run, Result]] = {}  # with no verdict yet
+        self._scripts: dict[int, Script] = {}
+        self._targets: list[StorageNode] = []
+        self.restart(0)
+
+    def restart(self, now: float) -> None:
+        self._farm.lives += 1
+        self.alive, self.name = True, f"{self.host}.{self._farm.lives}"
+
+    def kill(self, now: float) -> None:
+        self.disconnect()
+        self.alive = False
+        for run in self.running.values():
+            run.end_s = now
+            self._observer.settled(run, "lost", now)
+        for run, _ in self.finished.values():
+            self._observer.settled(run, "lost", now)
+        self.running, self.finished, self.waiting = {}, {}, deque()
+
+    def greet(self, now: float) -> None:
+        runs = [*self.running.values(), *(run for run, _ in self.finished.values())]
+        ages = [(run.attempt, min(now, run.end_s) - run.start_s) for run in runs]
+        ages += [(attempt, -1.0) for attempt in self.waiting]
+        held = [Held(a.attempt, a.campaign, a.task, a.revision, age_s) for a, age_s in ages]
+        slots = self.pool.slots_per_node
+        self.send(WorkerHello(self.name, self.host, self.pool.name, slots, Resources(), held))
+        self.send(Report(results=[r for _, r in self.finished.values() if r.receipts]))
+
+    def receive(self, message: Message, now: float) -> None:
+        if isinstance(message, Assign):
+            self.waiting.extend(message.attempts)
+            self._fill(now, [], [])
+        elif isinstance(message, Verdicts):
+            self._hear(message, now)
+        elif isinstance(message, Cancel):
+            self._cancel(message, now)
+        elif isinstance(message, Payload):
+            self._scripts[message.campaign] = self._farm.scripts[message.name]
+        elif isinstance(message, Directory):
+            self._targets = [self._farm.storage[n.name] for n in message.nodes if n.accepting]
+
+    def finish(self, run: Run) -> None:
+        attempt, now = run.attempt, run.end_s
+        if self.running.get(attempt.attempt) is not run:
+            return
+        del self.running[attempt.attempt]
+        if run.failing:
+            self._observer.settled(run, "failed", now)
+            self._fill(now, [], [_ended(attempt, now - run.start_s, "failed", "exit 1")])
+        else:
+            self._fill(now, self._store(run), [])
+
+    def offer_again(self, attempt: int) -> None:
+        if attempt in self.finished and (results := self._store(self.finished[attempt][0])):
+            self.send(Report(results=results))
+
+    def _store(self, run: Run) -> list[Result]:
+        """Put the run's output on two nodes. If there are not two now, try again later."""
+        attempt = run.attempt
+        number, campaign, task = attempt.attempt, attempt.campaign, attempt.task
+        nodes = [node for node in self._targets if node.reachable]
+        receipts = []
+        if len(nodes) >= OUTPUT_COPIES:
+            for turn in range(OUTPUT_COPIES):
+                node = nodes[(number + turn) % len(nodes)]
+                node.outputs.add(campaign, task, number)
+                receipts.append(Receipt(node.name, node.incarnation))
+        else:
+            self._farm.unstored.append(run)
+        seconds = run.end_s - run.start_s
+        result = Result(
+            number, campaign, task, attempt.revision, seconds, 1, _SHA256, _OUTPUT, receipts
+        )
+        self.finished[number] = run, result
+        return [result] if receipts else []
+
+    def _fill(self, now: float, results: list[Result], ended: list[Ended]) -> None:
+        """Start waiting attempts in the free slots, and report that with the other news."""
+        started = []
+        storage, waiting, running = self._farm.storage, self.waiting, self.running
+        while waiting and len(running) < self.pool.slots_per_node:
+            attempt = waiting.popleft()
+            for wanted in attempt.inputs:
+                node = storage[wanted.node]
+                if wanted.copy not in node.staged or not node.reachable:
+                    ended.append(_ended(attempt, 0, "input", "an input could not be fetched"))
+                    break
+            else:
+                run = running[attempt.attempt] = Run(
+                    attempt, self, self._scripts[attempt.campaign], now
+                )
+                heappush(self._farm.agenda, (run.end_s, attempt.attempt, run))
+                started.append(attempt.attempt)
+                self._observer.started(run)
+        if started or results or ended:
+            self.send(Report(started, results, ended))
+
+    def _hear(self, verdicts: Verdicts, now: float) -> None:
+        for attempt in verdicts.accepted:
+            if found := self.finished.pop(attempt, None):
+                self._observer.settled(found[0], "committed", now)
+        for attempt in verdicts.refused:
+            if found := self.finished.pop(attempt, None):
+                self._observer.settled(found[0], "duplicate", now)
+        for attempt in verdicts.stale:
+            self.offer_again(attempt)
+
+    def _cancel(self, order: Cancel, now: float) -> None:
+        unwanted = set(order.attempts)
+        ended = [_ended(a, 0, "cancelled") for a in self.waiting if a.attempt in unwanted]
+        self.waiting = deque(a for a in self.waiting if a.attempt not in unwanted)
+        for number in [] if order.only_waiting else order.attempts:
+            if run := self.running.pop(number, None):
+                run.end_s = now
+                self._observer.settled(run, "duplicate", now)
+                ended.append(_ended(run.attempt, now - run.start_s, "cancelled"))
+        self._fill(now, [], ended)
+
+
+def _ended(
+    a: Attempt, seconds: float, outcome: Literal["failed", "cancelled", "input"], cause: str = ""
+) -> Ended:
+    return Ended(a.attempt, a.campaign, a.task, a.revision, seconds, outcome, cause)

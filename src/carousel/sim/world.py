@@ -1,0 +1,298 @@
+"""Play a scenario against the real core, in virtual time.
+
+The nodes keep exact times. The core hears from them once a tick, which acts as the network's
+latency and makes the batches that a busy coordinator sees too.
+"""
+
+import math
+from collections.abc import Callable
+from contextlib import nullcontext
+from dataclasses import dataclass
+from functools import partial
+from heapq import heapify, heappop
+from pathlib import Path
+from typing import Literal, Protocol
+
+import msgspec
+
+from carousel.core import records as r
+from carousel.core.bulk import FileBatch, TaskBatch
+from carousel.core.catalog import Catalog
+from carousel.core.context import Context, Scheduling
+from carousel.core.engine import Engine
+from carousel.core.interface import Peer, Ready
+from carousel.errors import CarouselError
+from carousel.inputs import inventory
+from carousel.protocol.base import Message
+from carousel.protocol.commands import CampaignSpec
+from carousel.protocol.status import Sample, Status
+from carousel.sim.nodes import Nodes
+from carousel.sim.recorder import DriveTime, Mount, Recorder, Tally
+from carousel.sim.scenario import Campaign, Scenario
+from carousel.sim.trace import TraceWriter
+from carousel.sim.workers import Script
+
+DAY_S = 86_400
+MAX_TICK_S = 60  # a fifth of the five minutes that a release may take
+MIN_TICK_S = 0.001
+TICKS_PER_TASK = 50
+STORAGE_NODES = 3
+MIN_FILES_PER_SHARE = 30  # with fewer, the buffer is left in one piece, as the scenario has it
+MAX_ROUNDS_AT_ONCE = 50
+MAX_SAMPLES = 1_000
+MAX_BACKLOG = 4_000_000  # numbers that wait to be written to the trace
+MIN_PATIENCE_S = 7 * DAY_S  # without a commit or a read, before a run is called stuck
+CHORES_EVERY = 16  # steps
+
+
+class Policy(Scheduling, Protocol):
+    """The real scheduler, or a baseline, which has no status."""
+
+    def status(self) -> Status | None: ...
+
+    def sample(self) -> Sample: ...
+
+
+class Ending(msgspec.Struct):
+    name: str
+    tasks: int
+    committed: int
+    end_s: float | None  # of its last commit, if it finished
+    problem: str = ""  # why it was refused, or what holds it up
+
+
+class Summary(msgspec.Struct):
+    outcome: Literal["finished", "refused", "stuck"]
+    end_s: float  # of the last commit
+    tick_s: float
+    cap_bytes: int
+    campaigns: list[Ending]
+    totals: Tally
+    drive_time: DriveTime
+
+
+@dataclass(frozen=True, slots=True)
+class Simulation:
+    summary: Summary
+    samples: list[Sample]
+    mounts: list[Mount]
+
+
+def feed(engine: Engine[Policy], now: float, messages: list[tuple[Peer, Message | None]]) -> None:
+    for peer, message in messages:
+        if message is None:
+            engine.gone(now, peer)
+        else:
+            engine.receive(now, peer, [message])
+
+
+def spec_of(campaign: Campaign) -> CampaignSpec:
+    return CampaignSpec(
+        name=campaign.name,
+        command=["stand-in"],
+        pools=campaign.pools,
+        priority=campaign.priority,
+        may_step_aside=campaign.may_step_aside,
+    )
+
+
+def simulate(
+    scenario: Scenario,
+    policy: Callable[[Context], Policy],
+    trace: Path | None = None,
+    seed: int = 0,
+    tick_s: float | None = None,
+    storage_nodes: int | None = None,
+) -> Simulation:
+    files, plays = _load(scenario)
+    if storage_nodes is None:
+        coarse = files.size.max() * MIN_FILES_PER_SHARE * STORAGE_NODES > scenario.cap_bytes
+        storage_nodes = 1 if coarse else STORAGE_NODES
+    with TraceWriter(trace) if trace else nullcontext() as writer:
+        recorder = Recorder(scenario, files, writer)
+        shares = [scenario.cap_bytes // storage_nodes] * storage_nodes
+        nodes = Nodes(scenario, files, recorder, shares)
+        engine = Engine(Catalog(), nodes.settings(seed), 1, 0.0, policy)
+        engine.add_files(0.0, 0, ("inventory", files))
+        world = _World(nodes, engine, recorder, plays, tick_s or _tick_s(scenario, plays))
+        return world.run()
+
+
+def _load(scenario: Scenario) -> tuple[FileBatch, list[tuple[Script, TaskBatch]]]:
+    table = inventory.read(scenario.inventory_path)
+    files, table = FileBatch(table), table.select(["file"])
+    plays = []
+    for number, campaign in enumerate(scenario.campaigns):
+        work = scenario.work(campaign, table)
+        plays.append((Script(number, campaign.name, work, scenario.events), TaskBatch(work.tasks)))
+    return files, plays
+
+
+def _tick_s(scenario: Scenario, plays: list[tuple[Script, TaskBatch]]) -> float:
+    """Small beside a task's run, and beside the time in which the drives fill the buffer."""
+    library = scenario.library
+    task_s = min(script.mean_s for script, _ in plays)
+    fill_s = scenario.cap_bytes / (library.drives * library.drive_bytes_per_s)
+    return max(MIN_TICK_S, min(MAX_TICK_S, min(task_s, fill_s) / TICKS_PER_TASK))
+
+
+class _World:
+    def __init__(
+        self,
+        nodes: Nodes,
+        engine: Engine[Policy],
+        recorder: Recorder,
+        plays: list[tuple[Script, TaskBatch]],
+        tick_s: float,
+    ) -> None:
+        self._nodes, self._engine, self._recorder, self._tick_s = nodes, engine, recorder, tick_s
+        self._scenario, self._catalog, self._plays = nodes.scenario, engine.context.catalog, plays
+        self._now = self._wake_s = self._progress_s = self._last_commit_s = 0.0
+        self._reads = 0
+        self._refusals: dict[str, str] = {}
+        self._unanswered: set[int] = set()
+        self._samples: list[Sample] = []
+        self._sample_every_s, self._next_sample_s = tick_s, 0.0
+        nodes.farm.scripts = {script.name: script for script, _ in plays}
+        self._plot = self._write_plot()
+
+    def _write_plot(self) -> list[tuple[float, int, Callable[[], None]]]:
+        """What the scenario does, and when. At one instant, a pool's return precedes its loss."""
+        events, acts = self._scenario.events, list[tuple[float, Callable[[], None]]]()
+        outages = [(e.pool, e) for e in events if e.kind == "pool_down" and e.pool]
+        for pool, event in sorted(outages, key=lambda outage: (outage[1].from_s, outage[1].to_s)):
+            acts.append((event.from_s, partial(self._set_pool, pool, False)))
+            acts.append((event.to_s, partial(self._set_pool, pool, True)))
+        acts += [(event.to_s, self._dial) for event in events]  # so that no run ends as stuck
+        for number, campaign in enumerate(self._scenario.campaigns):
+            acts.append((campaign.start_s, partial(self._submit, number)))
+        plot = [(at_s, order, act) for order, (at_s, act) in enumerate(acts)]
+        heapify(plot)
+        return plot
+
+    def run(self) -> Simulation:
+        nodes, plot, steps = self._nodes, self._plot, 0
+        self._dial()
+        self._converse()
+        while True:
+            while plot and plot[0][0] <= self._now:
+                heappop(plot)[2]()
+                self._converse()
+                self._progress_s = self._now
+            due_s = self._now if nodes.wire.sent else min(nodes.next_s, self._wake_s)
+            next_s = min(max(due_s, self._now + self._tick_s), plot[0][0] if plot else math.inf)
+            steps += 1
+            if next_s == math.inf or (steps % CHORES_EVERY == 0 and self._chores()):
+                return self._conclude()
+            self._now = next_s
+            self._exchange()
+
+    def _exchange(self) -> None:
+        now, nodes, engine = self._now, self._nodes, self._engine
+        nodes.advance(now)
+        feed(engine, now, nodes.wire.take())
+        while True:
+            ready = engine.step(now)
+            self._carry_out(ready)
+            if not ready.jobs:
+                return
+            for job in ready.jobs:
+                engine.job_done(now, job, job.work())
+
+    def _converse(self) -> None:
+        """Let the nodes and the core talk with no time passing, so that a submission is on time."""
+        for _ in range(MAX_ROUNDS_AT_ONCE):
+            self._exchange()
+            if not self._nodes.wire.sent and self._wake_s > self._now:
+                return
+
+    def _carry_out(self, ready: Ready) -> None:
+        now, nodes = self._now, self._nodes
+        for record in ready.records:
+            if isinstance(record, r.Committed):
+                self._progress_s = self._last_commit_s = now
+            elif isinstance(record, r.PhaseChanged):
+                name = self._catalog.campaigns[record.campaign].name
+                self._recorder.activity(name, record.phase == r.Phase.ACTIVE, now)
+        nodes.deliver(ready.eager, now)
+        nodes.deliver(ready.sends, now)
+        for request, answer in ready.replies:
+            self._unanswered.discard(request)
+            if isinstance(answer, CarouselError):
+                self._refusals[self._scenario.campaigns[request - 1].name] = str(answer)
+        for peer in ready.drops:
+            if node := nodes.wire.nodes.get(peer):
+                node.disconnect()
+                node.connect(now)
+        self._wake_s = ready.wake_at
+
+    def _dial(self) -> None:
+        for node in self._nodes:
+            if node.alive and not node.peer:
+                node.connect(self._now)
+
+    def _set_pool(self, pool: str, up: bool) -> None:
+        self._nodes.set_pool(pool, up, self._now)
+        self._dial()
+
+    def _submit(self, number: int) -> None:
+        spec = spec_of(self._scenario.campaigns[number])
+        self._unanswered.add(number + 1)
+        self._engine.submit(self._now, number + 1, spec, spec.name, self._plays[number][1])
+
+    def _chores(self) -> bool:
+        """Keep the records, and say whether the run is over."""
+        now, recorder, catalog = self._now, self._recorder, self._catalog
+        if recorder.backlog > MAX_BACKLOG:
+            recorder.flush()
+        if len(catalog.campaigns) + len(self._refusals) == len(self._plays):
+            quiet = self._nodes.empty and not self._nodes.farm.busy
+            if quiet and not any(campaign.unfinished for campaign in catalog.campaigns):
+                return True
+        if now >= self._next_sample_s:
+            self._sample()
+        if recorder.tally.reads > self._reads or self._plot:
+            self._reads, self._progress_s = recorder.tally.reads, now
+        return now - self._progress_s > MIN_PATIENCE_S and self._hopeless()
+
+    def _sample(self) -> None:
+        self._samples.append(self._engine.scheduler.sample())
+        if len(self._samples) >= MAX_SAMPLES:
+            del self._samples[1::2]
+            self._sample_every_s = 2 * self._now / MAX_SAMPLES
+        self._next_sample_s = self._now + self._sample_every_s
+
+    def _hopeless(self) -> bool:
+        """Nothing has come of a week, and no attempt that is running will succeed."""
+        runs = (run for worker in self._nodes.workers for run in worker.running.values())
+        return all(run.failing for run in runs)
+
+    def _conclude(self) -> Simulation:
+        scheduler, recorder = self._engine.scheduler, self._recorder
+        recorder.close()
+        status = scheduler.status()
+        endings = [self._ending(script, status) for script, _ in self._plays]
+        stuck = any(campaign.unfinished for campaign in self._catalog.campaigns)
+        last = msgspec.structs.replace(scheduler.sample(), at=self._last_commit_s)
+        summary = Summary(
+            "stuck" if stuck or self._unanswered else "refused" if self._refusals else "finished",
+            self._last_commit_s,
+            self._tick_s,
+            self._scenario.cap_bytes,
+            endings,
+            recorder.tally,
+            recorder.drive_time(self._last_commit_s),
+        )
+        samples = [sample for sample in self._samples if sample.at < last.at] + [last]
+        return Simulation(summary, samples, recorder.mounts)
+
+    def _ending(self, script: Script, status: Status | None) -> Ending:
+        name, tasks = script.name, len(script.seconds)
+        if name not in self._catalog.campaign_ids:
+            return Ending(name, tasks, 0, None, self._refusals.get(name, "it got no answer"))
+        facts = self._catalog.campaign(name).facts
+        ending = Ending(name, tasks, facts.counts[r.TaskState.COMMITTED], facts.finished_at)
+        if ending.committed < tasks:
+            reasons = {c.name: c.why.message for c in status.campaigns} if status else {}
+            ending.problem = reasons.get(name, "nothing more can be staged or run")
+        return ending
