@@ -138,8 +138,8 @@ def outputs(
         str,
         typer.Option(
             metavar="TEMPLATE",
-            help="Of each fetched file: {campaign} {task} {file} {input_dir} {input_name} "
-            "{input_stem}.",
+            help="Of each fetched file: {campaign} {task} {file} {attempt} {revision} "
+            "{input_dir} {input_name} {input_stem}.",
         ),
     ] = "{task}/{file}",
     overwrite: Annotated[

@@ -221,12 +221,10 @@ class AsyncClient:
         A repeat fetches only what is missing. One bad output does not stop the rest: see `failed`.
         """
         from carousel.client.fetching import Fetch
-        from carousel.placement import Placement
 
-        placement = Placement(path)
-        fetch = Fetch(campaign, (await self.detail(campaign)).id, folder, placement, overwrite)
+        fetch = Fetch(campaign, (await self.detail(campaign)).id, folder, path, overwrite)
         nodes = (await self.status()).storage
-        async with self._downloaded(_manifest_path(campaign, placement.needs_input)) as manifest:
+        async with self._downloaded(_manifest_path(campaign, fetch.needs_inputs)) as manifest:
             return await fetch.run(self.site, self._role, nodes, manifest, watch)
 
     async def _get(self, path: str, kind: type[T], **query: str) -> T:

@@ -1,9 +1,9 @@
 """Copies a campaign's outputs from the storage nodes into a folder."""
 
 import asyncio
-import hashlib
+import re
 from collections.abc import Callable, Iterator, Sequence
-from pathlib import Path
+from pathlib import Path, PurePosixPath
 from typing import Any
 
 import pyarrow.parquet as pq
@@ -12,13 +12,15 @@ from carousel import files
 from carousel.client.answers import Fetched
 from carousel.config import Role, Site
 from carousel.errors import BadInput, CarouselError, Conflict, Forbidden, NotFound
-from carousel.placement import Placement
 from carousel.protocol.status import NodeStatus
 from carousel.protocol.storage import Address, Directory, OutputKey
 from carousel.storage.client import StorageClient
+from carousel.storage.destination import PLACEHOLDERS, render
+from carousel.storage.streams import sha256_of
 
 Row = dict[str, Any]  # of the manifest
 
+INPUT_PLACEHOLDERS = ("input_dir", "input_name", "input_stem")  # of a task's first input
 AT_ONCE = 16
 BATCH_ROWS = 10_000
 MAX_PROBLEMS = 20
@@ -26,10 +28,15 @@ MAX_PROBLEMS = 20
 
 class Fetch:
     def __init__(
-        self, campaign: str, campaign_id: int, folder: Path, placement: Placement, overwrite: bool
+        self, campaign: str, campaign_id: int, folder: Path, template: str, overwrite: bool
     ) -> None:
         self._campaign, self._campaign_id = campaign, campaign_id
-        self._folder, self._placement, self._overwrite = folder, placement, overwrite
+        self._folder, self._template, self._overwrite = folder, template, overwrite
+        used, known = set(re.findall(r"{([^{}]*)}", template)), PLACEHOLDERS + INPUT_PLACEHOLDERS
+        if not used or used - set(known):
+            choices = ", ".join(f"{{{name}}}" for name in known)
+            raise BadInput(f"the path {template!r} must be made with some of {choices}")
+        self.needs_inputs = not used.isdisjoint(INPUT_PLACEHOLDERS)
         self._result = Fetched()
 
     async def run(
@@ -42,8 +49,7 @@ class Fetch:
     ) -> Fetched:
         if role != "operator":
             raise Forbidden("fetching outputs needs the operator's token")
-        if not self._placement.distinct:
-            self._refuse_clashes(manifest)
+        self._refuse_clashes(manifest)
         files.make_folder(self._folder)
         away = {node.name for node in nodes if node.state not in ("up", "draining")}
         storage = StorageClient(site, role)
@@ -67,10 +73,11 @@ class Fetch:
         return self._result
 
     def _paths(self, row: Row) -> list[Path]:
-        first_input = row["inputs"][0] if self._placement.needs_input else ""
-        place = self._placement.path
+        source = PurePosixPath(row["inputs"][0] if self.needs_inputs else "")
+        values = dict(zip(INPUT_PLACEHOLDERS, (source.parent, source.name, source.stem), strict=True))
+        values |= {name: row[name] for name in ("task", "attempt", "revision")}
         return [
-            self._folder / place(self._campaign, row["task"], file["name"], first_input)
+            self._folder / render(self._template, campaign=self._campaign, file=file["name"], **values)
             for file in row["files"]
         ]
 
@@ -81,7 +88,7 @@ class Fetch:
                 if path in owners:
                     raise BadInput(
                         f"outputs of tasks {owners[path]} and {row['task']} would both be {path}: "
-                        "put {task} and {file} in the path"
+                        "put {task} or {attempt}, and {file}, in the path"
                     )
                 owners[path] = row["task"]
 
@@ -91,7 +98,7 @@ class Fetch:
         for path, file in zip(paths, row["files"], strict=True):
             if not path.exists():
                 continue
-            if await asyncio.to_thread(_sha256, path) == (file["sha256"] or row["sha256"]):
+            if (await asyncio.to_thread(sha256_of, path)).hex() == (file["sha256"] or row["sha256"]):
                 there += 1
             elif not self._overwrite:
                 raise Conflict(f"{path} exists with other content: move it, or pass --overwrite")
@@ -113,8 +120,3 @@ def _committed(manifest: Path) -> Iterator[Row]:
     with pq.ParquetFile(manifest) as parquet:
         for batch in parquet.iter_batches(BATCH_ROWS):
             yield from (row for row in batch.to_pylist() if row["state"] == "committed")
-
-
-def _sha256(path: Path) -> str:
-    with path.open("rb") as file:
-        return hashlib.file_digest(file, "sha256").hexdigest()
