@@ -30,7 +30,8 @@ def read_rucio(path: Path) -> tuple[Source, pl.DataFrame]:
     source, lines = read_lines(path)
     # Rucio allows none of these separators, and no quote, in a name.
     cells = pl.col("text").str.replace_all(r"\s*[,;\t]\s*", ",").str.replace_all('"', "")
-    lines = lines.with_columns(cells=cells.str.split(",")).filter(cells.str.contains("[^,]"))
+    cells = cells.str.strip_chars_end(",")
+    lines = lines.with_columns(cells=cells.str.split(",")).filter(cells != "")
     rows = lines.select(
         "line",
         "text",

@@ -1,5 +1,6 @@
 """Turns a selection into tasks over an inventory. The same two always give the same tables."""
 
+import unicodedata
 from typing import NamedTuple
 
 import numpy as np
@@ -66,6 +67,8 @@ def describe_unknown(unknown: pa.Table, advise: bool = True) -> str:
     text = (
         f"{first['source']}, line {first['line']}: {shown(first['name'])} is not in the inventory"
     )
+    if not unicodedata.is_normalized("NFC", first["name"]):
+        text += " (its accents are separate characters, as macOS writes them)"
     if others:
         examples = ", ".join(f"{shown(row['name'])} (line {row['line']})" for row in others)
         text += f", nor are {unknown.num_rows - 1:,} more, such as {examples}"

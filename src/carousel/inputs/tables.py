@@ -110,8 +110,10 @@ def _head(path: Path) -> list[str]:
     with pa.input_stream(path) as stream:
         start = stream.read(MAX_LINE_BYTES)
     lines = b"\n".join(start.splitlines()[: MAX_LINES_ABOVE_HEADER + 1])
-    if len(lines) == MAX_LINE_BYTES or b"\0" in lines:
-        raise not_utf8(Source(str(path)), 1)
+    if b"\0" in lines:
+        raise not_utf8(Source(str(path)), lines.count(b"\n", 0, lines.index(b"\0")) + 1)
+    if len(lines) == MAX_LINE_BYTES:
+        raise BadInput(f"{path}: the first {MAX_LINES_ABOVE_HEADER} lines are over 1 MiB long")
     text = io.StringIO(lines.decode("utf-8-sig"))
     return [line.rstrip("\n") for line in islice(text, MAX_LINES_ABOVE_HEADER + 1)]
 

@@ -52,7 +52,10 @@ function explainOnHover(canvas, describe) {
     const lines = describe(event.offsetX, event.offsetY);
     tip.hidden = !lines;
     if (!lines) return;
-    fill(tip, lines.map((line) => el("div", line)));
+    fill(
+      tip,
+      lines.map((line) => el("div", line)),
+    );
     tip.style.left = `${Math.min(event.clientX + 14, innerWidth - tip.offsetWidth - 20)}px`;
     tip.style.top = `${Math.min(event.clientY + 14, innerHeight - tip.offsetHeight - 6)}px`;
   };
@@ -91,7 +94,14 @@ function frame(holder, { from, to, clock }, name, entries) {
   const least = (span * TICK_SPACING_PX) / inner;
   const step = TIME_STEPS_S.find((s) => s >= least) ?? DAY_S * Math.ceil(roundStep(least / DAY_S));
   for (let at = Math.ceil(from / step) * step; at <= to; at += step) {
-    stroke(pen, [[x(at), bottom], [x(at), bottom + 4]], "other");
+    stroke(
+      pen,
+      [
+        [x(at), bottom],
+        [x(at), bottom + 4],
+      ],
+      "other",
+    );
     if (x(at) < width - 22) label(pen, clock.tick(at, step), x(at), bottom + 13, "center");
   }
   return { canvas, pen, right, bottom, x, at: (px) => from + ((px - MARGIN.left) / inner) * span };
@@ -101,7 +111,10 @@ function frame(holder, { from, to, clock }, name, entries) {
 // (stacked on the areas before it), a `line` or `dashes`. A null value is a gap.
 // `rules` are named levels, and `guides` are dashed lines between two [time, value] points.
 function timeChart(holder, axis, { name, times, series, format, rules = [], guides = [], most }) {
-  const plot = frame(holder, axis, name, series.map((one) => [one.name, one.colour]));
+  const plot = frame(holder, axis, name, [
+    ...series.map((one) => [one.name, one.colour, one.style]),
+    ...rules.map((rule) => [`${rule.name} ${format(rule.value)}`, rule.colour, "dashes"]),
+  ]);
   const { pen, x, right, bottom } = plot;
   let floor = times.map(() => 0);
   const layers = series.map((one) => {
@@ -116,7 +129,14 @@ function timeChart(holder, axis, { name, times, series, format, rules = [], guid
   const step = roundStep(ceiling / 5);
   for (let tick = 0; tick * step <= ceiling; tick++) {
     const level = Math.round(y(tick * step)) + 0.5;
-    stroke(pen, [[MARGIN.left, level], [right, level]], "line");
+    stroke(
+      pen,
+      [
+        [MARGIN.left, level],
+        [right, level],
+      ],
+      "line",
+    );
     label(pen, format(tick * step), MARGIN.left - 7, level, "right");
   }
   pen.beginPath();
@@ -125,13 +145,26 @@ function timeChart(holder, axis, { name, times, series, format, rules = [], guid
   const points = (values) => values.flatMap((v, i) => (v === null ? [] : [[x(times[i]), y(v)]]));
   for (const layer of layers) drawLayer(pen, layer, points);
   for (const { from, to, colour } of guides) {
-    stroke(pen, [from, to].map(([at, value]) => [x(at), y(value)]), colour, 1, [4, 4]);
+    stroke(
+      pen,
+      [from, to].map(([at, value]) => [x(at), y(value)]),
+      colour,
+      1,
+      [4, 4],
+    );
   }
-  rules.forEach(({ value, name: text, colour }, index) => {
-    stroke(pen, [[MARGIN.left, y(value)], [right, y(value)]], colour, 1.25, [6, 4]);
-    const [at, align] = index % 2 ? [right - 2, "right"] : [MARGIN.left + 4, "left"];
-    label(pen, `${text}: ${format(value)}`, at, y(value) - 8, align, colour);
-  });
+  for (const { value, colour } of rules) {
+    stroke(
+      pen,
+      [
+        [MARGIN.left, y(value)],
+        [right, y(value)],
+      ],
+      colour,
+      1.25,
+      [6, 4],
+    );
+  }
   if (times.length < 2) {
     label(pen, "No history yet", (MARGIN.left + right) / 2, bottom / 2, "center");
   }

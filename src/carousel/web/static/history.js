@@ -38,7 +38,9 @@ function throughputChart(holder, axis, samples, { fullSpeed, needed }) {
 function bufferChart(holder, axis, samples, colours, { cap, usable = cap }) {
   const claims = samples.map((sample) => sum(Object.values(sample.buffer_by_campaign)));
   // A shared file counts for each of its campaigns, and the stack must add up to the disk in use.
-  const scales = samples.map((sample, index) => Math.min(1, sample.buffer_bytes / claims[index] || 0));
+  const scales = samples.map((sample, index) =>
+    Math.min(1, sample.buffer_bytes / claims[index] || 0),
+  );
   const series = [...colours].map(([name, colour]) => ({
     name,
     colour,
@@ -73,11 +75,13 @@ function progressChart(holder, axis, samples, colours, campaigns) {
         own(committed, name) === null ? null : committed[name] / Math.max(1, tasks),
       ),
     })),
-    guides: shown.filter((campaign) => campaign.deadline).map((campaign) => ({
-      from: [campaign.submitted_at, 0],
-      to: [campaign.deadline, 1],
-      colour: colours.get(campaign.name),
-    })),
+    guides: shown
+      .filter((campaign) => campaign.deadline)
+      .map((campaign) => ({
+        from: [campaign.submitted_at, 0],
+        to: [campaign.deadline, 1],
+        colour: colours.get(campaign.name),
+      })),
     format: percent,
     most: 1,
   });

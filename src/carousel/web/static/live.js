@@ -39,12 +39,17 @@ function draw() {
   if (!status) return;
   const campaigns = shownCampaigns(status);
   const [troubles, needed] = [problems(status), neededRate(status)];
-  view.colours = assignColours(campaigns.map((campaign) => campaign.name), view.colours);
+  view.colours = assignColours(
+    campaigns.map((campaign) => campaign.name),
+    view.colours,
+  );
   const open = campaigns.filter(isOpen).length;
   const parts = {
     archive: `${plural(status.files, "file")}, ${size(status.archive_bytes)} on ${plural(status.cartridges, "cartridge")}`,
     updated: `${utc(status.at, { ...DATE, ...SECOND })} UTC`,
-    verdict: troubles.length ? pill(plural(troubles.length, "alarm"), "warn") : pill("cluster healthy", "good"),
+    verdict: troubles.length
+      ? pill(plural(troubles.length, "alarm"), "warn")
+      : pill("cluster healthy", "good"),
     alarms: alarmBanners(troubles),
     tiles: tiles(status),
     "drives-note": drivesNote(status),
@@ -60,11 +65,18 @@ function draw() {
   for (const [id, content] of Object.entries(parts)) fill(byId(id), content);
 
   const { tape, buffer } = status;
-  const axis = { from: history[0]?.at ?? status.at, to: history.at(-1)?.at ?? status.at, clock: WALL_CLOCK };
+  const axis = {
+    from: history[0]?.at ?? status.at,
+    to: history.at(-1)?.at ?? status.at,
+    clock: WALL_CLOCK,
+  };
   const fullSpeed = usableDrives(tape) * tape.drive_bytes_per_s;
   drawRing(byId("ring"), byId("ring-legend"), map, tape);
   throughputChart(byId("throughput"), axis, history, { fullSpeed, needed });
-  bufferChart(byId("buffer"), axis, history, view.colours, { cap: buffer.cap_bytes, usable: buffer.usable_bytes });
+  bufferChart(byId("buffer"), axis, history, view.colours, {
+    cap: buffer.cap_bytes,
+    usable: buffer.usable_bytes,
+  });
   progressChart(byId("progress"), axis, history, view.colours, campaigns);
   slotsChart(byId("slots"), axis, history);
 }

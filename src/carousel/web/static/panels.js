@@ -72,7 +72,8 @@ function finishTile(status) {
   if (!dated.length) return tile("Finish", "–", "no forecast yet");
   const last = Math.max(...dated.map((campaign) => campaign.forecast_at));
   const figure = `in ${duration(last - status.at)}`;
-  if (late.length) return tile("Finish", figure, `${plural(late.length, "deadline")} at risk`, "bad");
+  if (late.length)
+    return tile("Finish", figure, `${plural(late.length, "deadline")} at risk`, "bad");
   const undated = open.length - dated.length;
   if (undated) return tile("Finish", figure, `${count(undated)} more with no forecast`, "warn");
   return tile("Finish", figure, `${moment(last, status.at)} UTC`);
@@ -89,13 +90,24 @@ function tiles(status) {
     tile("Committed", percent(done / tasks), `${count(done)} of ${plural(tasks, "task")}`),
     finishTile(status),
     tile("From tape", speed(tape.bytes_per_s), `the drives can do ${speed(full)}`),
-    tile("Each mount", tape.mounts ? size(tape.read_bytes / tape.mounts) : "–", plural(tape.mounts, "mount")),
+    tile(
+      "Each mount",
+      tape.mounts ? size(tape.read_bytes / tape.mounts) : "–",
+      plural(tape.mounts, "mount"),
+    ),
     tile(
       "Buffer",
       size(buffer.staged_bytes + buffer.arriving_bytes),
       `of ${size(buffer.cap_bytes)}; ${size(buffer.shared_bytes)} shared`,
     ),
-    tile("Busy slots", count(busy), `of ${count(slots)}; ${plural(sum(open, (c) => c.ready), "task")} ready`),
+    tile(
+      "Busy slots",
+      count(busy),
+      `of ${count(slots)}; ${plural(
+        sum(open, (c) => c.ready),
+        "task",
+      )} ready`,
+    ),
   ];
 }
 
@@ -118,14 +130,24 @@ function driveCards({ tape, at }, map) {
         el("span", drive.state),
         el("span", drive.bytes ? size(drive.bytes) : duration(at - drive.since)),
       ),
-      drive.state === "down" ? bar(1, [1, colour]) : bar(drive.bytes + left + 1, [drive.bytes || 1, colour]),
+      drive.state === "down"
+        ? bar(1, [1, colour])
+        : bar(drive.bytes + left + 1, [drive.bytes || 1, colour]),
     );
   });
 }
 
 function progressCell(campaign, colour) {
   const { tasks, committed, running, ready, held, unreadable, deferred, abandoned } = campaign;
-  const others = { running, ready, held, unreadable, deferred, abandoned, "outputs lost": campaign.outputs_lost };
+  const others = {
+    running,
+    ready,
+    held,
+    unreadable,
+    deferred,
+    abandoned,
+    "outputs lost": campaign.outputs_lost,
+  };
   const notes = Object.entries(others).filter(([, number]) => number);
   return el(
     "td",
@@ -150,7 +172,8 @@ function finishCell(campaign, now) {
   const end = isOpen(campaign) ? campaign.forecast_at : campaign.finished_at;
   let note = null;
   if (deadline !== null && end === null) note = el("small.quiet", `due ${moment(deadline, now)}`);
-  else if (deadline !== null && end > deadline) note = el("small.bad", `${duration(end - deadline)} late`);
+  else if (deadline !== null && end > deadline)
+    note = el("small.bad", `${duration(end - deadline)} late`);
   else if (deadline !== null) note = el("small.good", `${duration(deadline - end)} to spare`);
   return el("td.tight", end === null ? "–" : moment(end, now), note);
 }
@@ -161,7 +184,10 @@ function whyCell({ limit, message, commands }) {
     "td",
     name ? [pill(name, tone), " "] : null,
     message,
-    el("div", commands.map((command) => el("code", command))),
+    el(
+      "div",
+      commands.map((command) => el("code", command)),
+    ),
   );
 }
 
@@ -172,7 +198,11 @@ function taskRate(perS) {
 
 function campaignRows(campaigns, colours, now) {
   if (!campaigns.length) {
-    const cell = el("td.quiet", "None yet. Start one with ", el("code", "carousel submit campaign.toml"));
+    const cell = el(
+      "td.quiet",
+      "None yet. Start one with ",
+      el("code", "carousel submit campaign.toml"),
+    );
     return el("tr", Object.assign(cell, { colSpan: 7 }));
   }
   return campaigns.map((campaign) => {
@@ -198,14 +228,19 @@ function campaignRows(campaigns, colours, now) {
 function coordinatorRows({ coordinators }) {
   return coordinators.map(({ name, role, sequence, detail }) => {
     const note = detail || (role === "unreachable" ? "" : `at entry ${count(sequence)}`);
-    return el("div.pair", el("span", el("b", name), " ", el("span.quiet", note)), pill(role, toneOf(role)));
+    return el(
+      "div.pair",
+      el("span", el("b", name), " ", el("span.quiet", note)),
+      pill(role, toneOf(role)),
+    );
   });
 }
 
 function poolRows({ pools }) {
   return pools.map(({ name, workers, slots, busy, quarantined, drained }) => {
     const note = `${count(busy)} of ${plural(slots, "slot")} busy, ${plural(workers, "worker")}`;
-    const hosts = (list, what) => list.length > 0 && el("div.warn", `${plural(list.length, "host")} ${what}`);
+    const hosts = (list, what) =>
+      list.length > 0 && el("div.warn", `${plural(list.length, "host")} ${what}`);
     return el(
       "div",
       el("div.pair", el("b", name), el("span.quiet", note)),
@@ -221,8 +256,16 @@ function storageCards({ storage }) {
     const filling = node.output_bytes > 0.8 * node.output_limit_bytes;
     return el(
       "div.unit",
-      el("div.pair", el("b", node.name), el(`span.${toneOf(node.state)}`, node.state.replace("_", " "))),
-      el("div.pair.quiet", el("span", size(node.buffer_bytes)), el("span", `out ${size(node.output_bytes)}`)),
+      el(
+        "div.pair",
+        el("b", node.name),
+        el(`span.${toneOf(node.state)}`, node.state.replace("_", " ")),
+      ),
+      el(
+        "div.pair.quiet",
+        el("span", size(node.buffer_bytes)),
+        el("span", `out ${size(node.output_bytes)}`),
+      ),
       bar(node.share_bytes, [node.buffer_bytes, "window"]),
       bar(node.output_limit_bytes, [node.output_bytes, filling ? "bad" : "tape"]),
     );

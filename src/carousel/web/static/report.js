@@ -2,20 +2,33 @@
 // Draws the report of a simulated run from the data in its own file.
 
 const ACTIVITY_COLOURS = {
-  reading: "good", mounting: "tape", locating: "c2", waiting: "window", idle: "other", down: "bad",
+  reading: "good",
+  mounting: "tape",
+  locating: "c2",
+  waiting: "window",
+  idle: "other",
+  down: "bad",
 };
 const DRIVE_ROW_PX = 11;
 
 function driveTime(seconds) {
   const total = sum(Object.values(seconds));
-  const parts = Object.entries(seconds).map(([name, s]) => [s, own(ACTIVITY_COLOURS, name) ?? "other", name]);
+  const parts = Object.entries(seconds).map(([name, s]) => [
+    s,
+    own(ACTIVITY_COLOURS, name) ?? "other",
+    name,
+  ]);
   const entries = parts.map(([s, colour, name]) => [`${name} ${percent(s / total)}`, colour]);
   return [bar(total, ...parts), el("div.legend", legend(entries))];
 }
 
 function timeline(holder, axis, drives, bars) {
   holder.style.minHeight = `${Math.min(700, Math.max(190, 60 + drives * DRIVE_ROW_PX))}px`;
-  const entries = [["one mount", "tape"], ["the next", "waiting"], ["several short mounts", "window"]];
+  const entries = [
+    ["one mount", "tape"],
+    ["the next", "waiting"],
+    ["several short mounts", "window"],
+  ];
   const { canvas, pen, x, at, bottom } = frame(holder, axis, "Mounts of each drive", entries);
   const row = (bottom - MARGIN.top) / drives;
   const inks = entries.map(([, colour]) => ink(colour));
@@ -28,11 +41,16 @@ function timeline(holder, axis, drives, bars) {
   }
   explainOnHover(canvas, (px, py) => {
     const [pointed, time] = [Math.floor((py - MARGIN.top) / row), at(px)];
-    const found = bars.find(([drive, start, end]) => drive === pointed && start <= time && time <= end);
+    const found = bars.find(
+      ([drive, start, end]) => drive === pointed && start <= time && time <= end,
+    );
     if (!found) return null;
     const [drive, start, end, mounts, cartridge] = found;
     const name = mounts > 1 ? `${cartridge} and ${count(mounts - 1)} more` : cartridge;
-    return [el("b", name), `drive ${drive}, ${axis.clock.moment(start)}, for ${duration(end - start)}`];
+    return [
+      el("b", name),
+      `drive ${drive}, ${axis.clock.moment(start)}, for ${duration(end - start)}`,
+    ];
   });
 }
 
@@ -46,7 +64,11 @@ function reportRows(run, campaigns, colours) {
       finished === null ? "–" : duration(finished),
     ];
     const first = el("td", swatch(colours.get(name) ?? "other"), el("b", name));
-    return el("tr", first, cells.map((cell) => el("td.number", cell)));
+    return el(
+      "tr",
+      first,
+      cells.map((cell) => el("td.number", cell)),
+    );
   });
 }
 
@@ -64,13 +86,18 @@ function drawReport({ run, bars }) {
   const axis = { from: 0, to: run.end_s, clock: RUN_CLOCK };
   document.title = `${run.title} – Tape Carousel`;
   fill(byId("title"), run.title);
-  fill(byId("tiles"), Object.entries(run.facts).map(([name, figure]) => tile(name, figure)));
+  fill(
+    byId("tiles"),
+    Object.entries(run.facts).map(([name, figure]) => tile(name, figure)),
+  );
   fill(byId("drive-time"), driveTime(run.drive_time));
   fill(byId("campaigns"), reportRows(run, campaigns, colours));
   timeline(byId("timeline"), axis, run.drives, bars);
   progressChart(byId("progress"), axis, samples, colours, campaigns);
   bufferChart(byId("buffer"), axis, samples, colours, { cap: run.cap_bytes });
-  throughputChart(byId("throughput"), axis, samples, { fullSpeed: run.drives * run.drive_bytes_per_s });
+  throughputChart(byId("throughput"), axis, samples, {
+    fullSpeed: run.drives * run.drive_bytes_per_s,
+  });
   slotsChart(byId("slots"), axis, samples);
 }
 

@@ -73,7 +73,11 @@ function drawWindow(pen, layout, states, radius) {
 }
 
 const DRIVE_COLOURS = {
-  reading: "good", mounting: "tape", unmounting: "tape", waiting: "warn", down: "bad",
+  reading: "good",
+  mounting: "tape",
+  unmounting: "tape",
+  waiting: "warn",
+  down: "bad",
 };
 const driveColour = (drive) => own(DRIVE_COLOURS, drive.state) ?? "other";
 
@@ -138,7 +142,13 @@ function drawRing(canvas, legendHolder, map, tape) {
   label(pen, size(tape.bytes_to_read), 0, -radius / 20, "center", "text");
   pen.font = `12px ${FONT}`;
   label(pen, "left to read", 0, radius / 16, "center");
-  label(pen, `on ${plural(map.to_read_bytes.filter(Boolean).length, "cartridge")}`, 0, radius / 16 + 16, "center");
+  label(
+    pen,
+    `on ${plural(map.to_read_bytes.filter(Boolean).length, "cartridge")}`,
+    0,
+    radius / 16 + 16,
+    "center",
+  );
   explainOnHover(canvas, (x, y) => {
     const index = layout.indexAt(x - radius, y - radius);
     return states[index] ? describeCartridge(map, tape, index, states[index]) : null;

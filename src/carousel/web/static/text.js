@@ -22,7 +22,11 @@ const speed = (bytesPerS) => `${size(bytesPerS)}/s`;
 const percent = (share) => `${Math.floor((share || 0) * 1000 + 1e-9) / 10}%`;
 
 function duration(seconds) {
-  for (const [unit, length] of [["days", DAY_S], ["h", 3600], ["min", 60]]) {
+  for (const [unit, length] of [
+    ["days", DAY_S],
+    ["h", 3600],
+    ["min", 60],
+  ]) {
     if (seconds >= 2 * length) return `${Number((seconds / length).toFixed(1))} ${unit}`;
   }
   return `${Math.max(0, Math.round(seconds))} s`;
@@ -75,16 +79,18 @@ function painted(element, colour) {
   return element;
 }
 
-const swatch = (colour) => painted(el("i.swatch"), colour);
+const swatch = (colour, style = "area") => painted(el(`i.swatch.${style}`), colour);
 const pill = (text, tone) => el(`span.pill.${tone}`, text);
-const legend = (entries) => entries.map(([name, colour]) => el("span", swatch(colour), name));
+const legend = (entries) => entries.map(([name, ...look]) => el("span", swatch(...look), name));
 
 function bar(total, ...parts) {
-  const pieces = parts.filter(([amount]) => amount > 0 && total > 0).map(([amount, colour]) => {
-    const piece = painted(el("i"), colour);
-    piece.style.width = `max(2px, ${((100 * amount) / total).toFixed(2)}%)`;
-    return piece;
-  });
+  const pieces = parts
+    .filter(([amount]) => amount > 0 && total > 0)
+    .map(([amount, colour]) => {
+      const piece = painted(el("i"), colour);
+      piece.style.width = `max(2px, ${((100 * amount) / total).toFixed(2)}%)`;
+      return piece;
+    });
   return el("div.bar", pieces);
 }
 

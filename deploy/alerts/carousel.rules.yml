@@ -1,0 +1,96 @@
+# Scrape every coordinator of a cluster in one job. Only the leader has the cluster's figures, so
+# each rule aggregates `instance` away and lasts through a change of leader.
+groups:
+  - name: tape-carousel
+    rules:
+      - alert: CarouselQuorumLost
+        expr: |
+          (max by (job) (max_over_time(carousel_coordinator_leading[1d])) * 0)
+            unless on (job) carousel_coordinator_leading == 1
+          or absent(max_over_time(carousel_coordinator_leading[1d]))
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: No coordinator leads, so nothing commits and nothing is released.
+          action: Bring a majority of the coordinators back. Their logs say what they wait for.
+
+      - alert: CarouselCoordinatorMissing
+        expr: sum by (job) (carousel_coordinators{role=~"waiting|unreachable"}) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: A coordinator is out of service, so fewer failures can be survived.
+          action: carousel status
+
+      - alert: CarouselCampaignStalled
+        expr: |
+          max by (job, campaign) (max_over_time(carousel_campaign_tasks{state="committed"}[6h]))
+            == min by (job, campaign) (min_over_time(carousel_campaign_tasks{state="committed"}[6h]))
+          and on (job, campaign) carousel_campaign_state{state=~"running|held"} == 1
+          and on (job, campaign) time() - carousel_campaign_submitted_timestamp_seconds > 6 * 3600
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.campaign }} has committed nothing for 6 hours."
+          action: carousel why {{ $labels.campaign }}
+
+      # The promise is 5 minutes.
+      - alert: CarouselReleaseLag
+        expr: max by (job) (carousel_buffer_release_lag_seconds) > 120
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: A storage node has left a delete unanswered for over 2 minutes.
+          action: carousel status
+
+      - alert: CarouselForecastPastDeadline
+        expr: |
+          max by (job, campaign) (
+            carousel_campaign_forecast_timestamp_seconds
+              - carousel_campaign_deadline_timestamp_seconds
+          ) > 0
+          unless on (job, campaign) carousel_campaign_state{state=~"done|cancelled"} == 1
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.campaign }} is forecast to miss its deadline."
+          action: carousel why {{ $labels.campaign }}
+
+      - alert: CarouselOutputAreaFilling
+        expr: |
+          max by (job, node) (
+            carousel_storage_output_bytes / (carousel_storage_output_limit_bytes > 0)
+          ) > 0.8
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: The output area of {{ $labels.node }} is over 80% full. Dispatch stops near 100%.
+          action: Check that outputs are being delivered and dropped, or give the node more room.
+
+      - alert: CarouselBytesPerMountFalling
+        expr: |
+          sum by (job) (increase(carousel_tape_read_bytes_total[6h]))
+            / (sum by (job) (increase(carousel_tape_mounts_total[6h])) >= 10)
+          < 0.5 * sum by (job) (increase(carousel_tape_read_bytes_total[3d]))
+            / sum by (job) (increase(carousel_tape_mounts_total[3d]))
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: A mount now yields under half of what it did over the last 3 days.
+          action: carousel status
+
+      - alert: CarouselStorageNodeMissing
+        expr: max by (job, node) (carousel_storage_state{state=~"away|written_off"}) == 1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: Storage node {{ $labels.node }} is out of reach.
+          action: carousel status
+
+      - alert: CarouselOutputsLost
+        expr: max by (job, campaign) (carousel_campaign_lost_outputs) > 0
+        for: 10m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.campaign }} has committed outputs with no good copy left."
+          action: Bring back the storage nodes that held them, or use `carousel redo`.

@@ -1,0 +1,210 @@
+"""The page and the report, in a real browser."""
+
+import asyncio
+import threading
+from types import SimpleNamespace
+
+import msgspec
+import pytest
+from aiohttp import web
+from selenium.webdriver import ActionChains
+from selenium.webdriver.common.by import By
+from selenium.webdriver.support.ui import WebDriverWait
+
+from carousel.config import ROLES
+from carousel.errors import BadInput, Unavailable
+from carousel.net import http, security
+from carousel.protocol.status import Why
+from carousel.web import page, report
+from tests.web import views
+
+MARKUP = '</script><img src=x onerror="document.title=1"><b>$x'
+# The share of a canvas that has the colour of a variable in style.css.
+SHARE_OF_COLOUR = """
+const [canvas, colour] = [document.querySelector(arguments[0]), ink(arguments[1])];
+const probe = el("canvas").getContext("2d");
+probe.fillStyle = colour;
+probe.fillRect(0, 0, 1, 1);
+const wanted = probe.getImageData(0, 0, 1, 1).data;
+const copy = new OffscreenCanvas(canvas.width, canvas.height).getContext("2d");
+copy.drawImage(canvas, 0, 0);
+const {data} = copy.getImageData(0, 0, canvas.width, canvas.height);
+let hits = 0;
+for (let i = 0; i < data.length; i += 4)
+  hits += data[i + 3] > 128 && [0, 1, 2].every((c) => Math.abs(data[i + c] - wanted[c]) < 4);
+return hits / (data.length / 4);
+"""
+
+
+@pytest.fixture
+def served(site):
+    """The page behind the real token check, with answers that a test may change."""
+    status = views.status()
+    state = SimpleNamespace(
+        status=status,
+        cartridges=views.cartridge_map(),
+        history=views.history(status.campaigns),
+        token=security.token(site, "viewer"),
+    )
+
+    async def answer(request):
+        if state.status is None:
+            raise Unavailable("there is no leader")
+        return web.Response(body=msgspec.json.encode(getattr(state, request.match_info["view"])))
+
+    app = http.application(site, lambda r: http.PUBLIC if r.path in page.PATHS else list(ROLES))
+    app.add_routes([*page.routes(), web.get("/v1/{view}", answer)])
+    loop, runner = asyncio.new_event_loop(), web.AppRunner(app)
+    loop.run_until_complete(runner.setup())
+    loop.run_until_complete(web.TCPSite(runner, "127.0.0.1", 0).start())
+    state.url = f"http://127.0.0.1:{runner.addresses[0][1]}/"
+    thread = threading.Thread(target=loop.run_forever)
+    thread.start()
+    yield state
+    loop.call_soon_threadsafe(loop.stop)
+    thread.join()
+    loop.run_until_complete(runner.cleanup())
+    loop.close()
+
+
+def text(browser, name):
+    return browser.find_element(By.ID, name).text
+
+
+def shows(browser, name, words):
+    WebDriverWait(browser, 60, 0.05).until(lambda _: words in text(browser, name), words)
+
+
+def open_page(browser, served):
+    browser.get(f"{served.url}#token={served.token}")
+    shows(browser, "tiles", "Committed")
+
+
+def share(browser, selector, colour):
+    return browser.execute_script(SHARE_OF_COLOUR, selector, colour)
+
+
+def test_the_page_asks_for_the_token_and_forgets_it(browser, served):
+    browser.get(served.url)
+    browser.find_element(By.ID, "token").send_keys("wrong\n")
+    shows(browser, "trouble", "not this cluster's viewer token")
+    assert text(browser, "main") == ""
+    browser.find_element(By.ID, "token").send_keys(f"{served.token}\n")
+    shows(browser, "campaigns", "reco")
+    browser.find_element(By.ID, "sign-out").click()
+    browser.refresh()
+    shows(browser, "sign-in", "Sign in")
+    assert text(browser, "main") == ""
+
+
+def test_helix_in_full_is_drawn_from_the_coordinator_alone(browser, served):
+    served.status = views.status(campaigns=100)
+    served.history = views.history(served.status.campaigns)
+    open_page(browser, served)
+    assert browser.current_url == served.url
+    assert len(browser.find_elements(By.CSS_SELECTOR, "#campaigns tr")) == 100
+    assert len(browser.find_elements(By.CSS_SELECTOR, "#drives .unit")) == 24
+    assert text(browser, "ring-legend").split("\n") == [
+        "to read: 4,176",
+        "in a drive: 24",
+        "has files on disk: 30",
+        "nothing to read: 1,770",
+    ]
+    waiting, swept = share(browser, "#ring", "waiting"), share(browser, "#ring", "swept")
+    assert waiting / (waiting + swept) == pytest.approx(0.7, abs=0.03)
+    # 28 PB, less the 20 TB on disk, in 50 days.
+    assert "reco needs 6.48 GB/s" in text(browser, "throughput-note")
+    assert "3 days to spare" in text(browser, "campaigns")
+    fetched = browser.execute_script("return performance.getEntriesByType('resource')")
+    assert all(entry["name"].startswith(served.url) for entry in fetched)
+
+
+def test_shared_files_do_not_lift_the_buffer_above_the_disk_in_use(browser, served):
+    for sample in served.history:
+        sample.buffer_bytes = views.CAP_BYTES
+        sample.buffer_by_campaign = dict.fromkeys(["reco", "skim-1"], views.CAP_BYTES)
+    open_page(browser, served)
+    canvas = browser.find_element(By.CSS_SELECTOR, "#buffer canvas")
+    ActionChains(browser).move_to_element(canvas).perform()
+    shows(browser, "tip", "reco: 200 TB\nskim-1: 200 TB")
+
+
+def test_pointing_at_a_cartridge_names_it(browser, served):
+    served.cartridges = views.cartridge_map(4)
+    open_page(browser, served)
+    ring = browser.find_element(By.ID, "ring")
+    reach = round(ring.size["width"] * 0.27)
+    ActionChains(browser).move_to_element_with_offset(ring, -reach, reach).perform()
+    shows(browser, "tip", "HX0002")
+
+
+def test_users_text_stays_text(browser, served):
+    status = served.status
+    why = Why(limit="held", message=MARKUP, commands=[MARKUP])
+    status.campaigns.append(views.campaign("constructor", why=why))
+    status.alarms = [MARKUP]
+    status.tape.drives[0].cartridge = status.pools[0].name = status.storage[0].name = MARKUP
+    open_page(browser, served)
+    for part in ("campaigns", "alarms", "drives", "pools", "storage"):
+        assert MARKUP in text(browser, part)
+    assert browser.find_elements(By.TAG_NAME, "img") == []
+    assert "NaN" not in text(browser, "main")
+
+
+def test_old_figures_are_marked_until_a_leader_is_back(browser, served):
+    open_page(browser, served)
+    status, served.status = served.status, None
+    shows(browser, "trouble", "there is no leader")
+    assert text(browser, "verdict") == "out of date"
+    status.storage[1].state, status.campaigns[0].forecast_at = "away", views.NOW + 60 * views.DAY_S
+    served.status = status
+    shows(browser, "alarms", "Out of service: s1")
+    assert "10 days late" in text(browser, "campaigns")
+    assert text(browser, "trouble") == ""
+
+
+def test_a_new_cluster_has_a_page_too(browser, served):
+    status = served.status
+    status.campaigns, status.tape.drives, status.pools, status.tape.mounts = [], [], [], 0
+    served.cartridges, served.history = views.cartridge_map(0), []
+    open_page(browser, served)
+    assert "carousel submit" in text(browser, "campaigns")
+    assert not {"NaN", "undefined", "Infinity"} & set(text(browser, "main").split())
+
+
+def simulated(mounts):
+    campaigns = views.status().campaigns
+    return report.Run(
+        title=MARKUP,
+        end_s=20 * views.DAY_S,
+        cap_bytes=views.CAP_BYTES,
+        drives=2,
+        drive_bytes_per_s=3.5e9,
+        tasks={campaign.name: campaign.tasks for campaign in campaigns},
+        samples=views.history(campaigns, start=0),
+        mounts=mounts,
+        drive_time={"reading": 75.0, "idle": 25.0},
+        facts={"Finished": "20 days"},
+        finished_s={"reco": 20 * views.DAY_S, "skim-1": None},
+    )
+
+
+def test_the_report_is_one_small_file_however_many_mounts(browser, tmp_path):
+    thrash = [(1, "T", 8.64 * n, 8.64 * n + 8) for n in range(100_000)]
+    path = tmp_path / "new" / "report.html"
+    report.write(path, simulated([(0, MARKUP, 0, 20 * views.DAY_S), *thrash]))
+    assert path.stat().st_size < 400_000
+    browser.get(path.as_uri())
+    assert text(browser, "title") == MARKUP
+    assert "reading 75%" in text(browser, "drive-time")
+    assert "reco 20,000,000 6,000,000 80 TB 20 days" in text(browser, "campaigns")
+    whole, half = (share(browser, "#timeline canvas", colour) for colour in ("tape", "window"))
+    assert half / whole == pytest.approx(0.5, abs=0.1)
+    assert share(browser, "#buffer canvas", "c0") > 0.03
+    assert browser.execute_script("return performance.getEntriesByType('resource')") == []
+
+
+def test_a_report_that_cannot_be_written_is_refused(tmp_path):
+    (tmp_path / "file").touch()
+    with pytest.raises(BadInput, match="cannot write the report"):
+        report.write(tmp_path / "file" / "report.html", simulated([]))
