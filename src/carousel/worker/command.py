@@ -26,6 +26,10 @@ from carousel.worker.warden import remove_tree
 # The command could not start for want of something on this machine, whatever the task.
 MACHINE_ERRORS = {errno.ENOMEM, errno.EAGAIN, errno.ENOSPC, errno.EDQUOT, errno.EMFILE}
 MACHINE_ERRORS |= {errno.ENFILE, errno.EIO, errno.EROFS}
+# A batch system sends TERM to every process of a job, in any order. If the worker's own TERM comes
+# within this time, the attempt is handed back, and the command's death uses up no retry.
+PREEMPTION_NOTICE_S = 2.0
+TERMINATED = (-signal.SIGTERM, 128 + signal.SIGTERM)
 
 
 class CommandRunner:
@@ -88,6 +92,8 @@ class CommandRunner:
             len(inputs), lambda place: self._fetch(inputs[place], values.inputs[place], storage)
         )
         answer = await self._processes.run(self._order(job, call, values))
+        if answer.status in TERMINATED:
+            await asyncio.sleep(PREEMPTION_NOTICE_S)
         _judge(answer)
 
         def finish() -> list[str]:

@@ -56,11 +56,11 @@ def _adopt_orphans() -> int:
     return woken
 
 
-def _children() -> list[int]:
-    found, me = [], os.getpid()
+def children_of(parent: int) -> list[int]:
+    found = []
     for pid in filter(str.isdigit, os.listdir("/proc")):
         with contextlib.suppress(OSError, IndexError), open(f"/proc/{pid}/stat", "rb") as stat:
-            if int(stat.read().rpartition(b")")[2].split()[1]) == me:
+            if int(stat.read().rpartition(b")")[2].split()[1]) == parent:
                 found.append(int(pid))
     return found
 
@@ -78,7 +78,7 @@ def _kill_descendants() -> None:
     with contextlib.suppress(ChildProcessError):
         while True:
             if os.waitpid(-1, os.WNOHANG)[0] == 0:
-                _kill(_children())
+                _kill(children_of(os.getpid()))
 
 
 def _start(order: dict[str, Any], log: int) -> subprocess.Popen[bytes]:
@@ -163,7 +163,7 @@ def _reap(keepers: dict[int, int]) -> None:
     with contextlib.suppress(ChildProcessError):
         while (ended := os.waitpid(-1, os.WNOHANG))[0]:
             channel = keepers.pop(ended[0], None)
-            while ended[1] and (strays := [pid for pid in _children() if pid not in keepers]):
+            while ended[1] and (strays := list({*children_of(os.getpid())} - {*keepers})):
                 _kill(strays)
             if channel is not None:
                 os.close(channel)

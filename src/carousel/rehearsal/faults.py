@@ -1,0 +1,192 @@
+"""Kills, pauses, restarts, wipes and rolls back the real processes of a rehearsal."""
+
+import contextlib
+import heapq
+import itertools
+import os
+import random
+import shutil
+import signal
+import time
+from collections import Counter
+from collections.abc import Callable
+from pathlib import Path
+
+from carousel.config import TAPE
+from carousel.errors import BadInput
+from carousel.eventlog import EventLog
+from carousel.protocol.status import Status
+from carousel.rehearsal.options import Fault, Kind, Options
+from carousel.rehearsal.stage import Stage
+from carousel.site.local import LocalCluster
+from carousel.tape import conditions
+from carousel.worker.warden import children_of
+
+GAP_S = (0.5, 4.0)
+LENGTHS_S = ((0.0, 1.0), (1.0, 7.0))  # shorter than every timer, or longer than some
+MOST_AT_ONCE = 3
+LAST_PERCENT = 97  # the rest of the run shows that a healed cluster finishes
+NOTICE_S = 3.0  # for the leader to find what a node that is back has lost
+
+_NODE: dict[Kind, int] = {"kill": 3, "pause": 3, "restart": 1}
+_DISK: dict[Kind, int] = {"wipe": 2, "rollback": 2}
+# For each kind of target: its weight, and those of the faults that it can suffer.
+_MENU: dict[str, tuple[int, dict[Kind, int]]] = {
+    "leader": (4, _NODE | _DISK | {"kill-etcd": 1, "pause-etcd": 1, "blackout": 1}),
+    "coordinator": (2, _NODE | _DISK | {"kill-etcd": 1}),
+    "storage": (4, _NODE | _DISK),
+    "farm": (3, _NODE),
+    TAPE: (2, _NODE | {"drive-dies": 3, "bad-reads": 3}),
+}
+
+
+class Faults:
+    """Random faults stay within what the promises assume: between repairs, the disks of a minority
+    of coordinators and of one storage node are lost at most. Scripted ones are taken as given.
+    """
+
+    def __init__(self, stage: Stage, cluster: LocalCluster, options: Options) -> None:
+        self._stage, self._cluster = stage, cluster
+        self._random = None if options.seed is None else random.Random(options.seed)
+        self._script = sorted(options.faults, key=lambda fault: fault.percent)
+        self._groups = {
+            "coordinator": [node.name for node in stage.site.cluster.coordinator],
+            "storage": [node.name for node in stage.site.cluster.storage],
+            "farm": stage.farms,
+            TAPE: [TAPE],
+        }
+        self._events = EventLog(stage.folders.journal, "faults")
+        self._undos: list[tuple[float, int, str, Callable[[], object]]] = []
+        self._serial = itertools.count()
+        self._unrepaired: dict[str, float] = {}  # lost disks, with the time of their nodes' return
+        self._next_at = 0.0
+        self.done: Counter[str] = Counter()
+        for fault in self._script:
+            self._check(fault)
+
+    @property
+    def healed(self) -> bool:
+        return not self._undos
+
+    def close(self) -> None:
+        self._events.close()
+
+    def step(self, status: Status, percent: float) -> None:
+        """`status` is the latest that any leader gave, and may be old."""
+        while self._undos and self._undos[0][0] <= time.monotonic():
+            _, _, name, undo = heapq.heappop(self._undos)
+            undo()
+            self._events.add("undone", time.time(), name)
+            if name in self._unrepaired:
+                self._unrepaired[name] = time.time()
+        while self._script and self._script[0].percent <= percent:
+            if _resolve(self._script[0].target, status) in self._hit:
+                break
+            self._inflict(self._script.pop(0), status)
+        if self._random and 0 < percent < LAST_PERCENT and time.monotonic() >= self._next_at:
+            self._note_repairs(status)
+            fault = self._draw(self._random, percent)
+            if self._allowed(fault, status):
+                self._inflict(fault, status)
+                self._next_at = time.monotonic() + self._random.uniform(*GAP_S)
+
+    @property
+    def _hit(self) -> set[str]:
+        return {name for _, _, name, _ in self._undos}
+
+    def _check(self, fault: Fault) -> None:
+        groups = {name: group for group, names in self._groups.items() for name in names}
+        groups |= dict.fromkeys(("leader", *self._groups["coordinator"]), "leader")
+        if fault.target not in groups:
+            raise BadInput(f"no fault can hit {fault.target!r}: there are {', '.join(groups)}")
+        if fault.kind not in (kinds := _MENU[groups[fault.target]][1]):
+            raise BadInput(f"the faults for {fault.target} are {', '.join(kinds)}")
+
+    def _draw(self, draw: random.Random, percent: float) -> Fault:
+        [group] = draw.choices(list(_MENU), [weight for weight, _ in _MENU.values()])
+        kinds = _MENU[group][1]
+        [kind] = draw.choices(list(kinds), list(kinds.values()))
+        target = draw.choice(self._groups.get(group, [group]))
+        return Fault(percent, kind, target, draw.uniform(*draw.choice(LENGTHS_S)))
+
+    def _allowed(self, fault: Fault, status: Status) -> bool:
+        name, coordinators = _resolve(fault.target, status), self._groups["coordinator"]
+        if name in self._hit or len(self._undos) >= MOST_AT_ONCE:
+            return False
+        if fault.kind in _DISK:
+            group = coordinators if name in coordinators else self._groups["storage"]
+            most = (len(group) - 1) // 2 if group is coordinators else 1
+            has_past = fault.kind == "wipe" or self._old_disk(name).exists()
+            return has_past and len({name, *self._unrepaired} & set(group)) <= most
+        return not fault.kind.endswith("etcd") or self._stage.site.cluster.consensus == "etcd"
+
+    def _note_repairs(self, status: Status) -> None:
+        whole = {node.name for node in status.coordinators if node.role in ("leader", "follower")}
+        if not any(campaign.outputs_degraded for campaign in status.campaigns):
+            whole |= {node.name for node in status.storage if node.state == "up"}
+        for name in whole & self._unrepaired.keys() - self._hit:
+            if status.at > self._unrepaired[name] + NOTICE_S:
+                del self._unrepaired[name]
+
+    def _inflict(self, fault: Fault, status: Status) -> None:
+        name, cluster = _resolve(fault.target, status), self._cluster
+        self._events.add(fault.kind, time.time(), name, fault.seconds)
+        self.done[fault.kind] += 1
+        match fault.kind:
+            case "pause":
+                cluster.pause(name)
+                self._later(fault.seconds, name, lambda: cluster.resume(name))
+            case "pause-etcd":
+                self._signal_children(name, signal.SIGSTOP)
+                self._later(fault.seconds, name, lambda: cluster.resume(name))
+            case "kill-etcd":
+                self._signal_children(name, signal.SIGKILL)
+            case "blackout":
+                for member in set(self._groups["coordinator"]) - self._hit:
+                    self._take_down(member, "kill", fault.seconds)
+            case "drive-dies" | "bad-reads":
+                conditions.add(self._stage.cartridges, self._tape_condition(fault))
+            case _:
+                self._take_down(name, fault.kind, fault.seconds)
+
+    def _take_down(self, name: str, kind: Kind, seconds: float) -> None:
+        (self._cluster.stop if kind == "restart" else self._cluster.kill)(name)
+        disk, old = self._stage.site.data(name), self._old_disk(name)
+        if kind in _DISK:
+            self._unrepaired[name] = time.time()
+            self._cluster.wipe(name)
+            if kind == "rollback" and old.exists():
+                old.rename(disk)
+        elif disk.exists() and not old.exists() and name != TAPE and self._rolls_back:
+            shutil.copytree(disk, old)
+        self._later(seconds, name, lambda: self._cluster.start(name))
+
+    @property
+    def _rolls_back(self) -> bool:
+        return bool(self._random) or any(fault.kind == "rollback" for fault in self._script)
+
+    def _old_disk(self, name: str) -> Path:
+        """The node's disk as it was at an earlier kill or restart."""
+        return self._stage.folders.root / "old-disks" / name
+
+    def _tape_condition(self, fault: Fault) -> conditions.Condition:
+        turn = self.done[fault.kind]
+        if fault.kind == "bad-reads":
+            return conditions.BadReads(1 + turn % 3, "short" if turn % 2 else "corrupt")
+        drive, now = turn % self._stage.site.cluster.tape.drives, time.time()
+        return conditions.Outage([drive], now, now + fault.seconds, abrupt=True)
+
+    def _signal_children(self, name: str, number: signal.Signals) -> None:
+        parent = self._cluster.pid(name)
+        for pid in children_of(parent) if parent else []:
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(pid, number)
+
+    def _later(self, seconds: float, name: str, undo: Callable[[], object]) -> None:
+        heapq.heappush(self._undos, (time.monotonic() + seconds, next(self._serial), name, undo))
+
+
+def _resolve(target: str, status: Status) -> str:
+    if target != "leader":
+        return target
+    return next(node.name for node in status.coordinators if node.role == "leader")

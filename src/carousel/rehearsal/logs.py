@@ -1,0 +1,108 @@
+"""The event logs of workers and storage nodes, as tables. Times are still the wall clock's."""
+
+from collections import defaultdict
+from collections.abc import Mapping
+from dataclasses import dataclass
+from itertools import groupby, pairwise
+from pathlib import Path
+from typing import Any
+
+import polars as pl
+from polars import col
+
+from carousel import eventlog
+
+Schema = Mapping[str, type[pl.DataType]]
+
+# The leading fields of each kind of row, after the kind itself.
+_WORKER: dict[str, Schema] = {
+    "start": {"t": pl.Float64, "attempt": pl.Int64, "campaign": pl.Int32, "task": pl.Int32},
+    "end": {"t": pl.Float64, "attempt": pl.Int64, "outcome": pl.String},
+    "verdict": {"t": pl.Float64, "attempt": pl.Int64, "verdict": pl.String},
+}
+_COPY: Schema = {"t": pl.Float64, "copy": pl.Int64, "file": pl.Int64, "size": pl.Int64}
+_STORAGE: dict[str, Schema] = {
+    "start": {"t": pl.Float64},
+    "found": _COPY,
+    "begin": _COPY,
+    "staged": _COPY,
+    "removed": {**_COPY, "reason": pl.String, "sequence": pl.Int64},
+}
+
+
+@dataclass(frozen=True, slots=True)
+class Logs:
+    attempts: pl.DataFrame  # attempt, campaign, task, pool, start, end, outcome
+    verdicts: pl.DataFrame  # t, attempt, verdict
+    # copy, file, node, staged, removed, reason, sequence; the last four may be null
+    stays: pl.DataFrame
+
+
+def read(journal: Path) -> Logs:
+    attempts, verdicts = [], []
+    for path in eventlog.files(journal, "worker-"):
+        tables = _tables(path, _WORKER)
+        attempts.append(_attempts(tables, eventlog.name_of(path).removeprefix("worker-")))
+        verdicts.append(tables["verdict"])
+    stays = [
+        _stays([_tables(path, _STORAGE) for path in paths], name.removeprefix("storage-"))
+        for name, paths in groupby(eventlog.files(journal, "storage-"), eventlog.name_of)
+    ]
+    return Logs(pl.concat(attempts), pl.concat(verdicts), pl.concat(stays))
+
+
+def _tables(path: Path, schemas: Mapping[str, Schema]) -> dict[str, pl.DataFrame]:
+    parts = {kind: [pl.DataFrame(schema=schema)] for kind, schema in schemas.items()}
+    for batch in eventlog.batches(path):
+        by_kind: defaultdict[str, list[list[Any]]] = defaultdict(list)
+        for row in batch:
+            by_kind[row[0]].append(row)
+        for kind in by_kind.keys() & schemas.keys():
+            columns = {
+                name: pl.Series([row[place] for row in by_kind[kind]], dtype=dtype)
+                for place, (name, dtype) in enumerate(schemas[kind].items(), 1)
+            }
+            parts[kind].append(pl.DataFrame(columns))
+    return {kind: pl.concat(frames) for kind, frames in parts.items()}
+
+
+def _attempts(tables: dict[str, pl.DataFrame], pool: str) -> pl.DataFrame:
+    """An attempt with no end was killed with its process, after the last thing that it logged."""
+    last = pl.concat(table["t"] for table in tables.values()).max()
+    ends = tables["end"].rename({"t": "end"})
+    return (
+        tables["start"]
+        .rename({"t": "start"})
+        .join(ends, on="attempt", how="left")
+        .with_columns(
+            col("end").fill_null(pl.lit(last, pl.Float64)),
+            col("outcome").fill_null("lost"),
+            pool=pl.lit(pool),
+        )
+    )
+
+
+def _stays(runs: list[dict[str, pl.DataFrame]], node: str) -> pl.DataFrame:
+    """A row for each copy that one node has held, with the first time that it left the disk."""
+    runs = [run for run in runs if len(run["start"])] or runs
+    removals = [run["removed"].select("copy", "t", "reason", "sequence") for run in runs]
+    for run, following in pairwise(runs):
+        # Wiped, or unlinked just before a kill. The next start is the first proof that it is gone.
+        vanished = (
+            pl.concat([run["found"], run["begin"]])
+            .join(run["removed"], on="copy", how="anti")
+            .join(following["found"], on="copy", how="anti")
+        )
+        when = pl.lit(following["start"]["t"][0], pl.Float64)
+        removals.append(
+            vanished.select("copy", t=when, reason=pl.lit("lost"), sequence=pl.lit(0, pl.Int64))
+        )
+    first_removals = pl.concat(removals).sort("t").unique("copy", keep="first")
+    staged = pl.concat(run["staged"] for run in runs).group_by("copy").agg(staged=col("t").min())
+    return (
+        pl.concat(run["begin"] for run in runs)
+        .unique("copy")
+        .select("copy", "file", node=pl.lit(node))
+        .join(staged, on="copy", how="left")
+        .join(first_removals.rename({"t": "removed"}), on="copy", how="left")
+    )

@@ -1,0 +1,168 @@
+"""Everything that is made before a rehearsal starts: cartridges, a cluster's folder, the script."""
+
+import math
+from dataclasses import dataclass
+from pathlib import Path
+
+import msgspec
+import numpy as np
+import polars as pl
+import pyarrow as pa
+import pyarrow.compute as pc
+from numpy.typing import NDArray
+
+from carousel.config import LibraryConfig, Site, Timers
+from carousel.inputs import inventory as inventories
+from carousel.protocol.commands import CampaignSpec
+from carousel.rehearsal import standin
+from carousel.rehearsal.options import Options
+from carousel.rehearsal.script import BEHAVIOUR, Folders, Script
+from carousel.sim.scenario import Campaign, Scenario, Work
+from carousel.site import init, ports
+from carousel.tape import synthetic
+from carousel.tape.rest import rehearsal as tape_site
+
+# Files shrink until the archive is about this large, but stay between these two sizes.
+ARCHIVE_BYTES = 500_000_000
+LEAST_FILE_BYTES, MOST_FILE_BYTES = 256, 4_096
+TASKS_PER_S_PER_PROCESS = 1_500
+MOST_PROCESSES = 16
+PROCESSES_WITH_FAULTS = 3  # so that a fault hits only some of the workers
+CACHE_BYTES = 16_000_000  # for each worker
+CHUNK_FILES = 100_000
+# A grace of 15 wall seconds would be two days at a time scale of 10,000.
+LEAST_WORKER_GRACE_S = 2.0
+# Short enough that faults of a few seconds fall on both sides of each.
+FAULT_TIMERS = {"link_lease_s": 3.0, "worker_grace_s": 2.0, "storage_grace_s": 4.0}
+
+
+@dataclass(frozen=True, slots=True)
+class Part:
+    """One campaign of the scenario, and what its tasks must give."""
+
+    campaign: Campaign
+    spec: CampaignSpec
+    files: pa.LargeListArray  # of each task, as rows of the inventory
+    digests_sum: NDArray[np.uint64]
+    longest_s: float
+
+
+@dataclass(frozen=True, slots=True)
+class Stage:
+    folders: Folders
+    site: Site
+    script: Script
+    inventory: pa.Table  # as the cluster sees it
+    parts: list[Part]
+    tape_server: list[str] | None  # the command of the site's tape system, behind a REST API
+
+    @property
+    def farms(self) -> list[str]:
+        return [f"farm{index}" for index in range(self.script.processes)]
+
+    @property
+    def cartridges(self) -> Path:
+        return self.site.folder / LibraryConfig().path
+
+
+def prepare(scenario: Scenario, options: Options, folders: Folders) -> Stage:
+    true_files = inventories.read(scenario.inventory_path)
+    works = [scenario.work(campaign, true_files) for campaign in scenario.campaigns]
+    size_scale = _size_scale(true_files, options.file_bytes)
+    library = LibraryConfig(
+        **{
+            key: getattr(scenario.library, key) for key in scenario.library.timing.__struct_fields__
+        },
+        drives=scenario.library.drives,
+        time_scale=options.time_scale,
+        size_scale=size_scale,
+    )
+    site = _found(scenario, options, folders, library)
+    inventory = _write_cartridges(site.folder / library.path, true_files, size_scale)
+    tape_server = None
+    if options.tape_api:
+        rest, tape_server = tape_site.prepare(
+            site.folder, library, options.tape_api, ports.free_port(), folders.journal
+        )
+        site = init.save(site.folder, msgspec.structs.replace(site.cluster, tape=rest))
+    digests = _digests(inventory)
+    parts = [
+        _part(campaign, work, digests, folders)
+        for campaign, work in zip(scenario.campaigns, works, strict=True)
+    ]
+    script = Script(
+        time_scale=options.time_scale,
+        processes=_processes(scenario, works, options),
+        pools=scenario.pools,
+        events=scenario.events,
+        # A trace must show each input on disk when its attempt starts, and a cache outlives a wipe.
+        cache_bytes=0 if options.faulty else CACHE_BYTES,
+    )
+    folders.script.write_bytes(msgspec.json.encode(script))
+    return Stage(folders, site, script, inventory, parts, tape_server)
+
+
+def _size_scale(files: pa.Table, file_bytes: int | None) -> int:
+    if file_bytes is None:
+        file_bytes = min(max(ARCHIVE_BYTES // len(files), LEAST_FILE_BYTES), MOST_FILE_BYTES)
+    return max(1, round(pc.mean(files["size"]).as_py() / file_bytes))
+
+
+def _found(scenario: Scenario, options: Options, folders: Folders, tape: LibraryConfig) -> Site:
+    grace_s = Timers().worker_grace_s
+    timers = Timers(worker_grace_s=max(grace_s / options.time_scale, LEAST_WORKER_GRACE_S))
+    return init.create(
+        folders.cluster,
+        cap_bytes=scenario.cap_bytes // tape.size_scale,
+        coordinators=options.coordinators,
+        storage=options.storage_nodes,
+        pools=[pool.name for pool in scenario.pools],
+        tape=tape,
+        timers=timers if options.seed is None else msgspec.convert(FAULT_TIMERS, Timers),
+        free_ports=True,
+    )
+
+
+def _write_cartridges(folder: Path, files: pa.Table, size_scale: int) -> pa.Table:
+    columns = ["file", "cartridge", "position", "size", "dataset"]
+    scaled = pl.DataFrame(synthetic.build(folder, files.select(columns), size_scale))
+    scaled = scaled.with_columns(pl.col("adler32").str.to_integer(base=16))
+    for name in ("position", "size", "adler32"):
+        files = files.set_column(files.schema.get_field_index(name), name, scaled[name].to_arrow())
+    return files
+
+
+def _digests(inventory: pa.Table) -> NDArray[np.uint64]:
+    """From the recipe of each file, so a wrong byte anywhere from the cartridge on will show."""
+    digests = (
+        standin.digest(synthetic.content(name, size))
+        for batch in inventory.to_batches(CHUNK_FILES)
+        for name, size in zip(batch["file"].to_pylist(), batch["size"].to_pylist(), strict=True)
+    )
+    return np.fromiter(digests, np.uint64, len(inventory))
+
+
+def _part(campaign: Campaign, work: Work, digests: NDArray[np.uint64], folders: Folders) -> Part:
+    behaviour = np.rec.fromarrays([work.seconds, work.fails, work.straggle], BEHAVIOUR)
+    np.save(folders.behaviour(campaign.name), behaviour)
+    files = work.tasks["files"].combine_chunks()
+    sums = np.add.reduceat(digests[files.values.to_numpy()], files.offsets.to_numpy()[:-1])
+    spec = CampaignSpec(
+        name=campaign.name,
+        command=["stand-in"],
+        pools=campaign.pools,
+        priority=campaign.priority,
+        may_step_aside=campaign.may_step_aside,
+    )
+    return Part(campaign, spec, files, sums, float((work.seconds * work.straggle).max()))
+
+
+def _processes(scenario: Scenario, works: list[Work], options: Options) -> int:
+    """Enough for the rate of tasks with every slot busy."""
+    slots = sum(pool.nodes * pool.slots_per_node for pool in scenario.pools)
+    tasks = sum(len(work.seconds) for work in works)
+    busy_wall_s = sum(float(work.seconds.sum()) for work in works) / slots / options.time_scale
+    needed = math.ceil(tasks / max(busy_wall_s, 1) / TASKS_PER_S_PER_PROCESS)
+    least = PROCESSES_WITH_FAULTS if options.faulty else 1
+    wanted = options.worker_processes or min(max(needed, least), MOST_PROCESSES)
+    return min(wanted, sum(pool.nodes for pool in scenario.pools))
