@@ -39,6 +39,7 @@ SPEAKERS: dict[type[Message], tuple[Role, tuple[type[Message], ...]]] = {
         "node",
         (
             storage.BarrierPassed,
+            storage.CopyListing,
             storage.OutputListing,
             storage.OutputsChecked,
             storage.OutputsCopied,

@@ -181,3 +181,17 @@ class OutputsDelivered(Message):
     absent: list[int] = []  # this node has no good copy
     refused: list[tuple[int, str]] = []  # something else is in the way at the destination
     outage: str = ""  # the destination failed, and the rest were not tried
+
+
+class ListCopies(Message):
+    """Ask the node to compare its buffer folder with its own books."""
+
+    token: int
+
+
+class CopyListing(Message):
+    token: int
+    copies: list[Copy]  # staged, and on the disk at their full size
+    damaged: list[int]  # were staged and are not on the disk so, and have now been removed
+    strays: list[str]  # files that are not copies
+    buffer_bytes: int  # set aside for copies, or taken by strays

@@ -23,7 +23,7 @@ from carousel import files
 from carousel.errors import CarouselError, Conflict, Corrupt, NoRoom, NotFound, Unavailable
 from carousel.eventlog import EventLog
 from carousel.protocol.base import NO_CHECKSUM, Message
-from carousel.protocol.storage import Copy, Removed, Staged
+from carousel.protocol.storage import Copy, CopyListing, Removed, Staged
 from carousel.storage import disk, streams
 from carousel.storage.wire import SMALL_BYTES
 
@@ -128,6 +128,27 @@ class Buffer:
             (staged if entry.state == "staged" else others).append(copy)
         return staged, others
 
+    async def survey(self, token: int) -> CopyListing:
+        """Copies come and go during the scan, so only what is odd in a second look counts."""
+        sizes = await streams.in_thread(lambda: _sizes(self._folder))
+        found = CopyListing(token, [], [], [], 0)
+        for entry in list(self._entries.values()):
+            scanned_bytes = sizes.pop(entry.name, None)
+            if entry.state != "staged":
+                continue
+            try:
+                if scanned_bytes != entry.size:
+                    self._opened(entry).close()
+                found.copies.append(Copy(entry.copy, entry.file, entry.size))
+            except Corrupt:
+                found.damaged.append(entry.copy)
+        strays = {
+            name: size for name, size in sizes.items() if os.path.lexists(self._prefix + name)
+        }
+        found.strays = [ascii(name) for name in strays]
+        found.buffer_bytes = sum(strays.values()) + sum(e.size for e in self._entries.values())
+        return found
+
     def flush(self) -> None:
         """Send the news, after the event log has it."""
         self._events.flush()
@@ -197,6 +218,8 @@ class Buffer:
         except (OSError, Corrupt) as error:
             if entry.state == "leaving":
                 raise Conflict(f"copy {copy} was deleted while it arrived") from None
+            if isinstance(error, Corrupt):
+                entry.reason = "corrupt"
             raise _operating(error) from None
         finally:
             entry.deadline = None
@@ -394,6 +417,14 @@ def _free(path: str) -> float:
 
 def _operating(error: OSError | Corrupt) -> CarouselError:
     return disk.failure(error) if isinstance(error, OSError) else error
+
+
+def _sizes(folder: Path) -> dict[str, int]:
+    sizes = {}
+    for item in os.scandir(folder):
+        with contextlib.suppress(FileNotFoundError):
+            sizes[item.name] = item.stat().st_size if item.is_file() else _tree_bytes(Path(item))
+    return sizes
 
 
 def _tree_bytes(path: Path) -> int:

@@ -127,6 +127,8 @@ class StorageNode:
                 self._client.update(message)
             case m.CollectOutputs(keys):
                 self._spawn(_logged(self.outputs.collect(keys)))
+            case m.ListCopies(token):
+                self._answer(lambda: self.buffer.survey(token))
             case m.ListOutputs():
                 self._answer(lambda: self._list(message))
             case m.CheckOutputs():

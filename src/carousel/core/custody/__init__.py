@@ -1,13 +1,13 @@
 """Keeps two good copies of each committed output, and clears away outputs that can never win."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
 import numpy as np
 
 from carousel.core import records as r
 from carousel.core.campaign import NO_NODE, Campaign
 from carousel.core.catalog import Unclaimed
-from carousel.core.context import Context
+from carousel.core.context import Context, LiveNode
 from carousel.core.custody import verdicts
 from carousel.core.custody.needs import Need, Needs, Tasks, keys_of
 from carousel.core.custody.reconcile import Reconciler
@@ -32,6 +32,8 @@ class Custody:
         self._routine_at = context.now + self._routine_s
         self._tidy_at = context.now  # the earliest next look for garbage on full nodes
         self._room: list[bool] = []
+        self._questions: dict[int, tuple[Peer, Callable[[Message | None], None]]] = {}  # by token
+        self._alarms: dict[str, str] = {}
 
     @property
     def _routine_s(self) -> float:
@@ -39,7 +41,9 @@ class Custody:
 
     def receive(self, peer: Peer, message: Message) -> None:
         node = self._context.node_at[peer]
-        if isinstance(message, m.StorageHello):
+        if question := self._questions.pop(getattr(message, "token", 0), None):
+            question[1](message)
+        elif isinstance(message, m.StorageHello):
             # Whatever it told an earlier connection may have been lost with it.
             self._reconciler.start(peer, check=True, urgent=message.name in self._restarted)
             self._restarted.discard(message.name)
@@ -51,6 +55,26 @@ class Custody:
         elif isinstance(message, m.OutputsLost):
             self.strike(node.facts.id, message.keys)
 
+    def ask(
+        self, node: LiveNode, token: int, question: Message, then: Callable[[Message | None], None]
+    ) -> None:
+        """For delivery and the audit. `then` gets the answer, or None if the node is away."""
+        if node.peer is None:
+            then(None)
+        else:
+            self._questions[token] = node.peer, then
+            self._context.send(node.peer, question)
+
+    def forget(self, token: int) -> None:
+        self._questions.pop(token, None)
+
+    def set_alarm(self, subject: str, alarm: str | None) -> None:
+        """For trouble with outputs that is found outside the core."""
+        if alarm is None:
+            self._alarms.pop(subject, None)
+        else:
+            self._alarms[subject] = alarm
+
     def strike(self, node: int, keys: Sequence[m.OutputKey]) -> None:
         """A node has said that it has no good copy of these."""
         for found in verdicts.of_keys(self._context.catalog, keys):
@@ -60,6 +84,8 @@ class Custody:
         if peer in self._context.node_at:
             self._reconciler.gone(peer)
             self._repair.gone(peer)
+            for token in [token for token, asked in self._questions.items() if asked[0] == peer]:
+                self._questions.pop(token)[1](None)
 
     def dismissed(self, results: list[Result]) -> None:
         """Collect refused results now, rather than at their nodes' next listing."""
@@ -129,7 +155,7 @@ class Custody:
         )
 
     def alarms(self) -> list[str]:
-        context, alarms, waiting = self._context, [], 0
+        context, alarms, waiting = self._context, list(self._alarms.values()), 0
         for campaign in context.catalog.campaigns:
             if count := self._count(campaign.id, Need.LOST):
                 alarms.append(

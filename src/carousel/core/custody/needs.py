@@ -9,7 +9,7 @@ from numpy.typing import NDArray
 
 from carousel.core import records as r
 from carousel.core.campaign import NO_NODE, Campaign
-from carousel.core.catalog import COMMITTED
+from carousel.core.catalog import COMMITTED, Catalog
 from carousel.core.context import Context
 from carousel.protocol.storage import OutputKey
 
@@ -59,6 +59,17 @@ def pages(campaign: Campaign) -> Iterator[slice]:
     if any(campaign.facts.counts[COMMITTED:]):
         for start in range(0, campaign.tasks.count, PAGE_TASKS):
             yield slice(start, start + PAGE_TASKS)
+
+
+def held_by(catalog: Catalog, node: int, most: int) -> Iterator[tuple[Campaign, Tasks]]:
+    """The outputs that a node should have, `most` at a time. A page with none yields too."""
+    for campaign in catalog.campaigns:
+        for page in pages(campaign):
+            holders = campaign.holders[page]
+            held = (holders[:, 0] == node) | (holders[:, 1] == node)
+            tasks = np.flatnonzero(held & kept(campaign, page)) + page.start
+            for start in range(0, max(len(tasks), 1), most):
+                yield campaign, tasks[start : start + most]
 
 
 def keys_of(campaign: Campaign, tasks: Tasks) -> list[OutputKey]:

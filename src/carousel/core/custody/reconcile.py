@@ -13,7 +13,7 @@ import numpy as np
 
 from carousel.core.context import Context, LiveNode
 from carousel.core.custody import verdicts
-from carousel.core.custody.needs import Need, Needs, kept, keys_of, pages
+from carousel.core.custody.needs import Need, Needs, held_by, keys_of
 from carousel.core.custody.repair import Repair
 from carousel.core.interface import Peer
 from carousel.protocol.storage import (
@@ -97,20 +97,13 @@ class Reconciler:
 
     def _find_missing(self, node: LiveNode) -> Steps:
         context, mine = self._context, node.facts.id
-        for campaign in context.catalog.campaigns:
-            for page in pages(campaign):
-                holders = campaign.holders[page]
-                held = (holders[:, 0] == mine) | (holders[:, 1] == mine)
-                tasks = np.flatnonzero(held & kept(campaign, page)) + page.start
-                for start in range(0, len(tasks), PAGE_OUTPUTS):
-                    asked = tasks[start : start + PAGE_OUTPUTS]
-                    attempts = campaign.attempt[asked]
-                    answer = yield CheckOutputs(context.new_id(), np.sort(attempts).tolist())
-                    if answer.missing:
-                        self._needs.strike(campaign, asked[np.isin(attempts, answer.missing)], mine)
-                    yield None
-                if not len(tasks):
-                    yield None
+        for campaign, tasks in held_by(context.catalog, mine, PAGE_OUTPUTS):
+            if len(tasks):
+                attempts = campaign.attempt[tasks]
+                answer = yield CheckOutputs(context.new_id(), np.sort(attempts).tolist())
+                if answer.missing:
+                    self._needs.strike(campaign, tasks[np.isin(attempts, answer.missing)], mine)
+            yield None
 
     def _find_extra(self, node: LiveNode, send: Callable[[CollectOutputs], None]) -> Steps:
         context, after_attempt = self._context, -1

@@ -25,7 +25,7 @@ class Found:
 
     def winners(self) -> Tasks:
         """The tasks whose committed output this is, and which should be kept."""
-        return np.unique(self.tasks[self._won() & kept(self.campaign, self.tasks)])
+        return np.unique(self.tasks[self.won() & kept(self.campaign, self.tasks)])
 
     def garbage(self, restored_floor: int, next_id: int) -> NDArray[np.bool_]:
         """Those that can never win, or were delivered and dropped.
@@ -37,13 +37,13 @@ class Found:
         floors = np.maximum(campaign.attempt[tasks], campaign.facts.floor)
         may_win = (campaign.state[tasks] <= LAST_CLAIMING) & (attempts >= floors)
         judged = (restored_floor <= attempts) & (attempts < next_id)
-        return np.where(self._won(), ~kept(campaign, tasks), judged & ~may_win)
+        return np.where(self.won(), ~kept(campaign, tasks), judged & ~may_win)
 
     def keys(self, chosen: NDArray[np.bool_]) -> list[OutputKey]:
         rows = zip(self.tasks[chosen].tolist(), self.attempts[chosen].tolist(), strict=True)
         return [OutputKey(self.campaign.id, task, attempt) for task, attempt in rows]
 
-    def _won(self) -> NDArray[np.bool_]:
+    def won(self) -> NDArray[np.bool_]:
         same: NDArray[np.bool_] = self.campaign.attempt[self.tasks] == self.attempts
         return same & (self.campaign.state[self.tasks] >= COMMITTED)
 

@@ -1,0 +1,137 @@
+"""Compares the catalog with what is really on the storage nodes' disks, while campaigns run."""
+
+import asyncio
+from collections import Counter
+from functools import partial
+
+import numpy as np
+
+from carousel.coordinator import errands
+from carousel.coordinator.desk import Desk
+from carousel.core.context import LiveNode
+from carousel.core.custody import verdicts
+from carousel.core.custody.needs import held_by, kept, keys_of
+from carousel.core.custody.reconcile import PAGE_OUTPUTS
+from carousel.errors import Unavailable
+from carousel.protocol import storage as m
+from carousel.protocol.api import Audit
+
+ANSWER_S = 60
+SECOND_LOOK_S = 1.0  # a copy that is on its way out has this long to go
+# Past either, outputs are only looked for. The nodes' own scrubs read them through.
+DEEP_LIMIT_BYTES = 4 << 30
+DEEP_LIMIT_OUTPUTS = 1_000_000
+EXAMPLES = 3
+
+
+async def audit(desk: Desk) -> Audit:
+    """What it finds missing or corrupt is repaired, so a later audit may well be clean."""
+    context, campaigns = desk.engine.context, desk.catalog.campaigns
+    found = Audit(problems=[], notes=[], staged_files=0, buffer_bytes=0, outputs=0)
+    found.outputs = sum(int(kept(c, slice(None)).sum()) for c in campaigns)
+    total_bytes = sum(c.facts.output_bytes for c in campaigns)
+    deep = total_bytes <= DEEP_LIMIT_BYTES and found.outputs <= DEEP_LIMIT_OUTPUTS
+    if not deep:
+        found.notes.append("there are too many outputs to read through, so each was looked for")
+    present = [node for node in context.nodes if node.facts.standing != "destroyed"]
+    await asyncio.gather(*(_node(desk, node, deep, found) for node in present))
+    shares_bytes = sum(node.facts.share_bytes for node in context.nodes)
+    if shares_bytes > context.settings.cap_bytes:
+        found.problems.append(f"the shares add up to {shares_bytes:,} bytes, which is past the cap")
+    for campaign in campaigns:
+        if lost := desk.engine.custody.lost(campaign.id):
+            found.problems.append(f"{lost:,} outputs of {campaign.name} have no good copy")
+        if degraded := desk.engine.custody.degraded(campaign.id):
+            found.problems.append(f"{degraded:,} outputs of {campaign.name} have only one copy")
+    await desk.leader.confirm()
+    return found
+
+
+async def _node(desk: Desk, node: LiveNode, deep: bool, found: Audit) -> None:
+    try:
+        await _buffer(desk, node, found)
+        await _missing_outputs(desk, node, deep, found)
+        await _extra_outputs(desk, node, found)
+    except Unavailable as error:
+        found.notes.append(f"{node.facts.name} was not audited: {error}")
+
+
+async def _buffer(desk: Desk, node: LiveNode, found: Audit) -> None:
+    name, paths = node.facts.name, desk.catalog.files.names
+    disk = await errands.ask(desk, node, m.ListCopies, m.CopyListing, ANSWER_S)
+    if disk.damaged:
+        found.problems.append(f"{name} had lost {len(disk.damaged):,} staged copies from its disk")
+    if unwanted := _unwanted(desk, disk.copies):
+        await asyncio.sleep(SECOND_LOOK_S)
+        disk = await errands.ask(desk, node, m.ListCopies, m.CopyListing, ANSWER_S)
+        files = [file for copy, file in _unwanted(desk, disk.copies).items() if copy in unwanted]
+        if files:
+            known = [paths[file] for file in files[:EXAMPLES] if file < len(desk.catalog.files)]
+            found.problems.append(
+                f"{name} keeps {len(files):,} files that nothing claims: {', '.join(known)}"
+            )
+    found.staged_files += len(disk.copies)
+    found.buffer_bytes += disk.buffer_bytes
+    if disk.strays:
+        found.problems.append(
+            f"{name} has {len(disk.strays):,} files in its buffer folder that are not staged "
+            f"copies: {', '.join(disk.strays[:EXAMPLES])}. Remove them and restart the node"
+        )
+    if disk.buffer_bytes > node.facts.share_bytes:
+        found.problems.append(
+            f"{name} holds {disk.buffer_bytes:,} bytes, past its share of {node.facts.share_bytes:,}"
+        )
+
+
+def _unwanted(desk: Desk, copies: list[m.Copy]) -> dict[int, int]:
+    claims = desk.catalog.files.claims.data
+    return {c.copy: c.file for c in copies if c.file >= len(claims) or not claims[c.file]}
+
+
+async def _missing_outputs(desk: Desk, node: LiveNode, deep: bool, found: Audit) -> None:
+    missing: Counter[str] = Counter()
+    for campaign, tasks in held_by(desk.catalog, node.facts.id, PAGE_OUTPUTS):
+        if not len(tasks):
+            await asyncio.sleep(0)
+            continue
+        attempts = campaign.attempt[tasks]
+        question = partial(m.CheckOutputs, attempts=np.sort(attempts).tolist(), deep=deep)
+        answer = await errands.ask(desk, node, question, m.OutputsChecked, ANSWER_S)
+        tasks = tasks[np.isin(attempts, answer.missing) & kept(campaign, tasks)]
+        if node.facts.draining:  # it may have handed them over since the question
+            tasks = tasks[(campaign.holders[tasks] == node.facts.id).any(axis=1)]
+        if len(tasks):
+            missing[campaign.name] += len(tasks)
+            desk.leader.feed(_strike, desk, node, keys_of(campaign, tasks))
+    found.problems += [
+        f"{node.facts.name} had no good copy of {count:,} outputs of {name}"
+        for name, count in missing.items()
+    ]
+
+
+def _strike(now: float, desk: Desk, node: LiveNode, keys: list[m.OutputKey]) -> None:
+    desk.engine.context.now = now
+    desk.engine.custody.strike(node.facts.id, keys)
+
+
+async def _extra_outputs(desk: Desk, node: LiveNode, found: Audit) -> None:
+    catalog, context = desk.catalog, desk.engine.context
+    floor, after_attempt = catalog.site.restored_floor, -1
+    garbage = strangers = 0
+    while True:
+        question = partial(m.ListOutputs, after_attempt=after_attempt, limit=PAGE_OUTPUTS)
+        page = await errands.ask(desk, node, question, m.OutputListing, ANSWER_S)
+        strangers += len(page.attempts)
+        for some in verdicts.by_campaign(catalog, page.campaigns, page.tasks, page.attempts):
+            garbage += int(some.garbage(floor, context.next_id).sum())
+            strangers -= int(((some.attempts >= floor) | some.won()).sum())
+        if len(page.attempts) < PAGE_OUTPUTS:
+            break
+        after_attempt = page.attempts[-1]
+    if garbage:
+        found.notes.append(f"{node.facts.name} has {garbage:,} outputs that wait to be collected")
+    if strangers:
+        found.notes.append(
+            f"{node.facts.name} has {strangers:,} outputs that the catalog does not know, as after "
+            "a restore. They are kept"
+        )
