@@ -74,10 +74,13 @@ class Fetch:
 
     def _paths(self, row: Row) -> list[Path]:
         source = PurePosixPath(row["inputs"][0] if self.needs_inputs else "")
-        values = dict(zip(INPUT_PLACEHOLDERS, (source.parent, source.name, source.stem), strict=True))
+        values = dict(
+            zip(INPUT_PLACEHOLDERS, (source.parent, source.name, source.stem), strict=True)
+        )
         values |= {name: row[name] for name in ("task", "attempt", "revision")}
         return [
-            self._folder / render(self._template, campaign=self._campaign, file=file["name"], **values)
+            self._folder
+            / render(self._template, campaign=self._campaign, file=file["name"], **values)
             for file in row["files"]
         ]
 
@@ -98,7 +101,9 @@ class Fetch:
         for path, file in zip(paths, row["files"], strict=True):
             if not path.exists():
                 continue
-            if (await asyncio.to_thread(sha256_of, path)).hex() == (file["sha256"] or row["sha256"]):
+            if (await asyncio.to_thread(sha256_of, path)).hex() == (
+                file["sha256"] or row["sha256"]
+            ):
                 there += 1
             elif not self._overwrite:
                 raise Conflict(f"{path} exists with other content: move it, or pass --overwrite")

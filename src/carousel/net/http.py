@@ -21,6 +21,7 @@ VIEWER_REQUESTS_PER_S = 100
 CONNECT_TIMEOUT_S = 5
 READ_TIMEOUT_S = 60
 SHUTDOWN_TIMEOUT_S = 1
+READ_BUFFER_BYTES = 2**18
 BACKLOG = 4_096  # every node may reconnect at once
 
 ROLE: web.RequestKey[Role] = web.RequestKey("role")
@@ -159,12 +160,18 @@ def cannot_listen(name: str, host: str, port: int, error: OSError) -> BadInput:
 
 
 @asynccontextmanager
-async def serve(app: web.Application, site: Site, listener: Listener) -> AsyncIterator[None]:
+async def serve(
+    app: web.Application, site: Site, listener: Listener, read_bufsize: int = READ_BUFFER_BYTES
+) -> AsyncIterator[None]:
     site.cluster.require_tls(listener)
     context = security.server_ssl(site, listener.name)
     host = listener.listen or listener.host
     runner = web.AppRunner(
-        app, access_log=None, shutdown_timeout=SHUTDOWN_TIMEOUT_S, auto_decompress=False
+        app,
+        access_log=None,
+        shutdown_timeout=SHUTDOWN_TIMEOUT_S,
+        auto_decompress=False,
+        read_bufsize=read_bufsize,
     )
     await runner.setup()
     try:

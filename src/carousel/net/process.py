@@ -58,6 +58,15 @@ def allow_many_files() -> None:
     resource.setrlimit(resource.RLIMIT_NOFILE, (max(soft, most), hard))
 
 
+def _report(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
+    # uvloop logs a traceback whenever a TLS peer resets its connection while a close is answered.
+    if (
+        not str(context.get("exception")).endswith("the handler is closed")
+        or "protocol" not in context
+    ):
+        loop.default_exception_handler(context)
+
+
 async def _until_signalled(main: Coroutine[Any, Any, object]) -> None:
     task = asyncio.create_task(main)
     stopping = False
@@ -75,6 +84,7 @@ async def _until_signalled(main: Coroutine[Any, Any, object]) -> None:
         stop("the parent has gone")
 
     loop = asyncio.get_running_loop()
+    loop.set_exception_handler(_report)
     for number in (signal.SIGTERM, signal.SIGINT):
         loop.add_signal_handler(number, stop, number.name)
     if os.environ.pop(LIFELINE, None):

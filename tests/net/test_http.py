@@ -1,0 +1,122 @@
+"""Tokens, roles, limits and TLS, on a small server of the same make as the real ones."""
+
+from contextlib import asynccontextmanager
+
+import aiohttp
+import pytest
+from aiohttp import web
+
+from carousel import errors
+from carousel.config import Listener
+from carousel.net import http, security
+from carousel.site import ports
+from tests.support.sites import make_site
+
+
+@asynccontextmanager
+async def server(site):
+    async def echo(request):
+        await request.read()
+        return web.Response(text=request.get(http.ROLE, "anyone"))
+
+    async def refuse(request):
+        raise errors.NoRoom("full")
+
+    async def break_off(request):
+        response = web.StreamResponse()
+        await response.prepare(request)
+        await response.write(b"the first half")
+        raise errors.Corrupt("the second half")
+
+    def roles_for(request):
+        return http.PUBLIC if request.path == "/open" else ("operator", "viewer")
+
+    app = http.application(site, roles_for)
+    app.add_routes([web.route("*", path, echo) for path in ("/", "/open")])
+    app.add_routes([web.get("/refuse", refuse), web.get("/half", break_off)])
+    async with http.serve(app, site, site.coordinator("c1")):
+        yield site.url(site.coordinator("c1"))
+
+
+async def call(session, url, method="GET", **options):
+    async with session.request(method, url, **options) as response:
+        await http.check(response)
+        return await response.text()
+
+
+async def test_only_the_allowed_roles_get_in(site):
+    async with server(site) as url:
+        for role in ("operator", "viewer"):
+            async with http.session(site, role) as session:
+                assert await call(session, url) == role
+        for role in ("worker", "node"):
+            async with http.session(site, role) as session:
+                with pytest.raises(errors.Forbidden, match=f"the {role} token may not"):
+                    await call(session, url)
+
+
+async def test_a_missing_or_wrong_token_or_its_digest_is_refused(site):
+    digest = security.digest_path(site, "operator").read_text().strip()
+    async with server(site) as url, aiohttp.ClientSession() as session:
+        assert await call(session, f"{url}/open") == "anyone"
+        for offer in ("", "Bearer ", "Bearer é", f"Bearer {digest}"):
+            with pytest.raises(errors.Forbidden):
+                await call(session, url, headers={"Authorization": offer})
+
+
+async def test_errors_keep_their_type_and_a_broken_stream_is_no_success(site):
+    async with server(site) as url, http.session(site, "operator") as session:
+        with pytest.raises(errors.NoRoom, match="full"):
+            await call(session, f"{url}/refuse")
+        with pytest.raises(errors.NotFound):
+            await call(session, f"{url}/nowhere")
+        with pytest.raises(errors.VersionMismatch, match="the caller 0"):
+            await call(session, url, headers={http.PROTOCOL_HEADER: "0"})
+        with pytest.raises(aiohttp.ClientError):
+            await call(session, f"{url}/half")
+
+
+async def test_requests_past_the_limits_are_refused(site, monkeypatch):
+    monkeypatch.setattr(http, "MAX_BODY_BYTES", 1_000)
+    monkeypatch.setattr(http, "VIEWER_REQUESTS_PER_S", 1)
+    async with server(site) as url, http.session(site, "viewer") as session:
+        with pytest.raises(errors.TooLarge):
+            await call(session, url, "POST", data=bytes(2_000))
+        with pytest.raises(errors.TooFast):
+            for _ in range(50):
+                await call(session, url)
+
+
+async def test_tls_refuses_plain_callers_and_other_authorities(tmp_path):
+    site, other = (make_site(tmp_path / name, tls=True) for name in ("ours", "other"))
+    async with server(site) as url:
+        async with http.session(site, "viewer") as session:
+            assert await call(session, url) == "viewer"
+            with pytest.raises(aiohttp.ClientError):
+                await call(session, url.replace("https", "http"))
+        async with http.session(other, "viewer") as session:
+            with pytest.raises(aiohttp.ClientConnectorCertificateError):
+                await call(session, url)
+
+
+async def test_nothing_listens_off_loopback_without_tls(site):
+    wide = Listener(name="c1", port=ports.free_port(), listen="0.0.0.0")
+    with pytest.raises(errors.BadInput, match="needs `tls = true`"):
+        async with http.serve(web.Application(), site, wide):
+            pass
+
+
+async def test_a_port_in_use_is_named(site):
+    port = site.coordinator("c1").port
+    with (
+        ports.bind("127.0.0.1", port),
+        pytest.raises(errors.BadInput, match=f":{port}: the port is"),
+    ):
+        async with server(site):
+            pass
+
+
+def test_a_token_that_others_can_read_is_not_used(site):
+    security.token_path(site, "worker").chmod(0o640)
+    with pytest.raises(errors.Forbidden, match="chmod 600"):
+        security.token(site, "worker")

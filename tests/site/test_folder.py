@@ -1,0 +1,141 @@
+"""A cluster's folder: making it, reading it, and splitting it among machines."""
+
+import pytest
+from cryptography import x509
+
+from carousel import files
+from carousel.config import ROLES, Site
+from carousel.consensus.folder import Folder
+from carousel.errors import BadInput, Conflict, NotFound, VersionMismatch
+from carousel.net import security
+from carousel.site import init
+from carousel.site.bundle import bundle
+from tests.support.sites import make_site
+
+
+def contents(folder):
+    return {path: path.read_bytes() for path in folder.rglob("*") if path.is_file()}
+
+
+def test_secrets_are_distinct_and_only_their_owner_can_read_them(site):
+    assert len({security.token(site, role) for role in ROLES}) == len(ROLES)
+    modes = {path.stat().st_mode & 0o077 for path in [site.secrets, *site.secrets.rglob("*")]}
+    assert modes == {0}
+
+
+def test_only_coordinators_have_certificates_of_the_authority_that_etcd_trusts(site):
+    def load(path):
+        return x509.load_pem_x509_certificate(path.read_bytes())
+
+    etcd = security.etcd_files(site, "c1")
+    load(etcd.certificate).verify_directly_issued_by(load(etcd.authority))
+    for name in ("c1", "s1"):
+        with pytest.raises(ValueError, match="issuer"):
+            served = load(security.node_files(site, name).certificate)
+            served.verify_directly_issued_by(load(etcd.authority))
+
+
+def test_a_second_init_changes_nothing(site):
+    before = contents(site.folder)
+    with pytest.raises(Conflict):
+        make_site(site.folder)
+    assert contents(site.folder) == before
+
+
+@pytest.mark.parametrize(
+    "options",
+    [{"cap_bytes": 0}, {"pools": ["a b"]}, {"coordinators": 2}, {"storage": ["a:80", "b"]}],
+)
+def test_a_refused_init_leaves_nothing(tmp_path, options):
+    with pytest.raises(BadInput):
+        make_site(tmp_path / "cluster", **options)
+    assert not (tmp_path / "cluster").exists()
+
+
+def test_hosts_off_loopback_turn_tls_on_and_it_cannot_be_turned_off(tmp_path):
+    site = make_site(tmp_path, storage=["a.example", "b.example"])
+    assert site.url(site.storage("s2")).startswith("https://b.example:")
+    path = tmp_path / "cluster.toml"
+    path.write_text(path.read_text().replace("tls = true", "tls = false"))
+    with pytest.raises(BadInput, match="s1 is not on loopback"):
+        Site(tmp_path)
+
+
+@pytest.mark.parametrize(
+    ("old", "new", "cause"),
+    [
+        ("drives = 4", "drivs = 4", "unknown field `drivs`"),
+        ("drives = 4", 'drives = "4"', "Expected `int`"),
+        ("cap_bytes = 1000000000", "cap_bytes = -1", "cap_bytes"),
+        ("drives = 4", "drives = ", "Invalid value"),
+    ],
+)
+def test_a_mistake_in_cluster_toml_gets_its_line(site, old, new, cause):
+    path = site.folder / "cluster.toml"
+    line = path.read_text().split("\n").index(old) + 1
+    path.write_text(path.read_text().replace(old, new))
+    with pytest.raises(BadInput, match=cause) as refusal:
+        Site(site.folder)
+    assert "cluster.toml" in str(refusal.value) and f"line {line}" in str(refusal.value)
+
+
+def test_another_format_of_cluster_toml_is_refused(site):
+    path = site.folder / "cluster.toml"
+    path.write_text(path.read_text().replace("format = 1", "format = 2"))
+    with pytest.raises(VersionMismatch):
+        Site(site.folder)
+
+
+def test_adding_a_storage_node_is_safe_to_repeat(site):
+    node = init.add_storage(site, "s4", "127.0.0.1")
+    before = contents(site.folder)
+    assert init.add_storage(Site(site.folder), "s4", "127.0.0.1") == node
+    for name, host in (("s4", "localhost"), ("../s5", "127.0.0.1"), ("c1", "127.0.0.1")):
+        with pytest.raises(BadInput):
+            init.add_storage(Site(site.folder), name, host)
+    assert contents(site.folder) == before
+    assert Site(site.folder).storage("s4") == node
+
+
+@pytest.mark.parametrize(
+    ("name", "tokens", "keys"),
+    [
+        ("worker", ["worker.token"], []),
+        ("tape", ["node.token"], []),
+        ("s1", ["node.token"], ["secrets/s1/tls.key"]),
+        ("c1", ["node.token"], ["secrets/c1/etcd.key", "secrets/c1/tls.key"]),
+    ],
+)
+def test_a_bundle_holds_only_its_machines_secrets(site, tmp_path, name, tokens, keys):
+    paths = bundle(site, [name], tmp_path / "out")
+    assert [path.name for path in paths if path.suffix == ".token"] == tokens
+    assert [str(path) for path in paths if path.suffix == ".key"] == keys
+
+
+def test_only_the_first_bundle_of_a_coordinator_may_found_the_cluster(site, tmp_path):
+    founders = []
+    for folder in (tmp_path / "first", tmp_path / "second"):
+        bundle(site, ["c1"], folder)
+        founders.append(Folder(site, "c1", Site(folder).data("c1")).is_founder)
+    assert founders == [True, False]
+    with pytest.raises(NotFound, match="choose from"):
+        bundle(site, ["c9"], tmp_path / "third")
+
+
+def test_a_failed_write_leaves_the_old_file(tmp_path):
+    files.write_atomic(tmp_path / "a", b"old")
+    with pytest.raises(ZeroDivisionError), files.replacing(tmp_path / "a") as file:
+        file.write(b"new")
+        raise ZeroDivisionError
+    assert contents(tmp_path) == {tmp_path / "a": b"old"}
+
+
+def test_a_data_folder_has_one_user_one_owner_and_one_format(tmp_path):
+    with files.locked(tmp_path), pytest.raises(Conflict), files.locked(tmp_path):
+        pass
+    for _ in range(2):
+        files.check_format(tmp_path, "storage", 1, "s1")
+    with pytest.raises(Conflict):
+        files.check_format(tmp_path, "storage", 1, "s2")
+    with pytest.raises(VersionMismatch):
+        files.check_format(tmp_path, "storage", 2, "s1")
