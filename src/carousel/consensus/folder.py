@@ -23,8 +23,9 @@ class Folder:
         self.seed = self.path / "seed"
         self.live = self.path / "live"
         self.blobs = self.path / "blobs"
+        self.etcd_log = self.path / "etcd.log"
         self._founder = self.path / "founder"
-        self._promised = self.path / "promised"
+        self._generation = self.path / "generation"
         files.check_format(self.path, "consensus", FORMAT, f"{name} of {site.cluster.id}")
 
     @property
@@ -37,16 +38,16 @@ class Folder:
     def unmark_founder(self) -> None:
         self._founder.unlink(missing_ok=True)
 
-    def promised(self) -> int:
+    def generation(self) -> int:
         try:
-            return int(self._promised.read_bytes())
+            return int(self._generation.read_bytes())
         except FileNotFoundError:
             return 0
         except ValueError:
-            raise Corrupt(f"{self._promised} does not hold a number") from None
+            raise Corrupt(f"{self._generation} does not hold a number") from None
 
-    def promise(self, generation: int) -> None:
-        files.write_atomic(self._promised, b"%d\n" % generation)
+    def record_generation(self, generation: int) -> None:
+        files.write_atomic(self._generation, b"%d\n" % generation)
 
     def salvage(self) -> Salvage:
         """Only while nothing writes to the folder."""

@@ -76,7 +76,7 @@ class _LocalTerm(BaseTerm):
         super().__init__(history.head, history.base_sequence, blobs)
         self._segments = segments
 
-    async def _store_link(self, link: bytes, head: Head) -> None:
+    async def _store_link(self, entry: Entry, link: bytes, head: Head) -> None:
         await in_thread(lambda: self._segments.append(link, head))
 
     async def _store_base(self, base: Base) -> None:

@@ -6,11 +6,21 @@ from carousel.config import Site
 from carousel.consensus.folder import Folder
 from carousel.consensus.interface import Log
 from carousel.consensus.local import LocalLog
+from carousel.consensus.replicated import ReplicatedLog
+from carousel.errors import BadInput
+
+# While one replaces its member, etcd's quorum is still a majority of all only if they are odd.
+SIZES = (1, 3, 5, 7)
 
 
 def open_log(site: Site, name: str, data: Path) -> Log:
     site.coordinator(name)
-    return LocalLog(site.cluster.id, name, Folder(site, name, data))
+    folder = Folder(site, name, data)
+    if site.cluster.consensus == "local":
+        return LocalLog(site.cluster.id, name, folder)
+    if len(site.cluster.coordinator) not in SIZES:
+        raise BadInput(f"with etcd, the number of coordinators must be one of {SIZES}")
+    return ReplicatedLog(site, name, folder)
 
 
 def bootstrap(site: Site, name: str, data: Path) -> None:

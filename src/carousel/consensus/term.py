@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from carousel.consensus import frames
 from carousel.consensus.blobs import BlobStore
+from carousel.consensus.calls import first
 from carousel.consensus.frames import Base, Head
 from carousel.consensus.interface import MAX_ENTRY_BYTES, Checkpoint, Entry, Lost
 from carousel.errors import TooLarge, Unavailable
@@ -39,7 +40,7 @@ class BaseTerm(ABC):
         self._appending = True
         try:
             await self._secure(entry)
-            await self._store_link(link, head)
+            await self._store_link(entry, link, head)
             self.head = head
             self._digests[head.sequence] = head.digest
         finally:
@@ -74,8 +75,7 @@ class BaseTerm(ABC):
         return Lost(f"the term of epoch {self.epoch} is over: {self._why}")
 
     def _check(self, record: Entry | Checkpoint) -> None:
-        if self.over:
-            raise self.end(self._why)
+        self._go_on()
         if len(record.data) > MAX_ENTRY_BYTES or len(record.blobs) > MAX_NAMED_BLOBS:
             raise TooLarge(
                 f"a record of the log holds at most {MAX_ENTRY_BYTES} bytes, "
@@ -83,13 +83,20 @@ class BaseTerm(ABC):
             )
 
     async def _secure(self, record: Entry | Checkpoint) -> None:
+        if not record.blobs:
+            return
         try:
-            await self._blobs.secure(record.blobs, record.sequence)
+            await first(self._blobs.secure(record.blobs, record.sequence), self.lost())
         except Unavailable as error:
             raise self.end(str(error)) from error
+        self._go_on()
+
+    def _go_on(self) -> None:
+        if self.over:
+            raise self.end(self._why)
 
     @abstractmethod
-    async def _store_link(self, link: bytes, head: Head) -> None: ...
+    async def _store_link(self, entry: Entry, link: bytes, head: Head) -> None: ...
 
     @abstractmethod
     async def _store_base(self, base: Base) -> None: ...

@@ -12,8 +12,8 @@ from aiohttp import web
 
 from carousel import files
 from carousel.config import Site
+from carousel.consensus.calls import procedure
 from carousel.consensus.frames import FORMAT, Head
-from carousel.errors import BadInput
 from carousel.storage.streams import in_thread
 
 PATH = "/v1/witness"
@@ -87,13 +87,4 @@ def _read(data: bytes) -> _Kept:
 
 def routes(site: Site, data: Path) -> list[web.RouteDef]:
     """For every storage node to serve, with the role `node`."""
-    witness = Witness(data / "witness", site.cluster.id)
-
-    async def answer(request: web.Request) -> web.Response:
-        try:
-            ask = msgspec.msgpack.decode(await request.read(), type=Ask)
-        except msgspec.DecodeError as error:
-            raise BadInput(f"not a request for a witness: {error}") from None
-        return web.Response(body=msgspec.msgpack.encode(await witness.answer(ask)))
-
-    return [web.post(PATH, answer)]
+    return [procedure(PATH, Ask, Witness(data / "witness", site.cluster.id).answer)]

@@ -1,0 +1,181 @@
+"""A term as the leader of a replicated log.
+
+Safety never rests on time: each write compares the leader key in the same transaction, and counts
+only once the witnesses have its mark. Timers decide only when to try for a new leader.
+"""
+
+import asyncio
+import logging
+import time
+from collections.abc import Awaitable, Callable
+from contextlib import suppress
+from typing import TypeVar
+
+from msgspec.structs import replace
+
+from carousel.consensus.calls import first
+from carousel.consensus.frames import Base, Head
+from carousel.consensus.interface import MAX_ENTRY_BYTES, ROUTES_PREFIX, Entry
+from carousel.consensus.marks import Marks, Sealed
+from carousel.consensus.peers import ANSWER_TIMEOUT_S, Peers, poll
+from carousel.consensus.spread import ReplicatedBlobs
+from carousel.consensus.store import Claim, Store, View
+from carousel.consensus.term import BaseTerm
+from carousel.errors import Unavailable
+
+log = logging.getLogger(__name__)
+T = TypeVar("T")
+
+BEAT_S = 0.2
+RETRY_S = 0.02
+# A write that was forwarded to a dead etcd leader gets no answer, so first attempts are short.
+FIRST_TIMEOUT_S, LAST_TIMEOUT_S = 0.4, 10.0
+SLOWEST_BYTES_PER_S = 2e6
+MISSED_BEATS = 3  # at least, so that one long stall of this process is not taken for a partition
+REACH_PATH = ROUTES_PREFIX + "reach"
+
+
+class ReplicatedTerm(BaseTerm):
+    def __init__(
+        self, store: Store, seen: View, claim: Claim, peers: Peers, blobs: ReplicatedBlobs
+    ) -> None:
+        super().__init__(replace(seen.head, epoch=claim.epoch), seen.base_sequence, blobs)
+        self.store = store
+        self.begun = False
+        self.ended_at = 0.0
+        self._seen, self._claim, self._peers, self._spread = seen, claim, peers, blobs
+        self._lease_s = peers.site.cluster.timers.leader_lease_s
+        self._marks = Marks(peers, self.head, self._confirm)
+        self._task: asyncio.Task[None] | None = None
+
+    @property
+    def won(self) -> bool:
+        return self._task is not None
+
+    @property
+    def lacking(self) -> list[str]:
+        """The witnesses that this term is waiting for."""
+        return [] if self._marks.enough.is_set() else self._marks.lacking
+
+    async def begin(self) -> None:
+        """Raises Lost if another has won. The epoch is marked before anyone can hear of it."""
+        store, claim = self.store, self._claim
+        try:
+            beat = await store.claim(self._seen, claim, ANSWER_TIMEOUT_S)
+        except Unavailable as error:
+            raise self.end(str(error)) from None
+        if beat is None:
+            raise self.end("another coordinator was quicker")
+        opened = asyncio.Event()
+        self._task = asyncio.create_task(self._hold(beat, opened))
+        await self._write(lambda s: store.advance(claim, self._seen.head, self.head, b"", [], s), 0)
+        opened.set()
+        await self._marked()
+        self._go_on()
+        self.begun = True
+
+    async def resign(self) -> None:
+        await super().resign()
+        if self._task:
+            await asyncio.shield(self._task)
+
+    async def _store_link(self, entry: Entry, link: bytes, head: Head) -> None:
+        store, old = self.store, self.head
+        await self._write(
+            lambda s: store.advance(self._claim, old, head, link, entry.blobs, s), len(link)
+        )
+        self._spread.sequence = head.sequence
+        self._marks.move(head)
+        await self._marked()
+
+    async def _store_base(self, base: Base) -> None:
+        revision = await self._write(
+            lambda s: self.store.trim(self._claim, base, self._base_sequence, s), MAX_ENTRY_BYTES
+        )
+        # If it fails, the next checkpoint's compaction covers this one's too.
+        with suppress(Unavailable):
+            await self.store.gateway.compact(revision)
+
+    async def _write(self, attempt: Callable[[float], Awaitable[T | None]], size_bytes: int) -> T:
+        """Repeat a fenced write until it lands or the term ends. `attempt` takes a timeout."""
+
+        async def persist() -> T | None:
+            timeout_s = FIRST_TIMEOUT_S + size_bytes / SLOWEST_BYTES_PER_S
+            while True:
+                began = time.monotonic()
+                with suppress(Unavailable):
+                    return await attempt(timeout_s)
+                if time.monotonic() - began > timeout_s / 2:
+                    timeout_s = min(LAST_TIMEOUT_S, 1.5 * timeout_s)
+                await asyncio.sleep(RETRY_S)
+
+        self._go_on()
+        if outcome := await first(persist(), self.lost()):
+            return outcome
+        raise self.end("another coordinator leads")
+
+    async def _marked(self) -> None:
+        if not self._marks.enough.is_set():
+            await first(self._marks.enough.wait(), self.lost())
+        if not self._marks.enough.is_set():
+            self._go_on()
+
+    async def _confirm(self) -> None:
+        if (await self.store.open_view()).claim != self._claim:
+            raise Unavailable(str(self.end("another coordinator leads")))
+
+    async def _hold(self, beat: int, opened: asyncio.Event) -> None:
+        async def witnesses() -> None:
+            await opened.wait()
+            await first(self._watch_marks(), *map(self._marks.keep, self._peers.roster.witnesses))
+
+        try:
+            await first(self.lost(), self._beat(beat), witnesses())
+        except Sealed as error:
+            self.end(str(error))
+            with suppress(Unavailable):
+                await self.store.close()
+        finally:
+            self.ended_at = time.monotonic()
+            log.info("no longer leading", extra={"cause": self.end("it stopped")})
+        with suppress(Unavailable):
+            await self.store.resign(self._claim, FIRST_TIMEOUT_S)
+
+    async def _beat(self, last: int) -> None:
+        heard_at, missed = time.monotonic(), 0
+        while missed < MISSED_BEATS or time.monotonic() - heard_at < self._lease_s:
+            await asyncio.sleep(RETRY_S if missed else BEAT_S)
+            try:
+                # The later ones are patient, for a machine that is only slow.
+                timeout_s = FIRST_TIMEOUT_S * min(1 + missed, MISSED_BEATS)
+                revision = await self.store.beat(self._claim, last, timeout_s)
+            except Unavailable:
+                missed += 1
+                continue
+            if revision is None:
+                self.end("another coordinator leads")
+                return
+            last, heard_at, missed = revision, time.monotonic(), 0
+        self.end(f"no majority has answered for {self._lease_s} s")
+
+    async def _watch_marks(self) -> None:
+        """Step down if cut off from the witnesses. If they are down, no other could do better."""
+        others = [name for name in self._peers.roster.coordinators if name != self._claim.name]
+
+        async def reaches(name: str) -> bool:
+            url = self._peers.url(name) + REACH_PATH
+            return await self._peers.call(url, None, bool, ANSWER_TIMEOUT_S)
+
+        head, stalled_beats, rivals = self.head, 0, 0
+        while True:
+            await asyncio.sleep(BEAT_S)
+            stalled = head is self.head and not self._marks.enough.is_set()
+            head, stalled_beats = self.head, stalled_beats + 1 if stalled else 0
+            if stalled_beats * BEAT_S < self._lease_s / 2:
+                rivals = 0
+                continue
+            # Several times over, since the witnesses may only just have come back.
+            rivals = rivals + 1 if any((await poll(others, reaches))[0].values()) else 0
+            if rivals * BEAT_S >= self._lease_s / 2 and not self._marks.enough.is_set():
+                self.end(f"others reach the witnesses {', '.join(self.lacking)}, and it does not")
+                return

@@ -1,0 +1,230 @@
+"""A coordinator's life in the etcd cluster: through the gate, to a vote, and back to the gate."""
+
+import asyncio
+import logging
+import time
+from collections.abc import Awaitable, Callable
+from contextlib import suppress
+
+import aiohttp
+
+from carousel.consensus import member
+from carousel.consensus.calls import first
+from carousel.consensus.folder import Folder
+from carousel.consensus.gate import Gate, Ticket
+from carousel.consensus.gateway import TIMEOUT_S, Gateway, Members, connect
+from carousel.consensus.history import History
+from carousel.consensus.leadership import ReplicatedTerm
+from carousel.consensus.peers import Generation, Peers, Phase, Standing, poll
+from carousel.consensus.spread import ReplicatedBlobs
+from carousel.consensus.store import CLOSED, OPEN, Store, View
+from carousel.errors import Unavailable
+from carousel.net import security
+
+log = logging.getLogger(__name__)
+
+POLL_S = 0.05
+HEALTH_POLL_S = 0.25
+RETRY_S = 0.3
+TROUBLE_S = 2  # without a quorum for longer than an election of etcd's takes
+STUCK_S = 15  # without one, although a majority of the coordinators is in reach
+CATCH_UP_S = 300
+HAND_OVER_S = 0.5
+
+
+class Membership:
+    def __init__(self, name: str, folder: Folder, peers: Peers, blobs: ReplicatedBlobs) -> None:
+        self.gate = Gate(name, folder, peers, blobs, lambda: bool(self.term and not self.term.over))
+        self.process = member.Process(peers.site, name, folder)
+        self.store: Store | None = None  # from when this member votes in an open generation
+        self.leader: str | None = None
+        self.term: ReplicatedTerm | None = None  # from when this coordinator stands for election
+        self._name, self._folder, self._peers, self._blobs = name, folder, peers, blobs
+        self._ssl = security.etcd_ssl(peers.site, name)
+
+    async def run(self) -> None:
+        self.process.check_ports()
+        async with connect(self._ssl) as session:
+            while True:
+                ticket = await self.gate.enter()
+                generation = ticket.generation
+                local = Store(Gateway(session, member.client_url(self.process.node)), generation)
+                try:
+                    work = self._take_part(ticket, local, session)
+                    del ticket  # it may hold the whole log
+                    await first(self.process.watch(), work)
+                except Unavailable as error:
+                    self.gate.wait_for(str(error))
+                except asyncio.CancelledError:
+                    await self._hand_over(local.gateway)
+                    raise
+                finally:
+                    self.store = self.leader = None
+                    self.gate.leave()
+                    if self.term:
+                        self.term.end("its etcd member has stopped")
+                    await self.process.stop()
+                await asyncio.sleep(RETRY_S)
+
+    async def _take_part(self, ticket: Ticket, local: Store, etcd: aiohttp.ClientSession) -> None:
+        """Ends only by raising Unavailable, with the reason to go back to the gate."""
+        if ticket.sponsor:
+            await self._join(ticket.sponsor, local, etcd)
+        else:
+            self.gate.wait_for(f"generation {ticket.generation.number} of the cluster to form")
+            nodes = [self._peers.site.coordinator(name) for name in self._peers.roster.coordinators]
+            members = [(node.name, member.peer_url(node)) for node in nodes]
+            self.process.start(ticket.generation.token, members, joining=False)
+        async with asyncio.TaskGroup() as group:
+            loading = group.create_task(self._load(local, ticket.history))
+            del ticket
+            reason = await self._vote(local)
+            loading.cancel()
+        raise Unavailable(reason)
+
+    async def _load(self, local: Store, history: History | None) -> None:
+        for batch in local.loading(history) if history else ():
+            while True:
+                with suppress(Unavailable):
+                    # A write made before etcd has a leader would only run into its timeout.
+                    await local.view(timeout_s=TIMEOUT_S)
+                    await local.load(batch)
+                    break
+                await asyncio.sleep(POLL_S)
+
+    async def _join(self, sponsor: str, local: Store, etcd: aiohttp.ClientSession) -> None:
+        def gateway(name: str) -> Gateway:
+            return Gateway(etcd, member.client_url(self._peers.site.coordinator(name)))
+
+        remote = Store(gateway(sponsor), local.generation)
+        await self._fetch_blobs(remote)
+        # One at a time, so that etcd's quorum is always a majority of all the coordinators.
+        seat = await remote.take_seat(self._name)
+        self.gate.wait_for(f"its log to catch up with {sponsor}'s")
+        my_id, added = await self._replace_member(remote.gateway)
+
+        async def others_know() -> bool:
+            """etcd takes its id from any member, and one that lags would give it the old one."""
+            voting = [name for name, one in (await self.gate.survey()).items() if one.generation]
+            lists, _ = await poll(voting, lambda name: gateway(name).members())
+            return all(my_id in (one.id for one in members) for members in lists.values())
+
+        await _until(others_know, TROUBLE_S, "the other members to hear of this one")
+        members = [
+            (self._name if one.id == my_id else one.id, one.peer_urls[0]) for one in added.members
+        ]
+        self.process.start(local.generation.token, members, joining=True)
+        await self._catch_up(remote, local, my_id)
+        await self._fetch_blobs(remote)
+
+        async def promoted() -> bool:
+            await remote.gateway.promote(my_id)
+            return True
+
+        await _until(promoted, STUCK_S, "promotion to a voter")
+        self.gate.standing.phase = Phase.VOTER
+        await remote.free_seat(seat)
+
+    async def _replace_member(self, remote: Gateway) -> tuple[str, Members]:
+        url = member.peer_url(self.process.node)
+        for one in await remote.members():
+            if one.name == self._name or url in one.peer_urls or one.is_learner:
+                await remote.remove(one.id)
+        added = await remote.add_learner(url)
+        return next(one.id for one in added.members if url in one.peer_urls), added
+
+    async def _catch_up(self, remote: Store, local: Store, my_id: str) -> None:
+        target = (await remote.open_view()).revision
+        deadline = time.monotonic() + CATCH_UP_S
+        while time.monotonic() < deadline:
+            found_id, revision = my_id, 0
+            with suppress(Unavailable):
+                found_id, revision = await local.applied()
+            if found_id != my_id:
+                raise Unavailable("a member of an earlier generation to stop")
+            if revision >= target:
+                return
+            await _until(remote.open_view, TROUBLE_S, "a quorum of the others")
+            await asyncio.sleep(POLL_S)
+        raise Unavailable(f"etcd, which did not catch up in {CATCH_UP_S} s")
+
+    async def _fetch_blobs(self, remote: Store) -> None:
+        await self._blobs.gather(await remote.named_blobs(), 0)
+
+    async def _vote(self, local: Store) -> str:
+        """Stay for as long as there is hope for this member, and then say why there is none."""
+        revision = 0
+        well_at = alone_at = time.monotonic()
+        while True:
+            view = None
+            with suppress(Unavailable):
+                view = await local.view(timeout_s=TIMEOUT_S)
+            if view and view.state == CLOSED:
+                return "a new generation: the witnesses have been sealed against this one"
+            if view and (view.state == OPEN or view.revision > revision):
+                revision, well_at = view.revision, time.monotonic()
+                alone_at = well_at
+                self._serve(local, view)
+            elif time.monotonic() - well_at > TROUBLE_S:
+                self.gate.standing.phase, self.leader = Phase.VOTER, None
+                others = await self.gate.survey()
+                self.gate.wait_for("a majority of the coordinators to be in reach")
+                if len(others) + 1 < self._peers.roster.majority:
+                    alone_at = time.monotonic()
+                if self._hopeless(local.generation, others, time.monotonic() - alone_at):
+                    return "a new member: this one has lost its quorum"
+            await asyncio.sleep(HEALTH_POLL_S if view and view.state == OPEN else POLL_S)
+
+    def _serve(self, local: Store, view: View) -> None:
+        if view.state != OPEN:
+            return
+        if self.store is None:
+            log.info("voting", extra={"generation": local.generation.number})
+            self._blobs.hold_all(view.head.sequence + 1)
+            self._folder.unmark_founder()
+            if (seed := self.gate.standing.disk.head) and seed > view.head:
+                # A restore that the running cluster has overtaken must not come to life later.
+                self._folder.seed.unlink()
+        self.store, self.leader = local, view.claim.name or None
+        self.gate.standing.phase = Phase.SERVING
+
+    def _hopeless(self, mine: Generation, others: dict[str, Standing], in_reach_s: float) -> bool:
+        serving = [one.generation for one in others.values() if one.phase == Phase.SERVING]
+        if any(generation and generation.number > mine.number for generation in serving):
+            return True
+        majority = self._peers.roster.majority
+        voters = 1 + sum(
+            one.generation == mine and one.phase != Phase.LEARNER for one in others.values()
+        )
+        outnumbered = not serving and voters < majority <= 1 + len(others)
+        return outnumbered or in_reach_s > STUCK_S
+
+    async def _hand_over(self, local: Gateway) -> None:
+        """Spare the others an election, if this member is etcd's leader."""
+        if self.gate.standing.phase != Phase.SERVING:
+            return
+        if self.term:
+            await self.term.resign()
+        with suppress(Unavailable, TimeoutError):
+            async with asyncio.timeout(HAND_OVER_S):
+                status = await local.status()
+                if status.leader != status.header.member_id:
+                    return
+                others = await self.gate.survey()
+                for one in await local.members():
+                    if one.name in others and others[one.name].phase == Phase.SERVING:
+                        return await local.move_leader(one.id)
+
+
+async def _until(attempt: Callable[[], Awaitable[object]], patience_s: float, what: str) -> None:
+    deadline = time.monotonic() + patience_s
+    while True:
+        try:
+            if await attempt():
+                return
+            cause = "not yet"
+        except Unavailable as error:
+            cause = str(error)
+        if time.monotonic() > deadline:
+            raise Unavailable(f"{what} ({cause})")
+        await asyncio.sleep(POLL_S)

@@ -1,0 +1,154 @@
+"""How a coordinator reaches the others and the witnesses, and what it tells them of itself."""
+
+import asyncio
+import errno
+import logging
+from collections.abc import Awaitable, Callable, Iterable
+from enum import StrEnum
+from typing import TypeVar
+
+import aiohttp
+import msgspec
+
+from carousel import config
+from carousel.config import Site
+from carousel.consensus import witness
+from carousel.consensus.frames import FORMAT
+from carousel.consensus.interface import ROUTES_PREFIX
+from carousel.consensus.rules import Disk, Roster
+from carousel.consensus.witness import Ask, Testimony
+from carousel.errors import CarouselError, Unavailable, VersionMismatch
+from carousel.net import http
+
+log = logging.getLogger(__name__)
+T = TypeVar("T")
+
+ANSWER_TIMEOUT_S = 1.0
+STANDING_PATH = ROUTES_PREFIX + "standing"
+
+
+class Phase(StrEnum):
+    STARTING = "starting"  # it is reading its disk
+    GATE = "gate"  # it has no member, and its disk does not change
+    LEARNER = "learner"
+    VOTER = "voter"  # with no quorum in sight
+    SERVING = "serving"
+
+
+class Generation(msgspec.Struct, frozen=True):
+    """One etcd cluster. No member of it is ever started twice."""
+
+    number: int
+    token: str
+
+
+class Standing(msgspec.Struct):
+    roster: str
+    phase: Phase = Phase.STARTING
+    visit: str = ""  # new each time it comes to the gate
+    disk: Disk = Disk()
+    generation: Generation | None = None
+    leading: bool = False
+    addresses: dict[str, str] = {}  # of the coordinators, as it knows them
+    format: int = FORMAT
+
+
+class Refused(Unavailable):
+    """The machine is up and the process is not."""
+
+
+class Peers:
+    """Use it inside `async with`."""
+
+    def __init__(self, site: Site) -> None:
+        self.site = site
+        names = [node.name for node in site.cluster.coordinator]
+        self.roster = Roster(names, site.cluster.witnesses)
+        self._changed_ns = self._config_changed_ns()
+        self._session: aiohttp.ClientSession | None = None
+
+    async def __aenter__(self) -> "Peers":
+        self._session = http.session(self.site, "node")
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        await self.session.close()
+        self._session = None
+
+    @property
+    def session(self) -> aiohttp.ClientSession:
+        if self._session is None:
+            raise Unavailable("this coordinator is not running")
+        return self._session
+
+    def url(self, name: str) -> str:
+        return self.site.url(self.site.coordinator(name))
+
+    def reload(self) -> None:
+        """Take up new addresses from cluster.toml, so that a replacement needs no restart here."""
+        changed_ns = self._config_changed_ns()
+        if changed_ns == self._changed_ns:
+            return
+        self._changed_ns = changed_ns
+        try:
+            site = Site(self.site.folder)
+            for name in self.roster.coordinators:
+                site.coordinator(name)
+            for name in self.roster.witnesses:
+                site.storage(name)
+        except CarouselError as error:
+            log.warning("keeping the addresses that were read before", extra={"cause": error})
+        else:
+            self.site = site
+
+    async def standing(self, name: str, timeout_s: float = ANSWER_TIMEOUT_S) -> Standing:
+        standing = await self.call(self.url(name) + STANDING_PATH, None, Standing, timeout_s)
+        if standing.format != FORMAT:
+            raise VersionMismatch(f"it has log format {standing.format}, and this release {FORMAT}")
+        return standing
+
+    async def ask(self, name: str, ask: Ask, timeout_s: float = 2 * ANSWER_TIMEOUT_S) -> Testimony:
+        url = self.site.url(self.site.storage(name)) + witness.PATH
+        return await self.call(url, ask, Testimony, timeout_s)
+
+    async def testimonies(self, seal: int = 0) -> dict[str, Testimony]:
+        answers, _ = await poll(self.roster.witnesses, lambda name: self.ask(name, Ask(seal)))
+        return answers
+
+    async def call(self, url: str, body: object, answer: type[T], timeout_s: float | None) -> T:
+        try:
+            async with (
+                asyncio.timeout(timeout_s),
+                self.session.post(url, data=msgspec.msgpack.encode(body)) as response,
+            ):
+                await http.check(response)
+                return msgspec.msgpack.decode(await response.read(), type=answer)
+        except http.UNREACHABLE as error:
+            if isinstance(error, OSError) and error.errno == errno.ECONNREFUSED:
+                raise Refused(f"nothing answers at {url}") from None
+            raise http.explain(url, error) from None
+        except msgspec.DecodeError as error:
+            raise VersionMismatch(f"{url} answered in an unknown form: {error}") from None
+
+    def _config_changed_ns(self) -> int:
+        try:
+            return (self.site.folder / config.FILE_NAME).stat().st_mtime_ns
+        except OSError:
+            return 0
+
+
+async def poll(
+    names: Iterable[str], ask: Callable[[str], Awaitable[T]]
+) -> tuple[dict[str, T], dict[str, CarouselError]]:
+    """Ask all at once. Returns the answers, and why the rest gave none."""
+    answers: dict[str, T] = {}
+    failures: dict[str, CarouselError] = {}
+
+    async def one(name: str) -> None:
+        try:
+            answers[name] = await ask(name)
+        except CarouselError as error:
+            failures[name] = error
+
+    await asyncio.gather(*map(one, names))
+    return answers, failures

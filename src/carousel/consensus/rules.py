@@ -1,0 +1,114 @@
+"""When coordinators that have no etcd cluster may form one, and from whose log. No I/O.
+
+An acknowledged entry is on a majority of the coordinators, and its head is on `marks_needed`
+witnesses. Any minority of the coordinators, and any one witness, may since have lost its disk
+or gone back to an old one without knowing.
+"""
+
+from collections.abc import Iterable, Mapping, Sequence
+from dataclasses import dataclass
+from hashlib import sha256
+
+import msgspec
+
+from carousel.consensus.frames import Head
+from carousel.consensus.witness import Testimony
+
+
+class Disk(msgspec.Struct, frozen=True):
+    """What a coordinator found on its disk when it came to the gate."""
+
+    head: Head | None = None
+    base_sequence: int = 0
+    generation: int = 0  # the greatest that it ever started a member of
+    founder: bool = False
+
+
+@dataclass(frozen=True, slots=True)
+class Roster:
+    coordinators: Sequence[str]
+    witnesses: Sequence[str]
+
+    @property
+    def digest(self) -> str:
+        names = [sorted(self.coordinators), sorted(self.witnesses)]
+        return sha256(msgspec.json.encode(names)).hexdigest()[:16]
+
+    @property
+    def majority(self) -> int:
+        return len(self.coordinators) // 2 + 1
+
+    @property
+    def marks_needed(self) -> int:
+        """Half, so that one of two witnesses is enough. Reading the mark then takes both."""
+        return (len(self.witnesses) + 1) // 2
+
+
+def freshest(disks: Mapping[str, Disk]) -> str:
+    """Who forms the cluster. Only the newest checkpoint is sure to have its blobs still."""
+
+    def rank(name: str) -> tuple[object, ...]:
+        disk = disks[name]
+        return (disk.head, disk.base_sequence) if disk.head else (disk.founder,)
+
+    holders = [name for name, disk in disks.items() if disk.head]
+    return max(sorted(holders or disks), key=rank)
+
+
+def next_generation(disks: Iterable[Disk], testimonies: Iterable[Testimony]) -> int:
+    seen = [max(disk.generation, disk.head.generation if disk.head else 0) for disk in disks]
+    return 1 + max(*seen, 0, *(testimony.sealed for testimony in testimonies))
+
+
+def obstacle(
+    roster: Roster, disks: Mapping[str, Disk], testimonies: Mapping[str, Testimony]
+) -> str | None:
+    """What those at the gate must wait for. None if the freshest log is sure to be whole."""
+    absent = _names(name for name in roster.coordinators if name not in disks)
+    silent = _names(name for name in roster.witnesses if name not in testimonies)
+    if len(disks) < roster.majority:
+        return f"a majority of the coordinators ({absent} not at the gate)"
+    best = disks[freshest(disks)]
+    mark = max((said.mark for said in testimonies.values() if said.mark), default=None)
+    if mark and (best.head is None or best.head < mark):
+        have = best.head.sequence if best.head else 0
+        cure = f"start {absent}, or use `carousel restore`" if absent else "use `carousel restore`"
+        return (
+            f"a coordinator whose log reaches entry {mark.sequence} of epoch {mark.epoch}, which "
+            f"the witnesses have marked (the best here ends at {have}): {cure}"
+        )
+    if len(testimonies) < roster.marks_needed:
+        return f"{roster.marks_needed} of the witnesses ({silent} not answering)"
+    if best.head is None:
+        return _first_start(roster, best, absent, silent, len(testimonies))
+    if not absent:
+        return None
+    if best.head.roster != roster.digest:
+        return f"{absent}: after a change of coordinators or witnesses, all must start together"
+    if not vouch(roster, testimonies):
+        others = f", or for the witnesses {silent}" if silent else ""
+        return f"{absent}{others}: nothing else can show that the logs here are not old copies"
+    return None
+
+
+def vouch(roster: Roster, testimonies: Mapping[str, Testimony]) -> bool:
+    """Whether every acknowledged mark must be on one of these witnesses."""
+    silent = len(roster.witnesses) - len(testimonies)
+    blank = sum(said.mark is None for said in testimonies.values())
+    restarted = any(not said.current for said in testimonies.values())
+    return silent + max(blank, restarted) < roster.marks_needed
+
+
+def _first_start(roster: Roster, best: Disk, absent: str, silent: str, heard: int) -> str | None:
+    """A founder's marker proves nothing alone, since it may be on an old copy of a disk."""
+    if absent:
+        return f"{absent}: no log is here, and a first start needs every coordinator"
+    if silent and len(roster.witnesses) - heard >= roster.marks_needed:
+        return f"the witnesses {silent}, to show that this is the cluster's first start"
+    if not best.founder:
+        return "`carousel restore`: no coordinator has a log or a data folder made by `init`"
+    return None
+
+
+def _names(names: Iterable[str]) -> str:
+    return ", ".join(names)

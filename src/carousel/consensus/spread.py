@@ -1,0 +1,147 @@
+"""Bulk files on several coordinators: pushed to a majority, and fetched by whoever lacks one."""
+
+import asyncio
+import logging
+import time
+from collections.abc import Iterable
+from pathlib import Path
+
+import aiohttp
+import msgspec
+from aiohttp import web
+
+from carousel.consensus.blobs import BlobStore
+from carousel.consensus.calls import procedure
+from carousel.consensus.interface import ROUTES_PREFIX
+from carousel.consensus.peers import Peers, poll
+from carousel.errors import CarouselError, NotFound, Unavailable
+from carousel.net import http
+from carousel.storage.streams import read_files
+
+log = logging.getLogger(__name__)
+
+HOLD_PATH = ROUTES_PREFIX + "hold"
+BLOB_PATH = ROUTES_PREFIX + "blobs/"
+RETRY_S = 0.2
+PUSH_PATIENCE_S = 5  # for a coordinator that fails a push; one that takes bytes has no limit
+FETCH_SILENCE_S = 10
+
+
+class Hold(msgspec.Struct):
+    """Keep these until a checkpoint reaches `sequence`. The answer lists those that are missing."""
+
+    names: list[str]
+    sequence: int
+
+
+class ReplicatedBlobs(BlobStore):
+    def __init__(self, folder: Path, name: str, peers: Peers) -> None:
+        super().__init__(folder)
+        self.sequence = 0  # of the newest entry that this coordinator knows of
+        self._peers = peers
+        self._others = [other for other in peers.roster.coordinators if other != name]
+        self._pushes: set[asyncio.Task[CarouselError | None]] = set()
+
+    def routes(self) -> list[web.RouteDef]:
+        return [
+            procedure(HOLD_PATH, Hold, self._hold),
+            web.put(BLOB_PATH + "{name}", self._put),
+            web.get(BLOB_PATH + "{name}", self._get),
+        ]
+
+    async def close(self) -> None:
+        for push in self._pushes:
+            push.cancel()
+        await asyncio.gather(*self._pushes, return_exceptions=True)
+
+    async def publish(self, path: Path) -> str:
+        name = await super().publish(path)
+        await self._spread(Hold([name], self.sequence + 1))
+        return name
+
+    async def secure(self, names: Iterable[str], sequence: int) -> None:
+        """Others may have dropped a blob since it was published, so they are asked again."""
+        hold = Hold(list(names), sequence)
+        await self.gather(hold.names, sequence)
+        if hold.names:
+            await self._spread(hold)
+
+    async def gather(self, names: Iterable[str], sequence: int) -> None:
+        """`secure`, for this disk only."""
+        await super().secure(names, sequence)
+
+    async def obtain(self, name: str) -> None:
+        if await self.has(name):
+            return
+        # Asked first, so that a paused coordinator does not hold up the fetch.
+        awake, _ = await poll(self._others, self._peers.standing)
+        for other in awake:
+            try:
+                return await self._fetch(other, name)
+            except (CarouselError, *http.UNREACHABLE) as error:
+                log.warning("no bulk file", extra={"blob": name, "from": other, "cause": error})
+        raise Unavailable(f"a coordinator that has the bulk file {name}")
+
+    async def _fetch(self, other: str, name: str) -> None:
+        url = self._peers.url(other) + BLOB_PATH + name
+        timeout = aiohttp.ClientTimeout(sock_connect=FETCH_SILENCE_S, sock_read=FETCH_SILENCE_S)
+        async with self._peers.session.get(url, timeout=timeout) as response:
+            await http.check(response)
+            await self.receive(name, response.content.iter_any())
+
+    async def _spread(self, hold: Hold) -> None:
+        """Return once a majority has them. The other pushes carry on."""
+        pushes = [asyncio.create_task(self._push(other, hold)) for other in self._others]
+        for push in pushes:
+            self._pushes.add(push)
+            push.add_done_callback(self._pushes.discard)
+        needed = self._peers.roster.majority - 1
+        failures: list[str] = []
+        while needed:
+            if len(pushes) < needed:
+                raise Unavailable(f"a majority to take bulk files ({'; '.join(failures)})")
+            done, _ = await asyncio.wait(pushes, return_when=asyncio.FIRST_COMPLETED)
+            push = done.pop()
+            pushes.remove(push)
+            if failure := (Unavailable("stopping") if push.cancelled() else push.result()):
+                failures.append(str(failure))
+            else:
+                needed -= 1
+
+    async def _push(self, other: str, hold: Hold) -> CarouselError | None:
+        deadline = time.monotonic() + PUSH_PATIENCE_S
+        while True:
+            url = self._peers.url(other)
+            try:
+                for name in await self._peers.call(url + HOLD_PATH, hold, list[str], None):
+                    await self._send(url + BLOB_PATH + name, self._place(name))
+                return None
+            except CarouselError as error:
+                if time.monotonic() > deadline:
+                    return error
+            await asyncio.sleep(RETRY_S)
+
+    async def _send(self, url: str, path: Path) -> None:
+        try:
+            async with self._peers.session.put(url, data=read_files([path])) as response:
+                await http.check(response)
+        except http.UNREACHABLE as error:
+            raise http.explain(url, error) from None
+
+    async def _hold(self, hold: Hold) -> list[str]:
+        for name in hold.names:
+            self.hold(name, hold.sequence)
+        return [name for name in hold.names if not await self.has(name)]
+
+    async def _put(self, request: web.Request) -> web.Response:
+        try:
+            await self.receive(request.match_info["name"], request.content.iter_any())
+        except (ConnectionError, aiohttp.ClientPayloadError) as error:
+            raise Unavailable(f"the sender went away: {error}") from None
+        return web.Response()
+
+    async def _get(self, request: web.Request) -> web.FileResponse:
+        path = self.path(request.match_info["name"])
+        if not path.exists():
+            raise NotFound(f"this coordinator has no bulk file {path.name}")
+        return web.FileResponse(path)

@@ -1,0 +1,226 @@
+"""Coordinators that do nothing but keep a log, and witnesses, inside the test's own process."""
+
+import asyncio
+import shutil
+from collections.abc import AsyncIterator, Coroutine
+from contextlib import asynccontextmanager, suppress
+from pathlib import Path
+from typing import Any
+
+import pytest
+
+from carousel.config import Site
+from carousel.consensus import witness
+from carousel.consensus.binary import find_etcd
+from carousel.consensus.interface import BACKUP_PATH, Checkpoint, Entry, Lost, Restored, Term
+from carousel.consensus.open import bootstrap, open_log
+from carousel.net import http
+from tests.support.sites import make_site, until
+
+needs_etcd = pytest.mark.skipif(find_etcd() is None, reason="etcd is not installed")
+PATIENCE_S = 60
+
+
+class Keeper:
+    """Uses a log as a coordinator does. Its catalog is the list of all the entries' data."""
+
+    def __init__(self, site: Site, name: str, data: Path | None = None) -> None:
+        self.site, self.name = site, name
+        self.log: Any = open_log(site, name, data or site.data(name))
+        self.catalog: list[bytes] = []
+        self.taken: list[Entry | Checkpoint | Restored] = []
+        self.term: Term | None = None
+
+    async def run(self) -> None:
+        app = http.application(
+            self.site, lambda request: {"operator" if request.path == BACKUP_PATH else "node"}
+        )
+        app.add_routes(self.log.routes())
+        async with http.serve(app, self.site, self.site.coordinator(self.name)):
+            async with asyncio.TaskGroup() as group:
+                group.create_task(self.log.run())
+                group.create_task(self._follow())
+
+    async def append(self, data: bytes, blobs: tuple[str, ...] = ()) -> None:
+        assert self.term
+        await self.term.append(Entry(len(self.catalog) + 1, data, list(blobs)))
+        self.catalog.append(data)
+
+    async def publish(self, data: bytes) -> str:
+        path = self.log.blobs.scratch()
+        path.write_bytes(data)
+        return await self.log.blobs.publish(path)
+
+    async def checkpoint(self, *keep: str) -> None:
+        assert self.term
+        sequence = len(self.catalog)
+        name = await self.publish(b"\n".join(self.catalog))
+        await self.term.checkpoint(Checkpoint(sequence, name.encode(), [name, *keep]))
+
+    async def _follow(self) -> None:
+        while True:
+            self.catalog, self.taken = [], []
+            with suppress(Lost):
+                async for item in self.log.follow(0):
+                    await self._take(item)
+
+    async def _take(self, item: Entry | Checkpoint | Restored | Term) -> None:
+        if isinstance(item, Checkpoint):
+            assert item.sequence > len(self.catalog)
+            self.catalog = self.log.blobs.path(item.data.decode()).read_bytes().split(b"\n")
+        elif isinstance(item, Entry):
+            assert all((self.log.blobs._folder / name).exists() for name in item.blobs)
+            self.catalog.append(item.data)
+        elif isinstance(item, Restored):
+            self.catalog.append(b"restored")
+        else:
+            self.term = item
+            await item.lost()
+            self.term = None
+            return
+        assert item.sequence == len(self.catalog)
+        self.taken.append(item)
+
+
+async def serve_witness(site: Site, name: str) -> None:
+    app = http.application(site, lambda request: {"node"})
+    app.add_routes(witness.routes(site, site.data(name)))
+    async with http.serve(app, site, site.storage(name)):
+        await asyncio.Future()
+
+
+class Rig:
+    def __init__(self, site: Site) -> None:
+        self.site = site
+        self.coordinators = [node.name for node in site.cluster.coordinator]
+        self.witnesses = site.cluster.witnesses
+        self.keepers: dict[str, Keeper] = {}  # that are running
+        self.acknowledged: list[bytes] = []
+        self._tasks: dict[str, asyncio.Task[None]] = {}
+
+    def start(self, *names: str) -> None:
+        for name in names:
+            work: Coroutine[Any, Any, None]
+            if name in self.coordinators:
+                self.keepers[name] = Keeper(Site(self.site.folder), name)
+                work = self.keepers[name].run()
+            else:
+                work = serve_witness(self.site, name)
+            self._tasks[name] = asyncio.create_task(work)
+
+    async def stop(self, *names: str) -> None:
+        tasks = [self._tasks.pop(name) for name in names]
+        for name, task in zip(names, tasks, strict=True):
+            self.keepers.pop(name, None)
+            task.cancel()
+        for task in tasks:
+            with suppress(asyncio.CancelledError):
+                await task
+
+    async def kill(self, *names: str) -> None:
+        """Their members die first and together, so that nothing is handed over or flushed."""
+        processes = [self.keepers[n].log.membership.process for n in names if n in self.keepers]
+        for process in processes:
+            if process._child:
+                process._child.kill()
+        await self.stop(*names)
+
+    async def stop_all(self) -> None:
+        await self.stop(*self.keepers)
+        await self.stop(*self._tasks)
+
+    async def until(self, condition):
+        """Fails at once if a node does, and says what each waits for if time runs out."""
+
+        def check():
+            for task in self._tasks.values():
+                if task.done():
+                    task.result()
+            return condition()
+
+        try:
+            return await until(check, PATIENCE_S)
+        except TimeoutError:
+            pytest.fail(f"timed out; waiting for: {self.waiting()}")
+
+    def waiting(self) -> dict[str, str | None]:
+        return {name: keeper.log.waiting_for() for name, keeper in self.keepers.items()}
+
+    async def leader(self) -> Keeper:
+        def leaders() -> list[Keeper]:
+            return [one for one in self.keepers.values() if one.term and not one.term.over]
+
+        return (await self.until(leaders))[0]
+
+    async def write(self, count: int) -> Keeper:
+        """Have `count` more entries acknowledged, by whoever leads."""
+        goal = len(self.acknowledged) + count
+        while True:
+            leader = await self.leader()
+            with suppress(Lost):
+                while len(self.acknowledged) < goal:
+                    data = b"entry %d in epoch %d" % (len(self.acknowledged), leader.term.epoch)
+                    await leader.append(data)
+                    self.acknowledged.append(data)
+                return leader
+
+    async def settled(self) -> None:
+        """Every running coordinator answers, and has the same log with all that was acknowledged."""
+        leader = await self.write(1)
+        await self.until(
+            lambda: (
+                not any(self.waiting().values())
+                and all(keeper.catalog == leader.catalog for keeper in self.keepers.values())
+            )
+        )
+        known = set(self.acknowledged)
+        assert [data for data in leader.catalog if data in known] == self.acknowledged
+
+    async def all_wait_for(self, words: str) -> None:
+        await self.until(lambda: all(words in (why or "") for why in self.waiting().values()))
+        assert not any(keeper.term or keeper.catalog for keeper in self.keepers.values())
+
+    def copy_disk(self, name: str) -> None:
+        """Of a node that is down."""
+        shutil.rmtree(self._copy(name), ignore_errors=True)
+        shutil.copytree(self.site.data(name), self._copy(name), copy_function=_copy_sparsely)
+
+    def roll_back(self, name: str) -> None:
+        self.wipe(name)
+        shutil.copytree(self._copy(name), self.site.data(name), copy_function=_copy_sparsely)
+
+    def wipe(self, name: str) -> None:
+        shutil.rmtree(self.site.data(name))
+
+    def _copy(self, name: str) -> Path:
+        return self.site.folder / "copies" / name
+
+
+def _copy_sparsely(source: str, target: str) -> None:
+    """etcd sets aside 64 MB of zeros for each file of its log."""
+    data = Path(source).read_bytes()
+    with open(target, "wb") as file:
+        file.write(data.rstrip(b"\0"))
+        file.truncate(len(data))
+
+
+@asynccontextmanager
+async def rig(folder: Path, coordinators: int = 3, **options: Any) -> AsyncIterator[Rig]:
+    """Made as by `init`, with nothing started."""
+    site = make_site(folder / "cluster", coordinators=coordinators, **options)
+    made = Rig(site)
+    for name in made.coordinators:
+        bootstrap(site, name, site.data(name))
+    try:
+        yield made
+    finally:
+        await made.stop_all()
+        shutil.rmtree(folder, ignore_errors=True)
+
+
+@asynccontextmanager
+async def started(folder: Path, coordinators: int = 3, **options: Any) -> AsyncIterator[Rig]:
+    async with rig(folder, coordinators, **options) as made:
+        made.start(*made.witnesses, *made.coordinators)
+        await made.settled()
+        yield made
