@@ -1,6 +1,7 @@
 """`carousel library`: the simulated library's cartridges, and a site's tape system."""
 
 import shlex
+from datetime import UTC, datetime
 from pathlib import Path
 from typing import Annotated
 
@@ -8,8 +9,14 @@ import typer
 
 from carousel import units
 from carousel.cli import common
-from carousel.cli.common import DEFAULT_CLUSTER, ClusterOption, JsonOption
-from carousel.config import LibraryConfig, Site
+from carousel.cli.common import (
+    DEFAULT_CLUSTER,
+    ClusterOption,
+    DataOption,
+    JournalOption,
+    JsonOption,
+)
+from carousel.config import TAPE, LibraryConfig, Site
 from carousel.errors import BadInput, CarouselError
 
 SHOWN_SKIPS = 5
@@ -17,7 +24,7 @@ SHOWN_SKIPS = 5
 
 def register(app: typer.Typer) -> None:
     group = typer.Typer(no_args_is_help=True, help="Put files on tape, and check the tape system.")
-    for command in (ingest, verify):
+    for command in (ingest, verify, check, pins, serve):
         group.command()(command)
     app.add_typer(group, name="library", rich_help_panel=common.START)
 
@@ -78,6 +85,66 @@ def verify(cluster: ClusterOption = DEFAULT_CLUSTER, as_json: JsonOption = False
     common.emit({"sha256": sound, "damaged": damaged}, as_json, "\n".join(lines))
     if damaged:
         raise typer.Exit(common.Exit.FAILED)
+
+
+def check(
+    file: Annotated[str, typer.Argument(help="A file's name, as in the inventory.")],
+    cluster: ClusterOption = DEFAULT_CLUSTER,
+    as_json: JsonOption = False,
+) -> None:
+    """Try the connection to a site's Tape REST API, and ask where a file is. Stages nothing."""
+    import asyncio
+
+    from carousel.tape.rest import client
+
+    site = Site(cluster)
+    if isinstance(site.cluster.tape, LibraryConfig):
+        raise BadInput(f'{site.folder} uses the simulated library: [tape] needs kind = "rest"')
+    found = asyncio.run(client.probe(site.cluster.tape, site.folder, file))
+    where = found.locality or found.error or "the site does not say"
+    common.emit(found, as_json, f"Site {found.site}, at {found.endpoint}\n{found.path}: {where}")
+    if not found.locality:
+        raise typer.Exit(common.Exit.FAILED)
+
+
+def pins(
+    cluster: ClusterOption = DEFAULT_CLUSTER, data: DataOption = None, as_json: JsonOption = False
+) -> None:
+    """List the files that the gateway holds at the site, or may have left pinned there."""
+    from carousel.tape.rest import record
+
+    folder = data or Site(cluster).data(TAPE)
+    if not folder.is_dir():
+        raise BadInput(f"{folder} does not exist: run this where the tape service runs")
+    found = record.pins(folder)
+    rows = [
+        (pin.state, f"{datetime.fromtimestamp(pin.since_s, UTC):%F %T}", pin.request, pin.path)
+        for pin in found
+    ]
+    text = common.table(["STATE", "SINCE (UTC)", "REQUEST", "PATH"], rows)
+    common.emit([pin._asdict() for pin in found], as_json, text if found else "No pins.")
+
+
+def serve(
+    token_file: Annotated[Path, typer.Option(metavar="FILE", help="The bearer token to expect.")],
+    dialect: Annotated[str, typer.Option(help="dcache, eos or storm.")] = "dcache",
+    port: Annotated[int, typer.Option(min=1, max=65_535, help="On loopback.")] = 8_443,
+    cache: Annotated[str, typer.Option(metavar="SIZE", help="The site's own disk.")] = "100TB",
+    library: Annotated[
+        Path | None,
+        typer.Option(metavar="TOML", help="The keys of a [tape] table, in place of a cluster's."),
+    ] = None,
+    cluster: ClusterOption = DEFAULT_CLUSTER,
+    journal: JournalOption = None,
+) -> None:
+    """Serve the simulated library through the WLCG Tape REST API, as a site would."""
+    from carousel.net import process
+    from carousel.tape.rest import server
+
+    config = server.read_library(library) if library else _library(Site(cluster))
+    folder = (library.parent if library else cluster) / config.path
+    cache_bytes = units.parse_size(cache)
+    process.run("site", server.run(config, folder, dialect, port, cache_bytes, token_file, journal))
 
 
 def _library(site: Site) -> LibraryConfig:

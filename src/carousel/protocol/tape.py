@@ -84,7 +84,8 @@ class TapeReport(Message):
     """What happened since the last report. A read that worked is reported by its storage node.
 
     A `media`, `drive` or `cartridge` failure ends its visit, and the visit's other reads come back
-    as `taken_back`, so a retry always gets another mount.
+    as `taken_back`, so a retry always gets another mount. Behind the gateway, the site has made
+    such retries already, and the visit goes on.
     """
 
     failed: list[ReadFailure] = []

@@ -29,12 +29,20 @@ class BadReads(msgspec.Struct, tag=True):
     at_s: float = msgspec.field(default_factory=time.time)
 
 
+class SiteTrouble(msgspec.Struct, tag=True):
+    """Befalls the next `count` calls that it can, and only behind the REST API."""
+
+    count: int
+    how: Literal["busy", "lost_stage_reply", "lost_release_reply", "eviction"]
+    at_s: float = msgspec.field(default_factory=time.time)
+
+
 class Unreadable(msgspec.Struct, tag=True):
     cartridge: str
     to_s: float
 
 
-Condition = Outage | BadReads | Unreadable
+Condition = Outage | BadReads | SiteTrouble | Unreadable
 
 
 def add(folder: Path, condition: Condition) -> None:

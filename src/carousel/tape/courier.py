@@ -18,8 +18,8 @@ class Courier:
     their whole queues in that moment.
     """
 
-    def __init__(self, client: StorageClient, patience_s: float = PATIENCE_S) -> None:
-        self._client, self._patience_s = client, patience_s
+    def __init__(self, client: StorageClient) -> None:
+        self._client = client
         self._accepting: set[str] = set()
         self._failed_at: dict[str, float] = {}
 
@@ -38,7 +38,7 @@ class Courier:
 
     async def deliver(self, read: Read, data: bytes | AsyncIterable[bytes]) -> ReadFailure | None:
         try:
-            patience_s = 0 if read.node in self._failed_at else self._patience_s
+            patience_s = 0 if read.node in self._failed_at else PATIENCE_S
             await self._client.deliver(read, data, patience_s)
         except Corrupt as error:
             return ReadFailure(read.copy, "media", str(error))

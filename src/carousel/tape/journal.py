@@ -13,6 +13,8 @@ A row is written before any byte that it accounts for is sent. Behind the REST A
 knows no copies or file ids, so its `read` has a serial number and a path. The gateway then adds
 
     copying      wall time, copy, file, path        the site has begun to send it
+    undelivered  copy
+    data         the folder with its record of pins
 """
 
 from pathlib import Path

@@ -1,7 +1,6 @@
 """The simulated library as the leader's tape service. It has no call that writes to a cartridge."""
 
 import asyncio
-import contextlib
 from collections.abc import AsyncIterator, Iterable
 from pathlib import Path
 
@@ -11,9 +10,9 @@ from carousel.config import LibraryConfig
 from carousel.errors import Corrupt
 from carousel.eventlog import EventLog
 from carousel.protocol.base import NO_CHECKSUM
-from carousel.protocol.tape import Drive, Read, ReadFailure, Recall, TapeHello, TapeReport, Visit
+from carousel.protocol.tape import Drive, Read, ReadFailure, Recall, TapeHello, TapeReport
 from carousel.storage.client import SMALL_BYTES
-from carousel.tape.backend import Send
+from carousel.tape.backend import Send, hello_of, wait_until
 from carousel.tape.cartridge import CHUNK_BYTES, Extent
 from carousel.tape.courier import Courier
 from carousel.tape.machine import Machine, chunks_of, damage, timing_of
@@ -21,7 +20,6 @@ from carousel.tape.machine import Machine, chunks_of, damage, timing_of
 # A drive runs this far ahead of its receivers, and then waits for them.
 DRIVE_BUFFER_BYTES = 32 * CHUNK_BYTES
 DRIVE_BUFFER_FILES = 2_048
-STOP_GRACE_S = 3.0
 _NOWHERE = Extent("", 0, 0, 0, 0, NO_CHECKSUM)  # on a cartridge whose mount will fail
 
 
@@ -67,19 +65,14 @@ class Library(Machine):
         self._backlogs = [_Backlog() for _ in range(config.drives)]
 
     def hello(self) -> TapeHello:
-        """Lists copies that have left their drive but not reached their node, too."""
         self.settle()
-        visits = {v.visit: Visit(v.visit, v.cartridge, []) for v in self.drives.visits()}
-        ended = []
-        for transfer in self._transfers.values():
-            if transfer.visit not in visits:
-                visits[transfer.visit] = Visit(transfer.visit, transfer.cartridge, [])
-                ended.append(transfer.visit)
-            visits[transfer.visit].reads.append(transfer.read)
-        if ended:
-            self._send(TapeReport(ended=ended))
-        timing = timing_of(self.config, self.config.time_scale, self.config.size_scale)
-        return TapeHello(timing, self._scaled(self.drives.drives(self.now())), [*visits.values()])
+        return hello_of(
+            timing_of(self.config, self.config.time_scale, self.config.size_scale),
+            self._scaled(self.drives.drives(self.now())),
+            {visit.visit: visit.cartridge for visit in self.drives.visits()},
+            ((t.visit, t.cartridge, t.read) for t in self._transfers.values()),
+            self._send,
+        )
 
     def recall(self, order: Recall) -> None:
         cartridge = self.load(order.cartridge)
@@ -114,10 +107,7 @@ class Library(Machine):
 
     async def stop(self) -> None:
         self.take_back(self._transfers)
-        with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(STOP_GRACE_S):
-                while self._transfers:
-                    await asyncio.sleep(STOP_GRACE_S / 100)
+        await wait_until(lambda: not self._transfers)
         now = self.now()
         for copy, transfer in list(self._transfers.items()):
             self.drives.fail(now, transfer.visit, ReadFailure(copy, "drive", "the library stopped"))

@@ -9,7 +9,7 @@ import logging
 import math
 import time
 from abc import ABC, abstractmethod
-from collections import deque
+from collections import Counter
 from collections.abc import AsyncIterator
 from pathlib import Path
 
@@ -17,6 +17,7 @@ from carousel.config import LibraryConfig, TapeConfig
 from carousel.errors import CarouselError, Corrupt
 from carousel.eventlog import EventLog
 from carousel.protocol.tape import Read, TapeReport, Timing
+from carousel.storage.wire import SMALL_BYTES
 from carousel.tape import conditions
 from carousel.tape.cartridge import CHUNK_BYTES, Cartridge, Extent, Shelf
 from carousel.tape.drives import Drives
@@ -44,9 +45,10 @@ def damage(data: bytes, how: str | None) -> bytes:
 
 
 async def chunks_of(extent: Extent, how: str | None = None) -> AsyncIterator[bytes]:
-    """A file's bytes, read in a thread, with the damage named by `how` done to the last."""
+    """A file's bytes, with the damage named by `how` done to the last chunk."""
     for start in range(0, extent.length, CHUNK_BYTES):
-        chunk = await asyncio.to_thread(extent.read, start)
+        small = extent.length <= SMALL_BYTES
+        chunk = extent.read() if small else await asyncio.to_thread(extent.read, start)
         if len(chunk) < min(CHUNK_BYTES, extent.length - start):
             raise Corrupt(f"{extent.path} ends in the middle of a file")
         yield damage(chunk, how if start + CHUNK_BYTES >= extent.length else None)
@@ -67,9 +69,8 @@ class Machine(ABC):
         self._follower = conditions.Follower(folder)
         self._unreadable_until: dict[str, float] = {}
         self._unopened: set[str] = set()
-        self._bad_reads: deque[str] = deque()
+        self._troubles: Counter[str] = Counter()
         events.add("origin", self._origin_wall_s, config.time_scale)
-        self.apply_conditions()
 
     @abstractmethod
     def read_began(self, drive: int, read: Read, start_s: float, end_s: float) -> bool: ...
@@ -127,7 +128,16 @@ class Machine(ABC):
         return found
 
     def next_damage(self) -> str | None:
-        return self._bad_reads.popleft() if self._bad_reads else None
+        if not self._troubles:
+            return None
+        return next((how for how in ("short", "corrupt") if self.next_trouble(how)), None)
+
+    def next_trouble(self, how: str) -> bool:
+        """Use up one injected fault of this kind, if there is one."""
+        due = how in self._troubles
+        if due:
+            self._troubles -= Counter([how])
+        return due
 
     async def follow_conditions(self) -> None:
         while True:
@@ -144,8 +154,9 @@ class Machine(ABC):
                     for drive in drives:
                         if from_s < to_s and 0 <= drive < self.config.drives:
                             self.drives.outage(drive, from_s, to_s, abrupt)
-                case conditions.BadReads(count, how, at_s) if at_s >= self._origin_wall_s:
-                    self._bad_reads.extend([how] * count)
+                case conditions.BadReads() | conditions.SiteTrouble():
+                    if condition.at_s >= self._origin_wall_s:
+                        self._troubles += Counter({condition.how: condition.count})
                 case conditions.Unreadable(label, to_s):
                     self._unreadable_until[label] = self._modelled(to_s)
         self._unreadable_until = {c: t for c, t in self._unreadable_until.items() if t > now}

@@ -5,7 +5,7 @@ import contextlib
 from pathlib import Path
 
 from carousel import files
-from carousel.config import Site
+from carousel.config import LibraryConfig, Site
 from carousel.errors import CarouselError
 from carousel.eventlog import EventLog
 from carousel.net.link import LeaderLink
@@ -15,8 +15,11 @@ from carousel.protocol.tape import Recall, TakeBack
 from carousel.storage.client import StorageClient
 from carousel.tape.backend import Backend
 from carousel.tape.courier import Courier
-from carousel.tape.journal import LIBRARY_LOG
+from carousel.tape.journal import GATEWAY_LOG, LIBRARY_LOG
 from carousel.tape.library import Library
+from carousel.tape.rest.client import SiteClient
+from carousel.tape.rest.gateway import Gateway
+from carousel.tape.rest.record import Record
 
 FORMAT = 1
 FLUSH_S = 1.0
@@ -24,7 +27,6 @@ FLUSH_S = 1.0
 
 async def run(site: Site, data: Path, journal: Path | None) -> None:
     """Until cancelled. The queue outlives any leader, and each new one learns it from the hello."""
-    files.make_folder(data)
     with files.locked(data):
         files.check_format(data, "tape", FORMAT, f"{site.cluster.id}/tape")
         try:
@@ -49,10 +51,18 @@ class _Service:
         self._link = LeaderLink(site, "node", self._hello, self._receive, data / "epoch")
         self._stopping = False
         tape = site.cluster.tape
-        events = stack.enter_context(contextlib.closing(EventLog(journal, LIBRARY_LOG)))
-        self._backend: Backend = Library(
-            tape, site.folder / tape.path, events, self._courier, self._link.send, tasks
-        )
+        name = LIBRARY_LOG if isinstance(tape, LibraryConfig) else GATEWAY_LOG
+        events = stack.enter_context(contextlib.closing(EventLog(journal, name)))
+        shared = events, self._courier, self._link.send, tasks
+        self._backend: Backend
+        if isinstance(tape, LibraryConfig):
+            self._backend = Library(tape, site.folder / tape.path, *shared)
+        else:
+            events.add("data", str(data.resolve()))
+            remote = SiteClient(tape, site.folder)
+            stack.push_async_callback(remote.aclose)
+            record = stack.enter_context(contextlib.closing(Record(data)))
+            self._backend = Gateway(tape, remote, record, *shared)
 
     async def run(self, tasks: asyncio.TaskGroup) -> None:
         parts = [tasks.create_task(self._link.run()), tasks.create_task(self._backend.run())]

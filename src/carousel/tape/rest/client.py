@@ -1,0 +1,287 @@
+"""The calls that the gateway makes to a site. None of them writes or deletes a file.
+
+A call that the site certainly did not carry out is repeated until it works. After a failure that
+leaves doubt, only calls that are safe to repeat are; stage and release raise `ReplyLost`.
+"""
+
+import asyncio
+import contextlib
+import logging
+import random
+import re
+import time
+from collections.abc import AsyncIterator, Sequence
+from datetime import timedelta
+from pathlib import Path
+from typing import TypeVar
+from urllib.parse import quote
+
+import aiohttp
+import msgspec
+from yarl import URL
+
+from carousel.config import Listener, RestConfig
+from carousel.errors import BadInput, CarouselError, Forbidden, TooFast, TooLarge, Unavailable
+from carousel.net import http
+from carousel.protocol.base import NO_CHECKSUM
+from carousel.tape.rest import schema
+from carousel.tape.rest.credentials import Credentials
+
+T = TypeVar("T")
+log = logging.getLogger(__name__)
+
+CALL_TIMEOUT = aiohttp.ClientTimeout(total=300, sock_connect=30)
+COPY_TIMEOUT = aiohttp.ClientTimeout(sock_connect=30, sock_read=300)
+# Less than servers keep an idle connection: a POST on one that is closing is a lost reply.
+KEEPALIVE_S = 4
+LONGEST_PAUSE_POLLS = 5
+LONGEST_RETRY_AFTER_S = 3_600
+WARN_EVERY_S = 30
+_SCHEMES = {"https": "https", "davs": "https", "http": "http", "dav": "http"}
+_ADLER32 = re.compile(r"(?:^|,)\s*adler32=([0-9a-f]{1,8})\s*(?:,|$)", re.IGNORECASE)
+
+
+class ReplyLost(Exception):
+    """The site may or may not have done it."""
+
+
+class Refused(Exception):
+    """The site did not do it, and would not if asked again."""
+
+    def __init__(self, status: int, detail: str) -> None:
+        super().__init__(detail)
+        self.status = status
+
+
+class SourceBroke(Exception):
+    """A download failed. Not a CarouselError, so that it is never put down to a storage node."""
+
+
+class _NotDone(Exception):
+    def __init__(self, cause: CarouselError, retry_after_s: float = 0) -> None:
+        super().__init__(str(cause))
+        self.cause, self.retry_after_s = cause, retry_after_s
+
+
+class SiteClient:
+    """Create it inside the event loop. Unless `patient`, any failure is raised at once."""
+
+    def __init__(self, config: RestConfig, folder: Path, patient: bool = True) -> None:
+        self._config, self._patient = config, patient
+        self._root = _checked_url(config.url, "[tape] url")
+        self._credentials = Credentials(config, folder)
+        self._credentials.headers()
+        self._credentials.context()
+        self._session = aiohttp.ClientSession(
+            connector=aiohttp.TCPConnector(limit=0, keepalive_timeout=KEEPALIVE_S),
+            cookie_jar=aiohttp.DummyCookieJar(),
+            skip_auto_headers=("Accept-Encoding",),
+            auto_decompress=False,
+        )
+        self._warned_at = -float("inf")
+        self.site_name = ""
+        self.base = URL()
+
+    async def aclose(self) -> None:
+        await self._session.close()
+
+    def path_of(self, name: str) -> str:
+        """The site's path for a file of the inventory."""
+        return schema.canonical(f"{self._root.path}/{name}")
+
+    async def discover(self) -> None:
+        url = self._root.with_path(schema.DISCOVERY_PATH)
+        try:
+            found = await self._call("GET", url, None, schema.Discovery)
+        except Refused as refusal:
+            raise BadInput(f"{self._root} offers no Tape REST API: {refusal}") from None
+        uris = [entry.uri for entry in found.endpoints if entry.version == schema.VERSION]
+        if not uris:
+            raise BadInput(f"{url} lists no endpoint of version {schema.VERSION}")
+        self.site_name, self.base = found.sitename, _checked_url(uris[0], f"the endpoint in {url}")
+
+    async def stage(self, paths: Sequence[str]) -> str:
+        """Returns the request's id. Raises TooLarge if the site wants fewer files at once."""
+        lifetime = timedelta(seconds=self._config.disk_lifetime_s)
+        activity = self._config.activity
+        metadata = {self.site_name: {"activity": activity}} if activity else None
+        body = schema.Stage([schema.StageFile(path, lifetime, metadata) for path in paths])
+        try:
+            accepted = await self._call("POST", self.base / "stage", body, schema.Accepted, False)
+        except Refused as refusal:
+            if refusal.status == TooLarge.http_status and len(paths) > 1:
+                raise TooLarge(str(refusal)) from None
+            raise
+        if not accepted.request_id.strip("."):
+            raise ReplyLost(f"the site gave {accepted.request_id!r} as a request's id")
+        return accepted.request_id
+
+    async def poll(self, request: str) -> dict[str, schema.FileStatus]:
+        """By path. Empty if the site has forgotten the request."""
+        try:
+            status = await self._call("GET", self._url("stage", request), None, schema.Status)
+        except Refused as refusal:
+            log.warning("the site no longer knows request %s: %s", request, refusal)
+            return {}
+        return {schema.canonical(file.path): file for file in status.files}
+
+    async def cancel(self, request: str, paths: list[str]) -> None:
+        url = self._url("stage", request).joinpath("cancel", encoded=True)
+        with contextlib.suppress(Refused):  # the poll that follows shows where each file stands
+            await self._call("POST", url, schema.Paths(paths), schema.Body)
+
+    async def release(self, request: str, paths: list[str]) -> None:
+        url = self._url("release", request)
+        await self._call("POST", url, schema.Paths(paths), schema.Body, repeatable=False)
+
+    async def forget(self, request: str) -> None:
+        """Delete a finished request. It holds nothing by now, so one try is enough."""
+        with contextlib.suppress(Refused, ReplyLost, _NotDone):
+            await self._try("DELETE", self._url("stage", request), None)
+
+    async def locate(self, path: str) -> schema.ArchiveInfo:
+        """With neither a locality nor an error if the site will not say."""
+        url, body = self.base / "archiveinfo", schema.Paths([path])
+        try:
+            answers = await self._call("POST", url, body, list[schema.ArchiveInfo])
+        except Refused:
+            answers = []
+        return answers[0] if answers else schema.ArchiveInfo(path)
+
+    @contextlib.asynccontextmanager
+    async def download(self, path: str) -> AsyncIterator[tuple[AsyncIterator[bytes], int]]:
+        """A file's bytes, and the site's adler32 for it. Both steps raise SourceBroke."""
+        url = self._root.with_path(path)
+        try:
+            response = await self._session.get(
+                url,
+                headers=self._credentials.headers() | {"Want-Digest": "adler32"},
+                ssl=self._credentials.context(),
+                timeout=COPY_TIMEOUT,
+            )
+        except (*http.UNREACHABLE, BadInput) as error:
+            # The error may name the address of a redirect, which can carry a secret.
+            raise SourceBroke(f"GET {url} failed: {type(error).__name__}") from None
+        async with response:
+            if response.status != 200:
+                raise SourceBroke(f"GET {url} answered {response.status} {response.reason}")
+            digest = _ADLER32.search(",".join(response.headers.getall("Digest", [])))
+            yield _chunks(response, url), int(digest[1], 16) if digest else NO_CHECKSUM
+
+    def _url(self, resource: str, request: str) -> URL:
+        return (self.base / resource).joinpath(quote(request, safe=""), encoded=True)
+
+    async def _call(
+        self,
+        method: str,
+        url: URL,
+        body: schema.Body | None,
+        kind: type[T],
+        repeatable: bool = True,
+    ) -> T:
+        """If `kind` is `Body`, no answer is expected, and any is ignored."""
+        poll_s = self._config.poll_s / self._config.time_scale
+        pause_s = poll_s / 8
+        while True:
+            try:
+                data = await self._try(method, url, body)
+                return _decode(b"{}" if kind is schema.Body else data, kind, url)
+            except ReplyLost as lost:
+                if not repeatable:
+                    raise
+                failure = _NotDone(Unavailable(str(lost)))
+            except _NotDone as not_done:
+                failure = not_done
+            if not self._patient:
+                raise failure.cause
+            if time.monotonic() > self._warned_at + WARN_EVERY_S:
+                self._warned_at = time.monotonic()
+                log.warning("waiting for the site: %s", failure)
+            await asyncio.sleep(max(failure.retry_after_s, pause_s * random.uniform(0.5, 1)))
+            pause_s = min(2 * pause_s, LONGEST_PAUSE_POLLS * poll_s)
+
+    async def _try(self, method: str, url: URL, body: schema.Body | None) -> bytes:
+        try:
+            headers, context = self._credentials.headers(), self._credentials.context()
+        except BadInput as error:  # perhaps in the middle of being renewed
+            raise _NotDone(error) from None
+        try:
+            async with self._session.request(
+                method,
+                url,
+                data=None if body is None else msgspec.json.encode(body),
+                headers=headers | ({} if body is None else {"Content-Type": "application/json"}),
+                ssl=context,
+                timeout=CALL_TIMEOUT,
+                allow_redirects=method == "GET",
+            ) as response:
+                data = await response.read()
+        except (aiohttp.ClientConnectorError, aiohttp.ConnectionTimeoutError) as error:
+            raise _NotDone(http.explain(str(url.origin()), error)) from None
+        except http.UNREACHABLE as error:
+            raise ReplyLost(f"{method} {url} got no answer: {type(error).__name__}") from None
+        if response.status < 300:
+            return data
+        raise _failure(response, f"{method} {url} answered {response.status} {_why(data)}")
+
+
+class Probe(msgspec.Struct):
+    site: str
+    endpoint: str
+    path: str
+    locality: str | None
+    error: str | None
+
+
+async def probe(config: RestConfig, folder: Path, name: str) -> Probe:
+    """Discovery, and one call that needs the credentials."""
+    async with contextlib.aclosing(SiteClient(config, folder, patient=False)) as client:
+        await client.discover()
+        info = await client.locate(client.path_of(name))
+        return Probe(client.site_name, str(client.base), info.path, info.locality, info.error)
+
+
+def _failure(response: aiohttp.ClientResponse, detail: str) -> Exception:
+    if response.status in (401, 403):
+        return _NotDone(Forbidden(f"{detail}; check the token or the certificate in [tape]"))
+    if response.status == 429:
+        after = response.headers.get("Retry-After", "")
+        after_s = min(int(after), LONGEST_RETRY_AFTER_S) if after.isdecimal() else 0
+        return _NotDone(TooFast(detail), after_s)
+    return ReplyLost(detail) if response.status >= 500 else Refused(response.status, detail)
+
+
+def _why(data: bytes) -> str:
+    try:
+        problem = msgspec.json.decode(data, type=schema.Problem)
+    except (msgspec.DecodeError, UnicodeDecodeError):
+        return "with no reason"
+    return f"{problem.title}: {problem.detail}" if problem.detail else problem.title
+
+
+def _decode(data: bytes, kind: type[T], url: URL) -> T:
+    try:
+        return msgspec.json.decode(data, type=kind, strict=False)
+    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+        raise ReplyLost(f"the answer of {url} makes no sense: {error}") from None
+
+
+async def _chunks(response: aiohttp.ClientResponse, url: URL) -> AsyncIterator[bytes]:
+    try:
+        async for chunk in response.content.iter_any():
+            yield chunk
+    except http.UNREACHABLE as error:
+        raise SourceBroke(f"GET {url} broke off: {type(error).__name__}") from None
+
+
+def _checked_url(text: str, what: str) -> URL:
+    try:
+        url = URL(text)
+    except ValueError as error:
+        raise BadInput(f"{what} is not a URL: {error}") from None
+    if url.scheme not in _SCHEMES or not url.host or url.user or url.password or url.query:
+        raise BadInput(f"{what} should look like https://host:port/path")
+    on_loopback = Listener(name="site", host=url.host, port=url.port or 1).on_loopback
+    if _SCHEMES[url.scheme] == "http" and not on_loopback:
+        raise BadInput(f"{what} is {url}: off loopback it must be https")
+    return url.with_scheme(_SCHEMES[url.scheme])

@@ -1,0 +1,42 @@
+"""How the three servers differ, as read in their source."""
+
+import msgspec
+
+from carousel.errors import BadInput
+
+NO_LIMIT = 2**62
+
+
+class Dialect(msgspec.Struct, frozen=True):
+    base: str = "/api/v1"
+    has_states: bool = True  # or else `onDisk`, read live
+    explains: bool = True  # a failed file has an error text
+    cancelled: str = "CANCELLED"
+    ticks_per_s: int = 1  # the unit of its timestamps
+    request_files: int = NO_LIMIT
+    open_requests: int = NO_LIMIT
+    strict_keys: bool = False  # a stage request may have no key but `files`
+    firm_pins: bool = False  # they last for `diskLifetime`, even when the cache is full
+    counts_holds: bool = False  # a release ignores its id, and takes away anybody's hold
+    checks_release: bool = False  # its id and its paths
+    stops_recalls: bool = True  # when they are cancelled
+
+
+DIALECTS = {
+    "dcache": Dialect(
+        base="/api/v1/tape",
+        ticks_per_s=1_000,
+        request_files=500,
+        open_requests=5_000,
+        strict_keys=True,
+        firm_pins=True,
+    ),
+    "eos": Dialect(has_states=False, counts_holds=True),
+    "storm": Dialect(explains=False, checks_release=True, stops_recalls=False),
+}
+
+
+def named(name: str) -> Dialect:
+    if name not in DIALECTS:
+        raise BadInput(f"there is no dialect {name!r}: choose from {', '.join(DIALECTS)}")
+    return DIALECTS[name]

@@ -1,0 +1,257 @@
+import asyncio
+import contextlib
+import signal
+import sys
+import time
+
+import msgspec
+import pytest
+
+from carousel import eventlog
+from carousel.config import LibraryConfig, RestConfig
+from carousel.protocol.tape import Read, Recall, TakeBack, TapeHello
+from carousel.site.ports import free_port
+from carousel.tape import conditions, journal
+from carousel.tape.rest import gateway, record, rehearsal, schema, server
+from carousel.tape.rest.dialects import DIALECTS
+from carousel.tape.rest.site import TapeSite
+from tests.support.sites import make_site, until
+from tests.tape.rig import archive, rigged, violations
+
+SCALE = 100_000
+SMALL, LARGE = 2 * 10**9, 20 * 10**9  # 20 kB and 200 kB of real bytes
+SIZES = [SMALL, LARGE, SMALL, SMALL, LARGE, SMALL]
+COSTS = {"drives": 2, "time_scale": 5_000, "size_scale": SCALE}
+LIBRARY = LibraryConfig(**COSTS | {"drives": 4})
+every_dialect = pytest.mark.parametrize("dialect", DIALECTS)
+
+
+@contextlib.asynccontextmanager
+async def connected(tmp_path, dialect, sizes=SIZES, cache_bytes=10**8, quirks=None, **keys):
+    """A rig whose `remote` is the site. The gateway is for the test to start."""
+    port, token = free_port(), tmp_path / "token"
+    token.write_text("first\n")
+    keys = {"url": f"dav://127.0.0.1:{port}", "staged_bytes": 10**7} | COSTS | keys
+    site = make_site(tmp_path / "cluster", tape=RestConfig(token_file=str(token), **keys))
+    files = archive(tmp_path / "tape", sizes, scale=SCALE)
+    (tmp_path / "expected").write_text("first")
+    async with rigged(site, files) as rig:
+        with contextlib.closing(eventlog.EventLog(rig.journal, journal.SITE_LOG)) as events:
+            spoken = msgspec.structs.replace(DIALECTS[dialect], **quirks or {})
+            rig.remote = TapeSite(LIBRARY, tmp_path / "tape", events, spoken, cache_bytes)
+            async with server.serve(rig.remote, port, tmp_path / "expected"):
+                yield rig
+
+
+def inject(rig, *troubles):
+    for trouble in troubles:
+        conditions.add(rig.remote.shelf.folder, trouble)
+    rig.remote.apply_conditions()
+    rig.remote.settle()
+
+
+def stop_drives(rig, for_s=3_600.0):
+    inject(rig, conditions.Outage([0, 1, 2, 3], 0, time.time() + for_s))
+
+
+def recorded(rig):
+    return [pin.state for pin in record.pins(rig.site.data("tape"))]
+
+
+def assert_clean(rig, lost=0):
+    summary = rehearsal.leftovers(rig.journal)
+    assert summary["ok"], summary
+    assert summary["reported_as_reply_lost"] == lost
+    assert len(recorded(rig)) == lost
+
+
+@every_dialect
+async def test_stage_copy_and_release_on_no_more_drives_than_ours(tmp_path, dialect):
+    async with connected(tmp_path, dialect) as rig, rig.tape():
+        await rig.check_bytes([read for n in range(3) for read in rig.recall(n + 1, f"T{n}")])
+        await until(lambda: sorted(rig.ended()) == [1, 2, 3])
+    assert_clean(rig)
+    mounts, reads = rig.trace()
+    assert (len(mounts), sorted(reads["copy"])) == (3, list(range(1, 19)))
+    assert not violations(LIBRARY, SIZES, mounts, reads)
+    ends = reads.group_by(reads["file"] // len(SIZES)).max().sort("end_s")["end_s"]
+    assert mounts["start_s"].max() >= ends[0]
+
+
+@every_dialect
+async def test_staged_bytes_stay_within_their_limit(tmp_path, dialect):
+    """The site's cache is as small as the limit, so any excess would evict or fail a file."""
+    limit = LARGE // SCALE + 2 * SMALL // SCALE
+    site = connected(tmp_path, dialect, cache_bytes=limit, staged_bytes=limit)
+    async with site as rig, rig.tape():
+        await rig.check_bytes(rig.recall(1, "T0") + rig.recall(2, "T1"))
+    assert rehearsal.leftovers(rig.journal)["reads_never_copied"] == 0
+    assert_clean(rig)
+
+
+async def test_413_and_429_only_slow_it_down(tmp_path):
+    quirks = {"request_files": 2, "open_requests": 2}
+    async with connected(tmp_path, "dcache", quirks=quirks) as rig, rig.tape():
+        inject(rig, conditions.SiteTrouble(5, "busy"))
+        await rig.check_bytes(rig.recall(1, "T0") + rig.recall(2, "T1"))
+    assert_clean(rig)
+
+
+@every_dialect
+async def test_a_file_evicted_before_its_copy_is_staged_again(tmp_path, dialect):
+    async with connected(tmp_path, dialect) as rig, rig.tape():
+        inject(rig, conditions.SiteTrouble(2, "eviction"))
+        await rig.check_bytes(rig.recall(1, "T0"))
+    assert rehearsal.leftovers(rig.journal)["reads_never_copied"] == 2
+    assert_clean(rig)
+
+
+async def test_eos_evicts_a_file_before_any_poll_has_seen_it(tmp_path):
+    async with connected(tmp_path, "eos", [SMALL]) as rig, rig.tape():
+        status, evicted = rig.remote.status, []
+
+        def evict_first(name):
+            rig.remote.settle()
+            for path in rig.remote.pinned()[: not evicted]:
+                rig.remote.evict(path)
+                evicted.append(path)
+            return status(name)
+
+        rig.remote.status = evict_first
+        await rig.check_bytes(rig.recall(1, "T0"))
+    assert evicted
+    assert_clean(rig)
+
+
+@every_dialect
+async def test_a_lost_stage_reply_is_reported_and_its_files_still_come(tmp_path, dialect):
+    async with connected(tmp_path, dialect) as rig, rig.tape():
+        inject(rig, conditions.SiteTrouble(1, "lost_stage_reply"))
+        await rig.check_bytes(rig.recall(1, "T0"))
+    assert recorded(rig) == ["stage_reply_lost"] * len(SIZES)
+    assert rehearsal.leftovers(rig.journal)["pins_left"] == len(SIZES)
+    assert_clean(rig, lost=len(SIZES))
+
+
+async def test_a_lost_release_reply_never_costs_another_user_their_hold(tmp_path):
+    async with connected(tmp_path, "eos", [SMALL]) as rig:
+        path = rig.files["file"][0]
+        rig.remote.stage([schema.StageFile(path)])
+        inject(rig, conditions.SiteTrouble(1, "lost_release_reply"))
+        async with rig.tape():
+            await rig.check_bytes(rig.recall(1, "T0"))
+        async with rig.tape():
+            await rig.check_bytes(rig.recall(2, "T1"))
+        assert rig.remote.pinned() == [path]
+    assert recorded(rig) == ["release_reply_lost"]
+
+
+@every_dialect
+async def test_reads_taken_back_are_cancelled_at_the_site(tmp_path, dialect):
+    async with connected(tmp_path, dialect) as rig, rig.tape():
+        stop_drives(rig)
+        reads = [read for n in range(3) for read in rig.recall(n + 1, f"T{n}")]
+        await until(lambda: recorded(rig) == ["held"] * 12)
+        rig.send(TakeBack([read.copy for read in reads]))
+        assert set(await rig.outcomes(reads)) == {"taken_back"}
+        await until(lambda: sorted(rig.ended()) == [1, 2, 3])
+        assert bool(rig.remote.drives.visits()) == (dialect == "storm")
+    assert_clean(rig)
+
+
+@pytest.mark.parametrize("spelling", ["CANCELLED", "CANCELED"])
+async def test_a_file_that_the_site_cancels_is_asked_for_again(tmp_path, spelling):
+    async with connected(tmp_path, "dcache", [SMALL], quirks={"cancelled": spelling}) as rig:
+        stage = rig.remote.stage
+
+        def cancel_first(files):
+            rig.remote.stage = stage
+            rig.remote.cancel(name := stage(files), [files[0].path])
+            return name
+
+        rig.remote.stage = cancel_first
+        async with rig.tape():
+            await rig.check_bytes(rig.recall(1, "T0"))
+    assert_clean(rig)
+
+
+@every_dialect
+async def test_failures_are_told_apart(tmp_path, dialect):
+    async with connected(tmp_path, dialect, [SMALL, 0], staged_bytes=10**5) as rig, rig.tape():
+        inject(rig, conditions.Unreadable("T0", time.time() + 3_600))
+        assert await rig.outcomes(rig.recall(1, "T0")) == ["cartridge", "staged"]
+        strangers = [Read(100, 0, 5, -1, "s1", "/nowhere"), Read(101, 0, 10**6, -1, "s1", "/big")]
+        assert await rig.outcomes(rig.recall(2, "T1", strangers)) == ["missing", "missing"]
+        assert "staged_bytes" in rig.failed()[101].detail
+        inject(rig, conditions.BadReads(1, "corrupt"))
+        unchecked = rig.reads("T2")[0]
+        unchecked.adler32 = -1
+        assert await rig.outcomes(rig.recall(3, "T2", [unchecked])) == ["media"]
+    assert_clean(rig)
+
+
+@pytest.mark.parametrize(("size", "outcome"), [(SMALL, "staged"), (LARGE, "drive")])
+async def test_a_download_that_breaks_off_stages_nothing_short(tmp_path, size, outcome):
+    async with connected(tmp_path, "dcache", [size]) as rig, rig.tape():
+        inject(rig, conditions.BadReads(1, "short"))
+        assert await rig.outcomes(rig.recall(1, "T0")) == [outcome]
+    assert_clean(rig)
+
+
+async def test_a_renewed_token_is_picked_up_and_never_logged(tmp_path, caplog):
+    async with connected(tmp_path, "dcache") as rig, rig.tape():
+        await rig.check_bytes(rig.recall(1, "T0"))
+        (tmp_path / "expected").write_text("second")
+        reads = rig.recall(2, "T1")
+        await until(lambda: "401" in caplog.text)
+        (tmp_path / "token").write_text("second")
+        await rig.check_bytes(reads)
+    assert "first" not in caplog.text
+    assert_clean(rig)
+
+
+async def test_a_new_leader_is_told_of_requests_and_none_is_made_again(tmp_path):
+    async with connected(tmp_path, "eos") as rig, rig.tape():
+        stop_drives(rig)
+        reads = rig.recall(1, "T0")
+        await until(lambda: recorded(rig) == ["held"] * len(SIZES))
+        before = record.pins(rig.site.data("tape"))
+        rig.leader.hub.drop(max(rig.leader.peers))
+        await until(lambda: len(rig.leader.of(TapeHello)) == 2)
+        assert [visit.reads for visit in rig.leader.of(TapeHello)[1].visits] == [reads]
+        assert record.pins(rig.site.data("tape")) == before
+
+
+@every_dialect
+async def test_a_killed_gateway_takes_its_requests_over(tmp_path, dialect, monkeypatch):
+    monkeypatch.setattr(gateway, "INHERIT_S", 3_600)
+    async with connected(tmp_path, dialect) as rig:
+        command = ["-m", "carousel", "tape", "--cluster", rig.site.folder]
+        process = await asyncio.create_subprocess_exec(sys.executable, *command)
+        rig.remote.drives.hold(0)
+        rig.remote.drives.hold(1)
+        try:
+            await rig.greeted(TapeHello)
+            rig.send(Recall(1, "T0", rig.reads("T0"), True, 0))
+            rig.send(Recall(2, "T1", rig.reads("T1"), True, 0))
+            await until(lambda: recorded(rig) == ["held"] * 12)
+        finally:
+            process.send_signal(signal.SIGKILL)
+            await process.wait()
+        for drive in (0, 1):
+            rig.remote.drives.resume(rig.remote.now(), drive)
+        await until(lambda: len(rig.remote.pinned()) == 12)
+        async with rig.tape():
+            await rig.check_bytes(rig.recall(3, "T0"))
+    assert len(rig.trace()[0]) == 2  # T0 was not mounted again, and T1's pins were given up
+    assert_clean(rig)
+
+
+async def test_calls_cut_off_by_a_crash_are_reported_and_not_made_again(tmp_path):
+    with contextlib.closing(record.Record(tmp_path)) as first:
+        for key, state in enumerate(["staging", "held", "releasing"]):
+            first.put(key, "/a", 1, "r", state)
+        await first.sync()
+    with contextlib.closing(record.Record(tmp_path)) as second:
+        states = [pin.state for pin in second.found]
+    assert states == ["stage_reply_lost", "held", "release_reply_lost"]
