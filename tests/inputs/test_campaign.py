@@ -113,6 +113,7 @@ def test_a_bad_campaign_is_refused_with_its_line(read, text, message):
         ('list = "in.txt"\npath = "/r1/{name}"', "a.dat\n/b.dat\n"),
         ('dirac = "in.txt"', "LFN:/r1/a.dat\nlfn:/r1/b.dat\n"),
         ('rucio = "in.txt"', "r1:a.dat\nr1:b.dat\n"),
+        ('rucio = "in.txt"', "r1:a.dat;;a;10;None;\r\n;;;;;\r\nr1:b.dat;;b;20;None;\r\n"),
         ('rucio = "in.txt"', "r1:a.dat,(None),0000000a,10,None\nr1:b.dat,(None),None,20,None\n"),
         ('rucio = "in.txt"\npath = "/{scope}/{name}"', "r1:a.dat\nr1:b.dat\n"),
         ('tasks = "in.txt"', "Task;File;seconds\n0;/r1/a.dat;1,5\n1;/r1/b.dat;2\n0;/r1/a.dat;1\n"),

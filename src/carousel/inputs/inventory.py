@@ -32,7 +32,7 @@ COLUMNS = Columns(
     {
         "file": FILE_NAMES,
         "cartridge": ("cartridge", "vid", "volume", "tape", "label"),
-        "size": ("size", "bytes", "sizebytes", "filesize", "sizeinbytes"),
+        "size": ("size", "bytes", "sizeb", "sizebytes", "filesize", "sizeinbytes"),
         "position": ("position", "offset", "positionbytes", "offsetbytes"),
         "order": ("order", "fseq", "seq", "sequence"),
         "dataset": ("dataset",),

@@ -4,12 +4,16 @@ Sorting integers takes a fraction of the memory of a hash table of strings. Name
 are still compared, so a collision costs time and never gives a wrong answer.
 """
 
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+
 import numpy as np
 import polars as pl
 from numpy.typing import NDArray
 
 ABSENT = -1
 _BATCH_ROWS = 1 << 20
+_THREADS = 4
 # The low bits of a sort key hold the row, and the high bits the hash.
 _ROW_BITS = np.uint64(31)
 _ROW_MASK = np.uint64(2**31 - 1)
@@ -17,23 +21,29 @@ _ROW_MASK = np.uint64(2**31 - 1)
 
 def rows_of(names: pl.Series, known: pl.Series) -> NDArray[np.int32]:
     """For each name, its first row in `known`, or ABSENT."""
-    rows = np.full(len(names), ABSENT, dtype=np.int32)
+    if not len(names) or not len(known):
+        return np.full(len(names), ABSENT, dtype=np.int32)
     keys = _sorted_keys(known)
-    for start in range(0, len(names) if len(known) else 0, _BATCH_ROWS):
-        batch = names.slice(start, _BATCH_ROWS).rechunk()
-        # Searching in order keeps to the processor's cache.
-        wanted = _sorted_keys(batch)
-        places = np.searchsorted(keys, wanted & ~_ROW_MASK)
-        while len(wanted):
-            inside = places < len(keys)
-            wanted, places = wanted[inside], places[inside]
-            alike = (keys[places] ^ wanted) <= _ROW_MASK
-            wanted, places = wanted[alike], places[alike]
-            asked = (wanted & _ROW_MASK).astype(np.uint32)
-            offered = (keys[places] & _ROW_MASK).astype(np.uint32)
-            same = (batch.gather(asked) == known.gather(offered)).to_numpy()
-            rows[start + asked[same]] = offered[same]
-            wanted, places = wanted[~same], places[~same] + 1
+    batches = (names.slice(start, _BATCH_ROWS) for start in range(0, len(names), _BATCH_ROWS))
+    with ThreadPoolExecutor(_THREADS) as pool:
+        return np.concatenate(list(pool.map(partial(_find, known, keys), batches)))
+
+
+def _find(known: pl.Series, keys: NDArray[np.uint64], names: pl.Series) -> NDArray[np.int32]:
+    rows = np.full(len(names), ABSENT, dtype=np.int32)
+    # Searching in order keeps to the processor's cache.
+    wanted = _sorted_keys(names)
+    places = np.searchsorted(keys, wanted & ~_ROW_MASK)
+    while len(wanted):
+        inside = places < len(keys)
+        wanted, places = wanted[inside], places[inside]
+        alike = (keys[places] ^ wanted) <= _ROW_MASK
+        wanted, places = wanted[alike], places[alike]
+        asked = (wanted & _ROW_MASK).astype(np.uint32)
+        offered = (keys[places] & _ROW_MASK).astype(np.uint32)
+        same = (names.gather(asked) == known.gather(offered)).to_numpy()
+        rows[asked[same]] = offered[same]
+        wanted, places = wanted[~same], places[~same] + 1
     return rows
 
 
@@ -51,5 +61,4 @@ def repeated(names: pl.Series) -> NDArray[np.bool_]:
 def _sorted_keys(names: pl.Series) -> NDArray[np.uint64]:
     keys: NDArray[np.uint64] = names.hash().to_numpy() << _ROW_BITS
     keys |= np.arange(len(names), dtype=np.uint32)
-    keys.sort()
-    return keys
+    return pl.Series(keys).sort().to_numpy()

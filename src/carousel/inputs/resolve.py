@@ -180,8 +180,8 @@ def _table_tasks(
     kept = whole & ~np.isin(ids, shared)
     first, ids = first[kept], ids[kept]
     if (first[1:] < first[:-1]).any():
-        order = np.argsort(first, kind="stable")
-        first, ids = first[order], ids[order]
+        ordered = pl.DataFrame({"first": first, "id": ids}).sort("first", maintain_order=True)
+        first, ids = ordered["first"].to_numpy(), ordered["id"].to_numpy()
     if len(ids) > len(heads) or len(shared):
         once = _once(first.astype(np.int64) << 32 | ids)
         first, ids = first[once], ids[once]
@@ -204,7 +204,7 @@ def _first_rows(task: pl.Series) -> Ids:
 
 
 def _once(pairs: NDArray[np.int64]) -> NDArray[np.bool_]:
-    ordered = np.sort(pairs)
+    ordered = pl.Series(pairs).sort().to_numpy()
     suspects = np.flatnonzero(np.isin(pairs, ordered[1:][ordered[1:] == ordered[:-1]]))
     once = np.ones(len(pairs), dtype=np.bool_)
     once[suspects] = pl.Series(pairs[suspects]).is_first_distinct().to_numpy()

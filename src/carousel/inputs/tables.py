@@ -50,9 +50,12 @@ class Columns:
                 f"the header has no column {shown(missing[0])}; it needs "
                 f"{', '.join(self.required)}, and has {shown(', '.join(cells))}"
             )
-        for place in found.values():
+        for column, place in found.items():
             if plain.count(plain[place]) > 1:
                 return f"two columns are called {shown(cells[place])}"
+            rivals = [cell for cell in cells if _plain(cell) in self.headings[column]]
+            if len(rivals) > 1 and plain[place] != _plain(column):
+                return f"{shown(rivals[0])} or {shown(rivals[1])}? Call the right one {column!r}"
         # Other columns are ignored, but a misspelt one would lose its checksums without a word.
         absent = {_plain(column): column for column in self.headings if column not in found}
         for place, cell in enumerate(plain):
@@ -208,6 +211,9 @@ def _parse(path: Path, source: Source, separator: str, width: int, skip: int) ->
         pl.any_horizontal(cells.str.contains(r"[\r\n]")),
         lambda _: "a quote opens here and does not close on the same line",
     )
+    if width > 1:
+        # The parser takes a quote that follows ", " as part of the value.
+        frame = frame.with_columns(cells.str.replace(r'^ +"([^"]*)" *$', "$1"))
     trimmed = cells.str.strip_chars(" \t\ufeff\u00a0").replace("", None)
     return frame.with_columns(trimmed).filter(pl.any_horizontal(cells.is_not_null()))
 

@@ -86,9 +86,9 @@ def _parse_whole(cells: pl.Series) -> pl.Series:
 def adler32(source: Source, frame: pl.DataFrame) -> pl.Series:
     """The column `adler32` as integers, with NO_CHECKSUM for none."""
     cells = frame["adler32"]
-    if cells.dtype.is_integer():
-        given = cells.is_not_null() & (cells != NO_CHECKSUM)
+    if cells.dtype.is_integer() or cells.dtype == pl.Null:
         numbers = cells.cast(pl.Int64, strict=False)
+        given = cells.is_not_null() & numbers.ne_missing(NO_CHECKSUM)
     else:
         lower = text(source, frame, "adler32", MAX_LABEL_BYTES, optional=True).str.to_lowercase()
         given = ~lower.fill_null("").is_in(_NO_CHECKSUM)
