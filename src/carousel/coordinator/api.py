@@ -10,7 +10,7 @@ from aiohttp import web
 
 from carousel.config import Role, Site
 from carousel.consensus.interface import BACKUP_PATH, Log
-from carousel.coordinator import changes, inquiries, tables
+from carousel.coordinator import audit, changes, inquiries, tables
 from carousel.coordinator.desk import Desk
 from carousel.coordinator.watch import Watch
 from carousel.core.campaign import Campaign
@@ -77,6 +77,7 @@ class Api:
             "/v1/inventory": _inventory,
             "/v1/campaigns": _submit,
             "/v1/commands": _command,
+            "/v1/audit": _audit,
         }
         return [
             web.get(wire.PATH, self._link),
@@ -217,3 +218,7 @@ async def _submit(desk: Desk, request: web.Request) -> object:
 
 async def _command(desk: Desk, request: web.Request) -> object:
     return await changes.command(desk, await _body(request, AnyCommand))
+
+
+async def _audit(desk: Desk, request: web.Request) -> object:
+    return await audit.audit(desk)

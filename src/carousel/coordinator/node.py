@@ -15,7 +15,7 @@ from carousel import files
 from carousel.config import Site
 from carousel.consensus.interface import Lost, Term
 from carousel.consensus.open import open_log
-from carousel.coordinator import api
+from carousel.coordinator import api, delivery
 from carousel.coordinator.desk import Desk
 from carousel.coordinator.leader import Leader
 from carousel.coordinator.offload import Offload
@@ -68,7 +68,7 @@ class Coordinator:
         try:
             leader = Leader(self.site, self._replica, term, self._offload)
             self.desk = Desk(self.site, leader, self._offload, self._uploads)
-            await _beside(leader.run(), self.watch.record_history(leader))
+            await _beside(leader.run(), self.watch.record_history(leader), delivery.run(self.desk))
         finally:
             self.desk = None
             log.info("no longer leading", extra={"epoch": term.epoch})

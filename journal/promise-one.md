@@ -1,0 +1,42 @@
+# What promise 1 means
+
+> A staged file is deleted only after every task, in every campaign, that reads it has committed.
+
+## The problem
+
+Beside a hard cap, the sentence has a cost. If `calib` loses its pool for thirty days, each file that
+it shares with `reco` stays, the buffer fills, and `reco` stops too. PostgreSQL's shared scans and
+every cache avoid this by evicting. So "every task that reads it" had to be pinned down before
+anything was built, since the catalog, the scheduler and the operators' verbs all follow from it.
+
+## The readings
+
+| reading | what it allows | what it costs |
+| --- | --- | --- |
+| A. Tasks that are running or ready | Evict for a stalled campaign, and read again later | The promise says almost nothing. The model of today's practice in the starting design works so, and reads each file 1.2 to 1.8 times: 86.4 days on `helix`, with 70 to spend. |
+| B. Tasks inside each campaign's window | A slow campaign silently drops out of the shared sweep | Whether a file is protected depends on scheduler state that no user can see or check. |
+| C. Every unfinished task of every accepted campaign | Nothing, unless an owner says so | No eviction, so gridlock must be prevented at admission. A stalled campaign delays those that share its inputs. |
+
+The figure for A is from the starting design's throw-away model. We did not build B: it fails on
+checkability, not on speed. Our own measurements of the window baseline are in docs/simulation.md.
+
+## The choice
+
+C. It is the only reading that an outsider can check from the declared tasks and the commits alone,
+which is just what the referee does. What A and B would give for free is offered as recorded
+decisions instead: `suspend`, `cancel`, `abandon`, `defer`, and `may_step_aside`.
+
+Three edges had to be settled on the way.
+
+**When does it start?** Not when the record is written: a delete sent a moment before may still be on
+its way. A campaign's claims take effect in the core at once, but it is *settled*, acknowledged and
+dispatched only after every storage node has answered a barrier or been written off. The span that
+the catalog reports starts there.
+
+**A queued campaign has no claims.** If it had, a late campaign with several inputs a task could trap
+a buffer that has no room for its missing halves. `submit` says so when that is the outcome. The first
+draft answered as soon as the campaign was in the log, which is always "queued" for the instant before
+the plan is made. It now waits until planning has ended, so that "accepted" means "protected".
+
+**A held task keeps its claims.** Running out of retries is not a decision by the owner, so it frees
+nothing. The owner can ask up front for `out_of_retries = "defer"`.
