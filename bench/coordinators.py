@@ -1,0 +1,208 @@
+#!/usr/bin/env python3
+"""Load three real coordinators, with every other node played by bench/load/players.py.
+
+The campaigns are those of a workload of workloads.py, at Helix's grain. Workers have skewed slot
+counts, and run times that together offer `--rate` results a second. A commit's wait runs from the
+end of its task to its worker hearing the verdict. Every acknowledged commit is then looked up in
+the manifest. Prints one JSON object.
+"""
+
+import argparse
+import json
+import secrets
+import subprocess
+import sys
+import tempfile
+import time
+from pathlib import Path
+
+import numpy as np
+import polars as pl
+
+from carousel.client import Client
+from carousel.inputs import selection
+from carousel.protocol.commands import CampaignSpec
+from carousel.site import init
+from carousel.site.local import LocalCluster
+
+BENCH = Path(__file__).resolve().parent
+FILES_PER_CARTRIDGE = 20_000_000 / 6_000
+CAP_BYTES_PER_SLOT = 8 * 10**9
+STORAGE_NODES = 12
+
+
+class Run:
+    def __init__(self, args: argparse.Namespace, folder: Path) -> None:
+        self.args, self.scenario = args, folder / "scenario"
+        self.site = init.create(
+            folder / "cluster",
+            cap_bytes=max(400 * 10**12, args.slots * CAP_BYTES_PER_SLOT),
+            storage=STORAGE_NODES,
+            pools=["grid"],
+            free_ports=True,
+            tls=args.tls,
+        )
+        self.cluster = LocalCluster(self.site)
+        self.client = Client(self.site, patience_s=120)
+        self.coordinators = [node.name for node in self.site.cluster.coordinator]
+        self.figures: dict[str, object] = {"seed": args.seed}
+        self.spans: dict[str, tuple[float, float]] = {}  # in which commits' waits are measured
+        self.workers: list[str] = []
+
+    def generate(self) -> None:
+        args = self.args
+        size = f"--files {args.files} --cartridges {round(args.files / FILES_PER_CARTRIDGE)}"
+        command = [sys.executable, BENCH / "workloads.py", args.workload, self.scenario]
+        subprocess.run([*command, *size.split(), "--seed", str(args.seed)], check=True)
+        positions = pl.read_parquet(self.scenario / "inventory.parquet", columns=["position"])
+        np.save(self.site.folder / "positions.npy", positions.to_series().to_numpy())
+
+    def play(self, name: str, role: str, *options: object) -> None:
+        player = [sys.executable, BENCH / "load" / "players.py", role, self.site.folder]
+        self.cluster.add(name, [*player, *map(str, options)])
+        self.cluster.start(name)
+
+    def start(self) -> None:
+        args = self.args
+        self.play("witnesses", "witnesses")
+        self.play("library", "tape")
+        self.cluster.start(*self.coordinators)
+        began = time.time()
+        self.client.add_inventory(self.scenario / "inventory.parquet")
+        self.figures["inventory_add_s"] = round(time.time() - began, 1)
+        for name in ("reco", "calib", "skim"):
+            self.submit(name, name)
+        weights = np.random.default_rng(args.seed).lognormal(0, 1, args.connections)
+        slots = np.maximum(1, np.round(weights / weights.sum() * args.slots)).astype(int)
+        for part in np.array_split(np.arange(args.connections), args.processes):
+            options = ("--first", part[0], "--task-s", args.slots / args.rate, "--seed", args.seed)
+            self.workers.append(f"workers-{part[0]}")
+            self.play(self.workers[-1], "workers", *options, "--slots", *slots[part])
+
+    def submit(self, name: str, tasks: str) -> None:
+        began = time.time()
+        table = selection.from_task_table(self.scenario / f"{tasks}.parquet")
+        self.client.submit((CampaignSpec(name=name, command=["true"]), table))
+        self.figures[f"submit_{name}_s"] = round(time.time() - began, 1)
+
+    def leader(self) -> str:
+        return next(c.name for c in self.client.status().coordinators if c.role == "leader")
+
+    def hold(self, seconds: float) -> None:
+        until = time.time() + seconds
+        while time.time() < until:
+            self.cluster.check()
+            time.sleep(0.2)
+
+    def steady(self) -> None:
+        self.hold(self.args.warm_up)
+        pid, began = self.cluster.pid(self.leader()), time.time()
+        print(f"the leader is process {pid}", file=sys.stderr, flush=True)
+        used_s = _cpu_s(pid)
+        self.hold(self.args.seconds)
+        self.spans["steady"] = began, time.time()
+        self.figures["leader_cores"] = round((_cpu_s(pid) - used_s) / (time.time() - began), 2)
+        times = []
+        for _ in range(10):
+            began = time.time()
+            status = self.client.status()
+            times.append(time.time() - began)
+        self.figures["status_ms"] = {"median": _ms(np.median(times)), "max": _ms(max(times))}
+        self.figures["slots_busy"] = status.pools[0].busy
+        self.note_memory("memory_gb")
+
+    def note_memory(self, key: str) -> None:
+        lines = Path(f"/proc/{self.cluster.pid(self.leader())}/status").read_text().splitlines()
+        kb = {line.split(":")[0]: int(line.split()[1]) for line in lines if line.endswith(" kB")}
+        self.figures[key] = {
+            "open_tasks": sum(campaign.open for campaign in self.client.status().campaigns),
+            "own": round(kb["RssAnon"] * 1024e-9, 2),
+            "mapped": round(kb["RssFile"] * 1024e-9, 2),
+            "peak_of_both": round(kb["VmHWM"] * 1024e-9, 2),
+        }
+
+    def submit_more(self) -> None:
+        began = time.time()
+        for number in range(self.args.more):
+            self.submit(f"again{number}", "reco")
+        self.hold(5)
+        self.spans["submitting"] = began, time.time()
+        self.note_memory("memory_gb_after_submitting")
+
+    def fail_over(self) -> None:
+        name = self.leader()
+        self.cluster.kill(name)
+        began = time.time()
+        self.hold(20)
+        self.spans["failover"] = began - 1, time.time()
+        sequence = max(member.sequence for member in self.client.status().coordinators)
+        began = time.time()
+        self.cluster.start(name)
+        while any(m.sequence < sequence for m in self.client.status().coordinators):
+            self.hold(0.2)
+        self.figures["restart_s"] = round(time.time() - began, 1)
+
+    def judge(self) -> None:
+        self.cluster.stop(*self.workers)
+        rows = np.concatenate([np.load(p) for p in self.site.folder.glob("acknowledged-*.npy")])
+        heard = pl.DataFrame(rows.reshape(-1, 5), ["at", "wait", "campaign", "task_id", "attempt"])
+        for name, (began, ended) in self.spans.items():
+            span = heard.filter(pl.col("at").is_between(began * 1e6, ended * 1e6))
+            edges = np.r_[began, np.sort(span["at"].to_numpy()) / 1e6, ended]
+            self.figures[name] = {
+                "commits_per_s": round(len(span) / (ended - began)),
+                "p50_ms": _ms(span["wait"].median() / 1e6),
+                "p99_ms": _ms(span["wait"].quantile(0.99) / 1e6),
+                "longest_gap_ms": _ms(np.diff(edges).max()),
+            }
+        wrong = heard.height - heard.n_unique(["campaign", "task_id"])
+        for number, campaign in enumerate(self.client.status().campaigns):
+            books = pl.DataFrame(self.client.manifest(campaign.name, inputs=False))
+            books = books.select(pl.col("task_id").cast(pl.Int64), "attempt")
+            ours = heard.filter(campaign=number)
+            wrong += ours.join(books, on=["task_id", "attempt"], how="anti").height
+        self.figures |= {"commits_checked": heard.height, "wrong": wrong}
+
+
+def _cpu_s(pid: int) -> float:
+    fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
+    return (int(fields[11]) + int(fields[12])) / 100
+
+
+def _ms(seconds: float) -> float:
+    return round(float(seconds) * 1e3, 1)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--workload", default="helix", choices=("helix", "joined"))
+    parser.add_argument("--files", type=int, default=2_000_000)
+    parser.add_argument("--connections", type=int, default=1_000)
+    parser.add_argument("--slots", type=int, default=200_000)
+    parser.add_argument("--rate", type=float, default=21_000, help="results offered a second")
+    parser.add_argument("--warm-up", type=float, default=30)
+    parser.add_argument("--seconds", type=float, default=45)
+    parser.add_argument("--processes", type=int, default=4, help="that play workers")
+    parser.add_argument("--more", type=int, default=0, help="full passes to submit under load")
+    parser.add_argument("--failover", action="store_true", help="kill the leader, then restart it")
+    parser.add_argument("--tls", action="store_true")
+    parser.add_argument("--seed", type=int, default=secrets.randbelow(10**6))
+    parser.add_argument("--keep", type=Path, help="a new folder for the cluster and its logs")
+    args = parser.parse_args()
+    with tempfile.TemporaryDirectory() as folder:
+        run = Run(args, args.keep or Path(folder))
+        with run.cluster, run.client:
+            run.generate()
+            run.start()
+            run.steady()
+            if args.more:
+                run.submit_more()
+            if args.failover:
+                run.fail_over()
+            run.judge()
+    print(json.dumps(run.figures))
+    sys.exit(bool(run.figures["wrong"]))
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,243 @@
+"""Load generators that play every node but the coordinators, on real links.
+
+Storage nodes and tape move no bytes, and workers run nothing. The witnesses are real, and fsync.
+"""
+
+import argparse
+import asyncio
+import gc
+import heapq
+import random
+import time
+from array import array
+from collections import deque
+from contextlib import AsyncExitStack
+from pathlib import Path
+
+import numpy as np
+
+from carousel.config import Site
+from carousel.consensus import witness
+from carousel.net import http, process
+from carousel.net.link import LeaderLink
+from carousel.protocol import storage as s
+from carousel.protocol import tape as t
+from carousel.protocol import worker as w
+from carousel.tape.drives import Drives
+
+TICK_S = 0.002
+DRIVES = 24
+SPEED_UP = 20_000  # of Helix's drives, so that tape never sets the pace
+TIMING = t.Timing(
+    291_666_667 * SPEED_UP, 90 / SPEED_UP, 20 / SPEED_UP, 3 / SPEED_UP, 70e9 * SPEED_UP
+)
+ROOM_BYTES = 2**60
+
+
+class Node:
+    def __init__(self, site: Site, name: str) -> None:
+        self.config, self.url = site.storage(name), site.url(site.storage(name))
+        self.link = LeaderLink(site, "node", self.hello, self.receive)
+        self.copies: dict[int, s.Copy] = {}
+        self.fresh: list[s.Copy] = []
+        self.share_bytes = self.held_bytes = 0
+
+    def hello(self) -> s.StorageHello:
+        self.fresh = []
+        node = (self.config.name, self.url, 1, self.config.buffer_bytes, self.share_bytes)
+        return s.StorageHello(*node, list(self.copies.values()), [], 0, ROOM_BYTES)
+
+    def stage(self, read: t.Read) -> None:
+        self.held_bytes += read.size
+        if self.held_bytes > self.share_bytes:
+            raise SystemExit(f"{self.config.name} was sent more than its share")
+        self.copies[read.copy] = copy = s.Copy(read.copy, read.file, read.size)
+        self.fresh.append(copy)
+
+    def flush(self) -> None:
+        if self.fresh:
+            self.link.send(s.Staged(self.fresh))
+            self.fresh = []
+
+    def receive(self, message: object) -> None:
+        self.flush()
+        match message:
+            case s.Delete():
+                gone = (self.copies.pop(copy, None) for copy in message.copies)
+                self.held_bytes -= sum(copy.size for copy in gone if copy)
+                self.link.send(s.Removed(message.copies))
+            case s.SetShare():
+                self.share_bytes = message.share_bytes
+            case s.Barrier():
+                self.link.send(s.BarrierPassed(message.token, self.held_bytes))
+            case s.CheckOutputs():
+                self.link.send(s.OutputsChecked(message.token, []))
+            case s.ListOutputs():
+                self.link.send(s.OutputListing(message.token, [], [], []))
+
+
+class Tape:
+    def __init__(self, site: Site, positions: np.ndarray) -> None:
+        self.nodes = {node.name: Node(site, node.name) for node in site.cluster.storage}
+        self.link = LeaderLink(site, "node", self.hello, self.receive)
+        self.drives = Drives(TIMING, DRIVES, self, time.monotonic())
+        self.position = positions.data
+
+    def hello(self) -> t.TapeHello:
+        self.tick()
+        return t.TapeHello(TIMING, self.drives.drives(time.monotonic()), self.drives.visits())
+
+    def receive(self, message: object) -> None:
+        if isinstance(message, t.Recall):
+            positions = [self.position[read.file] for read in message.reads]
+            self.drives.recall(time.monotonic(), message, positions)
+        elif isinstance(message, t.TakeBack):
+            self.drives.take_back(time.monotonic(), message.copies)
+
+    def tick(self) -> None:
+        self.drives.advance(time.monotonic())
+        for node in self.nodes.values():
+            node.flush()
+        if report := self.drives.take_report(time.monotonic()):
+            self.link.send(report)
+
+    def mount_began(self, *_: object) -> None:
+        pass
+
+    mount_ended = mount_began
+
+    def read_began(self, *_: object) -> bool:
+        return True
+
+    def read_ended(self, drive: int, read: t.Read, *_: object) -> None:
+        self.nodes[read.node].stage(read)
+
+
+class Workers:
+    """Each row of `acknowledged` is a time, a wait, a campaign, a task and an attempt."""
+
+    def __init__(self, site: Site, first: int, slots: list[int], task_s: float, seed: int) -> None:
+        self.rng, self.task_s = random.Random(seed + first), task_s
+        self.receipts = [w.Receipt(node.name, 1) for node in site.cluster.storage]
+        self.ending: list[tuple[float, int, Worker]] = []
+        self.unsent: dict[Worker, w.Report] = {}
+        self.acknowledged = array("q")
+        self.workers = [Worker(self, site, f"h{first + i}", n) for i, n in enumerate(slots)]
+
+    def report(self, worker: "Worker") -> w.Report:
+        return self.unsent.get(worker) or self.unsent.setdefault(worker, w.Report())
+
+    def tick(self) -> None:
+        now = time.time()
+        while self.ending and self.ending[0][0] <= now:
+            _, attempt, worker = heapq.heappop(self.ending)
+            worker.finish(attempt, now)
+        for worker in [worker for worker in self.unsent if worker.quiet_until <= now]:
+            worker.link.send(self.unsent.pop(worker))
+            worker.quiet_until = now + 0
+
+
+class Worker:
+    def __init__(self, team: Workers, site: Site, name: str, slots: int) -> None:
+        self.team, self.name, self.slots = team, name, slots
+        self.link = LeaderLink(site, "worker", self.hello, self.receive)
+        self.waiting: deque[w.Attempt] = deque()
+        self.running: dict[int, tuple[w.Attempt, float]] = {}
+        self.kept: dict[int, tuple[w.Result, float]] = {}
+        self.quiet_until = 0.0
+
+    def hello(self) -> w.WorkerHello:
+        now = time.time()
+        held = [w.Held(*_names(attempt), -1) for attempt in self.waiting]
+        held += [w.Held(*_names(attempt), now - since) for attempt, since in self.running.values()]
+        held += [w.Held(*_names(result), result.seconds) for result, _ in self.kept.values()]
+        self.team.unsent.pop(self, None)
+        self.link.send(w.Report(results=[result for result, _ in self.kept.values()]))
+        return w.WorkerHello(self.name, self.name, "grid", self.slots, w.Resources(), held)
+
+    def receive(self, message: object) -> None:
+        now = time.time()
+        if type(message) is w.Assign:
+            self.waiting += message.attempts
+        elif type(message) is w.Verdicts:
+            for attempt in message.accepted:
+                result, since = self.kept.pop(attempt)
+                row = (int(now * 1e6), int((now - since) * 1e6), result.campaign, result.task)
+                self.team.acknowledged.extend((*row, attempt))
+            for attempt in message.refused:
+                del self.kept[attempt]
+            for attempt in message.stale:
+                self.team.report(self).results.append(self.kept[attempt][0])
+        elif type(message) is w.Cancel:
+            stopped = [attempt for attempt in self.waiting if attempt.attempt in message.attempts]
+            for attempt in stopped:
+                self.waiting.remove(attempt)
+            if not message.only_waiting:
+                stopped += [self.running.pop(n)[0] for n in message.attempts if n in self.running]
+            self.team.report(self).ended += [w.Ended(*_names(x), 0, "cancelled") for x in stopped]
+        self.fill(now)
+
+    def fill(self, now: float) -> None:
+        team = self.team
+        while self.waiting and len(self.running) < self.slots:
+            attempt = self.waiting.popleft()
+            self.running[attempt.attempt] = attempt, now
+            seconds = team.task_s * team.rng.lognormvariate(-0.125, 0.5)
+            heapq.heappush(team.ending, (now + seconds, attempt.attempt, self))
+            team.report(self).started.append(attempt.attempt)
+
+    def finish(self, number: int, now: float) -> None:
+        if number in self.running:
+            attempt, since = self.running.pop(number)
+            rng, files = self.team.rng, [w.OutputFile("out.dat", 1_000_000)]
+            stored = (1_000_000, rng.randbytes(32), files, rng.sample(self.team.receipts, 2))
+            result = w.Result(*_names(attempt), now - since, *stored)
+            self.kept[number] = result, now
+            self.team.report(self).results.append(result)
+            self.fill(now)
+
+
+def _names(x: w.Attempt | w.Result) -> tuple[int, int, int, int]:
+    return x.attempt, x.campaign, x.task, x.revision
+
+
+async def _play(player: Tape | Workers, links: list[LeaderLink]) -> None:
+    async with asyncio.TaskGroup() as group:
+        for link in links:
+            group.create_task(link.run())
+        while True:
+            player.tick()
+            await asyncio.sleep(TICK_S)
+
+
+async def main(args: argparse.Namespace) -> None:
+    site = Site(args.cluster)
+    gc.disable()
+    if args.role == "witnesses":
+        async with AsyncExitStack() as stack:
+            for name in site.cluster.witnesses:
+                app = http.application(site, lambda _: ("node",))
+                app.add_routes(witness.routes(site, site.data(name)))
+                await stack.enter_async_context(http.serve(app, site, site.storage(name)))
+            await asyncio.Future()
+    elif args.role == "tape":
+        tape = Tape(site, np.load(args.cluster / "positions.npy"))
+        await _play(tape, [tape.link, *(node.link for node in tape.nodes.values())])
+    else:
+        team = Workers(site, args.first, args.slots, args.task_s, args.seed)
+        try:
+            await _play(team, [worker.link for worker in team.workers])
+        finally:
+            np.save(args.cluster / f"acknowledged-{args.first}.npy", team.acknowledged)
+
+
+if __name__ == "__main__":
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("role", choices=("witnesses", "tape", "workers"))
+    parser.add_argument("cluster", type=Path)
+    parser.add_argument("--first", type=int, default=0)
+    parser.add_argument("--slots", type=int, nargs="*")
+    parser.add_argument("--task-s", type=float)
+    parser.add_argument("--seed", type=int, default=0)
+    arguments = parser.parse_args()
+    process.run(arguments.role, main(arguments))
