@@ -2,6 +2,7 @@
 
 import contextlib
 import itertools
+import ssl
 import time
 from collections.abc import AsyncIterator, Sequence
 from pathlib import Path
@@ -11,6 +12,7 @@ import polars as pl
 
 from bench import referee
 from carousel.config import Site
+from carousel.net import security
 from carousel.protocol.storage import Barrier, BarrierPassed, SetShare, Staged, StorageHello
 from carousel.protocol.tape import Read, ReadFailure, Recall, TapeHello, TapeReport
 from carousel.protocol.worker import Input
@@ -129,3 +131,12 @@ def violations(config, sizes: Sequence[int], mounts, reads) -> dict:
     )
     judge.check_tape()
     return judge.violations
+
+
+def site_tls(site: Site, ask_certificate: bool) -> tuple[ssl.SSLContext, security.TlsFiles]:
+    """A server's context, from certificates that are good for both ends of a connection."""
+    files = security.etcd_files(site, "c1")
+    context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH, cafile=files.authority)
+    context.load_cert_chain(files.certificate, files.key)
+    context.verify_mode = ssl.CERT_REQUIRED if ask_certificate else ssl.CERT_NONE
+    return context, files

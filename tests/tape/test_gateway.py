@@ -11,7 +11,7 @@ from carousel import eventlog
 from carousel.config import LibraryConfig, RestConfig
 from carousel.protocol.tape import Read, Recall, TakeBack, TapeHello
 from carousel.site.ports import free_port
-from carousel.tape import conditions, journal
+from carousel.tape import conditions, logs
 from carousel.tape.rest import gateway, record, rehearsal, schema, server
 from carousel.tape.rest.dialects import DIALECTS
 from carousel.tape.rest.site import TapeSite
@@ -36,7 +36,7 @@ async def connected(tmp_path, dialect, sizes=SIZES, cache_bytes=10**8, quirks=No
     files = archive(tmp_path / "tape", sizes, scale=SCALE)
     (tmp_path / "expected").write_text("first")
     async with rigged(site, files) as rig:
-        with contextlib.closing(eventlog.EventLog(rig.journal, journal.SITE_LOG)) as events:
+        with contextlib.closing(eventlog.EventLog(rig.journal, logs.SITE_LOG)) as events:
             spoken = msgspec.structs.replace(DIALECTS[dialect], **quirks or {})
             rig.remote = TapeSite(LIBRARY, tmp_path / "tape", events, spoken, cache_bytes)
             async with server.serve(rig.remote, port, tmp_path / "expected"):

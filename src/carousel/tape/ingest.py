@@ -76,8 +76,9 @@ def _survey(folder: Path, dataset: str, own: set[Path]) -> tuple[list[_Source], 
         for path in pending.pop().iterdir():
             if path.is_file():
                 name = f"/{dataset}/{path.relative_to(folder).as_posix()}"
-                if not name.isprintable():
-                    raise BadInput(f"{str(path)!r}: the name is not printable text; rename it")
+                if not name.isprintable() or name.endswith(" "):  # an inventory would lose it
+                    cause = "is not printable text, or ends in a space"
+                    raise BadInput(f"{str(path)!r}: the name {cause}; rename the file")
                 sources.append(_Source(name, path, path.stat().st_size))
             elif path.is_dir() and not path.is_symlink() and path not in own:
                 pending.append(path)

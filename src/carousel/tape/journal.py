@@ -1,21 +1,4 @@
-"""Turns the tape service's event logs into the `mounts` and `reads` of a trace.
-
-Rows of the library, in full-scale seconds since the `origin` of their own log:
-
-    origin       wall time, time scale
-    mount        drive, cartridge, start
-    unmount      drive, end
-    began        drive, copy, file, start           only for a file that streams
-    read         drive, copy, file, start, end, aborted
-    undelivered  copy
-
-A row is written before any byte that it accounts for is sent. Behind the REST API the library
-knows no copies or file ids, so its `read` has a serial number and a path. The gateway then adds
-
-    copying      wall time, copy, file, path        the site has begun to send it
-    undelivered  copy
-    data         the folder with its record of pins
-"""
+"""Turns the tape service's event logs into the `mounts` and `reads` of a trace."""
 
 from pathlib import Path
 from typing import Any
@@ -23,8 +6,8 @@ from typing import Any
 import polars as pl
 
 from carousel import eventlog
+from carousel.tape.logs import GATEWAY_LOG, LIBRARY_LOG, SITE_LOG
 
-LIBRARY_LOG, SITE_LOG, GATEWAY_LOG = "tape-library", "tape-site", "tape-gateway"
 CLOCK_SLACK_WALL_S = 0.001
 
 _Schema = dict[str, type[pl.DataType]]

@@ -23,7 +23,7 @@ DRIVE_BUFFER_FILES = 2_048
 _NOWHERE = Extent("", 0, 0, 0, 0, NO_CHECKSUM)  # on a cartridge whose mount will fail
 
 
-class _Transfer(msgspec.Struct):
+class _Transfer(msgspec.Struct, gc=False):
     """A read, from its order until its node has answered."""
 
     read: Read

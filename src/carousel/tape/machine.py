@@ -1,7 +1,7 @@
 """The drives' model on the wall clock: what the library service and its REST front share.
 
 The model runs in full-scale seconds since this process started. Its rows in the event log are
-described in `journal`.
+described in `logs`.
 """
 
 import asyncio

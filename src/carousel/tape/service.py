@@ -15,8 +15,8 @@ from carousel.protocol.tape import Recall, TakeBack
 from carousel.storage.client import StorageClient
 from carousel.tape.backend import Backend
 from carousel.tape.courier import Courier
-from carousel.tape.journal import GATEWAY_LOG, LIBRARY_LOG
 from carousel.tape.library import Library
+from carousel.tape.logs import GATEWAY_LOG, LIBRARY_LOG
 from carousel.tape.rest.client import SiteClient
 from carousel.tape.rest.gateway import Gateway
 from carousel.tape.rest.record import Record

@@ -12,6 +12,7 @@ from carousel import eventlog, files
 from carousel.config import LibraryConfig, RestConfig
 from carousel.tape import journal as journals
 from carousel.tape.cartridge import Shelf
+from carousel.tape.logs import GATEWAY_LOG, SITE_LOG
 from carousel.tape.rest import dialects, record
 from carousel.tape.rest.server import HOST
 
@@ -58,10 +59,10 @@ def prepare(
 
 def leftovers(journal: Path) -> dict[str, object]:
     """The site's own count of pins, against the gateway's record, once both have stopped."""
-    rows = [row for row in eventlog.read(journal, journals.SITE_LOG) if len(row) == 2]
+    rows = [row for row in eventlog.read(journal, SITE_LOG) if len(row) == 2]
     left = Counter(path for kind, path in rows if kind == "pin_left")
     twice = sum(kind == "released_twice" for kind, _ in rows)
-    folders = {row[1] for row in eventlog.read(journal, journals.GATEWAY_LOG) if row[0] == "data"}
+    folders = {row[1] for row in eventlog.read(journal, GATEWAY_LOG) if row[0] == "data"}
     recorded = [pin for folder in folders for pin in record.pins(Path(folder))]
     reported = Counter(pin.path for pin in recorded if pin.state != "held")
     unreported = left - reported

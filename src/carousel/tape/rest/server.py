@@ -1,4 +1,4 @@
-"""The simulated site's HTTP front, on loopback: the Tape REST API, and GET and HEAD of files."""
+"""The simulated site's HTTP front, on loopback: the Tape REST API, and WebDAV's reads."""
 
 import asyncio
 import contextlib
@@ -8,6 +8,7 @@ from collections.abc import AsyncIterator
 from http import HTTPStatus
 from pathlib import Path
 from typing import Any, TypeVar
+from xml.sax.saxutils import escape
 
 import msgspec
 from aiohttp import web
@@ -17,7 +18,8 @@ from carousel.config import LibraryConfig
 from carousel.errors import BadInput, CarouselError, NotFound, TooFast
 from carousel.eventlog import EventLog
 from carousel.net import http
-from carousel.tape.journal import SITE_LOG
+from carousel.tape.cartridge import Extent
+from carousel.tape.logs import SITE_LOG
 from carousel.tape.machine import chunks_of
 from carousel.tape.rest import dialects, schema
 from carousel.tape.rest.credentials import read_token
@@ -28,6 +30,12 @@ T = TypeVar("T")
 HOST = "127.0.0.1"
 SITE_NAME = "simulated"
 MAX_ARCHIVE_INFO_PATHS = 10_000
+_PROPERTIES = """<?xml version="1.0" encoding="utf-8"?>
+<d:multistatus xmlns:d="DAV:"><d:response><d:href>{href}</d:href><d:propstat>
+<d:prop><d:getcontentlength>{length}</d:getcontentlength><d:resourcetype/></d:prop>
+<d:status>HTTP/1.1 200 OK</d:status>
+</d:propstat></d:response></d:multistatus>
+"""
 
 
 def read_library(path: Path) -> LibraryConfig:
@@ -111,6 +119,7 @@ class _Front:
                 web.post(base + "/stage/{id}/cancel", self._cancel),
                 web.post(base + "/release/{id}", self._release),
                 web.get("/{path:.*}", self._file),
+                web.route("PROPFIND", "/{path:.*}", self._properties),
             ]
         )
         return app
@@ -166,12 +175,21 @@ class _Front:
         paths = (await _body(request, schema.Paths)).paths[:MAX_ARCHIVE_INFO_PATHS]
         return _json([self._site.locate(path) for path in paths])
 
-    async def _file(self, request: web.Request) -> web.StreamResponse:
-        path = schema.canonical(request.path)
-        found = self._site.namespace.find(path)
+    def _find(self, request: web.Request) -> Extent:
+        found = self._site.namespace.find(schema.canonical(request.path))
         if found is None:
             raise NotFound(NO_SUCH_FILE)
-        extent, wants_bytes = found[1], request.method == "GET"
+        return found[1]
+
+    async def _properties(self, request: web.Request) -> web.Response:
+        """On davs://, this is gfal2's only way to learn a size."""
+        href, length = escape(request.rel_url.raw_path), self._find(request).length
+        text = _PROPERTIES.format(href=href, length=length)
+        return web.Response(text=text, status=207, content_type="application/xml")
+
+    async def _file(self, request: web.Request) -> web.StreamResponse:
+        path, extent = schema.canonical(request.path), self._find(request)
+        wants_bytes = request.method == "GET"
         if wants_bytes and self._site.next_trouble("eviction"):
             self._site.evict(path)
         if wants_bytes and extent.length and not self._site.on_disk(path):

@@ -1,0 +1,20 @@
+"""The names and rows of the tape service's event logs.
+
+Rows of the library, in full-scale seconds since the `origin` of their own log:
+
+    origin       wall time, time scale
+    mount        drive, cartridge, start
+    unmount      drive, end
+    began        drive, copy, file, start           only for a file that streams
+    read         drive, copy, file, start, end, aborted
+    undelivered  copy
+
+A row is written before any byte that it accounts for is sent. Behind the REST API the library
+knows no copies or file ids, so its `read` has a serial number and a path. The gateway then adds
+
+    copying      wall time, copy, file, path        the site has begun to send it
+    undelivered  copy
+    data         the folder with its record of pins
+"""
+
+LIBRARY_LOG, SITE_LOG, GATEWAY_LOG = "tape-library", "tape-site", "tape-gateway"
