@@ -79,7 +79,7 @@ async def _buffer(desk: Desk, node: LiveNode, found: Audit) -> None:
         )
     if disk.buffer_bytes > node.facts.share_bytes:
         found.problems.append(
-            f"{name} holds {disk.buffer_bytes:,} bytes, past its share of {node.facts.share_bytes:,}"
+            f"{name} holds {disk.buffer_bytes:,} bytes; its share is {node.facts.share_bytes:,}"
         )
 
 

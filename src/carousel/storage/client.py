@@ -19,7 +19,7 @@ from collections.abc import (
     Sequence,
 )
 from pathlib import Path
-from typing import Any, TypeVar
+from typing import Any, Self, TypeVar
 
 import aiohttp
 import msgspec
@@ -74,6 +74,12 @@ class StorageClient:
         self._writable: list[str] = []
         self._shunned_until: dict[str, float] = {}
         self._random = random.Random()
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        await self.close()
 
     def update(self, directory: Directory) -> None:
         self._nodes = {node.name: node for node in directory.nodes}

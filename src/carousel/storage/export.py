@@ -29,6 +29,10 @@ MAX_PARTS = 9_000
 _PATH_ERRORS = (errno.EEXIST, errno.ENOTDIR, errno.EISDIR, errno.ENAMETOOLONG, errno.EILSEQ)
 
 
+class _Garbled(Unavailable):
+    """The destination took a file, and gives back something else."""
+
+
 class Place(Protocol):
     """Its calls block. They raise Unavailable or an OSError while the destination is down."""
 
@@ -142,7 +146,7 @@ def _outages() -> Iterator[None]:
 
     try:
         yield
-    except BaseError as error:
+    except (BaseError, OSError) as error:
         raise Unavailable(str(error).splitlines()[0]) from None
 
 
@@ -200,28 +204,34 @@ class Exporter:
     def _send(self, place: Place, parcel: Parcel, output: Output) -> None:
         if output.sha256 != parcel.sha256:
             raise Corrupt(f"the output of attempt {output.attempt} is not the one committed")
-        digest, start = hashlib.sha256(), 0
         added: list[str] = []
-        found: list[str] = []
+        try:
+            if self._write(place, parcel, output, added):
+                return
+            if found := [path for path, _ in parcel.files if path not in added]:
+                raise Conflict(f"{found[0]} is there already, with other content")
+            raise _Garbled(f"{added[0]} did not read back as it was written")
+        except (Conflict, _Garbled):
+            for path in added:
+                place.remove(path)
+            raise
+
+    def _write(self, place: Place, parcel: Parcel, output: Output, added: list[str]) -> bool:
+        """Add the files that are not there, and say whether all then read back as the output."""
+        digest, start = hashlib.sha256(), 0
         for path, size in parcel.files:
             destination.check_path(path)
             pieces = self._pieces(output, start, start + size)
-            is_new = place.add(path, size, pieces, f"{output.attempt}-{self._node}")
-            (added if is_new else found).append(path)
+            if place.add(path, size, pieces, f"{output.attempt}-{self._node}"):
+                added.append(path)
             start += size
             read_bytes = 0
             for piece in place.read(path):
                 digest.update(piece)
                 read_bytes += len(piece)
             if read_bytes != size:
-                digest.update(path.encode())  # the sum could still be right, with the cuts wrong
-        if digest.digest() == parcel.sha256:
-            return
-        for path in added:
-            place.remove(path)
-        if found:
-            raise Conflict(f"{found[0]} is there already, with other content")
-        raise Unavailable(f"{added[0]} did not read back as it was written")
+                return False
+        return digest.digest() == parcel.sha256
 
     def _pieces(self, output: Output, start: int, end: int) -> Iterator[bytes]:
         if output.data is not None:

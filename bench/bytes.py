@@ -1,0 +1,240 @@
+"""Real storage nodes under load, each in its own process, with every byte checked.
+
+    python bench/bytes.py large [--nodes 1] [--tls] [--folder /dev/shm]   files of 2 GB, in and out
+    python bench/bytes.py small [--nodes 2] [--tasks-per-s 3000]          a rehearsal's tiny files
+
+The leader's part is played here: it hands out shares, and deletes copies once they are replaced.
+"""
+
+import argparse
+import asyncio
+import contextlib
+import itertools
+import json
+import multiprocessing
+import os
+import random
+import statistics
+import tempfile
+import time
+import zlib
+from concurrent.futures import ProcessPoolExecutor
+from pathlib import Path
+
+import uvloop
+
+from carousel.config import Site
+from carousel.errors import NotFound
+from carousel.net import http, process, wire
+from carousel.net.hub import LINK_ROLES, Hub
+from carousel.protocol import storage as m
+from carousel.protocol.tape import Read
+from carousel.protocol.worker import Input
+from carousel.site import init
+from carousel.storage import node
+from carousel.storage.client import StorageClient
+
+PIECE = random.Random(0).randbytes(4_000_000)
+HOT_COPY = 0  # the one that is served throughout
+SPAWN = multiprocessing.get_context("spawn")
+LIMIT_BYTES = 10**12
+
+
+def serve(folder: Path, name: str) -> None:
+    site = Site(folder)
+    os.dup2(os.open(folder / f"{name}.log", os.O_WRONLY | os.O_CREAT), 2)
+    process.run(name, node.run(site, name, site.data(name)))
+
+
+def in_loop(main, *arguments):
+    return uvloop.run(main(*arguments))
+
+
+def usage(pid: int) -> tuple[float, float]:
+    """The CPU seconds and the peak megabytes of a process."""
+    fields = Path(f"/proc/{pid}/stat").read_text().rsplit(")", 1)[1].split()
+    peak_kib = Path(f"/proc/{pid}/status").read_text().split("VmHWM:")[1].split()[0]
+    return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK"), int(peak_kib) / 1e3
+
+
+@contextlib.asynccontextmanager
+async def cluster(site: Site, names: list[str], unwanted):
+    """Yields the nodes' process ids. `unwanted` picks, from news of copies, those to delete."""
+    ready = asyncio.Queue()
+
+    def received(peer, messages):
+        for message in messages:
+            if isinstance(message, m.StorageHello):
+                hub.send(peer, m.SetShare(LIMIT_BYTES))
+                hub.send(peer, m.Barrier(1))
+            elif isinstance(message, m.BarrierPassed):
+                ready.put_nowait(peer)
+            elif isinstance(message, m.Staged):
+                pause_s, copies = unwanted([copy.copy for copy in message.copies])
+                asyncio.get_running_loop().call_later(pause_s, hub.send, peer, m.Delete(copies))
+
+    hub = Hub(site, 1, received, lambda peer: None)
+    app = http.application(site, lambda request: LINK_ROLES)
+    app.router.add_get(wire.PATH, hub.handle)
+    nodes = [SPAWN.Process(target=serve, args=(site.folder, name)) for name in names]
+    async with http.serve(app, site, site.coordinator("c1")):
+        try:
+            for child in nodes:
+                child.start()
+            for _ in nodes:
+                await asyncio.wait_for(ready.get(), 60)
+            yield [child.pid for child in nodes]
+        finally:
+            for child in nodes:
+                child.kill()
+                child.join()
+            await hub.close()
+
+
+async def drive(folder: Path, name: str, copies: range, pieces: int, until: float, pace: float):
+    """Deliver files one after another, as a drive does. Returns bytes a second."""
+    adler32, size = 1, pieces * len(PIECE)
+    for _ in range(pieces):
+        adler32 = zlib.adler32(PIECE, adler32)
+    sent_bytes, began = 0, time.time()
+
+    async def stream():
+        nonlocal sent_bytes
+        for _ in range(pieces):
+            await asyncio.sleep(began + sent_bytes / pace - time.time())
+            sent_bytes += len(PIECE)
+            yield PIECE
+
+    async with StorageClient(Site(folder), "node") as client:
+        for copy in copies:
+            await client.deliver(Read(copy, copy, size, adler32, name), stream())
+            if time.time() > until:
+                break
+    return sent_bytes / (time.time() - began)
+
+
+async def reader(folder: Path, name: str, pieces: int, until: float, pace: float):
+    """Fetch and check a file again and again. Returns bytes a second."""
+    got_bytes, began = 0, time.time()
+
+    def sink(data: bytes) -> None:
+        nonlocal got_bytes
+        got_bytes += len(data)
+        if (ahead_s := began + got_bytes / pace - time.time()) > 0.01:
+            time.sleep(ahead_s)
+
+    async with StorageClient(Site(folder), "worker") as client:
+        while time.time() < until:
+            await client.fetch_into(Input(0, HOT_COPY, name, pieces * len(PIECE)), sink)
+    return got_bytes / (time.time() - began)
+
+
+async def large(site: Site, names: list[str], options, pool) -> dict:
+    loop, pieces = asyncio.get_running_loop(), round(options.file_gb * 1e9 / len(PIECE))
+
+    def start(main, *arguments):
+        return loop.run_in_executor(pool, in_loop, main, site.folder, *arguments)
+
+    # Each copy stays long enough to reach the disk, as a real one would.
+    async with cluster(site, names, lambda c: (options.stay_s, list({*c} - {HOT_COPY}))) as pids:
+        await asyncio.gather(*(start(drive, name, range(1), pieces, 0, 1e12) for name in names))
+        cpu_s, began = [usage(pid)[0] for pid in pids], time.time()
+        until, count = began + options.seconds, options.streams
+        writers = [
+            start(
+                drive, name, range(n + 1, 10**6, count), pieces, until, options.in_gb * 1e9 / count
+            )
+            for name, n in itertools.product(names, range(count))
+        ]
+        readers = [
+            start(reader, name, pieces, until, options.out_gb * 1e9 / count)
+            for name, _ in itertools.product(names, range(count))
+        ]
+        rates = [sum(await asyncio.gather(*side)) / 1e9 / len(names) for side in (writers, readers)]
+        return {"in_gb_per_s": rates[0], "out_gb_per_s": rates[1]} | cost(pids, cpu_s, began)
+
+
+def cost(pids: list[int], cpu_s: list[float], began: float) -> dict:
+    now = [usage(pid) for pid in pids]
+    cores = (sum(used for used, _ in now) - sum(cpu_s)) / (time.time() - began) / len(pids)
+    return {"cores_a_node": cores, "peak_mb": max(peak for _, peak in now)}
+
+
+async def tasks(folder: Path, names: list[str], ids: range, per_s: float):
+    """Stage, fetch and store at a fixed rate. Returns the seconds that each fetch and store took."""
+    site, times = Site(folder), []
+    tape, worker = StorageClient(site, "node"), StorageClient(site, "worker")
+    worker.update(m.Directory([m.Address(n, site.url(site.storage(n)), 0, True) for n in names]))
+
+    async def task(n: int) -> None:
+        data, name = PIECE[n % 1_000 : n % 1_000 + 500], random.choice(names)
+        await tape.deliver(Read(n, n, len(data), zlib.adler32(data), name), data)
+        began = time.perf_counter()
+        try:
+            fetched = await worker.fetch(Input(n, n, name, len(data)))
+        except NotFound:
+            raise SystemExit("a task fell too far behind: the load is too high") from None
+        await worker.store(m.OutputKey(0, n, n), "out", fetched[:32])
+        times.append(time.perf_counter() - began)
+
+    began = time.time()
+    async with asyncio.TaskGroup() as group:
+        for number, n in enumerate(ids):
+            if (early_s := began + number / per_s - time.time()) > 0:
+                await asyncio.sleep(early_s)
+            group.create_task(task(n))
+    await tape.close()
+    await worker.close()
+    return times, len(ids) / (time.time() - began)
+
+
+async def small(site: Site, names: list[str], options, pool) -> dict:
+    loop, count = asyncio.get_running_loop(), options.streams
+    total, per_s = int(options.tasks_per_s * options.seconds), options.tasks_per_s / count
+    async with cluster(site, names, lambda copies: (options.stay_s, copies)) as pids:
+        cpu_s, began = [usage(pid)[0] for pid in pids], time.time()
+        parts = [(site.folder, names, range(n, total, count), per_s) for n in range(count)]
+        done = await asyncio.gather(
+            *(loop.run_in_executor(pool, in_loop, tasks, *p) for p in parts)
+        )
+        cuts = statistics.quantiles([s for times, _ in done for s in times], n=100)
+        figures = {"tasks_per_s": sum(rate for _, rate in done)}
+        figures |= {"p50_ms": cuts[49] * 1e3, "p99_ms": cuts[98] * 1e3} | cost(pids, cpu_s, began)
+    packed = sum((site.data(name) / "outputs/outputs.sqlite").stat().st_size for name in names)
+    return figures | {"bytes_an_output_copy": packed / (2 * total)}
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
+    parser.add_argument("load", choices=["large", "small"])
+    parser.add_argument("--nodes", type=int, default=0, help="by default, as few as can be")
+    parser.add_argument("--tls", action="store_true")
+    parser.add_argument("--folder", type=Path, help="on the disk to measure")
+    parser.add_argument("--seconds", type=float, default=15)
+    parser.add_argument("--streams", type=int, default=3, help="processes that make each load")
+    parser.add_argument("--stay-s", type=float, default=3, help="from staging to deletion")
+    parser.add_argument("--file-gb", type=float, default=2)
+    parser.add_argument("--in-gb", type=float, default=1_000, help="GB/s offered to a node")
+    parser.add_argument("--out-gb", type=float, default=1_000, help="GB/s asked of a node")
+    parser.add_argument("--tasks-per-s", type=float, default=3_000)
+    options = parser.parse_args()
+    load, least = {"large": (large, 1), "small": (small, 2)}[options.load]
+    names = [f"s{n + 1}" for n in range(max(least, options.nodes))]
+    with (
+        tempfile.TemporaryDirectory(dir=options.folder) as scratch,
+        ProcessPoolExecutor(2 * options.streams * len(names), SPAWN) as pool,
+    ):
+        site = init.create(
+            Path(scratch) / "cluster",
+            cap_bytes=LIMIT_BYTES,
+            coordinators=1,
+            storage=max(2, len(names)),
+            tls=options.tls,
+            free_ports=True,
+        )
+        figures = uvloop.run(load(site, names, options, pool))
+    print(json.dumps({name: round(value, 2) for name, value in figures.items()}))
+
+
+if __name__ == "__main__":
+    main()

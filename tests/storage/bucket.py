@@ -1,0 +1,78 @@
+"""As much of S3 as delivery uses, on loopback."""
+
+import contextlib
+import hashlib
+from collections.abc import AsyncIterator
+from xml.etree import ElementTree
+
+from aiohttp import web
+
+from carousel.site.ports import free_port
+
+
+class Bucket:
+    def __init__(self) -> None:
+        self.port = free_port()
+        self.objects: dict[str, bytes] = {}
+        self.garbles = False
+        self._parts: dict[str, dict[int, bytes]] = {}
+
+    @property
+    def environment(self) -> dict[str, str]:
+        """With keys given, the library asks no one else for any."""
+        return {
+            "AWS_ENDPOINT_URL": f"http://127.0.0.1:{self.port}",
+            "AWS_ALLOW_HTTP": "true",
+            "AWS_REGION": "us-east-1",
+            "AWS_ACCESS_KEY_ID": "test",
+            "AWS_SECRET_ACCESS_KEY": "test",
+        }
+
+    @contextlib.asynccontextmanager
+    async def up(self) -> AsyncIterator[None]:
+        app = web.Application(client_max_size=1 << 30)
+        app.router.add_route("*", "/results/{key:.*}", self._handle)
+        app.router.add_post("/results", self._delete)
+        runner = web.AppRunner(app, shutdown_timeout=0.1)
+        await runner.setup()
+        await web.TCPSite(runner, "127.0.0.1", self.port).start()
+        try:
+            yield
+        finally:
+            await runner.cleanup()
+
+    async def _delete(self, request: web.Request) -> web.Response:
+        for key in ElementTree.fromstring(await request.read()).iterfind(".//{*}Key"):
+            del self.objects[key.text]
+        return web.Response(text="<DeleteResult><Deleted><Key/></Deleted></DeleteResult>")
+
+    async def _handle(self, request: web.Request) -> web.Response:
+        key, query, body = request.match_info["key"], request.query, await request.read()
+        headers = {"ETag": hashlib.sha1(body).hexdigest()}
+        if "uploads" in query:
+            self._parts[key] = {}
+            return web.Response(text="<Result><UploadId>1</UploadId></Result>")
+        if "partNumber" in query:
+            self._parts[key][int(query["partNumber"])] = body
+        elif request.method == "POST":
+            self.objects[key] = b"".join(part for _, part in sorted(self._parts.pop(key).items()))
+            return web.Response(text="<Result><ETag>1</ETag></Result>")
+        elif request.method == "PUT":
+            if key in self.objects and "If-None-Match" in request.headers:
+                return web.Response(status=412)
+            self.objects[key] = body[::-1] if self.garbles else body
+        elif request.method == "DELETE":
+            self.objects.pop(key, None)
+        elif key not in self.objects:
+            return web.Response(status=404)
+        else:
+            return self._get(request, self.objects[key])
+        return web.Response(headers=headers)
+
+    def _get(self, request: web.Request, data: bytes) -> web.Response:
+        headers = {"ETag": "1", "Last-Modified": "Mon, 04 Jan 2027 00:00:00 GMT"}
+        if "Range" not in request.headers:
+            return web.Response(body=data, headers=headers | {"Content-Length": str(len(data))})
+        span = request.http_range
+        headers["Content-Range"] = f"bytes {span.start}-{span.stop - 1}/{len(data)}"
+        return web.Response(status=206, body=data[span], headers=headers)

@@ -1,0 +1,285 @@
+"""The buffer area, through a real node's sockets."""
+
+import asyncio
+import random
+import threading
+
+import pytest
+
+from carousel.errors import (
+    Conflict,
+    Corrupt,
+    Forbidden,
+    NoRoom,
+    NotFound,
+    Unavailable,
+    VersionMismatch,
+)
+from carousel.protocol import storage as m
+from carousel.protocol.base import NO_CHECKSUM
+from carousel.storage import buffer, node, streams
+from carousel.storage.wire import CHUNK_BYTES, SMALL_BYTES
+from tests.storage.rig import flip, input_of, read_of, rig_of
+from tests.support.sites import make_site, until
+
+SMALL = random.Random(1).randbytes(1_000)
+LARGE = random.Random(2).randbytes(2 * CHUNK_BYTES + 17)
+both_sizes = pytest.mark.parametrize("data", [SMALL, LARGE], ids=["small", "large"])
+
+
+@pytest.fixture
+async def rig(tmp_path):
+    async with rig_of(make_site(tmp_path / "cluster", storage=2)) as rig:
+        yield rig
+
+
+class Held:
+    """A stream that stops half-way until it is let go."""
+
+    def __init__(self, data: bytes) -> None:
+        self._data = data
+        self.go = asyncio.Event()
+
+    async def __aiter__(self):
+        half = len(self._data) // 2
+        yield self._data[:half]
+        await self.go.wait()
+        yield self._data[half:]
+
+
+async def begin(rig, copy: int) -> tuple[Held, asyncio.Task]:
+    held = Held(LARGE)
+    task = asyncio.create_task(rig.tape.deliver(read_of(copy, LARGE), held))
+    await until(lambda: any(path.name.startswith(f"{copy}-") for path in rig.buffer_files()))
+    return held, task
+
+
+@pytest.mark.parametrize("size", [0, 1, SMALL_BYTES, SMALL_BYTES + 1, len(LARGE)])
+async def test_a_copy_is_staged_served_and_deleted(rig, tmp_path, size):
+    data = LARGE[:size]
+    await rig.tape.deliver(read_of(1, data), data)
+    assert await rig.worker.fetch(input_of(1, data)) == data
+    await rig.worker.fetch_to(input_of(1, data), tmp_path / "input")
+    assert (tmp_path / "input").read_bytes() == data
+    assert (await rig.barrier()).buffer_bytes == size
+    assert rig.staged() == [1]
+
+    rig.send(m.Delete([1], "released", 7))
+    assert (await rig.barrier()).buffer_bytes == 0
+    assert rig.removed() == [1] and not rig.buffer_files()
+    assert [row[2:] for row in rig.events("removed")] == [[1, 101, size, "released", 7]]
+    with pytest.raises(NotFound):
+        await rig.worker.fetch(input_of(1, data))
+
+
+async def test_transfers_work_over_tls(tmp_path):
+    async with rig_of(make_site(tmp_path / "cluster", storage=2, tls=True)) as rig:
+        for copy, data in enumerate([SMALL, LARGE]):
+            await rig.tape.deliver(read_of(copy, data), data)
+            assert await rig.worker.fetch(input_of(copy, data)) == data
+            stored = await rig.worker.store(m.OutputKey(0, 0, copy), "out", data)
+            assert len(stored.receipts) == 2
+
+
+async def test_thousands_of_small_copies_at_once(rig):
+    contents = [random.Random(n).randbytes(n % 3_000) for n in range(3_000)]
+    await asyncio.gather(*(rig.tape.deliver(read_of(n, d), d) for n, d in enumerate(contents)))
+    fetches = (rig.worker.fetch(input_of(n, data)) for n, data in enumerate(contents))
+    assert await asyncio.gather(*fetches) == contents
+    await rig.barrier()
+    assert sorted(rig.staged()) == list(range(3_000))
+    assert len(rig.leader.of(m.Staged)) < 100
+
+
+@both_sizes
+@pytest.mark.parametrize("fault", ["short", "long", "flipped"])
+async def test_a_bad_read_is_refused_and_frees_its_space_once(rig, data, fault):
+    bad = {"short": data[:-1], "long": data + b"x", "flipped": b"\0" + data[1:]}[fault]
+    with pytest.raises(Corrupt):
+        await rig.tape.deliver(read_of(1, data), bad)
+    assert (await rig.barrier()).buffer_bytes == 0
+    assert (rig.staged(), rig.removed(), rig.buffer_files()) == ([], [1], [])
+    assert [row[5] for row in rig.events("removed")] == ["corrupt"]
+
+
+@both_sizes
+async def test_a_copy_without_a_checksum_gets_one_and_is_removed_when_it_rots(rig, data):
+    read = read_of(1, data)
+    read.adler32 = NO_CHECKSUM
+    await rig.tape.deliver(read, data)
+    await until(lambda: data is SMALL or rig.buffer_files()[0].suffix == ".ok")
+    flip(rig.buffer_files()[0])
+    with pytest.raises(Corrupt):
+        await rig.worker.fetch(input_of(1, data))
+    assert (await rig.barrier()).buffer_bytes == 0
+    assert rig.removed() == [1]
+
+
+@both_sizes
+async def test_a_copy_that_vanished_is_reported(rig, data):
+    await rig.tape.deliver(read_of(1, data), data)
+    await until(lambda: data is SMALL or rig.buffer_files()[0].suffix == ".ok")
+    rig.buffer_files()[0].unlink()
+    with pytest.raises(Corrupt):
+        await rig.worker.fetch(input_of(1, data))
+    assert (await rig.barrier()).buffer_bytes == 0 and rig.removed() == [1]
+
+
+async def test_a_fetcher_that_is_wrong_does_not_cost_the_copy(rig):
+    await rig.tape.deliver(read_of(1, SMALL), SMALL)
+    with pytest.raises(Unavailable):
+        await rig.worker.fetch(input_of(1, SMALL + b"x"))
+    assert await rig.worker.fetch(input_of(1, SMALL)) == SMALL
+
+
+async def test_an_arriving_copy_counts_whole_against_the_share(rig):
+    rig.send(m.SetShare(len(LARGE) + len(SMALL)))
+    await rig.barrier()
+    held, arriving = await begin(rig, 1)
+    await rig.tape.deliver(read_of(2, SMALL), SMALL)
+    for data in (b"x", LARGE):
+        with pytest.raises(NoRoom):
+            await rig.tape.deliver(read_of(3, data), data)
+    held.go.set()
+    await arriving
+    assert (await rig.barrier()).buffer_bytes == len(LARGE) + len(SMALL)
+
+
+async def test_no_share_raises_the_nodes_own_limit(tmp_path):
+    async with rig_of(make_site(tmp_path / "c", cap_bytes=3_000, buffer_bytes=1_500)) as rig:
+        await rig.tape.deliver(read_of(1, SMALL), SMALL)
+        with pytest.raises(NoRoom):
+            await rig.tape.deliver(read_of(2, SMALL), SMALL)
+
+
+async def test_a_delete_ends_an_arriving_copy_and_bars_a_late_one(rig):
+    held, arriving = await begin(rig, 1)
+    rig.send(m.Delete([1, 2]))
+    assert (await rig.barrier()).buffer_bytes == 0
+    assert sorted(rig.removed()) == [1, 2] and not rig.buffer_files()
+    held.go.set()
+    with pytest.raises(Conflict):
+        await arriving
+    with pytest.raises(Conflict):
+        await rig.tape.deliver(read_of(2, SMALL), SMALL)
+    assert not rig.staged()
+
+
+@both_sizes
+async def test_a_repeated_delivery_is_staged_and_charged_once(rig, data):
+    for _ in range(2):
+        await rig.tape.deliver(read_of(1, data), data)
+    assert (await rig.barrier()).buffer_bytes == len(data)
+    assert rig.staged() == [1]
+
+
+async def test_a_sender_that_fails_leaves_nothing_and_keeps_its_own_error(rig):
+    async def dying():
+        yield LARGE[:CHUNK_BYTES]
+        await until(rig.buffer_files)
+        raise OSError("the drive died")
+
+    with pytest.raises(OSError, match="the drive died"):
+        await rig.tape.deliver(read_of(1, LARGE), dying())
+    await until(rig.removed)
+    assert (await rig.barrier()).buffer_bytes == 0 and not rig.buffer_files()
+    assert [row[5] for row in rig.events("removed")] == ["broken"]
+
+
+async def test_a_slow_unlink_keeps_its_space_and_holds_a_new_connections_barrier(rig, monkeypatch):
+    go, free = threading.Event(), buffer._free
+    monkeypatch.setattr(buffer, "_free", lambda path: go.wait(30) and free(path))
+    rig.send(m.SetShare(len(LARGE)))
+    await rig.tape.deliver(read_of(1, LARGE), LARGE)
+    rig.send(m.Delete([1]))
+    rig.send(m.Delete([1]))
+    rig.send(m.Barrier(-1))
+    await rig.listing("s1")
+    old = rig.peer("s1")
+    rig.leader.hub.drop(old)
+    await until(lambda: rig.peer("s1") not in (old, None))
+    assert (rig.hello().staged, rig.hello().arriving) == ([], [m.Copy(1, 101, len(LARGE))])
+    barrier = asyncio.create_task(rig.barrier())
+    await rig.listing("s1")
+    with pytest.raises(NoRoom):
+        await rig.tape.deliver(read_of(2, SMALL), SMALL)
+    assert not barrier.done() and not rig.removed()
+
+    go.set()
+    assert (await barrier).buffer_bytes == 0
+    assert rig.removed() == [1]
+    assert -1 not in [passed.token for passed in rig.leader.of(m.BarrierPassed)]
+
+
+async def test_a_stalled_reader_keeps_no_blocks_of_a_deleted_copy(rig):
+    await rig.tape.deliver(read_of(1, LARGE), LARGE)
+    await until(lambda: rig.buffer_files()[0].suffix == ".ok")
+    with rig.buffer_files()[0].open("rb") as reader:
+        rig.send(m.Delete([1]))
+        await rig.barrier()
+        assert reader.read() == b""
+
+
+async def test_a_restart_keeps_whole_copies_and_removes_torn_and_partial_ones(rig):
+    for copy, data in enumerate([SMALL, SMALL, SMALL, LARGE, LARGE, LARGE]):
+        await rig.tape.deliver(read_of(copy, data), data)
+    await until(lambda: [path.suffix for path in rig.buffer_files()[3:]] == [".ok"] * 3)
+    before = rig.hello().incarnation
+    await rig.stop("s1")
+    paths = rig.buffer_files()
+    paths[1].write_bytes(b"")
+    paths[2].write_bytes(bytes(len(SMALL)))
+    flip(paths[4].rename(paths[4].with_suffix(".new")))
+    paths[5].rename(paths[5].with_suffix(".part"))
+    (paths[0].parent / "stray").write_bytes(bytes(5))
+
+    await rig.start("s1", share_bytes=None)
+    hello = rig.hello()
+    assert sorted(copy.copy for copy in hello.staged) == [0, 3]
+    assert hello.incarnation != before and hello.share_bytes == 0
+    assert (await rig.barrier()).buffer_bytes == len(SMALL) + len(LARGE) + 5
+    reasons = {row[2]: row[5] for row in rig.events("removed")}
+    assert reasons == {1: "torn", 2: "torn", 4: "torn", 5: "broken"}
+    assert await rig.worker.fetch(input_of(3, LARGE)) == LARGE
+    with pytest.raises(Unavailable, match="share"):
+        await rig.tape.deliver(read_of(9, SMALL), SMALL)
+
+
+async def test_a_graceful_stop_finishes_transfers_and_patient_callers_ride_it_out(rig):
+    held, arriving = await begin(rig, 1)
+    stopping = asyncio.create_task(rig.stop("s1"))
+    with pytest.raises(Unavailable, match="stopping"):
+        while True:
+            await rig.tape.deliver(read_of(2, SMALL), SMALL)
+    late = asyncio.create_task(rig.tape.deliver(read_of(3, LARGE), streams.once(LARGE), 60))
+    fetch = asyncio.create_task(rig.worker.fetch(input_of(1, LARGE), 60))
+    held.go.set()
+    await arriving
+    await stopping
+    await until(lambda: 1 in rig.staged())
+
+    await rig.start("s1")
+    await late
+    assert await fetch == LARGE
+    assert not rig.events("removed")
+
+
+@both_sizes
+async def test_each_token_does_only_its_own_job(rig, data):
+    with pytest.raises(Forbidden):
+        await rig.worker.deliver(read_of(1, data), data)
+    await rig.tape.deliver(read_of(1, data), data)
+    with pytest.raises(Forbidden):
+        await rig.operator.fetch(input_of(1, data))
+
+
+async def test_a_folder_serves_one_node_and_one_format(rig, monkeypatch):
+    site = rig.site
+    with pytest.raises(Conflict, match="in use"):
+        await node.run(site, "s1", site.data("s1"))
+    await rig.stop("s1")
+    with pytest.raises(Conflict, match="folder of its own"):
+        await node.run(site, "s2", site.data("s1"))
+    monkeypatch.setattr(node, "FORMAT", node.FORMAT + 1)
+    with pytest.raises(VersionMismatch):
+        await node.run(site, "s1", site.data("s1"))

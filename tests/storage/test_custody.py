@@ -1,0 +1,322 @@
+"""The real core looking after outputs on real storage nodes."""
+
+import asyncio
+import contextlib
+import itertools
+import shutil
+
+import numpy as np
+import pytest
+
+from carousel.core import records as r
+from carousel.core.bulk import FileBatch, TaskBatch
+from carousel.core.catalog import Catalog
+from carousel.core.custody import reconcile
+from carousel.core.engine import Engine
+from carousel.core.interface import Settings
+from carousel.net import http, wire
+from carousel.net.hub import LINK_ROLES, Hub
+from carousel.protocol import storage as m
+from carousel.protocol.base import first_id
+from carousel.protocol.commands import CampaignSpec, ChangeCampaign, ChangeNode
+from carousel.protocol.worker import Report, Resources, Result, WorkerHello
+from carousel.storage.shelf import Layout, Shelf
+from carousel.storage.wire import SMALL_BYTES
+from tests.core.harness import Obliging, inventory, task_table
+from tests.storage.rig import Nodes, spoil_output
+from tests.support.sites import make_site, running, until
+
+TASKS = 40
+WORKER = 0  # a peer that no hub hands out
+GRACE_S = 60
+TICK_S = 0.2  # of the core's time, for each turn of the shell
+
+
+def content(task: int) -> bytes:
+    return b"%d," % task * (SMALL_BYTES if task % 10 == 0 else 3)
+
+
+class Cluster(Nodes):
+    """Nodes are written off only when a test says so: until then the core's clock waits."""
+
+    def __init__(self, site) -> None:
+        super().__init__(site)
+        self.catalog, self.now = Catalog(), 0.0
+        self._epochs = itertools.count(1)
+        self.lead()
+        self.engine.add_files(0, 0, ("files", FileBatch(inventory(1))))
+        spec = CampaignSpec(name="reco", command=["true"])
+        self.engine.submit(0, 1, spec, "tasks", TaskBatch(task_table([[0]] * TASKS)))
+
+    def lead(self) -> None:
+        epoch = next(self._epochs)
+        settings = Settings(900, ("grid",), dict.fromkeys(self.names, 900), 15, GRACE_S)
+        self.engine = engine = Engine(self.catalog, settings, epoch, self.now, Obliging)
+        self.context, self.custody = engine.context, engine.custody
+        self.hub = Hub(
+            self.site,
+            epoch,
+            lambda peer, messages: engine.receive(self.now, peer, messages),
+            lambda peer: engine.gone(self.now, peer),
+        )
+        engine.receive(self.now, WORKER, [WorkerHello("w", "host", "grid", 1, Resources(), [])])
+
+    async def shell(self) -> None:
+        while True:
+            if all(n.peer is not None or n.facts.standing != "good" for n in self.context.nodes):
+                self.now += TICK_S
+            ready = self.engine.step(self.now)
+            for peer, message in ready.eager + ready.sends:
+                self.hub.send(peer, message)
+            await asyncio.sleep(0.002)
+
+    @property
+    def campaign(self):
+        return self.catalog.campaigns[0]
+
+    def live(self, name: str):
+        return self.context.nodes[self.catalog.node_ids[name]]
+
+    async def start(self, *names: str) -> None:
+        for name in names:
+            self.launch(name)
+        await until(lambda: len(self.context.node_at) == len(self.tasks))
+
+    async def take_away(self, *names: str) -> None:
+        await self.stop(*names)
+        await until(lambda: all(self.live(name).peer is None for name in names))
+
+    async def write_off(self, *names: str) -> None:
+        await self.take_away(*names)
+        self.now += GRACE_S + 1
+        await until(lambda: all(self.live(name).facts.standing != "good" for name in names))
+
+    async def run_task(self, task: int, on=("s1", "s2"), attempt: int | None = None) -> Result:
+        nodes = [m.Address(name, self.live(name).facts.url, 0, True) for name in on]
+        self.worker.update(m.Directory(nodes))
+        key = m.OutputKey(0, task, attempt or self.context.new_id())
+        s = await self.worker.store(key, "out", content(task))
+        return Result(key.attempt, 0, task, 1, 1, s.size, s.sha256, s.files, s.receipts)
+
+    async def commit(self, tasks, on=("s1", "s2")) -> None:
+        self.offer([await self.run_task(task, on) for task in tasks])
+        await until(lambda: (self.campaign.state[list(tasks)] == r.TaskState.COMMITTED).all())
+
+    def offer(self, results: list[Result]) -> None:
+        self.engine.receive(self.now, WORKER, [Report(results=results)])
+
+    def command(self, command) -> None:
+        self.engine.command(self.now, 0, command)
+
+    def on_disk(self, name: str) -> list[int]:
+        """The tasks of all that a node has."""
+        with contextlib.closing(Shelf(Layout(self.site.data(name) / "outputs"))) as shelf:
+            return sorted(shelf.listing(-1, 10**6)[1])
+
+    def holders(self, task: int) -> list[str]:
+        nodes = self.catalog.site.nodes
+        return sorted(nodes[node].name for node in self.campaign.holders[task] if node >= 0)
+
+    async def settled(self) -> None:
+        await until(lambda: not self.custody.reconciling)
+
+    async def healthy(self, tasks) -> None:
+        """Each output is right on both its holders, and they are there."""
+        await self.settled()
+        await until(lambda: not self.custody.degraded(0) and not self.custody.lost(0))
+        for task in tasks:
+            key = m.OutputKey(0, task, int(self.campaign.attempt[task]))
+            assert len(set(self.holders(task))) == 2
+            for name in self.holders(task):
+                chunks = [chunk async for chunk in self.operator.read_output(key, name)]
+                assert b"".join(chunks) == content(task)
+        assert self.custody.alarms() == []
+
+
+@pytest.fixture
+async def cluster(tmp_path, monkeypatch):
+    monkeypatch.setattr(reconcile, "PAGE_OUTPUTS", 7)
+    site = make_site(tmp_path / "cluster", storage=4)
+    cluster = Cluster(site)
+
+    async def link(request):
+        return await cluster.hub.handle(request)
+
+    app = http.application(site, lambda request: LINK_ROLES)
+    app.router.add_get(wire.PATH, link)
+    async with http.serve(app, site, site.coordinator("c1")), running(cluster.shell()):
+        try:
+            await cluster.start(*cluster.names)
+            await until(lambda: cluster.campaign.may_run)
+            yield cluster
+        finally:
+            await cluster.close()
+            await cluster.hub.close()
+
+
+async def test_a_wiped_node_is_noticed_and_its_outputs_are_copied_back(cluster):
+    await cluster.commit(range(TASKS))
+    await cluster.take_away("s1")
+    cluster.wipe("s1")
+    await cluster.start("s1")
+    await cluster.healthy(range(TASKS))
+
+
+async def test_a_rolled_back_disk_loses_only_what_it_lacks(cluster, tmp_path):
+    await cluster.commit(range(20))
+    await cluster.take_away("s1")
+    shutil.copytree(cluster.site.data("s1"), tmp_path / "old")
+    await cluster.start("s1")
+    await cluster.commit(range(20, TASKS))
+    await cluster.take_away("s1")
+    cluster.wipe("s1")
+    shutil.copytree(tmp_path / "old", cluster.site.data("s1"))
+    await cluster.start("s1")
+    await cluster.healthy(range(TASKS))
+    assert all(cluster.holders(task) == ["s1", "s2"] for task in range(20))
+
+
+async def test_a_short_absence_copies_nothing_and_a_write_off_everything(cluster):
+    await cluster.commit(range(TASKS))
+    await cluster.take_away("s1")
+    await cluster.start("s1")
+    await cluster.healthy(range(TASKS))
+    assert cluster.on_disk("s3") == cluster.on_disk("s4") == []
+
+    await cluster.write_off("s1")
+    await cluster.healthy(range(TASKS))
+    assert not cluster.custody.holds_outputs(cluster.live("s1").facts.id)
+    await cluster.start("s1")
+    await cluster.settled()
+    assert cluster.on_disk("s1") == list(range(TASKS))  # a winner's good copy is never collected
+
+
+async def test_a_corrupt_copy_is_replaced(cluster):
+    await cluster.commit(range(12))
+    for task in (3, 10):
+        spoil_output(cluster.site, "s2", int(cluster.campaign.attempt[task]))
+    moves = []
+    cluster.context.observers.append(lambda record, _: moves.append(record))
+    attempts = cluster.campaign.attempt[:12].tolist()
+    cluster.hub.send(cluster.live("s2").peer, m.CheckOutputs(-1, attempts, deep=True))
+    await until(lambda: len(moves) >= 4)
+    await cluster.healthy(range(12))
+
+
+async def test_a_drain_moves_every_output_and_empties_the_node(cluster):
+    await cluster.commit(range(TASKS))
+    cluster.command(ChangeNode(node="s1", verb="drain"))
+    cluster.command(ChangeNode(node="s2", verb="drain"))
+    assert cluster.custody.holds_outputs(cluster.live("s1").facts.id)
+    await until(lambda: not cluster.on_disk("s1") and not cluster.on_disk("s2"))
+    await cluster.healthy(range(TASKS))
+    assert not cluster.custody.holds_outputs(cluster.live("s1").facts.id)
+
+
+async def test_a_drain_keeps_the_last_copy_until_another_is_proved(cluster):
+    await cluster.commit(range(11))
+    for task in range(11):
+        spoil_output(cluster.site, "s2", int(cluster.campaign.attempt[task]))
+    cluster.command(ChangeNode(node="s1", verb="drain"))
+    await until(lambda: not cluster.on_disk("s1"))
+    await cluster.healthy(range(11))
+
+
+async def test_a_drain_with_nowhere_to_go_removes_nothing_and_says_so(cluster):
+    await cluster.commit(range(5))
+    await cluster.take_away("s3", "s4")
+    cluster.command(ChangeNode(node="s1", verb="drain"))
+    cluster.now += GRACE_S + 1
+    await cluster.settled()
+    assert "5 outputs wait" in cluster.custody.alarms()[0]
+    assert cluster.on_disk("s1") == list(range(5))
+    await cluster.start("s3")
+    await until(lambda: not cluster.on_disk("s1"))
+    await cluster.healthy(range(5))
+
+
+async def test_losing_both_copies_is_recorded_and_loud(cluster):
+    await cluster.commit(range(5))
+    await cluster.commit(range(5, 9), on=("s2", "s3"))
+    await cluster.write_off("s1", "s2")
+    assert cluster.custody.lost(0) == 5
+    assert "Bring back s1 or s2" in cluster.custody.alarms()[0]
+
+    cluster.wipe("s1")
+    cluster.command(ChangeNode(node="s2", verb="destroyed"))
+    await cluster.start("s1")
+    await cluster.settled()
+    await until(lambda: not cluster.custody.degraded(0))
+    await cluster.hub.close()
+    cluster.lead()
+    assert cluster.custody.lost(0) == 5
+    assert cluster.custody.alarms()[0].startswith("LOST: every copy of 5 committed outputs of reco")
+
+
+async def test_a_spare_copy_saves_an_output_whose_holders_are_both_gone(cluster):
+    await cluster.commit(range(12))
+    await cluster.write_off("s1")
+    await cluster.healthy(range(12))
+    await cluster.start("s1")
+    await cluster.settled()
+    await cluster.take_away("s2", "s3", "s4")
+    for name in ("s2", "s3", "s4"):
+        cluster.wipe(name)
+    await cluster.start("s2", "s3", "s4")
+    await cluster.healthy(range(12))
+
+
+async def test_a_new_leader_finishes_a_repair(cluster):
+    await cluster.commit(range(TASKS))
+    await cluster.write_off("s1", "s3", "s4")
+    assert cluster.custody.degraded(0) == TASKS
+    await cluster.hub.close()
+    cluster.lead()
+    assert cluster.custody.degraded(0) == TASKS
+    await cluster.start("s3")
+    await cluster.healthy(range(TASKS))
+
+
+async def test_only_outputs_that_can_never_win_are_collected(cluster):
+    await cluster.run_task(0)  # its worker died
+    refused = await cluster.run_task(1)
+    slow = await cluster.run_task(2)
+    await cluster.run_task(3, attempt=first_id(9))  # under a later leader
+    await cluster.commit([0, 1, 3], on=("s3", "s4"))
+    cluster.offer([refused])
+    await until(lambda: cluster.on_disk("s1") == [0, 2, 3])
+
+    cluster.hub.drop(cluster.live("s1").peer)
+    await until(lambda: cluster.on_disk("s1") == [2, 3])
+    cluster.offer([slow])
+    await until(lambda: cluster.holders(2) == ["s1", "s2"])
+    await cluster.run_task(4)
+    cluster.command(ChangeCampaign(campaign="reco", verb="cancel"))
+    await until(lambda: cluster.on_disk("s1") == cluster.on_disk("s2") == [2, 3])
+    await cluster.healthy(range(4))
+
+
+async def test_nothing_from_before_a_restore_is_collected(cluster):
+    await cluster.run_task(0)  # it may have won, in the part of the log that is lost
+    await cluster.hub.close()
+    cluster.catalog.apply(r.RestoredFromBackup(0, first_id(2)))
+    cluster.lead()
+    await cluster.start()
+    await cluster.run_task(0)
+    await cluster.commit([0], on=("s3", "s4"))
+    cluster.command(ChangeCampaign(campaign="reco", verb="cancel"))
+    await cluster.settled()
+    await until(lambda: len(cluster.on_disk("s1")) < 2)
+    assert cluster.on_disk("s1") == [0]
+
+
+async def test_dropped_outputs_leave_every_node_and_are_not_repaired(cluster):
+    await cluster.commit(range(12))
+    await cluster.take_away("s1")
+    flags = r.TaskFlag.DELIVERED | r.TaskFlag.DROPPED
+    cluster.context.record(r.OutputsFlagged(cluster.now, 0, r.pack(np.arange(11)), flags))
+    await until(lambda: cluster.on_disk("s2") == [11])
+    await cluster.start("s1")
+    await until(lambda: cluster.on_disk("s1") == [11])
+    await cluster.healthy([11])
+    assert cluster.on_disk("s3") == cluster.on_disk("s4") == []

@@ -1,0 +1,130 @@
+"""A storage node's half of delivery, and the paths that it writes."""
+
+import random
+from pathlib import Path
+
+import pytest
+from hypothesis import given
+from hypothesis import strategies as st
+
+from carousel.errors import BadInput
+from carousel.protocol import storage as m
+from carousel.protocol.commands import Destination
+from carousel.storage import destination
+from carousel.storage.export import PART_BYTES
+from tests.storage.bucket import Bucket
+from tests.storage.rig import rig_of, spoil_output
+from tests.support.sites import make_site
+
+SMALL = random.Random(1).randbytes(1_000)
+LARGE = random.Random(2).randbytes(2 * PART_BYTES + 17)
+
+
+@pytest.fixture
+async def rig(tmp_path):
+    async with rig_of(make_site(tmp_path / "cluster", storage=2)) as rig:
+        yield rig
+
+
+@pytest.fixture
+def bucket(monkeypatch):
+    bucket = Bucket()
+    for name, value in bucket.environment.items():
+        monkeypatch.setenv(name, value)
+    return bucket
+
+
+async def parcel(rig, attempt: int, files: dict[str, bytes]) -> m.Parcel:
+    key = m.OutputKey(0, attempt, attempt)
+    stored = await rig.worker.store(key, "out", b"".join(files.values()))
+    return m.Parcel(key, stored.sha256, [(path, len(data)) for path, data in files.items()])
+
+
+async def deliver(rig, url, *parcels: m.Parcel, first: bool = True) -> m.OutputsDelivered:
+    return await rig.ask(lambda token: m.DeliverOutputs(token, str(url), list(parcels), first))
+
+
+def tree(root: Path) -> dict[str, bytes]:
+    return {str(p.relative_to(root)): p.read_bytes() for p in root.rglob("*") if p.is_file()}
+
+
+ONE = {"a/x y#1%41é.dat": SMALL, "a/empty": b""}
+TWO = {"b/head": SMALL, "b/deep/body": LARGE}
+
+
+async def test_a_folder_gets_each_file_and_a_repeat_changes_nothing(rig, tmp_path):
+    parcels = [await parcel(rig, 1, ONE), await parcel(rig, 2, TWO), await parcel(rig, 3, {})]
+    for _ in range(2):
+        assert sorted((await deliver(rig, tmp_path / "out", *parcels)).delivered) == [1, 2, 3]
+        assert tree(tmp_path / "out") == ONE | TWO
+
+
+async def test_a_bucket_gets_each_file_once_it_is_up(rig, bucket):
+    parcels = [await parcel(rig, 1, ONE), await parcel(rig, 2, TWO)]
+    answer = await deliver(rig, "s3://results/run", *parcels)
+    assert answer.outage and not (answer.delivered or answer.absent or answer.refused)
+    async with bucket.up():
+        for _ in range(2):
+            answer = await deliver(rig, "s3://results/run", *parcels)
+            assert sorted(answer.delivered) == [1, 2], answer
+    assert bucket.objects == {f"run/{path}": data for path, data in (ONE | TWO).items()}
+
+
+async def test_what_does_not_read_back_is_not_delivered(rig, bucket):
+    bucket.garbles = True
+    async with bucket.up():
+        answer = await deliver(rig, "s3://results", await parcel(rig, 1, ONE))
+    assert "read back" in answer.outage and not answer.delivered and not bucket.objects
+
+
+@pytest.mark.parametrize("path", ["theirs", "theirs/below", "folder", "x" * 300, "../outside"])
+async def test_nothing_at_the_destination_is_overwritten(rig, tmp_path, path):
+    root = tmp_path / "out"
+    (root / "folder").mkdir(parents=True)
+    (root / "theirs").write_bytes(b"precious")
+    clashing = await parcel(rig, 1, {"first": SMALL, path: SMALL})
+    answer = await deliver(rig, root, clashing, await parcel(rig, 2, {"fine": SMALL}))
+    assert answer.delivered == [2] and [attempt for attempt, _ in answer.refused] == [1]
+    assert tree(root) == {"theirs": b"precious", "fine": SMALL}
+    assert not (tmp_path / "outside").exists()
+
+
+async def test_a_folder_that_has_gone_is_an_outage_and_is_not_made_again(rig, tmp_path):
+    answer = await deliver(rig, tmp_path / "mount/out", await parcel(rig, 1, ONE), first=False)
+    assert answer.outage and not answer.delivered and not (tmp_path / "mount").exists()
+
+
+async def test_a_corrupt_output_never_reaches_the_destination(rig, tmp_path):
+    bad = await parcel(rig, 1, TWO)
+    spoil_output(rig.site, "s1", 1)
+    assert (await deliver(rig, tmp_path / "out", bad)).absent == [1]
+    assert tree(tmp_path / "out") == {}
+
+
+@given(st.text(st.sampled_from("./\\{}a\0\n%")), st.text(min_size=1))
+def test_no_name_leads_out_of_the_destination(task, file):
+    path = destination.render("{campaign}/{task}/{file}", campaign="c", task=task, file=file)
+    destination.check_path(path)
+    assert path.split("/")[0] == "c" and ".." not in Path(path).parts
+
+
+def test_a_name_is_not_a_template():
+    assert destination.render("{task}/{file}", task="/raw/{file}", file="..") == "raw/{file}/%2E%2E"
+
+
+@pytest.mark.parametrize(
+    ("url", "path", "cause"),
+    [
+        ("results", "{task}", "absolute"),
+        ("ftp://host/x", "{task}", "s3://"),
+        ("s3://key:hush@bucket", "{task}", "secret"),
+        ("/out", "{tsak}", "tsak"),
+        ("/out", "{campaign}", "share one"),
+        ("/out", "../{task}", "relative"),
+        ("/out", "/{task}", "relative"),
+    ],
+)
+def test_a_bad_destination_is_refused_with_its_cause(url, path, cause):
+    with pytest.raises(BadInput, match=cause) as refusal:
+        destination.check(Destination(url=url, path=path))
+    assert "hush" not in str(refusal.value)
