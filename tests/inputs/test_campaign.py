@@ -80,6 +80,7 @@ def test_units_dates_and_relative_folders(read, tmp_path):
         (TOP + ALL + "file_per_task = 2\n", r"line 5: .* in \[inputs\]; .*'files_per_task'"),
         (TOP + ALL + 'name = "x"\n', "line 5: 'name' belongs above"),
         (TOP + ALL + '[destination]\nurl = "a"\ndorp = true\n', "line 7: unknown key 'dorp'"),
+        (TOP + ALL + '[destination]\nurl = "a"\npath = "{tsk}"\n', "line 5: .* has {tsk}"),
         (TOP + 'retries = "3"\n' + ALL, "line 3: retries: Expected `int`, got `str`"),
         (TOP + "memory = 2000\n" + ALL, "line 3: memory needs a unit"),
         (TOP + 'estimate = "0 s"\n' + ALL, "line 3: estimate: Expected `float` > 0"),

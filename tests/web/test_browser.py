@@ -19,6 +19,9 @@ from carousel.web import page, report
 from tests.web import views
 
 MARKUP = '</script><img src=x onerror="document.title=1"><b>$x'
+REDRAW_MS = (
+    "const t = performance.now(); draw(); document.body.offsetHeight; return performance.now() - t"
+)
 # The share of a canvas that has the colour of a variable in style.css.
 SHARE_OF_COLOUR = """
 const [canvas, colour] = [document.querySelector(arguments[0]), ink(arguments[1])];
@@ -117,6 +120,7 @@ def test_helix_in_full_is_drawn_from_the_coordinator_alone(browser, served):
     assert "3 days to spare" in text(browser, "campaigns")
     fetched = browser.execute_script("return performance.getEntriesByType('resource')")
     assert all(entry["name"].startswith(served.url) for entry in fetched)
+    print(f"a redraw took {browser.execute_script(REDRAW_MS):.0f} ms")
 
 
 def test_shared_files_do_not_lift_the_buffer_above_the_disk_in_use(browser, served):

@@ -17,6 +17,7 @@ from carousel.inputs.document import Document, Keys
 from carousel.inputs.selection import FilesPerTask, Rules
 from carousel.inputs.source import Source, shown
 from carousel.protocol.commands import CampaignSpec, Destination, Strict
+from carousel.storage import destination
 from carousel.worker import template
 
 Names = Annotated[list[str], msgspec.Meta(min_length=1)]
@@ -133,6 +134,11 @@ def _check_payload(document: Document, spec: CampaignSpec) -> None:
             template.check(spec.command, required)
         except BadInput as error:
             raise document.error((key,), str(error)) from error
+    if spec.destination is not None:
+        try:
+            destination.check(spec.destination)
+        except BadInput as error:
+            raise document.error(("destination",), str(error)) from error
     for name, value in spec.env.items():
         if not name or "=" in name or "\0" in name + value:
             raise document.error(("env", name), f"{shown(name)} cannot be set in an environment")
@@ -183,6 +189,8 @@ def _select(document: Document, inputs: _Inputs) -> pa.Table:
         if not file.is_file():
             raise document.error(("inputs", key), f"there is no file {shown(file)}")
         source, rows = _FILE_READERS[key](file)
+        if not rows.height:
+            raise BadInput(f"{file}: the list is empty")
         if inputs.path is not None:
             rows = listings.to_paths(rows, inputs.path)
         rows = rows.drop("scope", strict=False)
