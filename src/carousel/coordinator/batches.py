@@ -3,7 +3,7 @@
 import msgspec
 
 from carousel.consensus.interface import MAX_ENTRY_BYTES, Entry
-from carousel.core import records
+from carousel.core.records import AnyRecord, blobs_of
 from carousel.errors import VersionMismatch
 
 FORMAT = 1
@@ -21,7 +21,7 @@ class Segment(msgspec.Struct, array_like=True):
 
 
 class Batch(msgspec.Struct, array_like=True):
-    records: list[records.AnyRecord] = []
+    records: list[AnyRecord] = []
     sealed: list[Segment] = []
 
 
@@ -36,7 +36,7 @@ def to_entries(batch: Batch, data: bytes, after: int) -> list[Entry]:
         marks = _FIRST * (start == 0) | _LAST * (start + room >= len(data))
         entries.append(Entry(sequence, bytes((FORMAT, marks)) + data[start : start + room]))
     entries[-1].blobs = [
-        *(blob for record in batch.records for blob in records.blobs_of(record)),
+        *(blob for record in batch.records for blob in blobs_of(record)),
         *(blob for segment in batch.sealed for blob in (segment.commits, segment.failures)),
     ]
     return entries

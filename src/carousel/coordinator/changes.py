@@ -63,9 +63,12 @@ async def submit(desk: Desk, submission: Submission) -> Submitted:
         with desk.scratch() as path:
             path.hardlink_to(desk.uploads.path(answer.unknown_upload))
             skipped = await desk.blobs.publish(path)
+    news = answer.outcome.message
     answer.outcome = await desk.leader.ask(
         desk.engine.submit, submission.spec, blob, batch, answer.unknown, skipped
     )
+    if news:
+        answer.outcome.message += f". Skipped: {news}"
     return answer
 
 

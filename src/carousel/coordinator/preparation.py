@@ -36,7 +36,10 @@ def resolve_tasks(
     if not len(resolved.unknown):
         return 0, ""
     pq.write_table(resolved.unknown, unknown)
-    return len(resolved.unknown), resolve.describe_unknown(resolved.unknown)
+    news = resolve.describe_unknown(resolved.unknown, advise=not submission.skip_unknown)
+    if resolved.skipped_tasks:
+        news += f"; {resolved.skipped_tasks:,} tasks that need one of them are left out"
+    return len(resolved.unknown), news
 
 
 def find(paths: list[Path], column: str, names: list[str], where: str) -> NDArray[np.int32]:

@@ -5,6 +5,7 @@ from itertools import count
 
 import aiohttp
 import msgspec
+from msgspec.structs import replace
 
 from carousel.config import CoordinatorConfig, Site
 from carousel.coordinator.leader import Leader
@@ -38,7 +39,11 @@ class Watch:
                 )
                 node.state = "drained" if empty else "draining"
         me = CoordinatorStatus(name=self._name, role="leader", sequence=leader.replica.sequence)
-        status.coordinators = sorted([me, *self._others.values()], key=lambda row: row.name)
+        # One that led when it was last polled has been deposed since.
+        others = [
+            replace(x, role="follower") if x.role == "leader" else x for x in self._others.values()
+        ]
+        status.coordinators = sorted([me, *others], key=lambda row: row.name)
         status.alarms += engine.custody.alarms()
         status.alarms += [
             f"coordinator {row.name} is {row.role}{f': {row.detail}' if row.detail else ''}"
