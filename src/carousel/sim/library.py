@@ -29,6 +29,7 @@ class TapeService(Node):
         self.drives = self._power_on(0)
 
     def _power_on(self, now: float) -> Drives:
+        self.reading: dict[int, Read] = {}  # by drive
         self.loaded = 0  # drives that hold a cartridge
         count = self._scenario.library.drives
         drives = Drives(self._scenario.library.timing, count, self, now)
@@ -65,16 +66,34 @@ class TapeService(Node):
         self._observer.mounted(drive, cartridge, start_s, end_s)
 
     def read_began(self, drive: int, read: Read, start_s: float, end_s: float, /) -> bool:
-        return self._storage[read.node].admit(read, start_s)
+        admitted = self._storage[read.node].admit(read, start_s)
+        if admitted:
+            self.reading[drive] = read
+        return admitted
 
     def read_ended(
         self, drive: int, read: Read, start_s: float, end_s: float, aborted: bool, /
     ) -> None:
+        del self.reading[drive]
         self._observer.read(drive, read, start_s, end_s, aborted)
         node = self._storage[read.node]
-        if aborted:
-            node.lose([read.copy], end_s)
-        elif not (node.reachable and node.complete(read.copy)):
-            self._failures.append(ReadFailure(read.copy, "node", "the transfer broke"))
-            if node.alive:
-                node.lose([read.copy], end_s)
+        if aborted or not (node.reachable and node.complete(read.copy)):
+            self._break_off(read, end_s)
+            if not aborted:
+                self._failures.append(ReadFailure(read.copy, "node", "the transfer broke"))
+
+    def _break_off(self, read: Read, now: float) -> None:
+        node = self._storage[read.node]
+        if node.alive:
+            node.lose([read.copy], now)
+
+    def kill(self, now: float) -> None:
+        """The library forgets its queue, and its drives are unloaded."""
+        self.disconnect()
+        self.alive = False
+        for read in self.reading.values():
+            self._break_off(read, now)
+        self.drives = self._power_on(now)
+
+    def restart(self, now: float) -> None:
+        self.alive = True

@@ -75,5 +75,5 @@ class Nodes:
     def set_pool(self, pool: str, up: bool, now: float) -> None:
         """A pool that goes down loses its workers, and new ones come when it is back."""
         for worker in self.workers:
-            if worker.pool.name == pool:
+            if worker.pool.name == pool and worker.alive != up:
                 (worker.restart if up else worker.kill)(now)

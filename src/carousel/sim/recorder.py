@@ -12,6 +12,7 @@ from carousel.core.bulk import FileBatch
 from carousel.protocol.storage import Copy
 from carousel.protocol.tape import Read
 from carousel.sim.scenario import Scenario
+from carousel.sim.storage import StorageNode
 from carousel.sim.trace import TraceWriter
 from carousel.sim.wire import FATES, Fate, Observer, Reason
 from carousel.sim.workers import Run, Script
@@ -81,7 +82,7 @@ class Recorder(Observer):
         self.tally.reads += 1
         self.tally.read_bytes += read.size
 
-    def admitted(self, copy: Copy, now: float) -> None:
+    def admitted(self, node: StorageNode, copy: Copy, now: float) -> None:
         self._buffer_bytes += copy.size
         if self._buffer_bytes > self.tally.peak_buffer_bytes:
             self.tally.peak_buffer_bytes = self._buffer_bytes

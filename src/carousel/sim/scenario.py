@@ -27,6 +27,7 @@ from carousel.protocol.commands import (
 from carousel.protocol.tape import Timing
 
 FILE_NAME = "scenario.toml"
+TASK_SCHEMA = pa.schema({"task": pa.large_string(), "files": pa.large_list(pa.int32())})
 
 Time = Annotated[float, Meta(ge=0, le=1e12)]
 EventKind = Literal["pool_down", "pool_slow", "campaign_broken", "drives_down"]
@@ -213,9 +214,8 @@ def _group(path: Path, rows: pl.DataFrame) -> Work:
     )
     for task in tasks.filter(pl.col("files").list.len() > MAX_INPUTS_PER_TASK)["task"]:
         raise BadInput(f"{path}: task {task!r} has over {MAX_INPUTS_PER_TASK} inputs")
-    schema = pa.schema({"task": pa.large_string(), "files": pa.large_list(pa.int32())})
     return Work(
-        tasks.select(pl.col("task").cast(pl.String), "files").to_arrow().cast(schema),
+        tasks.select(pl.col("task").cast(pl.String), "files").to_arrow().cast(TASK_SCHEMA),
         tasks["seconds"].to_numpy().astype(np.float64),
         tasks["fails"].to_numpy().astype(np.int32),
         tasks["straggle"].to_numpy().astype(np.float64),

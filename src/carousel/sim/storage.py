@@ -16,10 +16,10 @@ from carousel.protocol.storage import (
     CopyOutputs,
     Delete,
     ListOutputs,
-    OutputKey,
     OutputListing,
     OutputsChecked,
     OutputsCopied,
+    OutputSpace,
     Removed,
     SetShare,
     Staged,
@@ -28,7 +28,7 @@ from carousel.protocol.storage import (
 from carousel.protocol.tape import Read
 from carousel.sim.wire import Node, Observer, Reason, Wire
 
-OUTPUT_LIMIT_BYTES = 2**60  # scenarios say nothing of outputs, so the area never fills
+OUTPUT_LIMIT_BYTES = 2**60  # scenarios say nothing of outputs, so only a fault fills the area
 _PAGE = 4_096
 _MAX_TASKS = 2**32
 
@@ -55,9 +55,6 @@ class Shelf:
 
     def discard(self, attempt: int) -> None:
         self._held[attempt // _PAGE][attempt % _PAGE] = False
-
-    def clear(self) -> None:
-        self._held.clear()
 
     def listing(self, token: int, after_attempt: int, limit: int) -> OutputListing:
         found = OutputListing(token, [], [], [])
@@ -87,7 +84,7 @@ class StorageNode(Node):
         self.name, self.most_bytes, self._neighbours = name, most_bytes, neighbours
         self.incarnation = 1
         self.reachable = True  # by the tape service, the workers and the other storage nodes
-        self.share_bytes = self.used_bytes = 0
+        self.share_bytes = self.used_bytes = self._output_bytes = 0
         self.staged: dict[int, Copy] = {}
         self.arriving: dict[int, Copy] = {}
         self.outputs = outputs
@@ -105,7 +102,7 @@ class StorageNode(Node):
                 self.share_bytes,
                 list(self.staged.values()),
                 list(self.arriving.values()),
-                0,
+                self._output_bytes,
                 OUTPUT_LIMIT_BYTES,
             )
         )
@@ -113,11 +110,14 @@ class StorageNode(Node):
     def admit(self, read: Read, now: float) -> bool:
         """The first byte of a read has come."""
         known = read.copy in self._refused or read.copy in self.staged or read.copy in self.arriving
-        if known or not self.reachable or self.used_bytes + read.size > self.share_bytes:
+        if known or not self.reachable:
+            return False
+        if self.used_bytes + read.size > self.share_bytes:
+            self._observer.overflowed(self, read.copy)
             return False
         self.used_bytes += read.size
         copy = self.arriving[read.copy] = Copy(read.copy, read.file, read.size)
-        self._observer.admitted(copy, now)
+        self._observer.admitted(self, copy, now)
         return True
 
     def complete(self, copy: int) -> bool:
@@ -137,11 +137,11 @@ class StorageNode(Node):
         """Transfers broke, or copies proved corrupt."""
         present = [copy for copy in copies if copy in self.staged or copy in self.arriving]
         if present:
-            self._delete(present, "lost", now)
+            self._delete(present, "lost", now, ordered=False)
 
     def receive(self, message: Message, now: float) -> None:
         if isinstance(message, Delete):
-            self._delete(message.copies, message.reason, now)
+            self._delete(message.copies, message.reason, now, ordered=True)
         elif isinstance(message, SetShare):
             self.share_bytes = min(message.share_bytes, self.most_bytes)
         elif isinstance(message, Barrier):
@@ -154,24 +154,30 @@ class StorageNode(Node):
             self.send(OutputsChecked(message.token, missing))
         elif isinstance(message, CollectOutputs):
             for key in message.keys:
-                self.outputs.discard(key.attempt)
+                if self.outputs.has(key.attempt):
+                    self._observer.collected(self, key.attempt)
+                    self.outputs.discard(key.attempt)
         elif isinstance(message, CopyOutputs):
-            self._copy_outputs(message.keys, self._neighbours[message.source])
+            self._copy_outputs(message)
 
-    def _delete(self, copies: list[int], reason: Reason, now: float) -> None:
+    def _delete(self, copies: list[int], reason: Reason, now: float, ordered: bool) -> None:
         self.flush()
         for number in copies:
-            copy = self.staged.pop(number, None) or self.arriving.pop(number, None)
-            if copy is None:
+            whole = self.staged.pop(number, None)
+            copy = whole or self.arriving.pop(number, None)
+            if whole is None:
                 self._refused.add(number)
-            else:
+            if copy is not None:
+                if ordered:
+                    self._observer.deleted(copy, reason, whole is not None)
                 self.used_bytes -= copy.size
                 self._observer.removed(copy, now, reason)
         self.send(Removed(copies))
 
-    def _copy_outputs(self, keys: list[OutputKey], source: "StorageNode") -> None:
-        answer = OutputsCopied(source.name, [], [], [])
-        for key in keys:
+    def _copy_outputs(self, order: CopyOutputs) -> None:
+        source = self._neighbours[order.source]
+        answer = OutputsCopied(source.name, [], [], [], order.token)
+        for key in order.keys:
             if self.outputs.has(key.attempt):
                 answer.stored.append(key)
             elif not (source.reachable and self.reachable):
@@ -182,6 +188,10 @@ class StorageNode(Node):
             else:
                 answer.absent.append(key)
         self.send(answer)
+
+    def set_full(self, full: bool) -> None:
+        self._output_bytes = OUTPUT_LIMIT_BYTES * full
+        self.send(OutputSpace(self._output_bytes, OUTPUT_LIMIT_BYTES, full))
 
     def kill(self, now: float) -> None:
         """The process dies. Its partial files stay on disk until it starts again."""

@@ -9,6 +9,7 @@ from carousel.protocol.storage import Copy
 from carousel.protocol.tape import Read
 
 if TYPE_CHECKING:
+    from carousel.sim.storage import StorageNode
     from carousel.sim.workers import Run
 
 Reason = Literal["released", "lost"]
@@ -25,8 +26,17 @@ class Observer:
     def read(self, drive: int, read: Read, start_s: float, end_s: float, aborted: bool) -> None:
         """A read is over."""
 
-    def admitted(self, copy: Copy, now: float) -> None:
+    def admitted(self, node: "StorageNode", copy: Copy, now: float) -> None:
         """A copy counts against the cap from now on."""
+
+    def overflowed(self, node: "StorageNode", copy: int) -> None:
+        """A node has refused a copy because its share is full."""
+
+    def deleted(self, copy: Copy, reason: Reason, whole: bool) -> None:
+        """A node is about to unlink a copy on a leader's order."""
+
+    def collected(self, node: "StorageNode", attempt: int) -> None:
+        """A node is about to remove an output on a leader's order."""
 
     def removed(self, copy: Copy, now: float, reason: Reason) -> None:
         """A copy is gone from its disk."""
@@ -74,6 +84,12 @@ class Node(ABC):
 
     @abstractmethod
     def receive(self, message: Message, now: float) -> None: ...
+
+    @abstractmethod
+    def kill(self, now: float) -> None: ...
+
+    @abstractmethod
+    def restart(self, now: float) -> None: ...
 
     def connect(self, now: float) -> None:
         self.peer = self._wire.open(self)

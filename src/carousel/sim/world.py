@@ -175,8 +175,9 @@ class _World:
         self._dial()
         self._converse()
         while True:
-            while plot and plot[0][0] <= self._now:
-                heappop(plot)[2]()
+            if plot and plot[0][0] <= self._now:
+                while plot and plot[0][0] <= self._now:
+                    heappop(plot)[2]()
                 self._converse()
                 self._progress_s = self._now
             due_s = self._now if nodes.wire.sent else min(nodes.next_s, self._wake_s)

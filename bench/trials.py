@@ -1,0 +1,69 @@
+#!/usr/bin/env python3
+"""Run seeded trials of the real core, and group the failures by the rule that they broke.
+
+bench/trials.py 10000                    random sites under random faults
+bench/trials.py 10000 --faults cancel    random sites with no fault but cancels
+bench/trials.py 1 --first 417            one seed again, with its traceback
+"""
+
+import argparse
+import os
+import sys
+import time
+import traceback
+from collections import Counter, defaultdict
+from concurrent.futures import ProcessPoolExecutor
+from functools import partial
+from multiprocessing import get_context
+
+from carousel.sim.trials.checks import Violation
+from carousel.sim.trials.nemesis import FAULTS
+from carousel.sim.trials.sites import TRAITS
+from carousel.sim.trials.trial import Trial
+
+SEEDS_SHOWN = 12
+
+
+def attempt(args: argparse.Namespace, seed: int) -> tuple[Counter, str, str]:
+    """What the seed reached, and its failure's kind and story. A crash of the core is a result."""
+    try:
+        return Trial(seed, args.traits, args.faults).run(), "", ""
+    except Exception as error:
+        if args.count == 1:
+            raise
+        where = traceback.extract_tb(error.__traceback__)[-1]
+        crash = f"{type(error).__name__} in {where.name} ({where.filename}:{where.lineno})"
+        kind = error.rule if isinstance(error, Violation) else crash
+        return Counter(), kind, "\n    ".join([str(error), *getattr(error, "__notes__", [])])
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
+    parser.add_argument("count", type=int)
+    parser.add_argument("--first", type=int, default=0)
+    parser.add_argument("--traits", nargs="*", choices=TRAITS, help="default: drawn for each seed")
+    parser.add_argument("--faults", nargs="*", choices=FAULTS, help="default: drawn for each seed")
+    parser.add_argument("--jobs", type=int, default=min(6, os.cpu_count() or 1))
+    args = parser.parse_args()
+    seeds, began = range(args.first, args.first + args.count), time.monotonic()
+    seen, failures = Counter(), defaultdict(dict)
+    os.environ["OPENBLAS_NUM_THREADS"] = "1"
+    with ProcessPoolExecutor(args.jobs, get_context("spawn")) as pool:
+        results = pool.map(partial(attempt, args), seeds, chunksize=4)
+        for seed, (reached, kind, story) in zip(seeds, results, strict=True):
+            seen += reached
+            if kind:
+                failures[kind][seed] = story
+    print("reached:", ", ".join(f"{what} {count:,}" for what, count in sorted(seen.items())))
+    for kind, stories in failures.items():
+        print(f"\n{len(stories)} x {kind}: seeds", *list(stories)[:SEEDS_SHOWN])
+        print("   ", min(stories.values(), key=len))
+    failed = sum(map(len, failures.values()))
+    print(f"\n{failed} of {args.count} seeds failed, in {time.monotonic() - began:.0f} s")
+    return bool(failed)
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,92 @@
+"""What the durable log means, worked out with plain sets and none of the catalog's code."""
+
+from collections import Counter
+from dataclasses import dataclass, field
+
+from carousel.core import records as r
+from carousel.core.records import Phase, TaskState
+from carousel.sim.trials.sites import Declaration, RandomSite
+
+CLAIMING = (TaskState.OPEN, TaskState.HELD, TaskState.UNREADABLE)
+
+
+@dataclass(slots=True)
+class Account:
+    declared: Declaration
+    states: list[TaskState]
+    phase: Phase = Phase.QUEUED
+    settled: bool = False
+    winners: dict[int, int] = field(default_factory=dict)  # by task
+    # Tasks whose claims are back but not yet promised, since a delete may still be on its way.
+    reopened: dict[int, r.TasksChanged] = field(default_factory=dict)
+    readers: dict[int, list[int]] = field(default_factory=dict)  # by file
+
+    @property
+    def over(self) -> bool:
+        done = (TaskState.COMMITTED, TaskState.ABANDONED)
+        return self.phase == Phase.CANCELLED or all(state in done for state in self.states)
+
+    def claimants(self, file: int) -> list[int]:
+        if self.phase != Phase.ACTIVE:
+            return []
+        return [task for task in self.readers.get(file, ()) if self.states[task] in CLAIMING]
+
+
+class Books:
+    def __init__(self, site: RandomSite) -> None:
+        self._declarations = {declared.spec.name: declared for declared in site.campaigns}
+        self.accounts: list[Account] = []
+        self.nodes: list[str] = []
+        self.shares: Counter[str] = Counter()
+        self.floors: Counter[str] = Counter()  # copies below these were written off
+        self.written_off: set[str] = set()
+
+    def account(self, name: str) -> Account | None:
+        return next((a for a in self.accounts if a.declared.spec.name == name), None)
+
+    def claimed(self, file: int) -> bool:
+        return any(account.claimants(file) for account in self.accounts)
+
+    def promised_to(self, file: int) -> str | None:
+        """A task that promise 1 says the file must be kept for."""
+        for account in self.accounts:
+            for task in account.claimants(file) if account.settled else ():
+                if task not in account.reopened:
+                    return f"task {task} of {account.declared.spec.name}"
+        return None
+
+    def apply(self, record: r.Record) -> None:
+        match record:
+            case r.Declared(spec=spec):
+                declared = self._declarations[spec.name]
+                account = Account(declared, [TaskState.OPEN] * len(declared.inputs))
+                for task, inputs in enumerate(declared.inputs):
+                    for file in inputs:
+                        account.readers.setdefault(file, []).append(task)
+                self.accounts.append(account)
+            case r.PhaseChanged():
+                account = self.accounts[record.campaign]
+                account.settled &= record.phase == Phase.ACTIVE
+                account.phase = record.phase
+            case r.Settled():
+                self.accounts[record.campaign].settled = True
+            case r.TasksChanged():
+                account = self.accounts[record.campaign]
+                for task in r.unpack(record.tasks).tolist():
+                    if account.states[task] not in CLAIMING:
+                        account.reopened[task] = record
+                    account.states[task] = record.state
+            case r.Committed():
+                for result in record.results:
+                    self.accounts[result.campaign].states[result.task] = TaskState.COMMITTED
+                    self.accounts[result.campaign].winners[result.task] = result.attempt
+            case r.NodeJoined(name=name):
+                self.nodes += [name] * (name not in self.nodes)
+                self.written_off.discard(name)
+            case r.ShareChanged():
+                self.shares[self.nodes[record.node]] = record.share_bytes
+            case r.WrittenOff():
+                name = self.nodes[record.node]
+                self.floors[name] = record.floor
+                self.written_off.add(name)
+                self.shares[name] *= not record.destroyed

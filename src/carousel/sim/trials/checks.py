@@ -1,0 +1,254 @@
+"""Checkers that stand outside the core. They believe the nodes' disks and the durable log."""
+
+from collections import Counter, defaultdict
+from collections.abc import Callable
+from dataclasses import dataclass, field
+
+from carousel.core import records as r
+from carousel.core.catalog import Catalog
+from carousel.core.interface import Ready
+from carousel.core.records import Phase, TaskState
+from carousel.protocol.base import EPOCH_SHIFT, Message
+from carousel.protocol.storage import Copy, Delete, Staged, StorageHello
+from carousel.protocol.worker import Assign, Report
+from carousel.sim.storage import StorageNode
+from carousel.sim.trials.books import CLAIMING, Account, Books
+from carousel.sim.trials.sites import Declaration, RandomSite
+from carousel.sim.wire import Fate, Node, Observer, Reason
+from carousel.sim.workers import OUTPUT_COPIES, Run
+
+RELEASE_LIMIT_S = 300
+
+
+class Violation(Exception):
+    """The core broke a rule. `rule` is short and the same for every breach of it."""
+
+    def __init__(self, rule: str, detail: str) -> None:
+        super().__init__(f"{rule}: {detail}")
+        self.rule = rule
+
+
+def require(holds: object, rule: str, detail: str) -> None:
+    if not holds:
+        raise Violation(rule, detail)
+
+
+@dataclass(slots=True)
+class _Stay:
+    copy: Copy
+    node: StorageNode
+    idle_since_s: float | None = None  # unclaimed, with a leader in reach all the while
+    rivalled: bool = False  # another copy of the file was on a disk at the same time
+    known_whole: set[int] = field(default_factory=set)  # to the leaders of these epochs
+
+
+class Checker(Observer):
+    def __init__(self, site: RandomSite) -> None:
+        self.books = Books(site)
+        self.storage: dict[str, StorageNode] = {}
+        self.seen: Counter[str] = Counter()  # so that a test can show what its seeds reached
+        self.exact_space = True  # until a fault hides from the leader what a disk holds
+        self.exact_reads = True  # until two leaders, or a disk's past, can each make a copy
+        self.sole_copies_lost: set[int] = set()  # attempts whose last output copy a fault took
+        self._site = site
+        self._stays: dict[int, _Stay] = {}
+        self._doubted: set[int] = set()  # copies that a leader had reason to give up
+        self._condemned: set[int] = set()  # copies that a leader has decided to delete
+        self._floors: Counter[str] = Counter()  # of write-offs, durable or not
+        self._inputs: dict[int, list[int]] = {}  # the copies given to each attempt
+        self._runs: dict[int, Run] = {}
+        self._fates: defaultdict[tuple[str, int], Counter[str]] = defaultdict(Counter)
+        self._refused: set[int] = set()
+
+    def admitted(self, node: StorageNode, copy: Copy, now: float) -> None:
+        """Promise 3, and one recall for a file at a time."""
+        used_bytes = sum(other.used_bytes for other in self.storage.values())
+        cap_bytes = self._site.scenario.cap_bytes
+        require(used_bytes <= cap_bytes, "over the cap", f"{used_bytes} of {cap_bytes} bytes")
+        stay = _Stay(copy, node)
+        for other in self._stays.values():
+            if other.copy.file == copy.file:
+                other.rivalled = stay.rivalled = True
+                spare = not (self._given_up(other) or self._given_up(stay))
+                require(not (spare and self.exact_reads), "recalled twice", f"{copy}, {other.copy}")
+        self._stays[copy.copy] = stay
+        self.seen["reads"] += 1
+
+    def overflowed(self, node: StorageNode, copy: int) -> None:
+        """The leader sets space aside first, so a refusal means that it freed some twice."""
+        require(not self.exact_space, "space credited twice", f"{node.name} refused copy {copy}")
+
+    def deleted(self, copy: Copy, reason: Reason, whole: bool) -> None:
+        """Promise 1."""
+        stay = self._stays[copy.copy]
+        name, books = stay.node.name, self.books
+        if not whole or name in books.written_off or copy.copy < books.floors[name]:
+            return
+        if reason == "lost" and (stay.rivalled or copy.copy in self._doubted):
+            return
+        task = books.promised_to(copy.file)
+        require(task is None, "early delete", f"{copy} on {name} was {reason}, but {task} reads it")
+
+    def removed(self, copy: Copy, now: float, reason: Reason) -> None:
+        del self._stays[copy.copy]
+
+    def collected(self, node: StorageNode, attempt: int) -> None:
+        """A winner's output may leave a node only if it is safe on two others."""
+        if any(attempt in account.winners.values() for account in self.books.accounts):
+            others = [n for n in self.holders(attempt) if n is not node]
+            safe = len(others) >= OUTPUT_COPIES or not self.exact_space
+            require(safe and others, "winner collected", f"attempt {attempt} on {node.name}")
+
+    def started(self, run: Run) -> None:
+        attempt = run.attempt
+        self._runs[attempt.attempt] = run
+        self._fates[run.script.name, attempt.task]["started"] += 1
+        self.seen["runs"] += 1
+        if account := self.books.account(run.script.name):
+            wanted = account.declared.inputs[attempt.task]
+            given = [wanted.file for wanted in attempt.inputs]
+            require(given == wanted, "wrong inputs", f"{attempt} should read {wanted}")
+            pools = account.declared.spec.pools
+            require(not pools or run.worker.pool.name in pools, "wrong pool", f"{attempt}")
+
+    def settled(self, run: Run, fate: Fate, now: float) -> None:
+        """Promise 2, as the workers hear it."""
+        attempt = run.attempt
+        self._fates[run.script.name, attempt.task][fate] += 1
+        account = self.books.account(run.script.name)
+        won = account is not None and account.winners.get(attempt.task) == attempt.attempt
+        if fate == "committed":
+            require(won, "accepted but not durable", f"{attempt}")
+        elif fate == "duplicate":
+            require(not won, "winner refused", f"{attempt}")
+            self._refused.add(attempt.attempt)
+
+    def heard(self, epoch: int, message: Message) -> None:
+        if isinstance(message, Staged | StorageHello):
+            for copy in message.copies if isinstance(message, Staged) else message.staged:
+                if stay := self._stays.get(copy.copy):
+                    stay.known_whole.add(epoch)
+        elif isinstance(message, Report):
+            for ended in message.ended:
+                if ended.outcome == "input":
+                    self._doubted.update(self._inputs[ended.attempt])
+
+    def decided(self, epoch: int, ready: Ready, deposed: bool) -> None:
+        self.exact_reads &= not (deposed and ready.eager)
+        for record in ready.records:
+            if isinstance(record, r.WrittenOff) and record.node < len(self.books.nodes):
+                self._floors[self.books.nodes[record.node]] = record.floor
+        for _, message in ready.eager + ready.sends:
+            if isinstance(message, Assign):
+                self._inputs |= {a.attempt: [i.copy for i in a.inputs] for a in message.attempts}
+            elif isinstance(message, Delete):
+                self._condemned.update(message.copies)
+                for copy in message.copies:
+                    if copy not in self._stays or epoch not in self._stays[copy].known_whole:
+                        self._doubted.add(copy)
+
+    def durable(self, record: r.Record) -> None:
+        self.seen[type(record).__name__] += 1
+        if isinstance(record, r.Committed):
+            tasks = [(result.campaign, result.task) for result in record.results]
+            require(len(set(tasks)) == len(tasks), "two winners", f"in one record: {tasks}")
+            for result in record.results:
+                self._check_commit(
+                    self.books.accounts[result.campaign], result.task, result.attempt
+                )
+        elif isinstance(record, r.PhaseChanged):
+            self.seen[record.phase.name] += 1
+            spec = self.books.accounts[record.campaign].declared.spec
+            allowed = record.phase != Phase.ASIDE or spec.may_step_aside
+            require(allowed, "stood aside without leave", spec.name)
+        elif isinstance(record, r.TasksChanged):
+            self.seen[record.state.name] += 1
+            if record.state == TaskState.HELD:
+                self._check_holds(
+                    self.books.accounts[record.campaign], r.unpack(record.tasks).tolist()
+                )
+        self.books.apply(record)
+        total_bytes = self.books.shares.total()
+        require(
+            total_bytes <= self._site.scenario.cap_bytes, "over the cap", f"{self.books.shares}"
+        )
+
+    def _check_commit(self, account: Account, task: int, attempt: int) -> None:
+        what = f"task {task} of {account.declared.spec.name}, attempt {attempt}"
+        require(task not in account.winners, "two winners", what)
+        live = account.phase == Phase.ACTIVE and account.states[task] in CLAIMING
+        require(live, "commit of a withdrawn task", what)
+        run = self._runs.get(attempt)
+        ran = run and (run.script.name, run.attempt.task) == (account.declared.spec.name, task)
+        require(run and ran and not run.failing, "commit without a result", what)
+        require(attempt not in self._refused, "winner refused", what)
+        stored = self.holders(attempt) or attempt in self.sole_copies_lost
+        require(stored, "commit without an output", what)
+        self.seen["commits"] += 1
+        self.seen["commits across a failover"] += (
+            attempt >> EPOCH_SHIFT < max(self._runs) >> EPOCH_SHIFT
+        )
+
+    def _check_holds(self, account: Account, tasks: list[int]) -> None:
+        spec = account.declared.spec
+        for task in tasks:
+            fates = self._fates[spec.name, task]
+            earned = fates["failed"] > spec.retries or fates["started"] - fates["failed"] > 1
+            require(earned, "held without cause", f"task {task} of {spec.name}: {dict(fates)}")
+
+    def holders(self, attempt: int) -> list[StorageNode]:
+        return [node for node in self.storage.values() if node.outputs.has(attempt)]
+
+    def _given_up(self, stay: _Stay) -> bool:
+        copy, name = stay.copy.copy, stay.node.name
+        gone = name in self.books.written_off or copy < self._floors[name]
+        return gone or copy in self._condemned or copy in self._doubted
+
+    def check_releases(self, now: float, served: Callable[[Node], bool]) -> None:
+        """Promise 4. Call it often: the clock of each copy starts at the first look."""
+        for stay in self._stays.values():
+            whole = stay.copy.copy in stay.node.staged
+            if not whole or self.books.claimed(stay.copy.file) or not served(stay.node):
+                stay.idle_since_s = None
+            elif stay.idle_since_s is None:
+                stay.idle_since_s = now
+            else:
+                prompt = now - stay.idle_since_s < RELEASE_LIMIT_S
+                require(prompt, "slow release", f"{stay.copy} on {stay.node.name}")
+
+    def check_refusal(self, declared: Declaration, reason: str) -> None:
+        """A refusal is false if the tasks fit when simply run in the user's order."""
+        sizes, shares = self._site.sizes, self._site.shares
+        last = {file: task for task, inputs in enumerate(declared.inputs) for file in inputs}
+        held: set[int] = set()
+        peak_bytes = 0
+        for task, inputs in enumerate(declared.inputs):
+            held.update(inputs)
+            peak_bytes = max(peak_bytes, sum(sizes[file] for file in held))
+            held -= {file for file in inputs if last[file] == task}
+        # Each share may be left with a gap too small for the next file.
+        gaps_bytes = len(shares) * max(sizes)
+        fits = peak_bytes + gaps_bytes < self._site.scenario.cap_bytes
+        require(not fits, "false refusal", f"{peak_bytes} bytes would do, yet: {reason}")
+        self.seen["refusals"] += 1
+
+    def check_catalog(self, catalog: Catalog, whose: str) -> None:
+        """It agrees with the books, and no claim has outlived its task."""
+        require(len(catalog.campaigns) == len(self.books.accounts), "catalog differs", whose)
+        for campaign, account in zip(catalog.campaigns, self.books.accounts, strict=True):
+            winners = {task: int(campaign.attempt[task]) for task in account.winners}
+            same = campaign.state.tolist() == account.states and winners == account.winners
+            require(same, "catalog differs", f"{campaign.name} in {whose}")
+        for file, claims in enumerate(catalog.files.claims.tolist()):
+            due = sum(len(account.claimants(file)) for account in self.books.accounts)
+            require(claims == due, "claims differ", f"file {file} has {claims} in {whose}")
+
+    def unsafe_outputs(self) -> list[int]:
+        """Winners with fewer than two copies, but for those that faults left with none."""
+        winners = (attempt for a in self.books.accounts for attempt in a.winners.values())
+        counts = {attempt: len(self.holders(attempt)) for attempt in winners}
+        return [
+            attempt
+            for attempt, count in counts.items()
+            if count < OUTPUT_COPIES and attempt not in self.sole_copies_lost
+        ]

@@ -1,0 +1,179 @@
+"""The coordinators, reduced to what the core can tell of them: one durable log, and its leaders."""
+
+import math
+from collections import deque
+from collections.abc import Callable
+from functools import partial
+from random import Random
+
+import msgspec
+import pyarrow as pa
+
+from carousel.core import records as r
+from carousel.core import snapshot
+from carousel.core.bulk import Bulk
+from carousel.core.catalog import Catalog
+from carousel.core.engine import Engine
+from carousel.core.interface import Job, Peer, Ready, Settings
+from carousel.core.scheduler import Scheduler
+from carousel.errors import CarouselError
+from carousel.protocol.base import Message
+from carousel.protocol.commands import Outcome
+from carousel.sim.trials.checks import Checker
+from carousel.sim.trials.clock import Clock
+from carousel.sim.trials.network import Network
+
+Answer = Outcome | CarouselError
+
+_DECODER: msgspec.msgpack.Decoder[r.Record] = msgspec.msgpack.Decoder(r.AnyRecord)
+
+
+class Log:
+    """Records are kept as bytes, so that a leader can leave its successor nothing else."""
+
+    def __init__(self, checker: Checker) -> None:
+        self.blobs: dict[str, Bulk] = {}
+        self._checker = checker
+        self._entries: list[bytes] = []
+        self._checkpoint: tuple[int, bytes, dict[snapshot.PageKey, pa.Table]] | None = None
+
+    def append(self, entries: list[bytes]) -> None:
+        self._entries += entries
+        for entry in entries:
+            self._checker.durable(_DECODER.decode(entry))
+
+    def checkpoint(self) -> None:
+        self._checkpoint = (len(self._entries), *snapshot.take(self.rebuild(True), whole=True))
+
+    def rebuild(self, from_checkpoint: bool) -> Catalog:
+        catalog, position = Catalog(), 0
+        if from_checkpoint and self._checkpoint:
+            position, facts, pages = self._checkpoint
+            catalog = snapshot.restore(facts, pages.items(), self.blobs.__getitem__)
+        for entry in self._entries[position:]:
+            record = _DECODER.decode(entry)
+            for blob in r.blobs_of(record):
+                catalog.attach(blob, self.blobs[blob])
+            catalog.apply(record)
+        return catalog
+
+
+class Term:
+    """One leader, from its election until its process ends. It may be deposed and not know it."""
+
+    def __init__(self, council: "Council", epoch: int) -> None:
+        self.alive, self.deposed, self.epoch = True, False, epoch
+        self.wake_s = council.clock.now
+        self._council, self._clock = council, council.clock
+        catalog = council.log.rebuild(council.rng.random() < 0.7)
+        self.engine = Engine(catalog, council.settings, epoch, self._clock.now, Scheduler)
+        self._pending: deque[tuple[list[bytes], Ready]] = deque()
+        self._closed: set[Peer] = set()
+
+    def hear(self, peer: Peer, message: Message | None) -> None:
+        if not self.alive or peer in self._closed:
+            return
+        if message is None:
+            self._closed.add(peer)
+            self.engine.gone(self._clock.now, peer)
+        else:
+            self._council.checker.heard(self.epoch, message)
+            self.engine.receive(self._clock.now, peer, [message])
+        self.stir()
+
+    def stir(self) -> None:
+        self.wake_s = min(self.wake_s, self._clock.now + self._council.batch_s)
+
+    def step(self) -> None:
+        council = self._council
+        ready = self.engine.step(self._clock.now)
+        council.checker.decided(self.epoch, ready, self.deposed)
+        self.wake_s = ready.wake_at
+        for peer, message in ready.eager:
+            council.network.carry_down(peer, message)
+        for peer in ready.drops:
+            council.network.sever(peer)
+        for job in ready.jobs:
+            self._clock.after(council.delay_s(), partial(self._finish, job))
+        entries = [msgspec.msgpack.encode(record) for record in ready.records]
+        if entries or self._pending:
+            self._pending.append((entries, ready))
+            self._clock.after(council.delay_s(), self._append)
+        else:
+            self._release(ready)
+
+    def depose(self) -> None:
+        """Appends that were on their way may have landed, though the leader never hears so."""
+        if not self.deposed:
+            self.deposed = True
+            landed = self._council.rng.randint(0, len(self._pending))
+            for entries, _ in list(self._pending)[:landed]:
+                self._council.log.append(entries)
+
+    def end(self, noticed_within_s: float | None = None) -> None:
+        self.depose()
+        self.alive, self.wake_s = False, math.inf
+        self._council.network.sever_all(self, noticed_within_s)
+
+    def _finish(self, job: Job) -> None:
+        if self.alive:
+            self.engine.job_done(self._clock.now, job, job.work())
+            self.stir()
+
+    def _append(self) -> None:
+        if not self.deposed:
+            entries, ready = self._pending.popleft()
+            self._council.log.append(entries)
+            self._release(ready)
+
+    def _release(self, ready: Ready) -> None:
+        for peer, message in ready.sends:
+            self._council.network.carry_down(peer, message)
+        if not self.deposed:
+            for request, answer in ready.replies:
+                self._council.answered(request, answer)
+
+
+class Council:
+    def __init__(
+        self,
+        clock: Clock,
+        rng: Random,
+        settings: Settings,
+        checker: Checker,
+        network: Network,
+        answered: Callable[[int, Answer], None],
+    ) -> None:
+        self.clock, self.rng, self.settings, self.checker = clock, rng, settings, checker
+        self.network, self.answered = network, answered
+        self.log = Log(checker)
+        self.batch_s = rng.choice([0.05, 0.5, 2])  # how long news gathers before a step
+        self.terms = [Term(self, 1)]
+
+    @property
+    def leader(self) -> Term | None:
+        return None if self.terms[-1].deposed else self.terms[-1]
+
+    @property
+    def next_s(self) -> float:
+        return min(term.wake_s for term in self.terms)
+
+    def delay_s(self) -> float:
+        """Of an append or a job."""
+        return self.rng.expovariate(1 / self.network.weather.mean_delay_s)
+
+    def step_due(self) -> None:
+        for term in self.terms:
+            if term.wake_s <= self.clock.now:
+                term.step()
+
+    def fail_over(self, gap_s: float, lingers_s: float, noticed_within_s: float | None) -> None:
+        """Depose the leader, which acts on for `lingers_s`, and elect another after `gap_s`."""
+        if term := self.leader:
+            term.depose()
+            self.clock.after(lingers_s, partial(term.end, noticed_within_s))
+            self.clock.after(gap_s, self._elect)
+
+    def _elect(self) -> None:
+        epoch = self.terms[-1].epoch + 1
+        self.terms = [term for term in self.terms if term.alive] + [Term(self, epoch)]

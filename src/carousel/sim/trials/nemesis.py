@@ -1,0 +1,221 @@
+"""The faults. A seed turns on a few kinds, since all at once would keep each other from biting."""
+
+from collections.abc import Callable, Collection
+from functools import partial
+from random import Random
+from typing import Literal, get_args
+
+from carousel.protocol.commands import ChangeNode
+from carousel.protocol.storage import Copy, OutputKey, OutputsLost
+from carousel.protocol.tape import ReadFailure
+from carousel.sim.nodes import Nodes
+from carousel.sim.storage import StorageNode
+from carousel.sim.trials.leaders import Council
+from carousel.sim.trials.network import Weather
+from carousel.sim.trials.owners import Owners
+from carousel.sim.wire import Node
+
+Fault = Literal[
+    "late", "repeats", "lost", "failover", "no_majority", "deposed",
+    "node_restart", "node_cut", "node_wipe", "node_rollback", "node_destroyed", "node_drain",
+    "rot", "outputs_full", "worker_kill", "worker_pause", "worker_faulty",
+    "library_restart", "drive_dies", "bad_read", "unreadable", "repack", "commands", "cancel",
+]  # fmt: skip
+FAULTS: tuple[Fault, ...] = get_args(Fault)
+
+ALL_OUTPUTS = 2**31
+QUICK_S = 0.5  # within which the peers of a killed process find its sockets closed
+
+
+class Nemesis:
+    def __init__(self, rng: Random, nodes: Nodes, council: Council, owners: Owners) -> None:
+        self._rng, self._nodes, self._council, self._owners = rng, nodes, council, owners
+        self._clock, self._network, self._checker = council.clock, council.network, council.checker
+        self._backups: dict[str, tuple[list[Copy], list[OutputKey]]] = {}
+        self._repairs: dict[object, Callable[[], None]] = {}  # by the thing that is broken
+
+    def plan(self, faults: Collection[Fault], span_s: float) -> None:
+        rng, weather = self._rng, Weather()
+        if "late" in faults:
+            weather.mean_delay_s, weather.stall_odds = rng.choice([0.2, 1]), rng.choice([0, 0.02])
+        if "repeats" in faults:
+            weather.repeat_odds = rng.choice([0.05, 0.3])
+        self._network.weather = weather
+        for fault, strike in self._strikes().items():
+            most = {"cancel": 1, "commands": 25, "lost": 20}.get(fault, 6)
+            for _ in range(rng.randint(1, most) if fault in faults else 0):
+                self._clock.at(rng.uniform(0, span_s), partial(self._strike, fault, strike))
+        for _ in range(3):
+            self._clock.at(rng.uniform(0, span_s), self._back_up)
+
+    def heal(self) -> None:
+        self._network.heal()
+        for thing in list(self._repairs):
+            self._repair(thing)
+
+    def _strikes(self) -> dict[Fault, Callable[[], None]]:
+        rng, council, owners = self._rng, self._council, self._owners
+        return {
+            "lost": lambda: self._network.cut(rng.choice(list(self._nodes)), 0),
+            "failover": lambda: council.fail_over(rng.uniform(1, 4), 0, QUICK_S),
+            "no_majority": lambda: council.fail_over(rng.uniform(20, 400), 0, None),
+            "deposed": lambda: council.fail_over(rng.uniform(1, 4), self._length_s(), None),
+            "node_restart": partial(self._kill_node, lambda _: None),
+            "node_cut": self._cut_node,
+            "node_wipe": partial(self._kill_node, self._wipe),
+            "node_rollback": partial(self._kill_node, self._roll_back),
+            "node_destroyed": partial(self._kill_node, self._destroy),
+            "node_drain": self._drain,
+            "rot": self._rot,
+            "outputs_full": self._fill_outputs,
+            "worker_kill": lambda: self._kill(rng.choice(self._nodes.workers)),
+            "worker_pause": lambda: self._network.cut(
+                rng.choice(self._nodes.workers), self._length_s()
+            ),
+            "worker_faulty": self._spoil_worker,
+            "library_restart": lambda: self._kill(self._nodes.tape),
+            "drive_dies": self._kill_drive,
+            "bad_read": self._spoil_read,
+            "unreadable": self._spoil_cartridge,
+            "repack": partial(owners.repack, council),
+            "commands": partial(owners.steer, council),
+            "cancel": partial(owners.cancel_one, council),
+        }
+
+    def _strike(self, fault: Fault, strike: Callable[[], None]) -> None:
+        self._checker.seen[fault] += 1
+        if fault.startswith("node_") or fault in ("deposed", "rot"):
+            self._checker.exact_space = False
+        strike()
+
+    def _length_s(self) -> float:
+        """Shorter than any grace, near the workers', or past the storage nodes'."""
+        return self._rng.uniform(0, self._rng.choice([5, 30, 200]))
+
+    def _repair_later(self, thing: object, repair: Callable[[], None]) -> None:
+        if thing not in self._repairs:
+            self._repairs[thing] = repair
+            self._clock.after(self._length_s(), partial(self._repair, thing))
+
+    def _repair(self, thing: object) -> None:
+        if repair := self._repairs.pop(thing, None):
+            repair()
+
+    def _kill(self, node: Node) -> None:
+        if node.alive:
+            if self._rng.random() < 0.5:  # the machine went too, so its sockets just fall silent
+                self._network.cut(node, 0)
+            node.kill(self._clock.now)
+            self._repair_later(node, partial(self._revive, node))
+
+    def _revive(self, node: Node) -> None:
+        if not node.alive:
+            node.restart(self._clock.now)
+            self._network.dial(node)
+
+    def _storage_node(self) -> StorageNode:
+        return self._rng.choice(list(self._nodes.storage.values()))
+
+    def _kill_node(self, damage: Callable[[StorageNode], None]) -> None:
+        node = self._storage_node()
+        self._kill(node)
+        damage(node)
+
+    def _cut_node(self) -> None:
+        node, length_s = self._storage_node(), self._length_s()
+        self._network.cut(node, length_s)
+        if self._rng.random() < 0.7:  # else only the leader is out of its reach
+            node.reachable = False
+            self._repair_later((node, "cut"), lambda: setattr(node, "reachable", node.alive))
+
+    def _outputs(self, node: StorageNode) -> list[OutputKey]:
+        held = node.outputs.listing(0, 0, ALL_OUTPUTS)
+        return list(map(OutputKey, held.campaigns, held.tasks, held.attempts))
+
+    def _lose_outputs(self, node: StorageNode, keys: list[OutputKey]) -> None:
+        for key in keys:
+            node.outputs.discard(key.attempt)
+            if not self._checker.holders(key.attempt):
+                self._checker.sole_copies_lost.add(key.attempt)
+
+    def _wipe(self, node: StorageNode) -> None:
+        node.lose([*node.staged, *node.arriving], self._clock.now)
+        self._lose_outputs(node, self._outputs(node))
+
+    def _destroy(self, node: StorageNode) -> None:
+        self._wipe(node)
+        self._owners.shrunk = True
+        order = partial(self._declare_destroyed, node, node.incarnation)
+        self._clock.after(self._rng.uniform(0, 20), order)
+
+    def _declare_destroyed(self, node: StorageNode, incarnation: int) -> None:
+        """Asked once and not again, since the word is true only while the node stays empty."""
+        term = self._council.leader
+        if term and node.incarnation == incarnation:
+            term.engine.command(self._clock.now, 0, ChangeNode(node=node.name, verb="destroyed"))
+            term.stir()
+
+    def _back_up(self) -> None:
+        self._council.log.checkpoint()
+        for node in self._nodes.storage.values():
+            self._backups[node.name] = list(node.staged.values()), self._outputs(node)
+
+    def _roll_back(self, node: StorageNode) -> None:
+        """The disk returns to how it was at a backup, if the node's share still covers that."""
+        copies, keys = self._backups.get(node.name, ([], []))
+        if self._owners.shrunk:
+            copies = []
+        self._lose_outputs(node, [key for key in self._outputs(node) if key not in keys])
+        for key in keys:
+            node.outputs.add(key.campaign, key.task, key.attempt)
+        node.lose([*node.staged, *node.arriving], self._clock.now)
+        self._checker.exact_reads = False
+        for copy in copies:
+            node.staged[copy.copy] = copy
+            node.used_bytes += copy.size
+            self._checker.admitted(node, copy, self._clock.now)
+
+    def _drain(self) -> None:
+        self._owners.shrunk = True
+        name, drain = self._storage_node().name, self._rng.random() < 0.7
+        self._owners.command(
+            self._council, ChangeNode(node=name, verb="drain" if drain else "undrain")
+        )
+
+    def _rot(self) -> None:
+        """A node finds that one staged copy and one output no longer match their checksums."""
+        node = self._storage_node()
+        if node.alive and node.staged:
+            node.lose([self._rng.choice(list(node.staged))], self._clock.now)
+        if node.alive and (keys := self._outputs(node)):
+            rotten = [self._rng.choice(keys)]
+            self._lose_outputs(node, rotten)
+            node.send(OutputsLost(rotten))
+
+    def _fill_outputs(self) -> None:
+        node = self._storage_node()
+        node.set_full(True)
+        self._repair_later((node, "full"), partial(node.set_full, False))
+
+    def _spoil_worker(self) -> None:
+        worker = self._rng.choice(self._nodes.workers)
+        worker.faulty = True
+        self._repair_later((worker, "faulty"), lambda: setattr(worker, "faulty", False))
+
+    def _kill_drive(self) -> None:
+        now, drive = self._clock.now, self._rng.randrange(self._nodes.scenario.library.drives)
+        self._nodes.tape.drives.outage(drive, now, now + self._length_s(), abrupt=True)
+
+    def _spoil_read(self) -> None:
+        tape = self._nodes.tape
+        if tape.reading:
+            drive, read = self._rng.choice(list(tape.reading.items()))
+            failure = ReadFailure(read.copy, "media", "the checksum is wrong")
+            tape.drives.fail(self._clock.now, tape.drives.visit_in(drive), failure)
+
+    def _spoil_cartridge(self) -> None:
+        tape = self._nodes.tape
+        if visits := tape.drives.visits():
+            cartridge = self._rng.choice(visits).cartridge
+            tape.drives.unreadable.add(cartridge)
+            self._repair_later(cartridge, lambda: tape.drives.unreadable.discard(cartridge))

@@ -1,0 +1,186 @@
+"""One trial: faults for a while, and then a healed phase in which every campaign must finish."""
+
+import math
+from collections import Counter
+from collections.abc import Collection
+from functools import partial
+from random import Random
+
+import msgspec
+
+from carousel.core.bulk import FileBatch
+from carousel.protocol.status import Status
+from carousel.sim.nodes import Nodes
+from carousel.sim.trials import sites
+from carousel.sim.trials.checks import Checker, Violation, require
+from carousel.sim.trials.clock import Clock
+from carousel.sim.trials.leaders import Council, Term
+from carousel.sim.trials.nemesis import FAULTS, Fault, Nemesis
+from carousel.sim.trials.network import Network
+from carousel.sim.trials.owners import Owners
+from carousel.sim.trials.sites import TRAITS, Trait
+from carousel.sim.workers import Script
+
+AUDIT_EVERY_S = 50
+AUDITS_PER_STATUS = 10
+PATIENCE_S = 50_000  # after healing, with no commit; the slowest straggler takes half of it
+MAX_TURNS = 300_000
+
+
+class Trial:
+    """Traits and faults that are not given are drawn from the seed."""
+
+    def __init__(
+        self,
+        seed: int,
+        traits: Collection[Trait] | None = None,
+        faults: Collection[Fault] | None = None,
+    ) -> None:
+        rng = Random(seed)
+        drawn_traits = [t for t in TRAITS if rng.random() < (0.1 if t == "crowd" else 0.5)]
+        drawn_faults = rng.sample(FAULTS, rng.choice([1, 2, 4, 8, 16]))
+        self.seed = seed
+        self.traits = drawn_traits if traits is None else traits
+        self.faults = drawn_faults if faults is None else faults
+        self.site = site = sites.draw(rng, self.traits)
+        self.clock, self.checker = Clock(), Checker(site)
+        shares = site.shares + [0] * (3 - len(site.shares))  # so that outputs outlive one node
+        self.nodes = nodes = Nodes(site.scenario, FileBatch(site.inventory), self.checker, shares)
+        self.checker.storage = nodes.storage
+        for number, declared in enumerate(site.campaigns):
+            name = declared.spec.name
+            nodes.farm.scripts[name] = Script(number, name, declared.work, site.scenario.events)
+        self.network: Network = Network(self.clock, nodes.wire, rng, lambda: self.council.leader)
+        self.owners = Owners(rng, site, nodes, self.checker)
+        self.council = Council(
+            self.clock, rng, nodes.settings(seed), self.checker, self.network, self.owners.answered
+        )
+        self._nemesis = Nemesis(rng, nodes, self.council, self.owners)
+        self._audits = self._commits = 0
+        self._progress_s = site.span_s
+        self._over = False
+
+    def run(self) -> Counter[str]:
+        """Return what the trial reached. Whatever it raises names the seed."""
+        try:
+            self._plan()
+            self._play()
+            self._check_the_end()
+        except BaseException as error:
+            error.add_note(
+                f"seed {self.seed} at {self.clock.now:.1f} s (healed at {self.site.span_s:.0f} s), "
+                f"traits {','.join(self.traits) or 'none'}, "
+                f"faults {','.join(self.faults) or 'none'}"
+            )
+            raise
+        return self.checker.seen
+
+    def _plan(self) -> None:
+        clock, site = self.clock, self.site
+        self._nemesis.plan(self.faults, site.span_s)
+        for declared in site.campaigns:
+            clock.at(declared.start_s, partial(self.owners.submit, self.council, declared))
+        for event in site.scenario.events:
+            if event.kind == "pool_down" and event.pool:
+                clock.at(event.from_s, partial(self._set_pool, event.pool, False))
+                clock.at(event.to_s, partial(self._set_pool, event.pool, True))
+        clock.at(site.span_s, self._nemesis.heal)
+        clock.after(AUDIT_EVERY_S, self._audit)
+        self._dial()
+
+    def _dial(self) -> None:
+        for node in self.nodes:
+            self.network.dial(node)
+
+    def _set_pool(self, pool: str, up: bool) -> None:
+        self.nodes.set_pool(pool, up, self.clock.now)
+        self._dial()
+
+    def _play(self) -> None:
+        clock, nodes, council = self.clock, self.nodes, self.council
+        for _ in range(MAX_TURNS):
+            nodes.advance(clock.now)
+            clock.run_due()
+            self.owners.call_leader(council)
+            council.step_due()
+            nodes.advance(clock.now)
+            self.network.carry_up()
+            if self._over:
+                return
+            retry_s = clock.now + 1 if nodes.farm.unstored else math.inf
+            clock.now = max(clock.now, min(clock.next_s, nodes.next_s, council.next_s, retry_s))
+        raise Violation("livelock", self._diagnosis())
+
+    def _audit(self) -> None:
+        now, checker, leader = self.clock.now, self.checker, self.council.leader
+        checker.check_releases(now, self.network.serves)
+        self._audits += 1
+        if leader and self._audits % AUDITS_PER_STATUS == 0:
+            self._check_status(leader)
+        if checker.seen["commits"] > self._commits:
+            self._commits, self._progress_s = checker.seen["commits"], max(now, self._progress_s)
+        if now > self.site.span_s:
+            self.owners.tidy(self.council)
+            self._over = not self._unfinished()
+            if now > self._progress_s + PATIENCE_S:
+                raise Violation(self._unfinished(), self._diagnosis())
+        self.clock.after(AUDIT_EVERY_S, self._audit)
+
+    def _unfinished(self) -> str:
+        """What is still to come, as the name of the rule that is broken if it never does."""
+        leader, checker = self.council.leader, self.checker
+        if leader is None or self.owners.waiting:
+            return "no answer"
+        if not all(account.over for account in checker.books.accounts):
+            return "gridlock"
+        if not self.nodes.empty:
+            return "buffer or drives not given back"
+        if any(w.running or w.finished or w.waiting for w in self.nodes.workers):
+            return "attempts left behind"
+        if checker.unsafe_outputs():
+            return "outputs not repaired"
+        buffer = self._check_status(leader).buffer
+        if buffer.staged_bytes or buffer.arriving_bytes:
+            return "space leaked"
+        for number, account in enumerate(checker.books.accounts):
+            gone = sum(not checker.holders(attempt) for attempt in account.winners.values())
+            if leader.engine.custody.lost(number) < gone:
+                return "lost outputs not reported"
+        return ""
+
+    def _check_status(self, leader: Term) -> Status:
+        """The views must work in any state, encode, and balance."""
+        scheduler = leader.engine.scheduler
+        status = scheduler.status()
+        msgspec.json.encode([status, scheduler.sample(), scheduler.cartridge_map()])
+        for c in status.campaigns:
+            parts = (c.committed, c.open, c.held, c.unreadable, c.deferred, c.abandoned)
+            require(sum(parts) + c.superseded == c.tasks, "status does not balance", f"{c}")
+        for campaign in leader.engine.context.catalog.campaigns[:1]:
+            task = self._audits % campaign.tasks.count
+            scheduler.task_story(campaign.id, task)
+            scheduler.file_story(campaign.inputs(task)[0])
+        return status
+
+    def _check_the_end(self) -> None:
+        checker, log = self.checker, self.council.log
+        decided = len(checker.books.accounts) + len(self.owners.refused)
+        require(decided == len(self.site.campaigns), "campaign lost", f"{decided} were decided")
+        checker.check_catalog(self.council.terms[-1].engine.context.catalog, "the leader")
+        checker.check_catalog(log.rebuild(from_checkpoint=False), "the log")
+        checker.check_catalog(log.rebuild(from_checkpoint=True), "the checkpoint")
+
+    def _diagnosis(self) -> str:
+        status = self.council.terms[-1].engine.scheduler.status()
+        stuck = [c for c in status.campaigns if c.state not in ("done", "cancelled")]
+        disks = {n.name: (n.used_bytes, n.share_bytes) for n in self.nodes.storage.values()}
+        return "; ".join(
+            [
+                *(
+                    f"{c.name} is {c.state} at {c.committed}/{c.tasks}: {c.why.message}"
+                    for c in stuck[:4]
+                ),
+                f"disks used and allowed: {disks}",
+                f"{status.buffer}",
+            ]
+        )
