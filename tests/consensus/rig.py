@@ -12,6 +12,7 @@ import pytest
 from carousel.config import Site
 from carousel.consensus import witness
 from carousel.consensus.binary import find_etcd
+from carousel.consensus.calls import first
 from carousel.consensus.interface import BACKUP_PATH, Checkpoint, Entry, Lost, Restored, Term
 from carousel.consensus.open import bootstrap, open_log
 from carousel.net import http
@@ -37,9 +38,7 @@ class Keeper:
         )
         app.add_routes(self.log.routes())
         async with http.serve(app, self.site, self.site.coordinator(self.name)):
-            async with asyncio.TaskGroup() as group:
-                group.create_task(self.log.run())
-                group.create_task(self._follow())
+            await first(self.log.run(), self._follow())
 
     async def append(self, data: bytes, blobs: tuple[str, ...] = ()) -> None:
         assert self.term
@@ -56,6 +55,9 @@ class Keeper:
         sequence = len(self.catalog)
         name = await self.publish(b"\n".join(self.catalog))
         await self.term.checkpoint(Checkpoint(sequence, name.encode(), [name, *keep]))
+
+    async def lead(self, term: Term) -> None:
+        await term.lost()
 
     async def _follow(self) -> None:
         while True:
@@ -75,8 +77,10 @@ class Keeper:
             self.catalog.append(b"restored")
         else:
             self.term = item
-            await item.lost()
-            self.term = None
+            try:
+                await self.lead(item)
+            finally:
+                self.term = None
             return
         assert item.sequence == len(self.catalog)
         self.taken.append(item)
@@ -165,7 +169,7 @@ class Rig:
                 return leader
 
     async def settled(self) -> None:
-        """Every running coordinator answers, and has the same log with all that was acknowledged."""
+        """Every running coordinator answers, with one log that has all that was acknowledged."""
         leader = await self.write(1)
         await self.until(
             lambda: (

@@ -1,22 +1,29 @@
 """A backup: one tar file of a manifest, the log's frames, and every blob that the log names."""
 
 import asyncio
+import hashlib
 import io
 import os
 import tarfile
 import time
-from collections.abc import Awaitable, Callable, Iterator, Mapping
-from contextlib import ExitStack
-from typing import BinaryIO
+from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable, Iterator, Mapping
+from contextlib import ExitStack, aclosing
+from pathlib import Path
+from typing import IO, Any, BinaryIO, cast
 
 import msgspec
 from aiohttp import web
 
+from carousel import files
+from carousel.config import Site
 from carousel.consensus.blobs import BlobStore
+from carousel.consensus.folder import Folder
 from carousel.consensus.frames import FORMAT
-from carousel.consensus.history import History
+from carousel.consensus.history import History, piece_together
 from carousel.consensus.interface import BACKUP_PATH
-from carousel.storage.streams import in_thread
+from carousel.errors import BadInput, Conflict, Corrupt, NotFound, Unavailable, VersionMismatch
+from carousel.net import http
+from carousel.storage.streams import consume, in_thread
 
 MANIFEST = "manifest.json"
 LOG = "log"
@@ -24,8 +31,11 @@ BLOBS = "blobs/"
 CHUNK_BYTES = 1 << 20
 
 
-class Manifest(msgspec.Struct):
+class _Versioned(msgspec.Struct):
     format: int
+
+
+class Manifest(_Versioned):
     cluster: str
     taken_at: float  # seconds since 1970
     sequence: int
@@ -34,25 +44,110 @@ class Manifest(msgspec.Struct):
 
 def route(cluster: str, read: Callable[[], Awaitable[History]], blobs: BlobStore) -> web.RouteDef:
     async def send(request: web.Request) -> web.StreamResponse:
-        history = await read()
-        names = await asyncio.to_thread(history.blobs)
-        paths = [blobs.path(name) for name in names]
-        for name in names:
-            await blobs.obtain(name)
-        head = history.head
-        manifest = Manifest(FORMAT, cluster, time.time(), head.sequence, head.epoch)
-        with ExitStack() as stack:
-            # Opened at once, since a checkpoint may drop them while a slow reader is served.
-            opened = {path.name: stack.enter_context(path.open("rb")) for path in paths}
-            pieces = _tar(manifest, history, opened)
-            response = web.StreamResponse(headers={"Content-Type": "application/x-tar"})
-            await response.prepare(request)
-            while (piece := await in_thread(lambda: next(pieces, None))) is not None:
+        response = web.StreamResponse(headers={"Content-Type": "application/x-tar"})
+        async with aclosing(_stream(cluster, await read(), blobs)) as pieces:
+            async for piece in pieces:
+                await response.prepare(request)
                 await response.write(piece)
         await response.write_eof()
         return response
 
     return web.get(BACKUP_PATH, send)
+
+
+async def download(site: Site, target: Path) -> Manifest:
+    """From the first coordinator that can serve it, whether it leads or not."""
+    failures = []
+    async with http.session(site, "operator") as session:
+        for node in site.cluster.coordinator:
+            try:
+                async with session.get(site.url(node) + BACKUP_PATH) as response:
+                    await http.check(response)
+                    return await _save(site, response.content.iter_any(), target)
+            except http.UNREACHABLE as error:
+                failures.append(f"{node.name}: {http.explain(site.url(node), error)}")
+            except (Unavailable, Corrupt) as error:
+                failures.append(f"{node.name}: {error}")
+    raise Unavailable(f"no coordinator gave a backup ({'; '.join(failures)})")
+
+
+async def copy_from_disk(site: Site, name: str, data: Path, target: Path) -> Manifest:
+    """From a stopped coordinator's folder. It may lack what the others acknowledged."""
+    if not data.is_dir():
+        raise NotFound(f"{data} does not exist")
+    folder = Folder(site, name, data)
+    with files.locked(folder.path):
+        history = (await in_thread(folder.salvage)).history
+        if history is None:
+            raise NotFound(f"{folder.path} holds no log")
+        return await _save(site, _stream(site.cluster.id, history, BlobStore(folder.blobs)), target)
+
+
+def read(
+    site: Site, path: Path, keep: Callable[[str, IO[bytes]], None] | None = None
+) -> tuple[Manifest, History]:
+    """Check every byte of a backup. `keep` is given each blob, once it is found good. It blocks."""
+    try:
+        with tarfile.open(path, "r:") as tar:
+            manifest = _manifest(site, path, _member(tar, path, MANIFEST).read())
+            history = piece_together([_member(tar, path, LOG).read()]).history
+            if history is None or history.head.sequence != manifest.sequence:
+                raise Corrupt(f"the log in {path} is damaged")
+            for name in history.blobs():
+                blob = _member(tar, path, BLOBS + name)
+                if hashlib.file_digest(cast(Any, blob), "sha256").hexdigest() != name:
+                    raise Corrupt(f"{BLOBS}{name} in {path} does not match its checksum")
+                if keep:
+                    keep(name, _member(tar, path, BLOBS + name))
+            return manifest, history
+    except tarfile.TarError as error:
+        raise BadInput(f"{path} is not a whole backup: {error}") from None
+
+
+def _member(tar: tarfile.TarFile, path: Path, name: str) -> IO[bytes]:
+    try:
+        file = tar.extractfile(name)
+    except KeyError:
+        file = None
+    if file is None:
+        raise BadInput(f"{path} is not a whole backup: it has no {name}")
+    return file
+
+
+def _manifest(site: Site, path: Path, text: bytes) -> Manifest:
+    try:
+        if (found := msgspec.json.decode(text, type=_Versioned).format) != FORMAT:
+            raise VersionMismatch(f"{path} has format {found}; this release reads {FORMAT}")
+        manifest = msgspec.json.decode(text, type=Manifest)
+    except msgspec.DecodeError as error:
+        raise BadInput(f"{MANIFEST} in {path}: {error}") from None
+    if manifest.cluster != site.cluster.id:
+        raise Conflict(f"{path} is of the cluster {manifest.cluster}, not of {site.cluster.id}")
+    return manifest
+
+
+async def _save(site: Site, pieces: AsyncIterator[bytes], target: Path) -> Manifest:
+    """Campaigns' commands and environments are in it, so only its owner may read it."""
+    with files.replacing(target, files.OWNER_ONLY) as file:
+        await consume(pieces, file.write)
+        file.flush()
+        return (await in_thread(lambda: read(site, Path(file.name))))[0]
+
+
+async def _stream(cluster: str, history: History, blobs: BlobStore) -> AsyncGenerator[bytes, None]:
+    head = history.head
+    manifest = Manifest(FORMAT, cluster, time.time(), head.sequence, head.epoch)
+    names = await asyncio.to_thread(history.blobs)
+    paths = [blobs.path(name) for name in names]
+    with ExitStack() as stack:
+        # All are opened first, since a checkpoint may drop them while a slow reader is served.
+        opened = {}
+        for path in paths:
+            await blobs.obtain(path.name)
+            opened[path.name] = stack.enter_context(path.open("rb"))
+        pieces = _tar(manifest, history, opened)
+        while (piece := await in_thread(lambda: next(pieces, None))) is not None:
+            yield piece
 
 
 def _tar(manifest: Manifest, history: History, blobs: Mapping[str, BinaryIO]) -> Iterator[bytes]:

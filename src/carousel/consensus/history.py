@@ -49,24 +49,32 @@ def salvage(paths: Iterable[Path]) -> Salvage:
     finds all that a member ever acknowledged, whether or not it learned of the commit.
     """
     with ExitStack() as stack:
-        pile = _Pile()
+        views = []
         for path in paths:
             if path.stat().st_size:
                 with path.open("rb") as file:
                     view = mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ)
-                pile.add(stack.enter_context(view))
-        heads = sorted(pile.each(Kind.HEAD, frames.decode_head), reverse=True)
-        bases = {base.digest: base for base in pile.each(Kind.BASE, frames.decode_base)}
-        broken: set[bytes] = set()
-        whole = (found for head in heads if (found := pile.trace(head, bases, broken)))
-        return Salvage(next(whole, None), heads[0] if heads else None)
+                views.append(stack.enter_context(view))
+        return piece_together(views)
+
+
+def piece_together(contents: Iterable[bytes | mmap.mmap]) -> Salvage:
+    pile = _Pile()
+    for content in contents:
+        pile.add(content)
+    heads = sorted(pile.each(Kind.HEAD, frames.decode_head), reverse=True)
+    bases = {base.digest: base for base in pile.each(Kind.BASE, frames.decode_base)}
+    broken: set[bytes] = set()
+    whole = (found for head in heads if (found := pile.trace(head, bases, broken)))
+    return Salvage(next(whole, None), heads[0] if heads else None)
 
 
 class _Pile:
     def __init__(self) -> None:
-        self._seen: defaultdict[bytes, list[tuple[mmap.mmap, Sighting]]] = defaultdict(list)
+        self._seen: defaultdict[bytes, list[tuple[bytes | mmap.mmap, Sighting]]]
+        self._seen = defaultdict(list)
 
-    def add(self, view: mmap.mmap) -> None:
+    def add(self, view: bytes | mmap.mmap) -> None:
         for sighting in frames.scan(view):
             self._seen[sighting.digest].append((view, sighting))
 

@@ -1,0 +1,136 @@
+"""Backing the catalog up, bringing it back, and replacing a coordinator."""
+
+import asyncio
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+
+from carousel import units
+from carousel.cli import common
+from carousel.cli.common import (
+    DEFAULT_CLUSTER,
+    ClusterOption,
+    DataOption,
+    DryRunOption,
+    JsonOption,
+    YesOption,
+)
+from carousel.errors import BadInput, Conflict, NotFound
+
+if TYPE_CHECKING:
+    from carousel.consensus.restore import Report
+
+
+def backup(
+    file: Annotated[Path, typer.Argument(help="The tar file to write. It must not exist.")],
+    from_disk: Annotated[
+        str | None,
+        typer.Option(metavar="NAME", help="Read this stopped coordinator's folder instead."),
+    ] = None,
+    data: DataOption = None,
+    cluster: ClusterOption = DEFAULT_CLUSTER,
+    as_json: JsonOption = False,
+) -> None:
+    """Save the catalog of a running cluster, and check the copy. Outputs are not in it."""
+    from carousel.config import Site
+    from carousel.consensus.backup import copy_from_disk, download
+
+    site = Site(cluster)
+    if file.exists():
+        raise Conflict(f"{file} exists already: name a new file")
+    if not file.parent.is_dir():
+        raise NotFound(f"the folder {file.parent} does not exist")
+    if data and not from_disk:
+        raise BadInput("--data goes with --from-disk")
+    if from_disk:
+        name = site.coordinator(from_disk).name
+        manifest = asyncio.run(copy_from_disk(site, name, data or site.data(name), file))
+    else:
+        manifest = asyncio.run(download(site, file))
+    size = units.size(file.stat().st_size)
+    text = (
+        f"Saved the catalog up to entry {manifest.sequence:,} in {file} ({size}), and checked it."
+    )
+    common.emit(manifest, as_json, text)
+
+
+def restore(
+    file: Annotated[Path, typer.Argument(help="What `carousel backup` wrote.")],
+    name: Annotated[
+        str | None,
+        typer.Option(help="The coordinator to restore on.", show_default="the first"),
+    ] = None,
+    data: DataOption = None,
+    dry_run: DryRunOption = False,
+    yes: YesOption = False,
+    cluster: ClusterOption = DEFAULT_CLUSTER,
+    as_json: JsonOption = False,
+) -> None:
+    """Put the catalog back as it was at a backup, and say what that loses.
+
+    Stop the coordinators first, and leave the storage nodes running. Run this on one coordinator's
+    machine only. Then start that coordinator, and the others after it.
+    """
+    from carousel.config import Site
+    from carousel.consensus.restore import restore
+
+    site = Site(cluster)
+    name = name or site.cluster.coordinator[0].name
+    folder = data or site.data(name)
+    if dry_run or not yes:
+        report = asyncio.run(restore(site, name, folder, file, dry_run=True))
+        if dry_run:
+            return common.emit(report, as_json, f"{_losses(report)}\nNothing was changed.")
+        common.confirm(f"{_losses(report)}\nRestore it on {name}?", yes)
+    report = asyncio.run(restore(site, name, folder, file))
+    text = (
+        f"{_losses(report)}\nRestored on {name}. Start {name} first, then any other coordinators."
+    )
+    common.emit(report, as_json, text)
+
+
+def _losses(report: "Report") -> str:
+    held = f"The backup of {units.moment(report.taken_at)} ends at entry {report.sequence:,}."
+    if report.exact and not report.lost_entries:
+        return f"{held} The witnesses know of no later entry, so nothing is lost."
+    count = f"{report.lost_entries:,} later entries are lost"
+    if not report.exact:
+        count = f"At least {count} (no witnesses could vouch for the number)"
+    return (
+        f"{held} {count}.\n"
+        "Tasks that were committed since will run again, and their first outputs stay on the "
+        "storage nodes.\nCampaigns, inventories and decisions since must be given again."
+    )
+
+
+def replace_coordinator(
+    name: Annotated[str, typer.Argument(help="The coordinator. It keeps its name.")],
+    host: Annotated[str, typer.Option(help="Its new host name or IP address.")],
+    port: Annotated[
+        int | None,
+        typer.Option(min=1, max=65_533, help="The first of its three ports.", show_default="kept"),
+    ] = None,
+    cluster: ClusterOption = DEFAULT_CLUSTER,
+    as_json: JsonOption = False,
+) -> None:
+    """Give a coordinator a new address, in cluster.toml and in new certificates."""
+    from carousel.config import FILE_NAME, Site
+    from carousel.consensus.relocate import relocate
+
+    site = Site(cluster)
+    node = relocate(site, name, host, port)
+    text = (
+        f"{name} is now at {site.url(node)}. Next:\n"
+        f"  1. Stop the old {name}, if it still runs.\n"
+        f"  2. Copy {site.folder / FILE_NAME} to every machine. Coordinators take it up as they "
+        "run; restart the other nodes in turn.\n"
+        f"  3. Give the new machine its folder with `carousel bundle`, and start {name} there. "
+        "It needs no data."
+    )
+    common.emit(node, as_json, text)
+
+
+def register(app: typer.Typer) -> None:
+    for command in (backup, restore, replace_coordinator):
+        app.command(rich_help_panel=common.REPAIR)(command)

@@ -1,0 +1,179 @@
+"""The start gate, with real etcd: an old or empty disk never costs an acknowledged entry."""
+
+from pathlib import Path
+
+import pytest
+
+from carousel.consensus import rules
+from tests.consensus.rig import Rig, needs_etcd, rig, started
+
+pytestmark = needs_etcd
+
+
+def cast(cluster: Rig) -> tuple[list[str], list[str], list[str]]:
+    """Those that keep the entries, those that lose them, and those that never have them."""
+    first, *rest = cluster.coordinators
+    half = len(rest) // 2
+    return [first], rest[:half], rest[half:]
+
+
+async def lose_entries(cluster: Rig, how: str) -> tuple[list[str], list[str]]:
+    """Leaves every coordinator down. Returns the one that has all entries, and the others."""
+    keeps, loses, misses = cast(cluster)
+    await cluster.kill(*cluster.coordinators)
+    for name in loses:
+        cluster.copy_disk(name)
+    cluster.start(*keeps, *loses)
+    await cluster.write(20)
+    await cluster.kill(*keeps, *loses)
+    for name in loses:
+        {"rolled back": cluster.roll_back, "wiped": cluster.wipe}[how](name)
+    return keeps, loses + misses
+
+
+@pytest.mark.parametrize("size", [3, 5])
+@pytest.mark.parametrize("how", ["rolled back", "wiped"])
+async def test_a_stale_majority_waits_and_says_for_what(
+    tmp_path: Path, size: int, how: str
+) -> None:
+    async with started(tmp_path, size) as cluster:
+        keeps, stale = await lose_entries(cluster, how)
+        cluster.start(*stale)
+        await cluster.all_wait_for("whose log reaches entry 21")
+        await cluster.all_wait_for("start c1")
+        cluster.start(*keeps)
+        await cluster.settled()
+
+
+@pytest.mark.parametrize("size", [3, 5])
+async def test_all_start_together_after_a_roll_back(tmp_path: Path, size: int) -> None:
+    """The freshest starts last, which is the order that loses entries without the gate."""
+    async with started(tmp_path, size) as cluster:
+        keeps, stale = await lose_entries(cluster, "rolled back")
+        cluster.start(*stale, *keeps)
+        await cluster.settled()
+
+
+async def test_without_the_gate_acknowledged_entries_are_lost(tmp_path: Path, monkeypatch) -> None:
+    async with started(tmp_path) as cluster:
+        _, stale = await lose_entries(cluster, "rolled back")
+        monkeypatch.setattr(
+            rules, "obstacle", lambda roster, disks, _: None if len(disks) > 1 else "a majority"
+        )
+        cluster.start(*stale)
+        leader = await cluster.leader()
+        assert len({*cluster.acknowledged} - {*leader.catalog}) == 20
+
+
+@pytest.mark.parametrize("size", [3, 5])
+async def test_after_all_have_died_a_bare_majority_resumes(tmp_path: Path, size: int) -> None:
+    """The leader is among those that never return, and the witnesses restart too."""
+    async with started(tmp_path, size) as cluster:
+        everyone = [*cluster.coordinators, *cluster.witnesses]
+        await cluster.kill(*everyone)
+        cluster.start(*everyone)
+        await cluster.settled()
+        leader = await cluster.write(10)
+        epoch = leader.term.epoch
+        await cluster.kill(*everyone)
+        others = [name for name in cluster.coordinators if name != leader.name]
+        cluster.start(*cluster.witnesses, *others[: size // 2 + 1])
+        await cluster.settled()
+        assert (await cluster.leader()).term.epoch > epoch
+
+
+async def test_an_old_witness_cannot_vouch_for_an_old_coordinator(tmp_path: Path) -> None:
+    async with started(tmp_path) as cluster:
+        await cluster.stop("s3", "s1")
+        cluster.copy_disk("s1")
+        cluster.start("s1")
+        await cluster.kill(*cluster.coordinators)
+        cluster.copy_disk("c2")
+        cluster.start("c1", "c2", "c3")
+        await cluster.settled()
+        await cluster.kill("c3")
+        await cluster.write(5)
+        await cluster.kill("c1", "c2", "s1", "s2")
+        cluster.roll_back("c2")
+        cluster.roll_back("s1")
+        cluster.start("c2", "c3", "s1", "s3")
+        await cluster.all_wait_for("c1, or for the witnesses s2")
+        cluster.start("c1")
+        await cluster.settled()
+
+
+async def test_a_wiped_witness_counts_again(tmp_path: Path) -> None:
+    async with started(tmp_path) as cluster:
+        await cluster.stop("s1")
+        cluster.wipe("s1")
+        cluster.start("s1")
+        await cluster.stop("s2")
+        await cluster.write(3)
+        await cluster.kill(*cluster.coordinators)
+        cluster.start("c2", "c3")
+        await cluster.settled()
+
+
+async def test_a_founders_marker_never_founds_the_cluster_again(tmp_path: Path) -> None:
+    async with rig(tmp_path) as cluster:
+        for name in cluster.coordinators:
+            cluster.copy_disk(name)
+        cluster.start("c1", "c2", *cluster.witnesses)
+        await cluster.all_wait_for("c3: no log is here, and a first start needs every coordinator")
+        cluster.start("c3")
+        await cluster.settled()
+        await cluster.kill(*cluster.coordinators)
+        for name in cluster.coordinators:
+            cluster.roll_back(name)
+        cluster.start(*cluster.coordinators)
+        await cluster.all_wait_for("which the witnesses have marked")
+        await cluster.stop(*cluster.witnesses)
+        await cluster.all_wait_for("2 of the witnesses")
+
+
+async def test_empty_folders_found_nothing(tmp_path: Path) -> None:
+    async with rig(tmp_path) as cluster:
+        for name in cluster.coordinators:
+            cluster.wipe(name)
+        cluster.start(*cluster.coordinators, *cluster.witnesses)
+        await cluster.all_wait_for("carousel restore")
+
+
+@pytest.mark.parametrize("size", [3, 5])
+async def test_each_rejoins_in_turn_with_any_disk(tmp_path: Path, size: int) -> None:
+    """The etcd cluster goes on throughout, and the last to lead has every blob."""
+    async with started(tmp_path, size) as cluster:
+        leader = await cluster.leader()
+        blob = await leader.publish(b"an inventory")
+        await leader.append(b"named", (blob,))
+        generation = leader.log.membership.gate.standing.generation
+        for number, name in enumerate(cluster.coordinators):
+            await cluster.kill(name)
+            if number % 2 == 0:
+                cluster.wipe(name)
+            await cluster.write(3)
+            cluster.start(name)
+            await cluster.settled()
+        for keeper in cluster.keepers.values():
+            assert keeper.log.membership.gate.standing.generation == generation
+            assert keeper.log.blobs.path(blob).read_bytes() == b"an inventory"
+
+
+async def test_two_of_five_rejoin_at_once(tmp_path: Path) -> None:
+    async with started(tmp_path, 5) as cluster:
+        await cluster.kill("c1", "c2")
+        cluster.wipe("c1")
+        await cluster.write(3)
+        cluster.start("c1", "c2")
+        await cluster.settled()
+        members = await cluster.keepers["c3"].log.membership.store.gateway.members()
+        assert sorted(one.name for one in members if not one.is_learner) == cluster.coordinators
+
+
+async def test_a_lone_survivor_and_one_that_returns_resume(tmp_path: Path) -> None:
+    async with started(tmp_path) as cluster:
+        await cluster.kill("c1", "c2")
+        await cluster.until(lambda: "majority" in (cluster.waiting()["c3"] or ""))
+        cluster.wipe("c2")
+        cluster.start("c2")
+        await cluster.settled()
