@@ -20,7 +20,9 @@ FILES = {
         "file,cartridge,order,size,dataset,adler32,copy\n"
         "/a,T1,1,10,d,0a1b2c3d,1\n/b,T1,2,20,d,,1\n/a,T2,1,10,d,,2\n/c,T2,5,1,e,ff,1\n"
     ),
-    "wide.csv": "file,vid,position,size,second_cartridge,second_position\n/a,T,0,5,U,9\n/b,T,5,1,,\n",
+    "wide.csv": (
+        "file,vid,position,size,second_cartridge,second_position\n/a,T,0,5,U,9\n/b,T,5,1,,\n"
+    ),
     "cta.json": json.dumps([ENTRY]),
     "list": "/a\n/b\n# c\n",
     "rucio": "s:a,(None),0a1b2c3d,10,None\ns:b\n",
