@@ -1,6 +1,7 @@
 """`carousel rehearse`."""
 
 import math
+import signal
 import time
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
@@ -97,6 +98,8 @@ def rehearse(
         tape_api=tape_api,
         keep=keep,
     )
+    # As for Ctrl-C: the nodes are stopped, and the temporary folder is removed.
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
     summary = run.rehearse(scenario, options, _Progress())
     common.emit(summary, as_json, _describe(summary, options))
     if summary.violations:

@@ -6,15 +6,16 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 from typing import Any
 
+import numpy as np
 import polars as pl
-from polars import col
+from numpy.typing import NDArray
 
 from carousel.client import Client
 from carousel.config import Site
 from carousel.errors import CarouselError
-from carousel.protocol.api import CampaignDetail
 from carousel.protocol.storage import OutputKey
 from carousel.rehearsal import standin
+from carousel.rehearsal.history import Account
 from carousel.rehearsal.stage import Part
 from carousel.storage.client import StorageClient
 
@@ -22,30 +23,20 @@ COLUMNS = ["task", "task_id", "attempt", "committed_at", "sequence", "sha256", "
 PARALLEL_READS = 512
 
 
-@dataclass(frozen=True, slots=True)
-class Book:
-    part: Part
-    detail: CampaignDetail
-    tasks: pl.DataFrame  # the manifest's COLUMNS, a row for each task in order
-
-    @property
-    def name(self) -> str:
-        return self.part.campaign.name
-
-    @property
-    def commits(self) -> pl.DataFrame:
-        return self.tasks.filter(col("attempt").is_not_null())
+@dataclass(frozen=True)
+class Book(Account):
+    digests_sum: NDArray[np.uint64]  # of each task's inputs
 
     def expected(self, rows: pl.DataFrame) -> Iterator[tuple[dict[str, Any], bytes]]:
         """Each row of the manifest beside what its task's inputs must give."""
-        sums, name = self.part.digests_sum, self.name
+        sums, name = self.digests_sum, self.name
         for row in rows.iter_rows(named=True):
             yield row, standin.output_of(name, row["task"], sums.item(row["task_id"]))
 
 
 def fetch(client: Client, part: Part) -> Book:
     manifest = client.manifest(part.spec.name, inputs=False).select(COLUMNS)
-    return Book(part, client.detail(part.spec.name), pl.DataFrame(manifest))
+    return Book(client.detail(part.spec.name), pl.DataFrame(manifest), part.files, part.digests_sum)
 
 
 def wrong_checksums(book: Book) -> list[str]:

@@ -3,6 +3,7 @@
 import contextlib
 import heapq
 import itertools
+import math
 import os
 import random
 import shutil
@@ -71,14 +72,18 @@ class Faults:
     def close(self) -> None:
         self._events.close()
 
-    def step(self, status: Status, percent: float) -> None:
-        """`status` is the latest that any leader gave, and may be old."""
-        while self._undos and self._undos[0][0] <= time.monotonic():
+    def heal(self, until: float = math.inf) -> None:
+        """Undo the faults that end by then."""
+        while self._undos and self._undos[0][0] <= until:
             _, _, name, undo = heapq.heappop(self._undos)
             undo()
             self._events.add("undone", time.time(), name)
             if name in self._unrepaired:
                 self._unrepaired[name] = time.time()
+
+    def step(self, status: Status, percent: float) -> None:
+        """`status` is the latest that any leader gave, and may be old."""
+        self.heal(time.monotonic())
         while self._script and self._script[0].percent <= percent:
             if _resolve(self._script[0].target, status) in self._hit:
                 break
@@ -189,4 +194,5 @@ class Faults:
 def _resolve(target: str, status: Status) -> str:
     if target != "leader":
         return target
-    return next(node.name for node in status.coordinators if node.role == "leader")
+    leaders = (node for node in status.coordinators if node.role == "leader")
+    return max(leaders, key=lambda node: node.sequence).name

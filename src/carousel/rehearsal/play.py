@@ -81,7 +81,7 @@ class Play:
         deadline = time.monotonic() + self._options.patience_s
         while (joined := sum(pool.workers for pool in self.status.pools)) < wanted:
             if time.monotonic() > deadline:
-                raise Stuck(f"only {joined} of {wanted} workers have joined")
+                raise Unavailable(f"only {joined} of {wanted} workers have joined")
             self._pause()
 
     def _set_origin(self) -> None:

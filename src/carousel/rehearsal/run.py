@@ -20,7 +20,7 @@ from carousel.rehearsal.books import Book
 from carousel.rehearsal.disks import DiskWatch
 from carousel.rehearsal.faults import Faults
 from carousel.rehearsal.options import Options
-from carousel.rehearsal.play import Play
+from carousel.rehearsal.play import Play, Stuck
 from carousel.rehearsal.script import Folders
 from carousel.rehearsal.stage import Stage, prepare
 from carousel.rehearsal.trace import Tracer
@@ -91,7 +91,12 @@ def _rehearse(
         first_epoch = play.status.epoch
         with Client(site) as client:
             client.add_inventory(stage.inventory)
-        play.run(faults, show)
+        try:
+            play.run(faults, show)
+        except Stuck as error:
+            # The history is checked all the same, since it may show why.
+            summary.violations["stuck"] = str(error)
+            faults.heal()
         summary.elections = play.status.epoch - first_epoch
         cluster.stop(*stage.farms)
         if options.faulty:

@@ -1,0 +1,125 @@
+"""Whole rehearsals on real processes, with and without planted bugs."""
+
+import json
+import os
+import subprocess
+import sys
+from pathlib import Path
+
+import polars as pl
+import pytest
+
+from carousel.errors import BadInput
+from carousel.rehearsal.options import Fault, Options
+from carousel.rehearsal.run import rehearse
+from tests.support.rehearsals import TIME_SCALE, judge, write_scenario
+
+EVENTS = """
+[[event]]
+kind = "pool_down"
+pool = "partner"
+from_s = 1_500
+to_s = 2_500
+[[event]]
+kind = "pool_slow"
+pool = "grid"
+factor = 2
+from_s = 0
+to_s = 1_000
+[[event]]
+kind = "campaign_broken"
+campaign = "reco"
+from_s = 3_000
+to_s = 3_200
+[[event]]
+kind = "drives_down"
+count = 2
+from_s = 2_000
+to_s = 3_000
+"""
+PAUSED_LEADER = ["30:pause:leader:7"]
+# Two coordinators return with the disks of the blackout, and the only current one is late.
+OLD_MAJORITY = ["10:blackout:leader:0", "70:kill:c3:6", "70:rollback:c1:1", "70:rollback:c2:1"]
+
+
+@pytest.fixture
+def play(tmp_path, monkeypatch):
+    def run(faults=(), bug=None, **options):
+        if bug:
+            monkeypatch.setenv(
+                "PYTHONPATH", str(Path(__file__).parent / "planted"), prepend=os.pathsep
+            )
+            monkeypatch.setenv("PLANTED_BUG", bug)
+        scenario, trace = write_scenario(tmp_path / "scenario"), tmp_path / "trace"
+        chosen = Options(
+            time_scale=TIME_SCALE,
+            trace=trace,
+            faults=tuple(map(Fault.parse, faults)),
+            keep=tmp_path / "kept",
+            worker_processes=2,
+            **options,
+        )
+        return rehearse(scenario, chosen, lambda _: None), judge(scenario, trace)
+
+    return run
+
+
+def test_the_command_plays_every_kind_of_event(tmp_path):
+    scenario, trace = write_scenario(tmp_path / "scenario", EVENTS), tmp_path / "trace"
+    (temporary := tmp_path / "temporary").mkdir()
+    words = ["rehearse", scenario, "--time-scale", str(TIME_SCALE), "--trace", trace, "--json"]
+    done = subprocess.run(
+        [sys.executable, "-m", "carousel", *words, "--coordinators", "1"],
+        capture_output=True,
+        env=os.environ | {"TMPDIR": str(temporary)},
+    )
+    assert done.returncode == 0, done.stdout + done.stderr
+    summary = json.loads(done.stdout)
+    assert summary["tasks"] == summary["outputs_read_back"] == 749
+    assert 0 < summary["disk_peak_share"] <= 1
+    assert judge(scenario, trace)["violations"] == {}
+    attempts = pl.read_parquet(trace / "attempts.parquet")
+    assert len(attempts.filter(campaign="reco", task="3", outcome="failed")) >= 2
+    assert not list(temporary.iterdir())
+
+
+@pytest.mark.parametrize(
+    "faults",
+    [
+        PAUSED_LEADER,
+        OLD_MAJORITY,
+        ["20:wipe:s1:1", "30:kill:farm0:1", "40:kill:tape:0", "60:wipe:leader:1"],
+    ],
+    ids=["paused leader", "old majority", "each kind of node"],
+)
+def test_faults_break_no_promise(play, faults):
+    summary, verdict = play(faults)
+    assert summary.violations == verdict["violations"] == {}
+    assert sum(summary.faults.values()) == len(faults)
+    assert summary.elections
+
+
+def test_a_delete_too_early_for_any_clock_to_show_is_caught(play):
+    summary, _ = play(bug="early_delete", coordinators=1)
+    assert list(summary.violations) == ["delete before the commits that allow it"]
+
+
+def test_a_leader_without_fencing_is_caught(play):
+    summary, _ = play(PAUSED_LEADER, "no_fencing", patience_s=20)
+    assert "acknowledged commit missing from the catalog" in summary.violations
+
+
+def test_a_start_without_the_gate_is_caught(play):
+    summary, _ = play(OLD_MAJORITY, "no_gate", patience_s=20)
+    assert "acknowledged commit missing from the catalog" in summary.violations
+
+
+def test_a_wrong_output_is_caught(play):
+    summary, _ = play(bug="wrong_bytes", coordinators=1)
+    assert summary.violations["wrong output"] == "2 times, such as reco task 7"
+
+
+@pytest.mark.parametrize("fault", ["50:kill", "50:melt:s1:1", "50:kill:s9:1", "50:wipe:tape:1"])
+def test_a_bad_fault_is_refused(play, fault):
+    with pytest.raises(BadInput, match="fault"):
+        play([fault])
