@@ -167,7 +167,7 @@ class Custody:
                 away = [n.facts.name for n in context.nodes if n.facts.standing == "written_off"]
                 alarms.append(
                     f"{count:,} committed outputs of {campaign.name} cannot be read: their only "
-                    f"copies are on written-off nodes. Bring back {' or '.join(away)}"
+                    f"copies are on written-off nodes. Bring back {' or '.join(sorted(away))}"
                 )
             waiting += self._count(campaign.id, Need.COPY, Need.MOVE)
         if waiting and sum(node.writable for node in context.nodes) < 2:
