@@ -21,8 +21,12 @@ from functools import partial
 from multiprocessing import get_context
 from pathlib import Path
 
+from referee import Referee
+from shapes import SHAPES
+
+from carousel.sim import policies, scenario, world
+
 BENCH = Path(__file__).resolve().parent
-sys.path.insert(0, str(BENCH.parent))
 
 Goal = tuple[str, float, float]  # what, the figure, and its limit
 
@@ -76,10 +80,6 @@ def generate(name: str, seed: int, args: argparse.Namespace) -> Path:
 
 
 def judge(args: argparse.Namespace, name: str, seed: int) -> dict:
-    os.environ.setdefault("POLARS_MAX_THREADS", "2")  # before Polars is imported
-    from bench.referee import Referee
-    from carousel.sim import policies, scenario, world
-
     policy = policies.POLICIES.get(args.policy) or pkgutil.resolve_name(args.policy)
     folder = generate(name, seed, args)
     trace = Path(tempfile.mkdtemp(prefix=f"trace-{name}-{seed}-", dir=args.work))
@@ -124,6 +124,7 @@ def main() -> int:
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
     parser.add_argument("workloads", nargs="*", help="from workloads.py or shapes.py")
+    parser.add_argument("--shapes", action="store_true", help="run all those of shapes.py")
     parser.add_argument("--seeds", type=int, nargs="+", default=[1])
     parser.add_argument("--policy", default="carousel")
     parser.add_argument("--files", type=int, help="the targets hold only at the default size")
@@ -136,8 +137,13 @@ def main() -> int:
     parser.add_argument("--json", type=Path, help="write every figure to this file")
     args = parser.parse_args()
     args.work.mkdir(parents=True, exist_ok=True)
-    runs = [(name, seed) for seed in args.seeds for name in args.workloads or TARGETS]
+    names = args.workloads or list(SHAPES if args.shapes else TARGETS)
+    if unknown := set(names) - {*TARGETS, *SHAPES}:
+        parser.error(f"no workload is named {min(unknown)}")
+    runs = [(name, seed) for seed in args.seeds for name in names]
     rows, good = [], 0
+    os.environ["POLARS_MAX_THREADS"] = os.environ["OPENBLAS_NUM_THREADS"] = "1"  # for the children
+    sys.path.append(str(BENCH.parent))  # so that a policy can be named as bench.alternatives.X
     with ProcessPoolExecutor(args.jobs, get_context("spawn"), max_tasks_per_child=1) as pool:
         for row in pool.map(partial(judge, args), *zip(*runs, strict=True)):
             rows.append(row)
