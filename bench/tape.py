@@ -41,7 +41,8 @@ class Feeder:
         parts = files.with_row_index().group_by("cartridge", maintain_order=True)
         self.tapes = [part for _, part in itertools.islice(parts, cartridges)]
         self.left = sum(map(len, self.tapes))
-        self.ready, self.tape, self.done = 0, 0, asyncio.Event()
+        self.ready = self.tape = self.failed = 0
+        self.done = asyncio.Event()
 
     def received(self, peer: int, messages: list) -> None:
         for message in messages:
@@ -56,6 +57,7 @@ class Feeder:
                     self.left -= len(copies)
                 case TapeReport(failed=failed, mounted=mounted):
                     self.left -= len(failed)
+                    self.failed += len(failed)
                     self.order(len(mounted))
         if not self.left:
             self.done.set()

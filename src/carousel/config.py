@@ -94,6 +94,7 @@ class RestConfig(TapeConfig, frozen=True, kw_only=True, tag="rest"):
     key_file: str | None = None  # if the key is not in `certificate_file`
     authorities: str | None = None  # a PEM file or a hashed folder; default: the system's
     activity: str | None = None  # passed to the site as `targetedMetadata`
+    movers: Annotated[int, Meta(ge=0, le=256)] = 16  # the most processes that copy large files
     request_files: Positive = 200
     poll_s: Seconds = 60  # at full scale
     disk_lifetime_s: Positive = 172_800
@@ -133,6 +134,8 @@ class Cluster(Strict, frozen=True, kw_only=True):
     def check(self) -> None:
         """Refuse what each key allows, but the whole does not."""
         names = [TAPE, *(node.name for node in self.listeners), *(w.name for w in self.worker)]
+        if taken := set(ROLES) & {node.name for node in self.listeners}:
+            raise BadInput(f"{min(taken)} is the name of a role, so no node may have it")
         addresses = [f"{node.host}:{port}" for node in self.listeners for port in node.ports]
         for kind, values in (("name", names), ("address", addresses), ("pool", self.pools)):
             for value, count in Counter(values).items():

@@ -1,8 +1,11 @@
 import asyncio
 import contextlib
+import os
 import signal
 import sys
 import time
+from pathlib import Path
+from subprocess import PIPE
 
 import msgspec
 import pytest
@@ -12,7 +15,7 @@ from carousel.config import LibraryConfig, RestConfig
 from carousel.protocol.tape import Read, Recall, TakeBack, TapeHello
 from carousel.site.ports import free_port
 from carousel.tape import conditions, logs
-from carousel.tape.rest import gateway, record, rehearsal, schema, server
+from carousel.tape.rest import gateway, movers, record, rehearsal, schema, server
 from carousel.tape.rest.dialects import DIALECTS
 from carousel.tape.rest.site import TapeSite
 from tests.support.sites import make_site, until
@@ -255,3 +258,38 @@ async def test_calls_cut_off_by_a_crash_are_reported_and_not_made_again(tmp_path
     with contextlib.closing(record.Record(tmp_path)) as second:
         states = [pin.state for pin in second.found]
     assert states == ["stage_reply_lost", "held", "release_reply_lost"]
+
+
+def movers_of(pid: int) -> list[int]:
+    children = Path(f"/proc/{pid}/task/{pid}/children").read_text().split()
+    return [int(c) for c in children if b"rest.movers" in Path(f"/proc/{c}/cmdline").read_bytes()]
+
+
+async def test_large_files_go_through_child_processes_that_may_die(tmp_path, monkeypatch):
+    monkeypatch.setattr(movers, "LARGE_BYTES", LARGE // SCALE)
+    async with connected(tmp_path, "dcache", [LARGE] * 3, movers=2) as rig:
+        async with rig.tape():
+            inject(rig, conditions.SiteTrouble(1, "eviction"))
+            await rig.check_bytes(rig.recall(1, "T0"))
+            first = movers_of(os.getpid())
+            assert 1 <= len(first) <= 2
+            for pid in first:
+                os.kill(pid, signal.SIGSTOP)
+            stuck = rig.recall(2, "T1", rig.reads("T1")[:1])
+            await until(lambda: 2 in rig.ended())
+            for pid in first:
+                os.kill(pid, signal.SIGKILL)
+            assert await rig.outcomes(stuck) == ["drive"]
+            await rig.check_bytes(rig.recall(3, "T1"))
+        assert not movers_of(os.getpid())
+    assert len(rig.trace()[1]) == 6
+    assert_clean(rig)
+
+
+async def test_a_mover_ends_with_its_input(tmp_path):
+    async with connected(tmp_path, "dcache") as rig:
+        mover = await asyncio.create_subprocess_exec(
+            sys.executable, "-m", movers.__name__, rig.site.folder, stdin=PIPE, stderr=PIPE
+        )
+        mover.stdin.close()
+        assert (await mover.stderr.read(), await mover.wait()) == (b"", 0)

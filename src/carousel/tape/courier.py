@@ -20,10 +20,12 @@ class Courier:
 
     def __init__(self, client: StorageClient) -> None:
         self._client = client
+        self.directory = Directory([])
         self._accepting: set[str] = set()
         self._failed_at: dict[str, float] = {}
 
     def update(self, directory: Directory) -> None:
+        self.directory = directory
         self._client.update(directory)
         accepting = {node.name for node in directory.nodes if node.accepting}
         for name in accepting - self._accepting:

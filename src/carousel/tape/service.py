@@ -19,6 +19,7 @@ from carousel.tape.library import Library
 from carousel.tape.logs import GATEWAY_LOG, LIBRARY_LOG
 from carousel.tape.rest.client import SiteClient
 from carousel.tape.rest.gateway import Gateway
+from carousel.tape.rest.movers import Movers
 from carousel.tape.rest.record import Record
 
 FORMAT = 1
@@ -53,16 +54,18 @@ class _Service:
         tape = site.cluster.tape
         name = LIBRARY_LOG if isinstance(tape, LibraryConfig) else GATEWAY_LOG
         events = stack.enter_context(contextlib.closing(EventLog(journal, name)))
-        shared = events, self._courier, self._link.send, tasks
+        courier, send = self._courier, self._link.send
         self._backend: Backend
         if isinstance(tape, LibraryConfig):
-            self._backend = Library(tape, site.folder / tape.path, *shared)
+            self._backend = Library(tape, site.folder / tape.path, events, courier, send, tasks)
         else:
             events.add("data", str(data.resolve()))
             remote = SiteClient(tape, site.folder)
             stack.push_async_callback(remote.aclose)
             record = stack.enter_context(contextlib.closing(Record(data)))
-            self._backend = Gateway(tape, remote, record, *shared)
+            arguments = [site.folder, journal.resolve()] if journal else [site.folder]
+            movers = Movers(tape.movers, arguments, remote, courier, events, tasks)
+            self._backend = Gateway(tape, remote, record, events, movers, send, tasks)
 
     async def run(self, tasks: asyncio.TaskGroup) -> None:
         parts = [tasks.create_task(self._link.run()), tasks.create_task(self._backend.run())]

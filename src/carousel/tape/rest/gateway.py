@@ -10,7 +10,7 @@ import itertools
 import math
 import time
 from collections import deque
-from collections.abc import AsyncIterator, Iterable
+from collections.abc import Iterable
 from typing import Literal
 
 import msgspec
@@ -18,15 +18,13 @@ import msgspec
 from carousel.config import RestConfig
 from carousel.errors import TooLarge
 from carousel.eventlog import EventLog
-from carousel.protocol.base import NO_CHECKSUM
 from carousel.protocol.tape import Drive, Read, ReadFailure, Recall, TapeHello, TapeReport
-from carousel.storage.client import SMALL_BYTES
 from carousel.tape.backend import Send, hello_of, wait_until
-from carousel.tape.courier import Courier
 from carousel.tape.machine import timing_of
 from carousel.tape.rest import schema
 from carousel.tape.rest.client import Refused, ReplyLost, SiteClient, SourceBroke
 from carousel.tape.rest.holds import Hold, Holds, by_request
+from carousel.tape.rest.movers import Movers
 from carousel.tape.rest.record import Record
 
 MAX_TRIES = 4  # stage calls for one read, and downloads of one staged file
@@ -66,12 +64,12 @@ class Gateway:
         client: SiteClient,
         record: Record,
         events: EventLog,
-        courier: Courier,
+        movers: Movers,
         send: Send,
         tasks: asyncio.TaskGroup,
     ) -> None:
         self._config, self._client, self._events = config, client, events
-        self._courier, self._send, self._tasks = courier, send, tasks
+        self._movers, self._send, self._tasks = movers, send, tasks
         self._timing = timing_of(config, config.time_scale, config.size_scale)
         self._poll_s = config.poll_s / config.time_scale
         self._request_files = config.request_files
@@ -342,7 +340,7 @@ class Gateway:
         for tries in itertools.count(1):
             try:
                 async with self._copy_slots:
-                    self._finish(job, await self._download(job))
+                    self._finish(job, await self._movers.copy(job.read, job.path))
                 break
             except SourceBroke as error:
                 info = await self._client.locate(job.path)
@@ -354,24 +352,8 @@ class Gateway:
             await asyncio.sleep(self._poll_s)
         return True
 
-    async def _download(self, job: _Job) -> ReadFailure | None:
-        """The storage node checks the size, and the inventory's checksum or else the site's."""
-        read = job.read
-        if self._courier.is_down(read.node):
-            return ReadFailure(read.copy, "node", f"storage node {read.node} is out of reach")
-        async with self._client.download(job.path) as (chunks, adler32):
-            if read.adler32 == NO_CHECKSUM:
-                read = msgspec.structs.replace(read, adler32=adler32)
-            self._events.add("copying", time.time(), read.copy, read.file, job.path)
-            if read.size <= SMALL_BYTES:
-                return await self._courier.deliver(read, await _head(chunks, read.size + 1))
-            try:
-                return await self._courier.deliver(read, chunks)
-            except SourceBroke as error:  # the node has seen this copy, and will not take it again
-                return ReadFailure(read.copy, "drive", str(error))
-
     async def _deliver_empty(self, job: _Job) -> None:
-        self._finish(job, await self._courier.deliver(job.read, b""))
+        self._finish(job, await self._movers.copy(job.read, job.path))
 
     async def _diagnose(self, job: _Job, cause: _Cause, detail: str) -> None:
         info = await self._client.locate(job.path)
@@ -424,12 +406,3 @@ def _news(
     if file.state == "FAILED" or (file.error and file.state is None):
         return "failed"
     return "started" if file.state == "STARTED" else "queued"
-
-
-async def _head(chunks: AsyncIterator[bytes], most_bytes: int) -> bytes:
-    data = b""
-    async for chunk in chunks:
-        data += chunk
-        if len(data) >= most_bytes:
-            break
-    return data[:most_bytes]

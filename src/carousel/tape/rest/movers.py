@@ -1,0 +1,186 @@
+"""Copies staged files from the site to storage nodes.
+
+One process moves about a gigabyte a second, and a library gives several, so large files go to
+child processes that run this module. They take orders and answer in JSON lines, and end when their
+input does, so that none outlives the gateway.
+"""
+
+import asyncio
+import contextlib
+import sys
+import time
+from collections.abc import AsyncIterator
+from pathlib import Path
+from subprocess import PIPE
+
+import msgspec
+
+from carousel.config import RestConfig, Site
+from carousel.eventlog import EventLog
+from carousel.net import process
+from carousel.protocol.base import NO_CHECKSUM, Message
+from carousel.protocol.storage import Directory
+from carousel.protocol.tape import Read, ReadFailure
+from carousel.storage.client import SMALL_BYTES, StorageClient
+from carousel.tape.courier import Courier
+from carousel.tape.logs import GATEWAY_LOG
+from carousel.tape.rest.client import SiteClient, SourceBroke
+
+LARGE_BYTES = 16 * 2**20
+MAX_LINE_BYTES = 2**20
+
+
+class _Order(Message):
+    read: Read
+    path: str
+
+
+class _Answer(Message):
+    copy: int
+    failure: ReadFailure | None = None
+    broke: str | None = None
+
+
+async def download(
+    order: _Order, client: SiteClient, courier: Courier, events: EventLog
+) -> ReadFailure | None:
+    """The storage node checks the size, and the inventory's checksum or else the site's.
+
+    Raises SourceBroke only while the node has not seen the copy, so that it can be tried again.
+    """
+    read = order.read
+    if courier.is_down(read.node):
+        return ReadFailure(read.copy, "node", f"storage node {read.node} is out of reach")
+    async with client.download(order.path) as (chunks, adler32):
+        if read.adler32 == NO_CHECKSUM:
+            read = msgspec.structs.replace(read, adler32=adler32)
+        events.add("copying", time.time(), read.copy, read.file, order.path)
+        if read.size <= SMALL_BYTES:
+            return await courier.deliver(read, await _head(chunks, read.size + 1))
+        try:
+            return await courier.deliver(read, chunks)
+        except SourceBroke as error:
+            return ReadFailure(read.copy, "drive", str(error))
+
+
+async def _head(chunks: AsyncIterator[bytes], most_bytes: int) -> bytes:
+    data = b""
+    async for chunk in chunks:
+        data += chunk
+        if len(data) >= most_bytes:
+            break
+    return data[:most_bytes]
+
+
+class _Child:
+    def __init__(self) -> None:
+        self.orders: asyncio.Queue[Message] = asyncio.Queue()  # bounded by the gateway's copies
+        self.answers: dict[int, asyncio.Future[_Answer]] = {}
+        self.directory: Directory | None = None
+
+
+class Movers:
+    """Children start when they are first needed, and again if one dies."""
+
+    def __init__(
+        self,
+        most: int,
+        arguments: list[Path],
+        client: SiteClient,
+        courier: Courier,
+        events: EventLog,
+        tasks: asyncio.TaskGroup,
+    ) -> None:
+        self._most, self._arguments, self._tasks = most, arguments, tasks
+        self._client, self._courier, self._events = client, courier, events
+        self._children: list[_Child] = []
+
+    async def copy(self, read: Read, path: str) -> ReadFailure | None:
+        """As `download`."""
+        order = _Order(read, path)
+        if not read.size:
+            return await self._courier.deliver(read, b"")
+        if read.size < LARGE_BYTES or not self._most:
+            return await download(order, self._client, self._courier, self._events)
+        if len(self._children) < self._most and all(child.answers for child in self._children):
+            self._children.append(_Child())
+            self._tasks.create_task(self._keep(self._children[-1]))
+        child = min(self._children, key=lambda child: len(child.answers))
+        if child.directory is not self._courier.directory:
+            child.directory = self._courier.directory
+            child.orders.put_nowait(child.directory)
+        child.orders.put_nowait(order)
+        waiting = child.answers[read.copy] = asyncio.get_running_loop().create_future()
+        answer: _Answer = await waiting
+        if answer.broke is not None:
+            raise SourceBroke(answer.broke)
+        return answer.failure
+
+    async def _keep(self, child: _Child) -> None:
+        mover = await asyncio.create_subprocess_exec(
+            *[sys.executable, "-P", "-m", __name__, *map(str, self._arguments)],
+            stdin=PIPE,
+            stdout=PIPE,
+            start_new_session=True,  # an interrupt is the gateway's, which lets copies finish
+        )
+        writing = asyncio.create_task(_write(child.orders, mover.stdin))
+        try:
+            while mover.stdout and (line := await mover.stdout.readline()).endswith(b"\n"):
+                answer = msgspec.json.decode(line, type=_Answer)
+                child.answers.pop(answer.copy).set_result(answer)
+            self._children.remove(child)
+            for copy, waiting in child.answers.items():
+                waiting.set_result(_Answer(copy, ReadFailure(copy, "drive", "its mover died")))
+        finally:
+            writing.cancel()
+            with contextlib.suppress(ProcessLookupError):
+                mover.kill()
+            await mover.wait()
+
+
+async def _write(orders: asyncio.Queue[Message], pipe: asyncio.StreamWriter | None) -> None:
+    while pipe:
+        line = msgspec.json.encode(await orders.get()) + b"\n"
+        if not pipe.is_closing():
+            pipe.write(line)
+
+
+async def _work(site: Site, config: RestConfig, journal: Path | None) -> None:
+    lines = asyncio.StreamReader(MAX_LINE_BYTES)
+    protocol = asyncio.StreamReaderProtocol(lines)
+    await asyncio.get_running_loop().connect_read_pipe(lambda: protocol, sys.stdin)
+    client, storage = SiteClient(config, site.folder), StorageClient(site, "node")
+    courier, events = Courier(storage), EventLog(journal, GATEWAY_LOG)
+    decoder = msgspec.json.Decoder(_Order | Directory)
+
+    async def carry_out(order: _Order) -> None:
+        try:
+            answer = _Answer(order.read.copy, await download(order, client, courier, events))
+        except SourceBroke as error:
+            answer = _Answer(order.read.copy, broke=str(error))
+        sys.stdout.buffer.write(msgspec.json.encode(answer) + b"\n")
+        sys.stdout.buffer.flush()
+
+    try:
+        async with asyncio.TaskGroup() as tasks:
+            while (line := await lines.readline()).endswith(b"\n"):
+                match decoder.decode(line):
+                    case Directory() as directory:
+                        courier.update(directory)
+                    case order:
+                        tasks.create_task(carry_out(order))
+            raise EOFError
+    except* EOFError:
+        pass  # the gateway has gone, and what was under way is dropped
+    finally:
+        await asyncio.gather(client.aclose(), storage.close())
+
+
+def _main(folder: str, journal: str = "") -> None:
+    site = Site(Path(folder))
+    if isinstance(site.cluster.tape, RestConfig):
+        process.run("mover", _work(site, site.cluster.tape, Path(journal) if journal else None))
+
+
+if __name__ == "__main__":
+    _main(*sys.argv[1:])
