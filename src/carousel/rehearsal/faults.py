@@ -12,6 +12,7 @@ import time
 from collections import Counter
 from collections.abc import Callable
 from pathlib import Path
+from typing import Final
 
 from carousel.config import TAPE
 from carousel.errors import BadInput
@@ -31,13 +32,14 @@ NOTICE_S = 3.0  # for the leader to find what a node that is back has lost
 
 _NODE: dict[Kind, int] = {"kill": 3, "pause": 3, "restart": 1}
 _DISK: dict[Kind, int] = {"wipe": 2, "rollback": 2}
+_TROUBLES: Final = ("eviction", "lost_stage_reply", "busy", "lost_release_reply")
 # For each kind of target: its weight, and those of the faults that it can suffer.
 _MENU: dict[str, tuple[int, dict[Kind, int]]] = {
     "leader": (4, _NODE | _DISK | {"kill-etcd": 1, "pause-etcd": 1, "blackout": 1}),
     "coordinator": (2, _NODE | _DISK | {"kill-etcd": 1}),
     "storage": (4, _NODE | _DISK),
     "farm": (3, _NODE),
-    TAPE: (2, _NODE | {"drive-dies": 3, "bad-reads": 3}),
+    TAPE: (2, _NODE | {"drive-dies": 3, "bad-reads": 3, "site-trouble": 6}),
 }
 
 
@@ -123,6 +125,8 @@ class Faults:
             most = (len(group) - 1) // 2 if group is coordinators else 1
             has_past = fault.kind == "wipe" or self._old_disk(name).exists()
             return has_past and len({name, *self._unrepaired} & set(group)) <= most
+        if fault.kind == "site-trouble":
+            return self._stage.tape_server is not None
         return not fault.kind.endswith("etcd") or self._stage.site.cluster.consensus == "etcd"
 
     def _note_repairs(self, status: Status) -> None:
@@ -149,7 +153,7 @@ class Faults:
             case "blackout":
                 for member in set(self._groups["coordinator"]) - self._hit:
                     self._take_down(member, "kill", fault.seconds)
-            case "drive-dies" | "bad-reads":
+            case "drive-dies" | "bad-reads" | "site-trouble":
                 conditions.add(self._stage.cartridges, self._tape_condition(fault))
             case _:
                 self._take_down(name, fault.kind, fault.seconds)
@@ -178,6 +182,8 @@ class Faults:
         turn = self.done[fault.kind]
         if fault.kind == "bad-reads":
             return conditions.BadReads(1 + turn % 3, "short" if turn % 2 else "corrupt")
+        if fault.kind == "site-trouble":
+            return conditions.SiteTrouble(1 + turn % 3, _TROUBLES[turn % len(_TROUBLES)])
         drive, now = turn % self._stage.site.cluster.tape.drives, time.time()
         return conditions.Outage([drive], now, now + fault.seconds, abrupt=True)
 

@@ -11,7 +11,7 @@ from carousel.errors import BadInput
 
 Kind = Literal[
     "kill", "pause", "restart", "wipe", "rollback", "kill-etcd", "pause-etcd", "blackout",
-    "drive-dies", "bad-reads",
+    "drive-dies", "bad-reads", "site-trouble",
 ]  # fmt: skip
 Dialect = Literal["dcache", "eos", "storm"]
 
