@@ -144,7 +144,6 @@ def _attempts(pages: Pages, labels: dict[tuple[int, int], str]) -> list[Moment]:
             if "sha256" in row:
                 what = f"committed {run}: {size(row['size'])}, SHA-256 {row['sha256'].hex()}"
             else:
-                free = "" if row["counts"] else " (no retry used)"
-                what = f"failed {run}: {row['cause']}{free}\n{row['log_tail']}".rstrip()
+                what = f"failed {run}: {row['cause']}\n{row['log_tail']}".rstrip()
             moments.append(Moment(at=row["at"], what=label + what))
     return sorted(moments, key=lambda moment: moment.at)

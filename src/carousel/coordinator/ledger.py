@@ -28,9 +28,7 @@ COMMITS = pl.Schema(_COMMON | {"size": pl.Int64(), "sha256": pl.Binary()})
 _FILES = pl.Schema(
     {"row": pl.Int64(), "name": pl.String(), "size": pl.Int64(), "sha256": pl.Binary()}
 )
-FAILURES = pl.Schema(
-    _COMMON | {"cause": pl.String(), "log_tail": pl.String(), "counts": pl.Boolean()}
-)
+FAILURES = pl.Schema(_COMMON | {"cause": pl.String(), "log_tail": pl.String()})
 
 Tail = list[tuple[int, bytes]]  # batches that no segment has yet, with their sequence numbers
 
@@ -127,5 +125,5 @@ def _failures(tail: Tail) -> pl.DataFrame:
         if isinstance(record, r.Failed):
             for x in record.failures:
                 common = (x.campaign, x.task, x.attempt, x.revision, x.seconds, x.host)
-                rows.append((*common, record.at, sequence, x.cause, x.log_tail, x.counts))
+                rows.append((*common, record.at, sequence, x.cause, x.log_tail))
     return _frame(rows, FAILURES)

@@ -75,6 +75,7 @@ class Catalog:
             r.TasksChanged: self._tasks_changed,
             r.Committed: self._committed,
             r.Failed: self._failed,
+            r.Blamed: self._blamed,
             r.NodeJoined: self._node_joined,
             r.ShareChanged: self._share_changed,
             r.WrittenOff: self._written_off,
@@ -256,6 +257,12 @@ class Catalog:
                     key = OTHERS
                 count = groups[key].count if key in groups else 0
                 groups[key] = FailureGroup(count + 1, failure, record.at)
+
+    def _blamed(self, record: r.Blamed) -> None:
+        campaign = self.campaigns[record.campaign]
+        for task in r.unpack(record.tasks).tolist():
+            campaign.failures[task] = min(int(campaign.failures[task]) + 1, 255)
+            campaign.changed_pages.add(task >> PAGE_SHIFT)
 
     def _node_joined(self, record: r.NodeJoined) -> None:
         if record.name not in self.node_ids:

@@ -130,6 +130,13 @@ class Failed(Record):
     failures: list[Failure]
 
 
+class Blamed(Record):
+    """Earlier failures have proved to be these tasks' own, and each uses up a retry."""
+
+    campaign: int
+    tasks: bytes  # once for each failure
+
+
 class NodeJoined(Record):
     """A storage node is new, has restarted, or is back from being written off."""
 
@@ -202,7 +209,7 @@ class RestoredFromBackup(Record):
 AnyRecord = (
     FilesAdded | FilesMoved | Declared | PhaseChanged | Settled | Paused | Amended | TasksChanged
     | Committed | Failed | NodeJoined | ShareChanged | WrittenOff | NodeDraining | OutputsMoved
-    | OutputsFlagged | Limited | CartridgeHeld | HostDrained | Noted | RestoredFromBackup
+    | OutputsFlagged | Limited | CartridgeHeld | HostDrained | Noted | RestoredFromBackup | Blamed
 )  # fmt: skip
 
 
