@@ -8,7 +8,7 @@ from carousel.config import ROLES, Site
 from carousel.consensus.folder import Folder
 from carousel.errors import BadInput, Conflict, NotFound, VersionMismatch
 from carousel.net import security
-from carousel.site import init
+from carousel.site import credentials, init
 from carousel.site.bundle import bundle
 from tests.support.sites import make_site
 
@@ -33,6 +33,16 @@ def test_only_coordinators_have_certificates_of_the_authority_that_etcd_trusts(s
         with pytest.raises(ValueError, match="issuer"):
             served = load(security.node_files(site, name).certificate)
             served.verify_directly_issued_by(load(etcd.authority))
+
+
+@pytest.mark.parametrize("name", ["worker", "c1"])
+def test_renewing_changes_just_the_files_that_it_lists(site, name):
+    before = contents(site.folder)
+    listed = credentials.renew(site, name)
+    assert {path for path, _ in contents(site.folder).items() - before.items()} == set(listed)
+    assert (
+        security.roles_by_digest(site)[security.digest(security.token(site, "worker"))] == "worker"
+    )
 
 
 def test_a_second_init_changes_nothing(site):

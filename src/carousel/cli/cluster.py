@@ -49,15 +49,21 @@ def init(
         typer.Option(metavar="NAME", help="A pool of workers; repeatable.", show_default="default"),
     ] = None,
     slots: Annotated[
-        int, typer.Option(min=0, help="Slots of the worker that `up` starts for each pool.")
+        int,
+        typer.Option(
+            min=0, metavar="N", help="Slots of the worker that `up` starts for each pool."
+        ),
     ] = min(os.cpu_count() or 1, MAX_DEFAULT_SLOTS),
-    drives: Annotated[int, typer.Option(min=1, help="Tape drives.")] = 4,
+    drives: Annotated[int, typer.Option(min=1, metavar="N", help="Tape drives.")] = 4,
     time_scale: Annotated[
         float, typer.Option(help="How many times faster than life the simulated library runs.")
     ] = TRIAL_TIME_SCALE,
     tls: Annotated[bool, typer.Option("--tls", help="Use TLS on loopback too.")] = False,
     port: Annotated[
-        int, typer.Option(min=0, max=65_535, help="The first of the ports; 0 picks free ones.")
+        int,
+        typer.Option(
+            min=0, max=65_535, metavar="N", help="The first of the ports; 0 picks free ones."
+        ),
     ] = 7_400,
     cluster: ClusterOption = DEFAULT_CLUSTER,
     as_json: JsonOption = False,
@@ -89,8 +95,8 @@ def init(
     here = all(node.on_loopback for node in made.listeners)
     option = "" if cluster == DEFAULT_CLUSTER else f" --cluster {cluster}"
     text = (
-        f"Made {cluster / FILE_NAME}: {len(made.coordinator)} coordinators, "
-        f"{len(made.storage)} storage nodes, a buffer of {units.size(made.cap_bytes)}.\n"
+        f"Made {cluster / FILE_NAME}: coordinators {', '.join(n.name for n in made.coordinator)}; "
+        f"{len(made.storage)} storage nodes; a buffer of {units.size(made.cap_bytes)}.\n"
         f"Next: carousel {'up' if here else 'bundle NODE --to DIR'}{option}"
     )
     common.emit(made, as_json, text)
@@ -190,15 +196,31 @@ def bundle(
     common.emit({"files": paths}, as_json, "\n".join(str(to / path) for path in paths))
 
 
+def renew(
+    name: Annotated[
+        str, typer.Argument(help="A role (operator, worker, node, viewer), or a node's name.")
+    ],
+    yes: common.YesOption = False,
+    cluster: ClusterOption = DEFAULT_CLUSTER,
+    as_json: JsonOption = False,
+) -> None:
+    """Replace a role's token, or a node's certificates. It takes effect as nodes restart."""
+    from carousel.config import Site
+    from carousel.site import credentials
+
+    site = Site(cluster)
+    common.confirm(f"The secret of {name} will be replaced, here only. Go ahead?", yes)
+    paths = credentials.renew(site, name)
+    text = "\n  ".join(
+        ["Copy these to the machines that have them, and restart those:", *map(str, paths)]
+    )
+    common.emit({"files": paths}, as_json, text)
+
+
 def page(cluster: ClusterOption = DEFAULT_CLUSTER, as_json: JsonOption = False) -> None:
     """Print the address of the live page. It holds the viewer's token, which can only read."""
-    from carousel.net import security
-
     with common.connect(cluster) as client:
-        site, members = client.site, client.status().coordinators
-    leader = next(member.name for member in members if member.role == "leader")
-    # A browser keeps what follows the # to itself, so the token reaches no log.
-    url = f"{site.url(site.coordinator(leader))}/#token={security.token(site, 'viewer')}"
+        url = client.page_url()
     common.emit({"url": url}, as_json, url)
 
 
@@ -206,3 +228,4 @@ def register(app: typer.Typer) -> None:
     for command in (init, up, down, bundle):
         app.command(rich_help_panel=common.START)(command)
     app.command(rich_help_panel=common.SEE)(page)
+    app.command(rich_help_panel=common.REPAIR)(renew)

@@ -51,6 +51,16 @@ class Bars:
             self._line_due[name] = time.monotonic() + LINE_EVERY_S
             common.warn(f"{name}: {note}")
 
+    def gauge(self, name: str, share: float, note: str) -> None:
+        """A bar that goes up and down, which is of no use in a log."""
+        if self._console.is_terminal:
+            self.show(name, share, 1, note)
+
+    def offer(self, text: str) -> None:
+        """Only on a terminal, since it may hold a token."""
+        if self._console.is_terminal:
+            self.tell(text)
+
     def tell(self, text: str) -> None:
         self._console.print(common.plain(text), markup=False, highlight=False, soft_wrap=True)
 

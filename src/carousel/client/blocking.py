@@ -69,6 +69,7 @@ class Client:
             future.cancel()  # after Ctrl-C
 
     status = _blocking(AsyncClient.status)
+    page_url = _blocking(AsyncClient.page_url)
     campaign = _blocking(AsyncClient.campaign)
     detail = _blocking(AsyncClient.detail)
     cartridges = _blocking(AsyncClient.cartridges)

@@ -16,7 +16,7 @@ from carousel import files
 from carousel.client import answers
 from carousel.client.transport import Transport
 from carousel.config import Role, Site
-from carousel.errors import NotFound, TooLarge, Unavailable
+from carousel.errors import BadInput, Conflict, NoRoom, NotFound, TooLarge, Unavailable
 from carousel.net import security
 from carousel.protocol import api
 from carousel.protocol.commands import AnyCommand, CampaignSpec, Outcome
@@ -56,6 +56,12 @@ class AsyncClient:
 
     async def status(self) -> Status:
         return await self._get("/v1/status", Status)
+
+    async def page_url(self) -> str:
+        """Of the live page. It holds the viewer's token after a #, which browsers never send."""
+        members = (await self.status()).coordinators
+        leader = self.site.coordinator(next(m.name for m in members if m.role == "leader"))
+        return f"{self.site.url(leader)}/#token={security.token(self.site, 'viewer')}"
 
     async def campaign(self, name: str) -> CampaignStatus:
         return named(await self.status(), name)
@@ -117,7 +123,12 @@ class AsyncClient:
                 spec=spec, upload=upload, skip_unknown=skip_unknown, sample=sample
             )
 
-        submitted = await self._with_upload(selection, "/v1/campaigns", api.Submitted, body)
+        try:
+            submitted = await self._with_upload(selection, "/v1/campaigns", api.Submitted, body)
+        except (BadInput, Conflict, NoRoom, TooLarge) as refusal:
+            if isinstance(campaign, Path):
+                raise submission.locate(campaign, refusal) from None
+            raise
         unknown = None
         if unknown_to and submitted.unknown_upload:
             unknown = await self._table(f"/v1/uploads/{submitted.unknown_upload}")

@@ -8,8 +8,9 @@ import pyarrow as pa
 
 from carousel import files
 from carousel.config import Site
-from carousel.errors import BadInput
+from carousel.errors import BadInput, CarouselError, Conflict
 from carousel.inputs import campaign as campaign_file
+from carousel.inputs.document import Document
 from carousel.protocol.api import Submitted
 from carousel.protocol.commands import CampaignSpec
 
@@ -37,6 +38,17 @@ def prepare(
         destination=None,
     )
     return trial, selection
+
+
+def locate(campaign: Path, refusal: CarouselError) -> CarouselError:
+    """The cluster never sees the campaign's file, so its refusals cannot name a line of it."""
+    if ", line " in str(refusal):
+        return refusal
+    key = "name" if isinstance(refusal, Conflict) else "inputs"
+    for word in ("destination", "pools", "command"):
+        if word in str(refusal) and not isinstance(refusal, Conflict):
+            key = word
+    return type(refusal)(f"{Document(campaign).place((key,))}: {refusal}")
 
 
 def conclude(submitted: Submitted, unknown: pa.Table | None, unknown_to: Path | None) -> None:

@@ -20,6 +20,7 @@ MAX_BODY_BYTES = 64 * 2**20  # for a body that is read whole; streams have limit
 VIEWER_REQUESTS_PER_S = 100
 CONNECT_TIMEOUT_S = 5
 READ_TIMEOUT_S = 60
+KEEP_ALIVE_S = 45
 SHUTDOWN_TIMEOUT_S = 1
 READ_BUFFER_BYTES = 2**18
 BACKLOG = 4_096  # every node may reconnect at once
@@ -60,7 +61,9 @@ def session(site: Site, role: Role) -> aiohttp.ClientSession:
         PROTOCOL_HEADER: str(protocol.VERSION),
     }
     return aiohttp.ClientSession(
-        connector=aiohttp.TCPConnector(ssl=security.client_ssl(site), limit=0),
+        connector=aiohttp.TCPConnector(
+            ssl=security.client_ssl(site), limit=0, keepalive_timeout=KEEP_ALIVE_S
+        ),
         headers=headers,
         timeout=aiohttp.ClientTimeout(sock_connect=CONNECT_TIMEOUT_S, sock_read=READ_TIMEOUT_S),
         cookie_jar=aiohttp.DummyCookieJar(),

@@ -106,7 +106,8 @@ class LeaderLink:
         tasks: list[asyncio.Task[str | None]] = []
         try:
             outbox.put(self._hello(), first=True)
-            parts = (outbox.run(), self._read(socket), self._watch(outbox, search, url))
+            watch = self._watch(outbox, search, url)
+            parts = (outbox.run(), self._read(socket), watch, search.keep_warm(besides=url))
             tasks = [asyncio.create_task(part) for part in parts]
             done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
             return max((task.result() for task in done), key=bool)

@@ -19,6 +19,7 @@ PROBE_TIMEOUT = aiohttp.ClientTimeout(total=3)
 QUICK_PAUSE_S = 0.3
 QUICK_PROBES = 30
 SLOW_PAUSE_S = 1.0
+WARM_PAUSE_S = http.KEEP_ALIVE_S / 3
 MAX_ADDRESSES = 16
 
 
@@ -91,6 +92,16 @@ class Search:
         finally:
             for poller in pollers.values():
                 poller.cancel()
+
+    async def keep_warm(self, besides: str) -> None:
+        """Keep a connection open to each follower. Otherwise the next leader would spend its
+        first seconds on every node's TLS handshake.
+        """
+        while True:
+            for url in self._urls:
+                await asyncio.sleep(jittered(WARM_PAUSE_S / len(self._urls)))
+                if url != besides:
+                    await self._probe(url, 0)
 
     async def _probe(self, url: str, least_epoch: int) -> tuple[CarouselError | None, str | None]:
         hint = None

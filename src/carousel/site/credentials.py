@@ -3,6 +3,7 @@
 import ipaddress
 import secrets
 from datetime import UTC, datetime, timedelta
+from pathlib import Path
 
 from cryptography import x509
 from cryptography.hazmat.primitives import hashes, serialization
@@ -29,6 +30,19 @@ def create(site: Site) -> None:
         _new_authority(security.authority_files(site, authority), f"{site.cluster.id} {authority}")
     for node in site.cluster.listeners:
         issue(site, node)
+
+
+def renew(site: Site, name: str) -> list[Path]:
+    """Replace the token of a role or the certificates of a node, and list the files."""
+    for role in ROLES:
+        if role == name:
+            new_token(site, role)
+            return [security.token_path(site, role), security.digest_path(site, role)]
+    for node in site.cluster.listeners:
+        if node.name == name:
+            issue(site, node)
+            return sorted((site.secrets / name).iterdir())
+    raise NotFound(f"no role, coordinator or storage node is named {name!r}")
 
 
 def new_token(site: Site, role: Role) -> None:

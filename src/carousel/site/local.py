@@ -217,7 +217,7 @@ def _commands(site: Site, journal: Path | None) -> dict[str, list[str]]:
     for worker in site.cluster.worker:
         words[worker.name] = [
             *("worker", "--name", worker.name, "--pool", worker.pool),
-            *("--slots", str(worker.slots), "--scratch", str(site.data(worker.name))),
+            *("--slots", str(worker.slots), "--scratch", str(site.data(worker.name)), *recorded),
         ]
     return {name: [*CAROUSEL, *own, "--cluster", str(site.folder)] for name, own in words.items()}
 

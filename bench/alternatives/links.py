@@ -1,0 +1,39 @@
+"""Simpler ways for a node to leave a silent leader. See journal/link.md.
+
+python bench/link.py --link reconnect|lease|cold
+"""
+
+import asyncio
+
+from carousel.net import link, wire
+
+
+class _Closing(link.LeaderLink):
+    """Closes the connection after so much silence, and then looks for any leader."""
+
+    def patience_ticks(self):
+        raise NotImplementedError
+
+    async def _watch(self, outbox, search, url):
+        while self.connected and self._silent_ticks <= self.patience_ticks():
+            await asyncio.sleep(wire.TICK_S)
+            outbox.tick(self._lease_ticks / link.HEARTBEATS_PER_LEASE)
+            self._silent_ticks += 1
+
+
+class Reconnect(_Closing):
+    def patience_ticks(self):
+        return link.SUSPECT_TICKS
+
+
+class Cold(link.LeaderLink):
+    """Probes as the real link does, but keeps no connection to the followers in quiet times."""
+
+    async def _carry(self, socket, search, url):
+        search.keep_warm = lambda besides: asyncio.Event().wait()
+        return await super()._carry(socket, search, url)
+
+
+class Lease(_Closing):
+    def patience_ticks(self):
+        return self._lease_ticks

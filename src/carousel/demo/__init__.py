@@ -1,0 +1,1 @@
+"""`carousel demo`: a small archive through a real cluster, with the promises checked afterwards."""

@@ -1,0 +1,85 @@
+"""Nodes that come and go under the command line, and a cluster run from bundles."""
+
+import pytest
+
+from carousel.client import Client
+from carousel.consensus.binary import find_etcd
+from carousel.protocol.commands import Limit
+from carousel.site.local import CAROUSEL, LocalCluster
+from tests.support.clusters import GZIP, Shell, write_files
+from tests.support.sites import eventually
+
+needs_etcd = pytest.mark.skipif(not find_etcd(), reason="needs etcd")
+
+
+def archive(folder, *options):
+    carousel = Shell(folder)
+    write_files(folder / "raw", 20, 10_000)
+    carousel("init", "--port", 0, "--time-scale", 2_000, *options)
+    carousel("library", "ingest", "raw")
+    return carousel
+
+
+def run_campaign(carousel, *options):
+    carousel("inventory", "add", "cluster/raw.csv", *options)
+    carousel("submit", carousel.campaign("all", GZIP, {"datasets": ["raw"]}), "--wait", *options)
+
+
+def leader(client):
+    return next(node.name for node in client.status().coordinators if node.role == "leader")
+
+
+@needs_etcd
+def test_the_client_rides_out_a_killed_and_a_paused_leader(tmp_path):
+    carousel = archive(tmp_path)
+    with carousel.cluster() as local, Client(carousel.site) as client:
+        first = leader(client)
+        local.kill(first)
+        assert client.command(Limit(drives=3)).changed
+        local.start(first)
+        local.wait_ready()
+        second = leader(client)
+        local.pause(second)
+        client.command(Limit(drives=2))
+        assert leader(client) != second and client.status().tape.drive_limit == 2
+        run_campaign(carousel)
+
+
+def test_a_storage_node_is_added_and_another_drained(tmp_path):
+    carousel = archive(tmp_path, "--coordinators", 1, "--storage", 2)
+    with carousel.cluster(), Client(carousel.site) as client:
+        run_campaign(carousel)
+        assert "add one" in carousel("node", "drain", "s1", status=2)
+        carousel("node", "add", "s3")
+        carousel("up", "s3")
+        carousel("node", "drain", "s1")
+        eventually(
+            lambda: [n.state for n in client.status().storage if n.name == "s1"] == ["drained"]
+        )
+        assert {tuple(sorted(n)) for n in client.manifest("all")["nodes"].to_pylist()} == {
+            ("s2", "s3")
+        }
+        assert carousel.json("outputs", "all", "--fetch", "out")["fetched"]["files"] == 20
+
+
+@needs_etcd
+def test_five_coordinators_each_run_from_a_bundle_of_its_own(tmp_path):
+    hosts = ",".join(f"127.0.0.{n}" for n in range(11, 16))
+    carousel = archive(
+        tmp_path, "--coordinators", hosts, "--storage", "127.0.0.21,127.0.0.22", "--tls"
+    )
+    site = carousel.site
+    nodes = {node.name: ["coordinator", node.name] for node in site.cluster.coordinator}
+    nodes |= {node.name: ["storage", node.name] for node in site.cluster.storage}
+    nodes |= {"tape": ["tape"], "worker": ["worker", "--slots", "2"]}
+    with LocalCluster(site) as local:
+        for name, words in nodes.items():
+            carousel("bundle", name, "--to", name)
+            local.add(name, [*CAROUSEL, *words, "--cluster", tmp_path / name])
+        (site.folder / "tape").rename(tmp_path / "tape" / "tape")
+        carousel("bundle", "operator", "--to", "desk")
+        local.start(*nodes)
+        local.wait_ready()
+        run_campaign(carousel, "--cluster", "desk")
+        fetched = carousel.json("outputs", "all", "--fetch", "out", "--cluster", "desk")["fetched"]
+    assert fetched["files"] == 20

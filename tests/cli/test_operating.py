@@ -1,0 +1,181 @@
+"""The operator's commands against one live cluster. Each test has campaigns of its own."""
+
+import gzip
+import shutil
+
+import pytest
+
+from carousel.client import Client
+from carousel.errors import Forbidden
+from carousel.protocol.commands import Limit
+from tests.support.clusters import GZIP, Shell, write_files
+from tests.support.sites import eventually
+
+FILES = 40
+EVERYTHING = {"datasets": ["raw"]}
+TEN = {"files": ["/raw/f00*"]}
+COPY = ["cat", "{input}", ">", "copy"]
+# Fails for f003 and f007 alone, with something in its log that a terminal would obey.
+PICKY = [
+    *("sh", "-c", 'case $1 in *f00[37]*) printf "\\033[2Jbad input"; exit 3;; esac; cat "$1"'),
+    *("sh", "{input}", ">", "copy"),
+]
+
+
+@pytest.fixture(scope="module")
+def carousel(tmp_path_factory):
+    shell = Shell(tmp_path_factory.mktemp("operating"))
+    write_files(shell.folder / "raw", FILES, 10_000)
+    (shell.folder / "big").mkdir()
+    (shell.folder / "big" / "huge").write_bytes(bytes(2_000_000))
+    shell("init", "--port", 0, "--coordinators", 1, "--cap", "1MB", "--time-scale", 2_000)
+    with shell.cluster(), Client(shell.site) as client:
+        for name in ("raw", "big"):
+            client.add_inventory(shell.folder / shell.json("library", "ingest", name)["inventory"])
+        shell.client = client
+        yield shell
+
+
+def test_bad_input_is_named_and_changes_nothing(carousel):
+    def refusal(name, inputs=TEN, **keys):
+        return carousel("submit", carousel.campaign(name, GZIP, inputs, **keys), status=2)
+
+    def line_of(name, key):
+        lines = (carousel.folder / f"{name}.toml").read_text().split("\n")
+        return next(n for n, line in enumerate(lines, 1) if line.startswith(key))
+
+    before = [campaign.name for campaign in carousel.client.status().campaigns]
+    (carousel.folder / "list.txt").write_text("/raw/f001.dat\n/raw/gone\n/raw/lost\n")
+    assert "list.txt, line 2: '/raw/gone' is not in" in refusal("a", {"list": "list.txt"})
+    assert (carousel.folder / "a.unknown.txt").read_text() == "/raw/gone\n/raw/lost\n"
+    said = refusal("b", {"datasets": ["big"]})
+    assert "b.toml" in said and "2 MB" in said
+    said = refusal("c", prioritty=1)
+    assert f"c.toml, line {line_of('c', 'prioritty')}: unknown key 'prioritty'" in said
+    said = refusal("d", pools=["gpu"])
+    assert f"d.toml, line {line_of('d', 'pools')}: unknown pool 'gpu'" in said
+    assert carousel.json("why", "nobody", status=2)["code"] == "not_found"
+    assert [campaign.name for campaign in carousel.client.status().campaigns] == before
+
+
+def test_submit_and_fetch_are_safe_to_repeat(carousel):
+    file = carousel.campaign("twice", GZIP, TEN)
+    assert [carousel.json("submit", file)["changed"] for _ in range(2)] == [True, False]
+    said = carousel("submit", carousel.campaign("twice", COPY, TEN), status=2)
+    assert "twice.toml" in said and "use a new name" in said
+    carousel("wait", "twice")
+    fetch = ("outputs", "twice", "--fetch", "twice", "--path", "{file}")
+    assert carousel.json(*fetch)["fetched"]["files"] == 10
+    mine = carousel.folder / "twice" / "f001.dat.gz"
+    mine.write_text("my notes")
+    again = carousel.json(*fetch, status=1)["fetched"]
+    assert (again["already_there"], again["failed"], mine.read_text()) == (9, 1, "my notes")
+    carousel(*fetch, "--overwrite")
+    assert gzip.decompress(mine.read_bytes()) == (carousel.folder / "raw/f001.dat").read_bytes()
+    assert "would both be" in carousel(*fetch[:-1], "{campaign}", status=2)
+
+
+def test_held_tasks_are_explained_and_a_new_command_finishes_them(carousel):
+    carousel("submit", carousel.campaign("picky", PICKY, TEN, retries=1), "--wait", status=3)
+    assert "carousel retry picky" in carousel("why", "picky")
+    said = carousel("failures", "picky")
+    assert "4 x exit 3" in said and "\\x1b[2Jbad input" in said and "\x1b" not in said
+    assert "picky" in carousel("story", "/raw/f003.dat")
+    assert "exit 3" in carousel("story", "picky", 3)
+    assert "held" in carousel("status", "--all")
+    carousel("amend", "picky", "--priority", 5, "--", *COPY)
+    assert carousel.json("retry", "picky")["tasks"] == 2
+    carousel("wait", "picky")
+    now = carousel.json("status", "picky")
+    assert (now["committed"], now["revision"], now["priority"]) == (10, 2, 5)
+    assert "cat" in carousel("status", "picky")
+
+
+def test_the_books_balance_and_the_remainder_can_be_submitted(carousel):
+    names = [f"/raw/f00{n}.dat" for n in range(10)]
+    (carousel.folder / "books.txt").write_text("\n".join([*names, "/raw/gone"]))
+    file = carousel.campaign("books", PICKY, {"list": "books.txt"}, retries=0)
+    carousel("submit", file, "--skip-unknown", "--wait", status=3)
+    assert "--yes" in carousel("abandon", "books", status=2)
+    assert carousel.json("abandon", "books", "--dry-run")["tasks"] == 2
+    assert carousel.client.campaign("books").held == 2
+    carousel("abandon", "books", "--yes")
+    carousel("wait", "books", status=7)
+    said = carousel("outputs", "books", "--remainder", "left.csv")
+    assert "11 declared = 8 committed + 2 abandoned + 1 skipped" in said
+    file = carousel.campaign("left", COPY, {"tasks": "left.csv"})
+    carousel("submit", file, "--skip-unknown", "--wait")
+    assert carousel.client.manifest("left")["inputs"].to_pylist() == [[names[3]], [names[7]]]
+
+
+def test_pause_keeps_claims_while_suspend_and_cancel_free_them(carousel):
+    carousel("drain", "w1", "--reason", "a new kernel")
+    try:
+        carousel("submit", carousel.campaign("steered", COPY, EVERYTHING))
+        carousel("wait", "steered", "--timeout", "0.2s", status=6)
+    finally:
+        carousel("drain", "w1", "--undo")
+    carousel("wait", "steered")
+    slow = ["sh", "-c", "sleep 600"]
+    carousel("submit", carousel.campaign("slow", slow, EVERYTHING))
+    eventually(lambda: carousel.client.campaign("slow").running)
+    assert [carousel.json("pause", "slow")["changed"] for _ in range(2)] == [True, False]
+    assert carousel.staged() and carousel.json("suspend", "slow", "--yes")["freed_bytes"]
+    eventually(lambda: not carousel.staged())
+    carousel("resume", "slow")
+    eventually(lambda: carousel.client.campaign("slow").running)
+    carousel("cancel", "slow", "--yes")
+    eventually(lambda: not carousel.staged())
+    assert carousel.json("outputs", "slow")["books"]["cancelled"] == FILES
+
+
+def test_no_drives_or_a_held_cartridge_make_tasks_wait(carousel):
+    carousel("limit", "--drives", 0)
+    carousel("hold", "TC0001", "--reason", "at the vendor")
+    try:
+        carousel("submit", carousel.campaign("patient", COPY, EVERYTHING))
+        assert carousel.json("wait", "patient", "--timeout", "1s", status=6)[0]["committed"] == 0
+        carousel("limit", "--lift")
+        eventually(lambda: carousel.client.campaign("patient").why.limit == "cartridge")
+        assert "carousel hold TC0001 --undo" in carousel("why", "patient")
+    finally:
+        carousel("limit", "--lift")
+        carousel("hold", "TC0001", "--undo")
+    carousel("wait", "patient")
+
+
+def test_redo_supersedes_outputs_and_runs_their_tasks_again(carousel):
+    carousel("submit", carousel.campaign("release", COPY, TEN), "--wait")
+    redo = ("redo", "release", "--name", "fixed", "--task", 1, "--task", 2)
+    assert "would supersede 2 outputs" in carousel(*redo, "--dry-run")
+    carousel(*redo, "--yes", "--", *GZIP)
+    carousel("wait", "release", "fixed")
+    assert carousel.json("outputs", "release", "--fetch", "release")["fetched"]["files"] == 8
+    carousel("outputs", "fixed", "--fetch", "fixed")
+    assert sorted(p.name for p in carousel.folder.glob("fixed/*/*")) == [
+        "f001.dat.gz",
+        "f002.dat.gz",
+    ]
+
+
+def test_a_sample_reports_its_cost_and_a_failed_one_holds_nothing(carousel):
+    tried = carousel.json("submit", carousel.campaign("trial", COPY, EVERYTHING), "--sample", 3)
+    assert tried["committed"] == len(tried["seconds"]) == len(tried["output_bytes"]) == 3
+    file = carousel.campaign("trial", ["no-such-program"], EVERYTHING)
+    assert "no-such-program" in carousel("submit", file, "--sample", 30, status=7)
+    eventually(lambda: not carousel.staged())
+
+
+def test_a_viewer_sees_but_cannot_steer_and_a_worker_cannot_even_see(carousel):
+    for role in ("viewer", "worker"):
+        carousel("bundle", role, "--to", role)
+    assert carousel.json("status", "--cluster", "viewer")["files"] == FILES + 1
+    carousel("limit", "--drives", 0, "--cluster", "viewer", status=5)
+    shutil.copy(
+        carousel.folder / "worker/secrets/worker.token",
+        carousel.folder / "worker/secrets/operator.token",
+    )
+    with Client(carousel.folder / "worker") as client:
+        for call in (client.status, lambda: client.command(Limit(drives=0))):
+            with pytest.raises(Forbidden):
+                call()
