@@ -178,6 +178,18 @@ async def test_a_file_that_the_site_cancels_is_asked_for_again(tmp_path, spellin
     assert_clean(rig)
 
 
+@pytest.mark.parametrize("polls", [3, gateway.MAX_UNLISTED_POLLS])
+async def test_a_request_that_the_site_does_not_list_is_waited_for_and_then_reported(
+    tmp_path, polls
+):
+    async with connected(tmp_path, "dcache", [SMALL]) as rig, rig.tape():
+        status, blanks = rig.remote.status, [schema.Status([])] * polls
+        rig.remote.status = lambda name: blanks.pop() if blanks else status(name)
+        await rig.check_bytes(rig.recall(1, "T0"))
+    assert recorded(rig) == ([] if polls == 3 else ["request_lost"])
+    assert rehearsal.leftovers(rig.journal)["ok"]
+
+
 @every_dialect
 async def test_failures_are_told_apart(tmp_path, dialect):
     async with connected(tmp_path, dialect, [SMALL, 0], staged_bytes=10**5) as rig, rig.tape():

@@ -117,11 +117,11 @@ class SiteClient:
         return accepted.request_id
 
     async def poll(self, request: str) -> dict[str, schema.FileStatus]:
-        """By path. Empty if the site has forgotten the request."""
+        """By path. Empty if the site does not know the request, or lists no file of it yet."""
         try:
             status = await self._call("GET", self._url("stage", request), None, schema.Status)
         except Refused as refusal:
-            log.warning("the site no longer knows request %s: %s", request, refusal)
+            log.warning("the site does not know request %s: %s", request, refusal)
             return {}
         return {schema.canonical(file.path): file for file in status.files}
 

@@ -28,6 +28,7 @@ from carousel.tape.rest.movers import Movers
 from carousel.tape.rest.record import Record
 
 MAX_TRIES = 4  # stage calls for one read, and downloads of one staged file
+MAX_UNLISTED_POLLS = 10  # a site may take a moment to list a new request; then it has lost it
 COPIES_PER_DRIVE = 4
 FULL_POLL_EVERY = 10  # the polls between stop at the oldest request that is still unfinished
 TOP_UP_SHARE = 0.25  # a short request waits until it would add this much to the site's queue
@@ -42,6 +43,7 @@ class _Job(msgspec.Struct, eq=False):
     path: str
     visit: "_Visit"
     stages: int = 0
+    unlisted_polls: int = 0
     unwanted: bool = False
     started: bool = False  # the site says that its read has begun
 
@@ -252,7 +254,7 @@ class Gateway:
         self._drop_unwanted(visit)
 
     async def _stage_again(self, job: _Job, why: str) -> None:
-        job.stages, job.started = job.stages + 1, False
+        job.stages, job.started, job.unlisted_polls = job.stages + 1, False, 0
         if job.unwanted:
             self._fail(job, "taken_back")
         elif job.stages >= MAX_TRIES:
@@ -298,7 +300,9 @@ class Gateway:
     ) -> None:
         job, news = visit.requested[hold], _news(file)
         job.started = news == "started"
-        if news in ("queued", "started") and not cancelled:
+        job.unlisted_polls = 0 if file else job.unlisted_polls + 1
+        patient = news in ("queued", "started") or 0 < job.unlisted_polls < MAX_UNLISTED_POLLS
+        if patient and not cancelled:
             return
         del visit.requested[hold]
         if news == "on_disk":
@@ -319,7 +323,9 @@ class Gateway:
         """Where there are states, a release names our request and can do no harm, while a cancel
         may have come too late. On EOS it would lower a count that we never raised.
         """
-        if file and (file.on_disk or file.state not in (None, "FAILED")):
+        if file is None:
+            self._holds.doubt([hold], "request_lost", f"request {hold.request} does not list it")
+        elif file.on_disk or file.state not in (None, "FAILED"):
             self._holds.release(hold)
         else:
             self._holds.drop([hold])

@@ -11,7 +11,7 @@ import msgspec
 
 from carousel.errors import TooLarge
 from carousel.tape.rest.client import Refused, ReplyLost, SiteClient
-from carousel.tape.rest.record import DOUBTS, Record, State
+from carousel.tape.rest.record import Doubt, Record, State
 
 log = logging.getLogger(__name__)
 
@@ -35,7 +35,7 @@ class Holds:
         self._due: list[Hold] = []
         self._emptied: list[str] = []
         self._work = asyncio.Event()
-        if doubts := sum(pin.state in DOUBTS for pin in record.found):
+        if doubts := sum(pin.state != "held" for pin in record.found):
             log.warning("%d files may be pinned at the site: see `carousel library pins`", doubts)
 
     @property
@@ -53,7 +53,7 @@ class Holds:
             self.drop(holds)
             raise
         except ReplyLost as lost:
-            await self._doubt(holds, "stage_reply_lost", lost)
+            self.doubt(holds, "stage_reply_lost", lost)
             raise
         for hold in holds:
             hold.request = request
@@ -64,6 +64,15 @@ class Holds:
     def drop(self, holds: Sequence[Hold]) -> None:
         """These hold nothing at the site."""
         self._record.drop(hold.key for hold in holds)
+        self._close(holds)
+
+    def doubt(self, holds: Sequence[Hold], state: Doubt, cause: object) -> None:
+        """These may hold something, which no call can safely undo. They stay on record."""
+        log.warning(
+            "%d files may stay pinned at the site, such as %s: %s", len(holds), holds[0].path, cause
+        )
+        for hold in holds:
+            self._record.put(hold.key, hold.path, hold.size, hold.request, state)
         self._close(holds)
 
     def release(self, hold: Hold) -> None:
@@ -89,17 +98,10 @@ class Holds:
             await self._client.release(request, [hold.path for hold in holds])
             self.drop(holds)
         except ReplyLost as lost:
-            await self._doubt(holds, "release_reply_lost", lost)
+            self.doubt(holds, "release_reply_lost", lost)
         except Refused as refusal:
-            await self._doubt(holds, "refused", refusal)
+            self.doubt(holds, "release_refused", refusal)
         self._releasing.difference_update(holds)
-
-    async def _doubt(self, holds: list[Hold], state: State, cause: Exception) -> None:
-        log.warning(
-            "%d files may stay pinned at the site, such as %s: %s", len(holds), holds[0].path, cause
-        )
-        self._close(holds)
-        await self._note(holds, state)
 
     async def _note(self, holds: Iterable[Hold], state: State) -> None:
         for hold in holds:

@@ -22,8 +22,8 @@ from carousel.storage import streams
 FILE_NAME = "pins.sqlite"
 MAX_DOUBTS = 100_000  # older ones are dropped at a start; their pins have long expired
 
-State = Literal["staging", "held", "releasing", "stage_reply_lost", "release_reply_lost", "refused"]
-DOUBTS = ("stage_reply_lost", "release_reply_lost", "refused")
+Doubt = Literal["stage_reply_lost", "release_reply_lost", "release_refused", "request_lost"]
+State = Literal["staging", "held", "releasing"] | Doubt
 
 _OPEN = f"""
 PRAGMA journal_mode = WAL;

@@ -56,7 +56,7 @@ class FileStatus(Body):
 
 
 class Status(Body):
-    files: list[FileStatus]
+    files: list[FileStatus] = []
     id: str = ""
     created_at: int | None = None
     started_at: int | None = None
