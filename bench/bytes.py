@@ -161,7 +161,7 @@ def cost(pids: list[int], cpu_s: list[float], began: float) -> dict:
 
 
 async def tasks(folder: Path, names: list[str], ids: range, per_s: float):
-    """Stage, fetch and store at a fixed rate. Returns the seconds that each fetch and store took."""
+    """Stage, fetch and store at a fixed rate. Returns the seconds of each fetch and store."""
     site, times = Site(folder), []
     tape, worker = StorageClient(site, "node"), StorageClient(site, "worker")
     worker.update(m.Directory([m.Address(n, site.url(site.storage(n)), 0, True) for n in names]))

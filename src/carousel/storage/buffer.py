@@ -12,7 +12,7 @@ import re
 import time
 import zlib
 from collections import OrderedDict
-from collections.abc import AsyncIterable, Callable, Coroutine
+from collections.abc import Callable, Coroutine
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from io import FileIO
@@ -162,22 +162,6 @@ class Buffer:
         """The removals that have been ordered and have not finished."""
         return list(self._leaving.values())
 
-    def offer(self, copy: int, size: int) -> bool:
-        """Raise unless this copy can be admitted. False if it is staged already."""
-        entry = self._entries.get(copy)
-        if entry and entry.state == "staged":
-            return False
-        if entry or copy in self._tombstones:
-            raise Conflict(f"copy {copy} has been delivered or removed already")
-        if self._share_bytes is None:
-            raise Unavailable("the storage node has not been given its share yet")
-        if self.used_bytes + size > self._share_bytes:
-            raise NoRoom(
-                f"copy {copy} needs {size} bytes, and {self.used_bytes} of the node's share of "
-                f"{self._share_bytes} are taken"
-            )
-        return True
-
     def put(self, copy: int, file: int, size: int, adler32: int, data: bytes) -> None:
         """Stage a small copy. It is never fsynced: checking it at a restart costs less."""
         entry = self._admit(Entry(copy, file, size, zlib.adler32(data), "new"))
@@ -194,7 +178,7 @@ class Buffer:
         self._stage(entry)
 
     async def receive(
-        self, copy: int, file: int, size: int, adler32: int, chunks: AsyncIterable[bytes]
+        self, copy: int, file: int, size: int, adler32: int, source: streams.Source
     ) -> None:
         """Stage a stream. It is served at once, and fsynced behind the drive's back."""
         entry = self._admit(Entry(copy, file, size))
@@ -205,10 +189,7 @@ class Buffer:
         try:
             async with asyncio.timeout(None) as entry.deadline:
                 with FileIO(self._path(entry), "x") as out:
-                    sink = streams.writer(out)
-                    got = await streams.consume(
-                        streams.at_most(chunks, size), checksum.update, sink
-                    )
+                    got = await source(streams.writer(out, checksum.update))
             if entry.state == "leaving":
                 raise TimeoutError
             self._check(entry, got, checksum.value, adler32)
@@ -237,10 +218,10 @@ class Buffer:
             except OSError as error:
                 raise self._condemn(entry, f"cannot be read: {error.strerror}") from None
 
-    def reading(self, copy: int) -> tuple[FileIO, int]:
-        """A copy's file, for the caller to close, and its adler32."""
+    def reading(self, copy: int) -> tuple[FileIO, Entry]:
+        """The caller closes the file."""
         entry = self._find(copy)
-        return self._opened(entry), entry.adler32
+        return self._opened(entry), entry
 
     async def recheck(self, copy: int) -> None:
         """A fetcher found this copy bad. If so, remove it and raise Corrupt."""
@@ -284,13 +265,25 @@ class Buffer:
                 raise
             return False
 
+    def _refusal(self, copy: int, size: int) -> CarouselError | None:
+        if copy in self._entries or copy in self._tombstones:
+            return Conflict(f"copy {copy} has been delivered or removed already")
+        if self._share_bytes is None:
+            return Unavailable("the storage node has not been given its share yet")
+        if self.used_bytes + size > self._share_bytes:
+            return NoRoom(
+                f"copy {copy} needs {size} bytes, and {self.used_bytes} of the node's share of "
+                f"{self._share_bytes} are taken"
+            )
+        return None
+
     def _admit(self, entry: Entry) -> Entry | None:
-        try:
-            if not self.offer(entry.copy, entry.size):
-                return None
-        except CarouselError:
+        """None if the copy is staged already."""
+        if (known := self._entries.get(entry.copy)) and known.state == "staged":
+            return None
+        if refusal := self._refusal(entry.copy, entry.size):
             self._note("refused", entry)
-            raise
+            raise refusal
         self._entries[entry.copy] = entry
         self.used_bytes += entry.size
         self._note("begin", entry)

@@ -13,15 +13,13 @@ import zlib
 from collections.abc import (
     AsyncGenerator,
     AsyncIterable,
-    AsyncIterator,
     Awaitable,
     Callable,
     Sequence,
 )
 from pathlib import Path
-from typing import Any, Self, TypeVar
+from typing import Self, TypeVar
 
-import aiohttp
 import msgspec
 
 from carousel.config import Role, Site
@@ -34,11 +32,12 @@ from carousel.errors import (
     TooLarge,
     Unavailable,
 )
-from carousel.net import http
+from carousel.net import http, security
 from carousel.protocol.storage import Address, Directory, OutputKey
 from carousel.protocol.tape import Read
 from carousel.protocol.worker import Input, OutputFile, Receipt
 from carousel.storage import streams, wire
+from carousel.storage.call import Call
 from carousel.storage.channel import Channel
 from carousel.storage.wire import SMALL_BYTES
 
@@ -50,8 +49,6 @@ COPIES = 2
 FIRST_RETRY_S = 0.02
 LAST_RETRY_S = 1.0
 SHUN_S = 2.0  # a node that failed to store an output is the last choice for this long
-STALL_S = 30.0  # a stream that moves nothing for this long has failed
-SLOWEST_DISK_BYTES_PER_S = 10e6  # a node may need this long to sync or to check a large file
 
 
 class Stored(msgspec.Struct):
@@ -68,6 +65,9 @@ class StorageClient:
 
     def __init__(self, site: Site, role: Role) -> None:
         self._session = http.session(site, role)
+        self._token = security.token(site, role)
+        context = security.client_ssl(site)
+        self._tls = None if isinstance(context, bool) else context
         self._urls = {node.name: site.url(node) for node in site.cluster.storage}
         self._channels: dict[str, Channel] = {}
         self._nodes: dict[str, Address] = {}
@@ -116,22 +116,25 @@ class StorageClient:
             put = wire.PutCopy(read.copy, read.file, read.size, read.adler32, data)
             await _patiently(lambda: self._ask(read.node, put), patience_s)
             return
-        offer = wire.OfferCopy(read.copy, read.size)
-        await _patiently(lambda: self._ask(read.node, offer), patience_s)
-        query = {"file": read.file, "size": read.size, "adler32": read.adler32}
-        await self._upload(read.node, wire.COPY_PATH.format(copy=read.copy), query, read.size, data)
+        put = wire.PutCopy(read.copy, read.file, read.size, read.adler32)
+        call, reply = await _patiently(lambda: self._call(read.node, put), patience_s)
+        with contextlib.closing(call):
+            if not reply.held:
+                await call.upload(
+                    streams.once(data) if isinstance(data, bytes) else data, read.size
+                )
 
     async def fetch(self, source: Input, patience_s: float = 0) -> bytes:
         """A staged copy, checked. Raises NotFound if it is gone, and Corrupt if it is bad."""
         if source.size > SMALL_BYTES:
-            pieces: list[bytes] = []
+            data = bytearray()
 
             def start() -> Awaitable[None]:
-                pieces.clear()
-                return self.fetch_into(source, pieces.append)
+                data.clear()
+                return self.fetch_into(source, data.extend)
 
             await _patiently(start, patience_s)
-            return b"".join(pieces)
+            return bytes(data)
         get = wire.GetCopy(source.copy)
         reply = await _patiently(lambda: self._ask(source.node, get), patience_s)
         if len(reply.data) != source.size or zlib.adler32(reply.data) != reply.adler32:
@@ -150,12 +153,19 @@ class StorageClient:
 
         await _patiently(download, patience_s)
 
-    async def fetch_into(self, source: Input, sink: Callable[[bytes], object]) -> None:
+    async def fetch_into(self, source: Input, sink: streams.Sink) -> None:
         """Stream a copy to `sink`, which runs in a thread. The bytes are good if this returns."""
         checksum = streams.Adler32()
-        async with self._request("GET", source.node, _copy_path(source)) as response:
-            size = await streams.consume(response.content.iter_any(), checksum.update, sink)
-        if size != source.size or checksum.value != int(response.headers[wire.ADLER32_HEADER]):
+
+        def check_and_keep(data: bytes | memoryview) -> None:
+            checksum.update(data)
+            sink(data)
+
+        call, reply = await self._call(source.node, wire.GetCopy(source.copy))
+        with contextlib.closing(call):
+            if reply.size == source.size:
+                await call.download(reply.size, check_and_keep)
+        if reply.size != source.size or checksum.value != reply.adler32:
             raise await self._doubt(source)
 
     async def store(
@@ -188,13 +198,13 @@ class StorageClient:
         if reply.size <= SMALL_BYTES:
             yield reply.data
         else:
-            async with self._request("GET", node, wire.output_path(key)) as response:
-                async for chunk in response.content.iter_any():
-                    digest.update(chunk)
-                    yield chunk
+            call, _ = await self._call(node, wire.GetOutput(key))
+            with contextlib.closing(call):
+                for start in range(0, reply.size, wire.CHUNK_BYTES):
+                    yield await call.read(min(wire.CHUNK_BYTES, reply.size - start), digest.update)
         if digest.digest() != (sha256 or reply.sha256):
             with contextlib.suppress(CarouselError):  # so that the node drops it, if it is bad
-                await self._check_output(node, key, reply.size, reply.sha256)
+                await self._check(node, wire.CheckOutput(key, reply.sha256))
             raise Corrupt(f"the output of attempt {key.attempt} on {node} fails its checksum")
 
     async def save_output(
@@ -227,71 +237,21 @@ class StorageClient:
             channel = self._channels[node] = Channel(self._session, node, self._url(node))
         return channel.ask(request)
 
-    @contextlib.asynccontextmanager
-    async def _request(
-        self, method: str, node: str, path: str, wait_s: float | None = STALL_S, **options: Any
-    ) -> AsyncIterator[aiohttp.ClientResponse]:
-        try:
-            async with self._session.request(
-                method,
-                self._url(node) + path,
-                timeout=aiohttp.ClientTimeout(sock_connect=STALL_S, sock_read=wait_s),
-                read_bufsize=wire.CHUNK_BYTES // 4,
-                **options,
-            ) as response:
-                await http.check(response)
-                yield response
-        except (aiohttp.ClientError, ConnectionError, TimeoutError) as error:
-            raise Unavailable(f"the transfer with storage node {node} broke: {error}") from None
+    async def _call(self, node: str, request: wire.StreamRequest) -> tuple[Call, wire.Reply]:
+        return await Call.open(node, self._url(node), self._tls, self._token, request)
 
-    async def _upload(
-        self,
-        node: str,
-        path: str,
-        query: dict[str, Any],
-        size: int,
-        data: bytes | AsyncIterable[bytes],
-    ) -> Any:
-        """Time runs only while the node is waited for: a source may be as slow as it likes."""
-        loop = asyncio.get_running_loop()
-        deadline = asyncio.timeout(STALL_S)
-        failures: list[Exception] = []
-
-        async def body() -> AsyncIterator[bytes]:
-            deadline.reschedule(None)
-            try:
-                async for chunk in streams.once(data) if isinstance(data, bytes) else data:
-                    deadline.reschedule(loop.time() + STALL_S)
-                    yield chunk
-                    deadline.reschedule(None)
-            except Exception as error:  # aiohttp would pass it off as the connection's
-                failures.append(error)
-                raise
-            deadline.reschedule(loop.time() + _disk_s(size))
-
-        try:
-            async with (
-                deadline,
-                self._request("PUT", node, path, None, params=query, data=body()) as response,
-            ):
-                return await response.json()
-        except (Unavailable, TimeoutError) as error:
-            if failures:
-                raise failures[0] from None
-            raise Unavailable(str(error) or f"storage node {node} stopped reading") from None
+    async def _check(self, node: str, request: wire.CheckCopy | wire.CheckOutput) -> wire.Reply:
+        call, reply = await self._call(node, request)
+        call.close()
+        return reply
 
     async def _doubt(self, source: Input) -> CarouselError:
         """Have the node check its copy, and say whether the copy or the transfer was at fault."""
         try:
-            async with self._request("POST", source.node, _copy_path(source), _disk_s(source.size)):
-                return Unavailable(f"copy {source.copy} from {source.node} was damaged on the way")
+            await self._check(source.node, wire.CheckCopy(source.copy))
         except CarouselError as error:
             return error
-
-    async def _check_output(self, node: str, key: OutputKey, size: int, sha256: bytes) -> int:
-        path, query = wire.output_path(key), {"sha256": sha256.hex()}
-        async with self._request("POST", node, path, _disk_s(size), params=query) as response:
-            return int(await response.json())
+        return Unavailable(f"copy {source.copy} from {source.node} was damaged on the way")
 
     async def _store(
         self,
@@ -349,27 +309,18 @@ class StorageClient:
         held: bool,
     ) -> asyncio.Future[wire.Reply]:
         if isinstance(body, bytes) and size <= SMALL_BYTES:
-            return self._ask(node, wire.PutOutput(key, sha256, body))
+            return self._ask(node, wire.PutOutput(key, size, sha256, body))
 
         async def upload() -> wire.Reply:
             if held:
                 with contextlib.suppress(NotFound, Corrupt):
-                    return wire.Reply(incarnation=await self._check_output(node, key, size, sha256))
-            await self._ask(node, wire.OfferOutput(size))
-            data = body if isinstance(body, bytes) else streams.read_files(body)
-            query = {"size": size, "sha256": sha256.hex()}
-            incarnation = await self._upload(node, wire.output_path(key), query, size, data)
-            return wire.Reply(incarnation=incarnation)
+                    return await self._check(node, wire.CheckOutput(key, sha256))
+            call, _ = await self._call(node, wire.PutOutput(key, size, sha256))
+            with contextlib.closing(call):
+                data = streams.once(body) if isinstance(body, bytes) else streams.read_files(body)
+                return await call.upload(data, size)
 
         return asyncio.create_task(upload())
-
-
-def _copy_path(source: Input) -> str:
-    return wire.COPY_PATH.format(copy=source.copy)
-
-
-def _disk_s(size: int) -> float:
-    return STALL_S + size / SLOWEST_DISK_BYTES_PER_S
 
 
 async def _patiently(call: Callable[[], Awaitable[T]], patience_s: float) -> T:

@@ -6,6 +6,7 @@ import logging
 import secrets
 import time
 from collections.abc import Awaitable, Callable, Coroutine
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -18,7 +19,7 @@ from carousel.net import http
 from carousel.net.link import LeaderLink
 from carousel.protocol import storage as m
 from carousel.protocol.base import Message
-from carousel.storage import server, streams
+from carousel.storage import door, server, streams
 from carousel.storage.buffer import Buffer
 from carousel.storage.client import StorageClient
 from carousel.storage.export import Exporter
@@ -60,7 +61,7 @@ class StorageNode:
         self._failed: asyncio.Future[BaseException] = asyncio.get_running_loop().create_future()
 
     async def run(self) -> None:
-        plane = server.Server(self.buffer, self.outputs, self.incarnation)
+        plane = server.Server(self._site, self.buffer, self.outputs, self.incarnation)
         app = http.application(self._site, server.roles_for)
         app.add_routes([*plane.routes(), *witness.routes(self._site, self._data)])
         async with contextlib.AsyncExitStack() as stack:
@@ -68,7 +69,7 @@ class StorageNode:
             stack.push_async_callback(self.outputs.close)
             stack.push_async_callback(self.buffer.close)
             await self.buffer.open()
-            await stack.enter_async_context(http.serve(app, self._site, self._config))
+            await stack.enter_async_context(door.serve(app, self._site, self._config, plane.carry))
             stack.push_async_callback(self._stop, plane)
             for part in (self._link.run(), self.outputs.watch(), self.outputs.scrub_for_ever()):
                 self._spawn(part)
@@ -209,12 +210,13 @@ class StorageNode:
             return answer.failed
         try:
             if found.size <= SMALL_BYTES:
-                await self.outputs.receive(key, found.size, found.sha256, streams.once(found.data))
+                await self.outputs.put_one(key, found.sha256, found.data)
             else:
                 async with self._large_copies:
                     chunks = self._client.read_output(key, source)
                     async with contextlib.aclosing(chunks):
-                        await self.outputs.receive(key, found.size, found.sha256, chunks)
+                        pour = partial(streams.consume, chunks)
+                        await self.outputs.receive(key, found.size, found.sha256, pour)
         except CarouselError as error:
             # If it was the source's copy that was bad, the source has now dropped it and said so.
             log.debug("cannot copy an output", extra={"cause": str(error)})

@@ -8,7 +8,7 @@ import sqlite3
 import time
 import uuid
 from collections import deque
-from collections.abc import AsyncIterable, Callable, Sequence
+from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from io import FileIO
@@ -17,6 +17,7 @@ from typing import TypeVar
 
 from carousel import files
 from carousel.errors import (
+    BadInput,
     CarouselError,
     Conflict,
     Corrupt,
@@ -86,8 +87,7 @@ class Outputs:
     def space(self) -> OutputSpace:
         return OutputSpace(self.used_bytes, self.limit_bytes, self._full)
 
-    def offer(self, size: int) -> None:
-        """Raise unless there is room for an output of this size."""
+    def _check_room(self, size: int) -> None:
         if size + ROW_BYTES > self.limit_bytes:
             raise TooLarge(
                 f"an output of {size} bytes exceeds a storage node's whole output area of "
@@ -104,7 +104,7 @@ class Outputs:
             raise _corrupt(key)
         if self._waiting_bytes > MAX_WAITING_BYTES:
             raise Unavailable("the storage node's disk is not keeping up")
-        self.offer(len(data))
+        self._check_room(len(data))
         self._reserved_bytes += len(data) + ROW_BYTES
         self._waiting_bytes += len(data) + ROW_BYTES
         output = Output(key.attempt, key.campaign, key.task, len(data), sha256, data)
@@ -113,25 +113,25 @@ class Outputs:
             self._committing = True
             self._loop.call_soon(self._commit)
 
+    async def put_one(self, key: OutputKey, sha256: bytes, data: bytes) -> None:
+        verdict: asyncio.Queue[CarouselError | None] = asyncio.Queue(1)
+        self.put(key, sha256, data, verdict.put_nowait)
+        if refusal := await verdict.get():
+            raise refusal
+
     async def receive(
-        self, key: OutputKey, size: int, sha256: bytes, chunks: AsyncIterable[bytes]
+        self, key: OutputKey, size: int, sha256: bytes, source: streams.Source
     ) -> None:
-        """Store an output from a stream."""
+        """Store a large output."""
         if size <= SMALL_BYTES:
-            data = b"".join([chunk async for chunk in streams.at_most(chunks, size)])
-            stored: asyncio.Future[CarouselError | None] = self._loop.create_future()
-            self.put(key, sha256, data, stored.set_result)
-            if refusal := await asyncio.shield(stored):
-                raise refusal
-            return
-        self.offer(size)
+            raise BadInput(f"an output of up to {SMALL_BYTES} bytes must come in a batch")
+        self._check_room(size)
         self._reserved_bytes += size + ROW_BYTES
         draft = self.layout.pending / f"{key.attempt}.{uuid.uuid4().hex}"
         digest = hashlib.sha256()
         try:
             with FileIO(draft, "x") as file:
-                sink = streams.writer(file)
-                got = await streams.consume(streams.at_most(chunks, size), digest.update, sink)
+                got = await source(streams.writer(file, digest.update))
             if got != size or digest.digest() != sha256:
                 raise _corrupt(key)
             await streams.in_thread(lambda: files.sync(draft))

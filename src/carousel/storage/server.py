@@ -1,97 +1,94 @@
 """The node's end of the data plane."""
 
 import asyncio
-import contextlib
-import functools
-import os
 import time
-from collections.abc import AsyncIterator, Collection, Iterator
+from collections.abc import Collection, Coroutine
+from contextlib import suppress
+from functools import partial
 from io import FileIO
-from typing import TypeVar
+from socket import SHUT_RD, SHUT_WR
+from typing import Any, TypeVar
 
 import aiohttp
 import msgspec
 from aiohttp import web
 
-from carousel.config import Role
-from carousel.errors import BadInput, CarouselError, Forbidden, NotFound, Unavailable
-from carousel.net import http
+from carousel import protocol
+from carousel.config import Role, Site
+from carousel.errors import (
+    BadInput,
+    CarouselError,
+    Forbidden,
+    NotFound,
+    Unavailable,
+    VersionMismatch,
+)
+from carousel.net import http, security
 from carousel.protocol.storage import OutputKey
 from carousel.storage import disk, streams, wire
 from carousel.storage.buffer import Buffer
 from carousel.storage.channel import Outbox
 from carousel.storage.outputs import Outputs
+from carousel.storage.pipe import Pipe
 
 T = TypeVar("T")
 
-SILENT_SENDER_S = 60.0  # then the partial file goes, and its space with it
-STALLED_READER_S = 60.0
+PING_S = 60.0  # a connection for batches that answers no ping is closed
+OPENING_S = 10.0
+SIGN_OF_LIFE_S = 5.0
 MAX_LOOKUPS = 256  # of outputs, at once on one connection
-QUIET_S = 0.2  # a stream that was offered just before a stop has this long to begin
+MAX_DOWNLOADS = 128  # at once; more wait their turn
+DRAIN_POLL_S = 0.02
+MAX_ID = 2**63 - 1
 
 # The tape service and other storage nodes share the role `node`.
 _MAY_ASK: dict[Role, tuple[type, ...]] = {
-    "node": (wire.PutCopy, wire.OfferCopy, wire.GetOutput),
-    "worker": (wire.GetCopy, wire.PutOutput, wire.OfferOutput),
-    "operator": (wire.GetOutput,),
+    "node": (wire.PutCopy, wire.GetOutput, wire.CheckOutput),
+    "worker": (wire.GetCopy, wire.CheckCopy, wire.PutOutput, wire.CheckOutput),
+    "operator": (wire.GetOutput, wire.CheckOutput),
 }
-_MAY_CALL: dict[tuple[str, str], tuple[Role, ...]] = {
-    ("GET", wire.BATCH_PATH): tuple(_MAY_ASK),
-    ("PUT", wire.COPY_PATH): ("node",),
-    ("GET", wire.COPY_PATH): ("worker",),
-    ("POST", wire.COPY_PATH): ("worker",),
-    ("PUT", wire.OUTPUT_PATH): ("worker",),
-    ("GET", wire.OUTPUT_PATH): ("node", "operator"),
-    ("POST", wire.OUTPUT_PATH): ("node", "operator", "worker"),
-}
+_WITNESS_ROLES: tuple[Role, ...] = ("node",)
 
 
 def roles_for(request: web.Request) -> Collection[Role]:
-    resource = request.match_info.route.resource
-    return _MAY_CALL.get((request.method, resource.canonical if resource else ""), ("node",))
+    return _MAY_ASK.keys() if request.path == wire.BATCH_PATH else _WITNESS_ROLES
 
 
 class Server:
-    def __init__(self, buffer: Buffer, outputs: Outputs, incarnation: int) -> None:
+    def __init__(self, site: Site, buffer: Buffer, outputs: Outputs, incarnation: int) -> None:
+        self._roles = security.roles_by_digest(site)
         self._buffer, self._outputs = buffer, outputs
-        self._incarnation = incarnation
         self._receipt = wire.Reply(incarnation=incarnation)
         self._stopping = False
         self._streams = 0
-        self._busy_at = 0.0
+        self._downloads = asyncio.Semaphore(MAX_DOWNLOADS)
         self._transports: set[asyncio.Transport] = set()
 
     def routes(self) -> list[web.RouteDef]:
-        return [
-            web.get(wire.BATCH_PATH, self._batches),
-            web.put(wire.COPY_PATH, self._put_copy),
-            web.get(wire.COPY_PATH, self._get_copy),
-            web.post(wire.COPY_PATH, self._check_copy),
-            web.put(wire.OUTPUT_PATH, self._put_output),
-            web.get(wire.OUTPUT_PATH, self._get_output),
-            web.post(wire.OUTPUT_PATH, self._check_output),
-        ]
+        return [web.get(wire.BATCH_PATH, self._batches)]
 
     async def drain(self, patience_s: float) -> None:
         """Refuse new transfers, let those under way finish, and hang up."""
         self._stopping = True
-        self._busy_at = time.monotonic()
-        give_up_at = self._busy_at + patience_s
-        while (now := time.monotonic()) < min(give_up_at, self._busy_at + QUIET_S):
-            if self._streams or self._outputs.busy:
-                self._busy_at = now
-            await asyncio.sleep(QUIET_S / 10)
+        give_up_at = time.monotonic() + patience_s
+        while (self._streams or self._outputs.busy) and time.monotonic() < give_up_at:
+            await asyncio.sleep(DRAIN_POLL_S)
+        await asyncio.sleep(DRAIN_POLL_S)  # for the last replies to leave
         for transport in self._transports:
             transport.close()
 
-    def _refuse_if_stopping(self) -> None:
+    def _vet(self, request: wire.StreamRequest, role: Role) -> None:
         if self._stopping:
             raise Unavailable("the storage node is stopping")
+        if not isinstance(request, _MAY_ASK.get(role, ())):
+            raise Forbidden(f"the {role} token may not ask for {type(request).__name__}")
+        key: OutputKey | None = getattr(request, "key", None)
+        if key and not 0 <= key.campaign | key.task | key.attempt <= MAX_ID:
+            raise BadInput(f"{key} is out of range")
 
     async def _batches(self, request: web.Request) -> web.StreamResponse:
-        self._refuse_if_stopping()
         socket = web.WebSocketResponse(
-            max_msg_size=wire.MAX_FRAME_BYTES, compress=False, heartbeat=SILENT_SENDER_S
+            max_msg_size=wire.MAX_FRAME_BYTES, compress=False, heartbeat=PING_S
         )
         transport = request.transport
         if transport is None or not socket.can_prepare(request):
@@ -118,9 +115,7 @@ class Server:
         lookups = []
         for number, request in requests:
             try:
-                self._refuse_if_stopping()
-                if not isinstance(request, _MAY_ASK[role]):
-                    raise Forbidden(f"the {role} token may not ask for {type(request).__name__}")
+                self._vet(request, role)
                 if isinstance(request, wire.GetOutput):
                     lookups.append((number, request.key))
                 else:
@@ -142,127 +137,143 @@ class Server:
 
     def _answer(self, number: int, request: wire.Request, outbox: Outbox) -> None:
         if isinstance(request, wire.PutOutput):
-            stored = functools.partial(self._stored, number, outbox)
+            stored = partial(self._stored, number, outbox)
             self._outputs.put(request.key, request.sha256, request.data, stored)
-            return
-        reply = self._receipt
-        if isinstance(request, wire.GetCopy):
-            reply = wire.Reply(*self._buffer.get(request.copy))
+        elif isinstance(request, wire.GetCopy):
+            outbox.add(number, wire.Reply(*self._buffer.get(request.copy)))
         elif isinstance(request, wire.PutCopy):
-            self._buffer.put(
-                request.copy, request.file, request.size, request.adler32, request.data
-            )
-        elif isinstance(request, wire.OfferCopy):
-            self._buffer.offer(request.copy, request.size)
-        elif isinstance(request, wire.OfferOutput):
-            self._outputs.offer(request.size)
-        outbox.add(number, reply)
+            put = request
+            self._buffer.put(put.copy, put.file, put.size, put.adler32, put.data)
+            outbox.add(number, self._receipt)
 
     def _stored(self, number: int, outbox: Outbox, error: CarouselError | None) -> None:
         outbox.add(number, _refusal(error) if error else self._receipt)
 
-    @contextlib.contextmanager
-    def _streaming(self) -> Iterator[None]:
-        self._streams += 1
+    async def carry(self, pipe: Pipe) -> None:
+        """One stream, from its opening to its last reply."""
+        with suppress(Unavailable, TimeoutError):
+            try:
+                async with asyncio.timeout(OPENING_S):
+                    request = self._opened(await pipe.run(lambda: pipe.receive(wire.Opening)))
+            except CarouselError as error:
+                return await _reply(pipe, _refusal(error))
+            self._streams += 1
+            try:
+                await self._stream(pipe, request)
+            except CarouselError as error:
+                await _reply(pipe, _refusal(error))
+            finally:
+                self._streams -= 1
+
+    def _opened(self, opening: wire.Opening) -> wire.StreamRequest:
+        role = self._roles.get(security.digest(opening.token))
+        if role is None:
+            raise Forbidden("the token is not one of this cluster's")
+        if opening.protocol != protocol.VERSION:
+            raise VersionMismatch(
+                f"the storage node speaks protocol {protocol.VERSION} and the caller "
+                f"{opening.protocol}: upgrade the older"
+            )
         try:
-            yield
-        finally:
-            self._streams -= 1
+            request: wire.StreamRequest = wire.decode_stream_request(opening.request)
+        except msgspec.DecodeError as error:
+            raise BadInput(f"not a request: {error}") from None
+        self._vet(request, role)
+        return request
 
-    async def _put_copy(self, request: web.Request) -> web.Response:
-        put = _parse(request, wire.CopyQuery)
-        with self._streaming():
-            await self._buffer.receive(put.copy, put.file, put.size, put.adler32, _body(request))
-        return web.json_response(self._incarnation)
+    async def _stream(self, pipe: Pipe, request: wire.StreamRequest) -> None:
+        match request:
+            case wire.PutCopy(copy, file, size, adler32):
+                upload = _Upload(pipe, size)
+                await self._buffer.receive(copy, file, size, adler32, upload)
+                await _reply(pipe, wire.Reply(held=not upload.began))
+            case wire.PutOutput(key, size, sha256):
+                await _busy(pipe, self._outputs.receive(key, size, sha256, _Upload(pipe, size)))
+                await _reply(pipe, self._receipt)
+            case wire.CheckCopy(copy):
+                await _busy(pipe, self._buffer.recheck(copy))
+                await _reply(pipe, self._receipt)
+            case wire.CheckOutput(key, sha256):
+                (await _busy(pipe, self._outputs.verify(key))).check_same(key, sha256)
+                await _reply(pipe, self._receipt)
+            case wire.GetCopy() | wire.GetOutput():
+                await self._turn(pipe)
+                try:
+                    await self._download(pipe, request)
+                finally:
+                    self._downloads.release()
 
-    async def _get_copy(self, request: web.Request) -> web.StreamResponse:
-        self._refuse_if_stopping()
-        file, adler32 = self._buffer.reading(_parse(request, wire.CopyQuery).copy)
-        return await self._send(request, file, {wire.ADLER32_HEADER: str(adler32)})
+    async def _turn(self, pipe: Pipe) -> None:
+        turn = asyncio.create_task(self._downloads.acquire())
+        try:
+            await _busy(pipe, turn)
+        except (Unavailable, asyncio.CancelledError):
+            if turn.done() and not turn.cancelled():
+                self._downloads.release()
+            raise
 
-    async def _check_copy(self, request: web.Request) -> web.Response:
-        await self._buffer.recheck(_parse(request, wire.CopyQuery).copy)
-        return web.json_response(self._incarnation)
+    async def _download(self, pipe: Pipe, request: wire.GetCopy | wire.GetOutput) -> None:
+        if isinstance(request, wire.GetCopy):
+            file, entry = self._buffer.reading(request.copy)
+            head = wire.Reply(size=entry.size, adler32=entry.adler32)
+        else:
+            file, head = await self._open_output(request.key)
+        with file:
+            try:
+                await _reply(pipe, head)
+                await pipe.run(lambda: pipe.send_file(file))
+                return
+            except OSError:
+                pass
+            finally:
+                pipe.shut(SHUT_WR)  # or a reply could pass for the rest of a short file
+        # The disk failed half-way. If it does so again, the leader hears that the copy is gone.
+        if isinstance(request, wire.GetCopy):
+            await self._buffer.recheck(request.copy)
+        else:
+            await self._outputs.verify(request.key)
 
-    async def _put_output(self, request: web.Request) -> web.Response:
-        put = _parse(request, wire.OutputQuery)
-        with self._streaming():
-            await self._outputs.receive(_key(put), put.size, _sha256(put), _body(request))
-        return web.json_response(self._incarnation)
-
-    async def _get_output(self, request: web.Request) -> web.StreamResponse:
-        self._refuse_if_stopping()
-        output = await self._outputs.get(_key(_parse(request, wire.OutputQuery)))
-        if output.data is not None:
-            return web.Response(body=output.data)
+    async def _open_output(self, key: OutputKey) -> tuple[FileIO, wire.Reply]:
+        output = await self._outputs.get(key)
         try:
             file = FileIO(self._outputs.layout.file(output.attempt))
         except FileNotFoundError:
-            raise NotFound(f"the output of attempt {output.attempt} has just gone") from None
+            raise NotFound(f"this node has no large output of attempt {key.attempt}") from None
         except OSError as error:
             raise disk.failure(error) from None
-        return await self._send(request, file, {})
-
-    async def _check_output(self, request: web.Request) -> web.Response:
-        self._refuse_if_stopping()
-        query = _parse(request, wire.OutputQuery)
-        (await self._outputs.verify(_key(query))).check_same(_key(query), _sha256(query))
-        return web.json_response(self._incarnation)
-
-    async def _send(
-        self, request: web.Request, file: FileIO, headers: dict[str, str]
-    ) -> web.StreamResponse:
-        """A file that is emptied or unreadable half-way ends early, and so fails its check."""
-        response = web.StreamResponse(headers=headers)
-        with file, self._streaming():
-            try:
-                await response.prepare(request)
-                while piece := await streams.in_thread(lambda: _next_piece(file)):
-                    async with asyncio.timeout(STALLED_READER_S):
-                        await response.write(piece)
-            except (ConnectionError, TimeoutError):
-                if request.transport:
-                    request.transport.abort()
-        return response
+        return file, wire.Reply(size=output.size, sha256=output.sha256)
 
 
-def _next_piece(file: FileIO) -> bytes:
+class _Upload:
+    """A source that asks the client for its bytes, once there is room for them."""
+
+    def __init__(self, pipe: Pipe, size: int) -> None:
+        self._pipe, self._size = pipe, size
+        self.began = False
+
+    async def __call__(self, sink: streams.Sink) -> int:
+        def receive() -> int:
+            self._pipe.send(wire.Reply())
+            return self._pipe.receive_pieces(self._size, sink)
+
+        self.began = True
+        return await self._pipe.run(receive, SHUT_RD)  # so that the client can be told why
+
+
+async def _reply(pipe: Pipe, reply: wire.Reply) -> None:
+    await pipe.run(lambda: pipe.send(reply))
+
+
+async def _busy(pipe: Pipe, work: Coroutine[Any, Any, T] | asyncio.Task[T]) -> T:
+    """Keep the client waiting for as long as the disk takes."""
+    task = asyncio.ensure_future(work)
     try:
-        return os.read(file.fileno(), wire.CHUNK_BYTES)
-    except OSError:
-        return b""
-
-
-async def _body(request: web.Request) -> AsyncIterator[bytes]:
-    try:
-        while True:
-            async with asyncio.timeout(SILENT_SENDER_S):
-                chunk = await request.content.readany()
-            if not chunk:
-                return
-            yield chunk
-    except (
-        ConnectionError,
-        TimeoutError,
-        aiohttp.http.HttpProcessingError,
-        web.RequestPayloadError,
-    ):
-        raise Unavailable("the sender went away or fell silent") from None
-
-
-def _parse(request: web.Request, kind: type[T]) -> T:
-    try:
-        return msgspec.convert({**request.query, **request.match_info}, kind, strict=False)
-    except msgspec.ValidationError as error:
-        raise BadInput(f"{request.path}: {error}") from None
-
-
-def _key(query: wire.OutputQuery) -> OutputKey:
-    return OutputKey(query.campaign, query.task, query.attempt)
-
-
-def _sha256(query: wire.OutputQuery) -> bytes:
-    return bytes.fromhex(query.sha256)
+        while not (await asyncio.wait([task], timeout=SIGN_OF_LIFE_S))[0]:
+            await _reply(pipe, wire.Reply(busy=True))
+        return task.result()
+    finally:
+        if task.cancel():
+            await asyncio.wait([task])
 
 
 def _refusal(error: CarouselError) -> wire.Reply:

@@ -72,7 +72,12 @@ class Layout:
 
     def is_there(self, output: Output) -> bool:
         """As much of `is_good` as is quick."""
-        return self.file(output.attempt).exists() if output.data is None else self.is_good(output)
+        if output.data is not None:
+            return self.is_good(output)
+        try:
+            return self.file(output.attempt).stat().st_size == output.size
+        except FileNotFoundError:
+            return False
 
     def is_good(self, output: Output) -> bool:
         if output.data is not None:

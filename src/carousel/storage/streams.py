@@ -1,31 +1,34 @@
-"""Large transfers: the loop moves the bytes, while threads hash them and wait for the disk."""
+"""Streams and files of any size, hashed and written in threads."""
 
 import asyncio
 import contextlib
-import functools
 import hashlib
 import os
 import uuid
-import zlib
-from collections.abc import AsyncIterable, AsyncIterator, Callable, Iterator, Sequence
+from collections.abc import AsyncIterable, AsyncIterator, Awaitable, Callable, Iterator, Sequence
 from io import FileIO
 from pathlib import Path
 from typing import TypeVar
+
+from zlib_ng import zlib_ng
 
 from carousel.errors import Corrupt
 from carousel.storage.wire import CHUNK_BYTES, SMALL_BYTES
 
 T = TypeVar("T")
 
+Sink = Callable[[bytes | memoryview], object]  # it runs in a thread, and may not keep a view
+Source = Callable[[Sink], Awaitable[int]]  # passes all its bytes to a sink, and says how many
+
 
 class Adler32:
     """With the `update` of hashlib's objects."""
 
     def __init__(self) -> None:
-        self.value = zlib.adler32(b"")
+        self.value = zlib_ng.adler32(b"")
 
-    def update(self, data: bytes, /) -> None:
-        self.value = zlib.adler32(data, self.value)
+    def update(self, data: bytes | memoryview, /) -> None:
+        self.value = zlib_ng.adler32(data, self.value)
 
 
 async def finish(future: "asyncio.Future[T]") -> T:
@@ -68,24 +71,18 @@ async def consume(chunks: AsyncIterable[bytes], *sinks: Callable[[bytes], object
     return size_bytes
 
 
-async def at_most(chunks: AsyncIterable[bytes], size_bytes: int) -> AsyncIterator[bytes]:
-    """No byte past the space that was set aside gets through."""
-    left_bytes = size_bytes
-    async for chunk in chunks:
-        left_bytes -= len(chunk)
-        if left_bytes < 0:
-            raise Corrupt(f"the stream is longer than the {size_bytes} bytes that were declared")
-        yield chunk
-
-
-def write_all(file: FileIO, data: bytes) -> None:
+def write_all(file: FileIO, data: bytes | memoryview) -> None:
     view = memoryview(data)
     while view:
         view = view[file.write(view) :]
 
 
-def writer(file: FileIO) -> Callable[[bytes], None]:
-    return functools.partial(write_all, file)
+def writer(file: FileIO, digest: Sink) -> Sink:
+    def write(data: bytes | memoryview) -> None:
+        digest(data)
+        write_all(file, data)
+
+    return write
 
 
 def pieces_of(source: Path | str | int) -> Iterator[bytes]:

@@ -1,0 +1,107 @@
+"""A storage node's one port. The first byte of a connection says whether it is HTTP or a stream."""
+
+import asyncio
+import contextlib
+import logging
+import socket
+from collections.abc import AsyncIterator, Awaitable, Callable
+
+from aiohttp import web
+
+from carousel.config import Listener, Site
+from carousel.net import http, security
+from carousel.storage import wire
+from carousel.storage.pipe import Pipe
+
+log = logging.getLogger(__name__)
+
+FIRST_BYTE_S = 10.0
+ACCEPT_RETRY_S = 0.1
+MAX_STREAMS = 2_000  # each has a thread; one more is hung up on, and its client tries again
+
+
+@contextlib.asynccontextmanager
+async def serve(
+    app: web.Application, site: Site, listener: Listener, carry: Callable[[Pipe], Awaitable[None]]
+) -> AsyncIterator[None]:
+    site.cluster.require_tls(listener)
+    host = listener.listen or listener.host
+    try:
+        family = socket.AF_INET6 if ":" in host else socket.AF_INET
+        door = socket.create_server((host, listener.port), family=family, backlog=http.BACKLOG)
+    except OSError as error:
+        raise http.cannot_listen(listener.name, host, listener.port, error) from None
+    runner = web.AppRunner(app, access_log=None, shutdown_timeout=http.SHUTDOWN_TIMEOUT_S)
+    with door:
+        door.setblocking(False)
+        await runner.setup()
+        usher = _Usher(runner, site, listener, carry)
+        accepting = asyncio.create_task(usher.accept(door))
+        try:
+            yield
+        finally:
+            for task in (accepting, *usher.guests):
+                task.cancel()
+            await asyncio.wait([accepting, *usher.guests])
+            door.close()
+            await runner.cleanup()
+
+
+class _Usher:
+    def __init__(
+        self,
+        runner: web.AppRunner,
+        site: Site,
+        listener: Listener,
+        carry: Callable[[Pipe], Awaitable[None]],
+    ) -> None:
+        self._runner, self._carry = runner, carry
+        self._context = security.server_ssl(site, listener.name)
+        self._loop = asyncio.get_running_loop()
+        self._streams = 0
+        self.guests: set[asyncio.Task[None]] = set()
+
+    async def accept(self, door: socket.socket) -> None:
+        while True:
+            try:
+                connection, _ = await self._loop.sock_accept(door)
+            except OSError as error:
+                log.warning("cannot accept a connection", extra={"cause": str(error)})
+                await asyncio.sleep(ACCEPT_RETRY_S)
+                continue
+            guest = asyncio.create_task(self._admit(connection))
+            self.guests.add(guest)
+            guest.add_done_callback(self.guests.discard)
+
+    async def _admit(self, connection: socket.socket) -> None:
+        with connection, contextlib.suppress(OSError):
+            connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            await self._readable(connection)
+            if connection.recv(1, socket.MSG_PEEK) != wire.STREAM_MARK:
+                if server := self._runner.server:
+                    await self._loop.connect_accepted_socket(
+                        server, connection.dup(), ssl=self._context
+                    )
+            elif self._streams < MAX_STREAMS:
+                connection.recv(1)
+                await self._stream(connection.dup())
+
+    async def _readable(self, connection: socket.socket) -> None:
+        readable = asyncio.Event()
+        self._loop.add_reader(connection, readable.set)
+        try:
+            await asyncio.wait_for(readable.wait(), FIRST_BYTE_S)
+        finally:
+            self._loop.remove_reader(connection)
+
+    async def _stream(self, connection: socket.socket) -> None:
+        if self._context:
+            connection = self._context.wrap_socket(
+                connection, server_side=True, do_handshake_on_connect=False
+            )
+        self._streams += 1
+        try:
+            with contextlib.closing(Pipe(connection, "the client")) as pipe:
+                await self._carry(pipe)
+        finally:
+            self._streams -= 1
