@@ -246,9 +246,6 @@ class Catalog:
         for failure in record.failures:
             campaign, task = self.campaigns[failure.campaign], failure.task
             campaign.facts.failures += 1
-            if failure.counts:
-                campaign.failures[task] = min(int(campaign.failures[task]) + 1, 255)
-                campaign.changed_pages.add(task >> PAGE_SHIFT)
             cartridge = self.files.cartridge_names[self.files.cartridge[campaign.inputs(task)[0]]]
             keys = {"cause": failure.cause, "host": failure.host, "cartridge": cartridge}
             for kind, key in keys.items():

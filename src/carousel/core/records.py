@@ -123,7 +123,6 @@ class Failure(Row):
     host: str
     cause: str
     log_tail: str
-    counts: bool  # towards the task's retries
 
 
 class Failed(Record):

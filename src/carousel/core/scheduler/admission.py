@@ -1,0 +1,370 @@
+"""Which cartridge a drive gets next, and which reads may have room in the buffer now."""
+
+from collections.abc import Iterator
+from enum import Enum, auto
+
+import numpy as np
+
+from carousel.core.context import Context
+from carousel.core.scheduler.budgets import Budgets
+from carousel.core.scheduler.buffer import ORDERED, Buffer
+from carousel.core.scheduler.demand import JOINED, Ints, meets
+from carousel.core.scheduler.itinerary import Itinerary
+from carousel.core.scheduler.lanes import Lanes
+from carousel.core.scheduler.media import Media
+from carousel.core.scheduler.visits import Visit, Visits
+from carousel.protocol.tape import Read
+
+# Reads on order hold room, so they take only this much of what is free. That is hours of work at
+# a real site, and keeps the drives streaming through any failover.
+AHEAD_SHARE = 1 / 8
+UNMOUNTED_SHARE = 1 / 4  # of that, for a visit that waits for a drive
+# A visit keeps a few reads on order in any case, and a new one needs room for a fair start, as
+# long as all drives together take no more than this much of the buffer for it.
+START_SHARE = 1 / 4
+FEW_READS = 3
+FEW_MOUNTS = 2
+MAX_READS_AHEAD = 4_096  # of one visit
+MAX_STEPS_EXAMINED = 500  # in one step of the core
+# When slots set the pace, files of a higher priority bring their other readers with them and would
+# leave drives idle. This share of the drives then goes on with the sweep.
+FILLER_SHARE = 1 / 2
+
+
+class Lack(Enum):
+    NOTHING = auto()
+    FILES = auto()  # none that may be read
+    ROOM = auto()
+    SLACK = auto()  # the certificate allows no more early files
+
+
+class Admission:
+    def __init__(
+        self, context: Context, buffer: Buffer, lanes: Lanes, visits: Visits, media: Media
+    ) -> None:
+        self._context, self._files = context, context.catalog.files
+        self._buffer, self._lanes, self._visits, self._media = buffer, lanes, visits, media
+        self.budgets = Budgets(lanes)
+        self.itinerary: Itinerary | None = None
+        self.frozen = False  # so that the buffer drains for a campaign that waits
+        self.lack = Lack.NOTHING  # why a drive is without a visit
+        self.obstructed = False  # the certificate's next file waits, and so must all the others
+        self._bound = False  # the open visits have their files from this itinerary
+        self._stuck: dict[int, Visit] = {}  # hungry, and short of room or slack
+        self._stuck_for_room = False
+        self._seen: tuple[int, int, int] | None = None
+        self._ahead_bytes = self._start_bytes = self._few_bytes = 0.0
+        self._examined = 0
+
+    @property
+    def closed(self) -> frozenset[int]:
+        """The cartridges that may not be mounted."""
+        return frozenset(self._context.catalog.site.held_cartridges) | set(self._media.unreadable)
+
+    @property
+    def drives(self) -> int:
+        limit = self._context.catalog.site.drive_limit
+        return self._visits.drives_up if limit is None else min(limit, self._visits.drives_up)
+
+    def follow(self, itinerary: Itinerary) -> None:
+        self.itinerary, self._bound, self.obstructed = itinerary, False, False
+        self._lanes.churn_bytes = np.inf
+
+    def reconsider(self) -> None:
+        """Something that limits the visits has changed."""
+        self._visits.changed, self._seen = True, None
+
+    def enforce_limits(self) -> None:
+        """End the visits that an operator's hold or limit forbids."""
+        closed, limit = self.closed, self._context.catalog.site.drive_limit
+        for number, visit in enumerate(list(self._visits.open.values())):
+            if visit.cartridge in closed or (limit is not None and number >= limit):
+                self._visits.withdraw(visit)
+        self.reconsider()
+
+    def advance(self) -> None:
+        buffer, visits, itinerary = self._buffer, self._visits, self.itinerary
+        if buffer.lost or buffer.unwanted:
+            self._account()
+        if itinerary is None:
+            return
+        if self.budgets.update(buffer.room_bytes - itinerary.need_bytes):
+            self._apply_budgets(itinerary)
+        if not visits.trusted:
+            self._bound = False
+            return
+        if not self._bound:
+            self._bind(itinerary)
+        if self.frozen:
+            return
+        if self._stuck or self.lack in (Lack.ROOM, Lack.SLACK):
+            seen = (buffer.used_bytes, itinerary.early_bytes, itinerary.cursor())
+            if seen != self._seen or visits.changed:
+                self._seen, visits.changed = seen, True
+                visits.hungry.update(self._stuck)
+                self._stuck, self._stuck_for_room = {}, False
+        if visits.hungry or visits.changed:
+            self._size_orders()
+            self._feed(itinerary)
+        if visits.changed:
+            self._open_visits(itinerary)
+
+    def _account(self) -> None:
+        buffer, visits, media = self._buffer, self._visits, self._media
+        for copy in buffer.unwanted:
+            if copy.state is ORDERED and not self._files.claims[copy.file]:
+                visits.take_back(copy)
+        for copy in buffer.lost:
+            if copy.visit:
+                media.note(copy.id, copy.file, copy.visit.cartridge)
+                visits.take_back(copy)
+                visits.settle(copy, copy.visit)
+            if self.itinerary and self._files.claims[copy.file]:
+                self.itinerary.give_back(copy.file, copy.size, media.cartridge(copy.file))
+        buffer.lost, buffer.unwanted = [], []
+        self.reconsider()
+
+    def _apply_budgets(self, itinerary: Itinerary) -> None:
+        """Keep open visits from reading for campaigns past the hard limit."""
+        self.reconsider()
+        hard = self.budgets.hard
+        if not hard or not self._bound:
+            return
+        plan, visits, blocked = itinerary.plan, self._visits, itinerary.row(itinerary.bits(hard))
+        stalled = itinerary.row(itinerary.bits(c for c in hard if self._lanes.all[c].stalled))
+        for visit in list(visits.open.values()):
+            if visit.step < 0:
+                continue
+            for copy in visit.pending.values() if stalled.any() else ():
+                place = plan.place[copy.file]
+                if (
+                    place >= 0
+                    and not plan.joined[copy.file]
+                    and (plan.gates[place] & stalled).any()
+                ):
+                    visits.take_back(copy)
+            if visit.files:
+                places = np.array(visit.places[::-1])
+                self._load(itinerary, visit, places[~meets(plan.gates[places], blocked)])
+                if not visit.files:
+                    visits.close(visit)
+
+    def _bind(self, itinerary: Itinerary) -> None:
+        """Let the open visits go on, from where their heads are, with a new plan's files."""
+        self._bound, self._stuck = True, {}
+        plan, blocked = itinerary.plan, itinerary.bits(self.budgets.hard)
+        for visit in list(self._visits.open.values()):
+            visit.step = -1
+            if visit.id not in self._visits.feeding:
+                continue
+            visit.files, visit.places = [], []
+            head = self._media.position(visit.last_file) if visit.last_file >= 0 else 0
+            for step in np.flatnonzero((plan.cartridge == visit.cartridge) & itinerary.unfinished)[
+                :1
+            ]:
+                places = itinerary.places(step, blocked, 0, self._files.claims)
+                visit.step = int(step)
+                self._load(
+                    itinerary, visit, places[plan.demand.position[plan.files[places]] >= head]
+                )
+            if visit.files:
+                self._visits.hungry[visit.id] = visit
+            else:
+                self._visits.close(visit)
+        self.enforce_limits()
+
+    def _load(self, itinerary: Itinerary, visit: Visit, places: Ints) -> None:
+        places = places[::-1]
+        visit.places, visit.files = places.tolist(), itinerary.plan.files[places].tolist()
+
+    def _size_orders(self) -> None:
+        visits, drives = self._visits, max(self.drives, 1)
+        self._start_bytes = START_SHARE * self._buffer.room_bytes / drives
+        self._ahead_bytes = AHEAD_SHARE * self._buffer.free_bytes / drives
+        if timing := visits.timing:
+            mount_bytes = (timing.mount_s + timing.unmount_s) * timing.drive_bytes_per_s
+            self._few_bytes = min(FEW_MOUNTS * mount_bytes, self._start_bytes)
+        self._ahead_bytes = max(self._ahead_bytes, self._few_bytes)
+        visits.low_bytes = max(self._ahead_bytes * 2 / 3, self._few_bytes)
+        visits.low_reads = FEW_READS
+
+    def _feed(self, itinerary: Itinerary) -> None:
+        """The earliest in the plan first, so that what room there is goes where it frees most."""
+        visits = self._visits
+        hungry, visits.hungry = sorted(visits.hungry.values(), key=lambda v: v.step), {}
+        for visit in hungry:
+            if visit.id in visits.feeding and self._top_up(itinerary, visit) is not Lack.NOTHING:
+                self._stuck[visit.id] = visit
+
+    def _top_up(self, itinerary: Itinerary, visit: Visit) -> Lack:
+        reads, lack = self._admit(itinerary, visit)
+        if visit.step >= 0:
+            itinerary.touch(visit.step)
+        if reads or (not visit.files and visit.id in self._visits.feeding):
+            self._visits.order(visit, reads)
+        self._stuck_for_room |= lack is Lack.ROOM and visit.id in self._visits.feeding
+        return lack
+
+    def _admit(self, itinerary: Itinerary, visit: Visit) -> tuple[list[Read], Lack]:
+        """Set room aside for the visit's next files."""
+        buffer, files, places, pending = self._buffer, visit.files, visit.places, visit.pending
+        sizes, claims = self._files.size.data, self._files.claims.data
+        adler32, joined_todo = self._files.adler32.data, itinerary.joined_todo
+        some_held = any(lane.held for lane in self._lanes.live.values())
+        ahead_bytes = self._ahead_bytes * (1 if visit.mounted else UNMOUNTED_SHARE)
+        room_bytes, slack_bytes = self._room_beside_owed(itinerary, visit), self._slack(itinerary)
+        largest_bytes = max(buffer.shares, default=0)
+        reads: list[Read] = []
+        while files and len(pending) < MAX_READS_AHEAD:
+            if visit.pending_bytes >= ahead_bytes and self._has_few(visit):
+                break
+            file, place = files[-1], places[-1]
+            size = sizes[file]
+            needed = claims[file] and file not in buffer.by_file
+            if needed and (not some_held or self._lanes.wanted(file)):
+                if size > largest_bytes:  # it waits for a node to come back, and must stop no other
+                    del files[-1], places[-1]
+                    continue
+                early = place >= 0 and joined_todo[place] and place != itinerary.cursor()
+                if early and size > slack_bytes:
+                    return reads, Lack.SLACK
+                copy = buffer.reserve(file, size) if size <= room_bytes else None
+                if copy is None:
+                    return reads, Lack.ROOM
+                if early:
+                    itinerary.count_early(file, size, visit.step)
+                    slack_bytes -= size
+                room_bytes -= size
+                copy.visit, pending[copy.id] = visit, copy
+                visit.pending_bytes += size
+                visit.last_file = file
+                reads.append(Read(copy.id, file, size, adler32[file], copy.store.name))
+            if place >= 0:
+                itinerary.strike(place)
+            else:
+                itinerary.paid(file, visit.cartridge)
+            del files[-1], places[-1]
+        return reads, Lack.NOTHING
+
+    def _has_few(self, visit: Visit) -> bool:
+        reads = len(visit.pending)
+        if visit.pending_bytes >= self._start_bytes:
+            return reads >= 1 + visit.mounted
+        return reads >= FEW_READS and visit.pending_bytes >= self._few_bytes
+
+    def _slack(self, itinerary: Itinerary) -> float:
+        return itinerary.slack_bytes(self._buffer.shares) - self.budgets.idle_bytes
+
+    def _room_beside_owed(self, itinerary: Itinerary, visit: Visit) -> float:
+        if not itinerary.owed_bytes or visit.step < 0:
+            return np.inf
+        largest_bytes = max(max(owed.values()) for owed in itinerary.owed.values())
+        gaps_bytes = (len(self._buffer.shares) - 1) * largest_bytes
+        return self._buffer.free_bytes - itinerary.owed_bytes - gaps_bytes
+
+    def _open_visits(self, itinerary: Itinerary) -> None:
+        """Keep a visit feeding for each drive. One that has all its reads needs a successor."""
+        visits, drives = self._visits, self.drives
+        limit = self._context.catalog.site.drive_limit
+        # The library chooses the drives, so only the number of visits can keep it to a limit.
+        most = 2 * drives if limit is None or limit >= len(visits.drives) else drives
+        self.lack, self._examined = Lack.NOTHING, 0
+        while (
+            self.lack is Lack.NOTHING and len(visits.feeding) < drives and len(visits.open) < most
+        ):
+            self.lack = self._open_visit(itinerary)
+        visits.changed = self._examined >= MAX_STEPS_EXAMINED
+        if visits.changed:
+            self.lack = Lack.NOTHING
+            self._context.wake(self._context.now)
+
+    def _open_visit(self, itinerary: Itinerary) -> Lack:
+        busy = {visit.cartridge for visit in self._visits.open.values()} | self.closed
+        lacks = set()
+        for cartridge in [cartridge for cartridge in itinerary.owed if cartridge not in busy]:
+            visit = Visit(self._context.new_id(), cartridge, self._context.now)
+            visit.files = sorted(itinerary.owed[cartridge], key=self._media.position, reverse=True)
+            visit.places = [-1] * len(visit.files)
+            lacks.add(self._begin(itinerary, visit))
+            if Lack.NOTHING in lacks:
+                return Lack.NOTHING
+        if self._stuck_for_room:
+            return Lack.ROOM
+        blocked = itinerary.bits(self.budgets.soft)
+        for wanted in self._urgent(itinerary):
+            if self._search(itinerary, blocked | JOINED, wanted, busy) is Lack.NOTHING:
+                return Lack.NOTHING
+        lack = self._search(itinerary, blocked, 0, busy)
+        if lack is Lack.SLACK:
+            step = itinerary.cursor_step()
+            shut = (
+                step < len(itinerary.unfinished) and itinerary.plan.cartridge[step] in self.closed
+            )
+            self.obstructed = shut or itinerary.cursor_waits_for(blocked)
+            if self._search(itinerary, blocked | JOINED, 0, busy) is Lack.NOTHING:
+                return Lack.NOTHING
+        elif lack is Lack.ROOM and not self._visits.open:
+            # The certificate covers only joined files, so another must never be in their way.
+            lack = self._search(itinerary, blocked, JOINED, busy)
+            return lack if lack is Lack.NOTHING else Lack.ROOM
+        return Lack.ROOM if lack is Lack.FILES and Lack.ROOM in lacks else lack
+
+    def _urgent(self, itinerary: Itinerary) -> Iterator[int]:
+        """The sets of campaigns that go ahead of the sweep, the highest priority first."""
+        levels: dict[int, list[int]] = {}
+        for lane in self._lanes.live.values():
+            if lane.open_tasks:
+                levels.setdefault(lane.campaign.facts.priority, []).append(lane.id)
+        if len(levels) > 1:
+            fillers = sum(visit.filler for visit in self._visits.open.values())
+            if not self.budgets.congested or fillers + 1 > FILLER_SHARE * self.drives:
+                for priority in sorted(levels, reverse=True)[:-1]:
+                    if bits := itinerary.bits(levels[priority]):
+                        yield bits
+
+    def _search(
+        self, itinerary: Itinerary, blocked: int, wanted: int, busy: set[int] | frozenset[int]
+    ) -> Lack:
+        """Begin a visit for the first step that has files to read, if there is room for it."""
+        plan = itinerary.plan
+        for step in itinerary.steps(blocked, wanted):
+            cartridge = int(plan.cartridge[step])
+            if cartridge in busy:
+                continue
+            self._examined += 1
+            if self._examined >= MAX_STEPS_EXAMINED:
+                break
+            places = itinerary.places(step, blocked, wanted, self._files.claims)
+            if not len(places):
+                continue
+            lack = self._lack_for_start(itinerary, step, places)
+            if lack is Lack.NOTHING:
+                visit = Visit(self._context.new_id(), cartridge, self._context.now)
+                visit.step, visit.filler = step, wanted <= JOINED
+                self._load(itinerary, visit, places)
+                lack = self._begin(itinerary, visit)
+            if lack is not Lack.FILES:
+                return lack
+        return Lack.FILES
+
+    def _lack_for_start(self, itinerary: Itinerary, step: int, places: Ints) -> Lack:
+        """A mount is not worth making for a trickle, unless nothing else is being read."""
+        if not self._visits.feeding:
+            return Lack.NOTHING
+        plan = itinerary.plan
+        size = self._files.size[plan.files[places]]
+        if self._buffer.free_bytes < min(size.sum(), self._start_bytes):
+            return Lack.ROOM
+        if plan.pinned_bytes and step != itinerary.cursor_step():
+            joined_bytes = size[plan.joined[plan.files[places]]].sum()
+            if joined_bytes and self._slack(itinerary) < min(joined_bytes, self._start_bytes):
+                return Lack.SLACK
+        return Lack.NOTHING
+
+    def _begin(self, itinerary: Itinerary, visit: Visit) -> Lack:
+        lack = self._top_up(itinerary, visit)
+        if visit.id not in self._visits.open:
+            return Lack.FILES if lack is Lack.NOTHING else lack
+        if lack is not Lack.NOTHING:
+            self._stuck[visit.id] = visit
+        return Lack.NOTHING

@@ -1,0 +1,248 @@
+"""Whose fault a failed attempt was: the task's, the release's or the host's.
+
+Only the first uses a retry, and it is not known at once. A failure is charged to its task when a
+later attempt of its campaign has succeeded and its host is known to work. Until then the task is
+tried again only as often as it could be if every such failure were charged.
+"""
+
+import math
+from dataclasses import dataclass
+from functools import partial
+
+from carousel.core import records as r
+from carousel.core.context import Context
+from carousel.core.records import TaskState
+from carousel.core.scheduler.breaker import Strike
+from carousel.core.scheduler.lanes import Lane, Lanes
+from carousel.core.scheduler.workforce import Host, Run, Workforce
+from carousel.protocol.worker import Ended
+
+BREAKER_TASKS = 8  # so many tasks failing in a row trip a campaign's breaker
+BAR_TASKS = 4  # so many failing in a row on one host bar it from their campaign
+MAX_DEATHS = 5  # of workers, while they ran one task
+# Pauses between probes, and bars, start at one run time and double up to these many.
+MAX_PROBE_RUNS = 4
+MAX_BAR_RUNS = 64
+PATIENCE_RUNS = 4  # how long a host may take to show that it works
+LEAST_PAUSE_SHARE = 1 / 15  # of the worker grace: stands in for the run time of a quick failure
+
+
+@dataclass(slots=True)
+class Doubt:
+    attempt: int
+    host: Host
+    at: float
+    cause: str
+
+
+class Blame:
+    def __init__(self, context: Context, lanes: Lanes) -> None:
+        self._context, self._lanes = context, lanes
+        self.workforce = Workforce(context, lanes, self._ended, self._died)
+        self.doubts: dict[int, dict[int, list[Doubt]]] = {}  # by campaign, then by task
+        self._parked: dict[int, set[int]] = {}  # tasks that may have used their last retry
+        self._deaths: dict[tuple[int, int], int] = {}
+        self._failures: list[r.Failure] = []
+        self._killers: list[tuple[Lane, int]] = []
+
+    @property
+    def unsettled(self) -> bool:
+        """Whether `review` has something to come back to."""
+        return bool(self.doubts) or any(lane.breaker.tripped for lane in self._lanes.live.values())
+
+    def advance(self) -> None:
+        if self._failures:
+            failures, self._failures = self._failures, []
+            self._context.record(r.Failed(self._context.now, failures))
+        while self._killers:
+            lane, task = self._killers.pop()
+            self._give_up(lane, [task], f"{MAX_DEATHS} workers died while they ran it")
+        for lane in self._lanes.live.values():
+            if lane.breaker.tripped and lane.breaker.won >= lane.breaker.trust_from:
+                self.reset(lane)
+
+    def review(self, *, tape_idle: bool) -> None:
+        """Let probes go, and charge the failures about which there is no doubt any more."""
+        now = self._context.now
+        for lane in self._lanes.live.values():
+            breaker = lane.breaker
+            if breaker.tripped and now >= breaker.probe_at:
+                breaker.probes, breaker.probe_at = 1, now + breaker.pause_s
+                most_s = max(
+                    MAX_PROBE_RUNS * self._run_s(lane), self._context.settings.worker_grace_s
+                )
+                breaker.pause_s = min(2 * breaker.pause_s, most_s)
+        for campaign in list(self.doubts):
+            lane = self._lanes.all[campaign]
+            # With nothing left to learn from, the tasks themselves are all there is to blame.
+            idle = not lane.runs and lane.id not in self._lanes.waiting
+            final = idle and (tape_idle or lane.open_tasks <= len(self._parked.get(campaign, ())))
+            self._charge(lane, final=final)
+
+    def reset(self, lane: Lane) -> None:
+        """The campaign works again, or has been mended: it starts with a clean sheet."""
+        self._forgive(lane, None)
+        lane.breaker.set(tripped=False, next_attempt=self._context.next_id)
+        for host in self.workforce.hosts.values():
+            host.barred.pop(lane.id, None)
+        self.workforce.changed, self._lanes.churn_bytes = True, math.inf
+
+    def forget(self, lane: Lane, tasks: list[int] | None) -> None:
+        """These tasks, or with None all, have changed their state."""
+        doubts, parked = self.doubts.get(lane.id, {}), self._parked.get(lane.id, set())
+        for task in list(doubts) if tasks is None else doubts.keys() & tasks:
+            del doubts[task]
+            parked.discard(task)
+        for key in [key for key in self._deaths if key[0] == lane.id]:
+            if tasks is None or lane.campaign.state_at[key[1]]:
+                del self._deaths[key]
+
+    def _run_s(self, lane: Lane) -> float:
+        least_s = LEAST_PAUSE_SHARE * self._context.settings.worker_grace_s
+        return max(lane.times.typical_s or 0, least_s)
+
+    def _ended(self, run: Run, ended: Ended) -> None:
+        context, lane, host = self._context, run.lane, run.worker.host
+        if not lane.campaign.can_win(run.task, run.attempt):
+            return
+        if ended.outcome in ("cancelled", "returned"):
+            self.workforce.run_again(run)
+            return
+        self._failures.append(
+            r.Failure(
+                lane.id, run.task, run.attempt, ended.revision, ended.seconds, host.name,
+                ended.cause or ended.outcome, ended.log_tail,
+            )
+        )  # fmt: skip
+        if ended.outcome == "failed":
+            self._failed(run, ended)
+            return
+        if ended.outcome == "worker":
+            self._strike_host(run, first=True)
+        pause_s = LEAST_PAUSE_SHARE * context.settings.worker_grace_s
+        context.at(context.now + pause_s, partial(self.workforce.run_again, run, host.name))
+
+    def _failed(self, run: Run, ended: Ended) -> None:
+        lane, task, host, breaker = run.lane, run.task, run.worker.host, run.lane.breaker
+        current = ended.revision == lane.campaign.revision
+        if breaker.tripped or run.attempt < breaker.trust_from or not current:
+            self.workforce.run_again(run, first=not breaker.tripped)
+            return
+        doubts = self.doubts.setdefault(lane.id, {}).setdefault(task, [])
+        first = not doubts and not lane.failures_at[task]
+        doubts.append(Doubt(run.attempt, host, self._context.now, ended.cause))
+        breaker.strike(Strike(run.attempt, run.serial, host.name, first))
+        if breaker.convicts(lane.assigned, BREAKER_TASKS, min(lane.hosts, 2)):
+            self._trip(lane, ended.seconds)
+        else:
+            self._strike_host(run, first=first and lane.tries.get(task, 0) <= 1)
+        if len(self.doubts.get(lane.id, {}).get(task, ())) + lane.failures_at[task] <= (
+            lane.campaign.spec.retries
+        ):
+            self.workforce.run_again(run, host.name)
+        elif not lane.queued_at[task]:
+            lane.queued_at[task] = True
+            self._parked.setdefault(lane.id, set()).add(task)
+
+    def _trip(self, lane: Lane, seconds: float) -> None:
+        self.reset(lane)
+        breaker = lane.breaker
+        breaker.set(tripped=True, next_attempt=self._context.next_id)
+        breaker.pause_s = max(self._run_s(lane), seconds)
+        breaker.probe_at = self._context.now
+        self.workforce.cancel_waiting(lane)
+
+    def _strike_host(self, run: Run, *, first: bool) -> None:
+        lane, host, context = run.lane, run.worker.host, self._context
+        breaker = host.breaker
+        if breaker.tripped and breaker.won >= breaker.trust_from:
+            breaker.set(tripped=False, next_attempt=0)
+        breaker.strike(Strike(run.attempt, run.host_serial, host.name, first))
+        if lane.id in host.barred:
+            self._forgive(lane, host)
+        elif lane.hosts > 1 and (breaker.tripped or breaker.convicts(host.assigned, BAR_TASKS, 1)):
+            run_s = self._run_s(lane)
+            pause_s = 2 * breaker.pause_s if breaker.tripped else PATIENCE_RUNS * run_s
+            breaker.pause_s = min(pause_s, MAX_BAR_RUNS * run_s)
+            breaker.set(tripped=True, next_attempt=context.next_id)
+            host.barred[lane.id] = until = context.now + breaker.pause_s
+            context.at(until, partial(self._unbar, lane, host, until))
+            lane.hosts -= 1
+            self.workforce.changed = True
+            self._forgive(lane, host)
+
+    def _unbar(self, lane: Lane, host: Host, until: float) -> None:
+        if host.barred.get(lane.id) == until:
+            del host.barred[lane.id]
+            self.workforce.changed = True
+
+    def _died(self, run: Run) -> None:
+        key = (run.lane.id, run.task)
+        deaths = self._deaths[key] = self._deaths.get(key, 0) + 1
+        if deaths >= MAX_DEATHS:
+            self._killers.append((run.lane, run.task))
+        elif deaths == 1:
+            self.workforce.run_again(run)
+        else:  # tasks that keep dying together are parted, so that only the culprit goes on dying
+            context = self._context
+            pause_s = self._run_s(run.lane) * deaths * (1 + run.serial % BREAKER_TASKS) / 2
+            context.at(context.now + pause_s, partial(self.workforce.run_again, run))
+
+    def _forgive(self, lane: Lane, host: Host | None) -> None:
+        """Drop the doubts about failures on one host, or on all."""
+        doubts = self.doubts.get(lane.id, {})
+        for task in list(doubts):
+            left = [doubt for doubt in doubts[task] if host not in (None, doubt.host)]
+            if len(left) < len(doubts[task]):
+                doubts[task] = left
+                self._unpark(lane, task)
+            if not left:
+                del doubts[task]
+
+    def _unpark(self, lane: Lane, task: int) -> None:
+        if task in self._parked.get(lane.id, ()):
+            self._parked[lane.id].remove(task)
+            lane.queued_at[task] = False
+            if task not in lane.runs:
+                self._lanes.requeue(lane, task)
+
+    def _charge(self, lane: Lane, *, final: bool) -> None:
+        doubts, campaign, now = self.doubts[lane.id], lane.campaign, self._context.now
+        overdue = now - PATIENCE_RUNS * self._run_s(lane)
+        charged: list[int] = []
+        causes: dict[int, str] = {}
+        for task, its in list(doubts.items()):
+            spread = len({doubt.host for doubt in its}) > 1
+            left = [
+                doubt
+                for doubt in its
+                if not final
+                and not (
+                    doubt.attempt < lane.breaker.won
+                    and (spread or doubt.attempt < doubt.host.breaker.won or doubt.at < overdue)
+                )
+            ]
+            if campaign.state_at[task]:
+                left = []
+                self._parked.get(lane.id, set()).discard(task)
+            elif len(left) < len(its):
+                charged += [task] * (len(its) - len(left))
+                causes[task] = its[-1].cause
+            doubts[task] = left
+            if not left:
+                del doubts[task]
+        if not doubts:
+            del self.doubts[lane.id]
+        if charged:
+            self._context.record(r.Blamed(now, lane.id, r.pack(charged)))
+        spent = [task for task in causes if lane.failures_at[task] > campaign.spec.retries]
+        if spent:
+            self._give_up(lane, spent, f"out of retries: {causes[spent[-1]]}")
+
+    def _give_up(self, lane: Lane, tasks: list[int], reason: str) -> None:
+        tasks = [task for task in tasks if not lane.campaign.state_at[task]]
+        if tasks and lane.live:
+            defer = lane.campaign.spec.out_of_retries == "defer"
+            self._context.set_tasks(
+                lane.id, tasks, TaskState.DEFERRED if defer else TaskState.HELD, reason
+            )

@@ -1,0 +1,59 @@
+"""How much of the buffer a campaign may fill with work that is not running.
+
+The budgets share a pool of half the room that the plan leaves, and each is in proportion to
+what is left of the pool. However many campaigns stall, the other half keeps the drives streaming.
+"""
+
+from carousel.core.scheduler.lanes import MAX_READY, Lanes
+
+POOL_SHARE = 1 / 2
+# Times what is left of the pool. Past the first, no new visit reads for the campaign. Visits that
+# are under way go on until the second, so that a busy campaign does not cost mounts.
+SOFT_FACTOR = 1 / 2
+HARD_FACTOR = 4
+FLOOR_SHARE = 1 / 8  # of the pool, split evenly: so much is granted even when the pool is spent
+CONGESTED_SHARE = 1 / 16  # of the pool: with more work than this waiting, slots set the pace
+CHURN_SHARE = 1 / 128  # of the pool: the budgets are worked out again after so much change
+
+
+class Budgets:
+    def __init__(self, lanes: Lanes) -> None:
+        self._lanes = lanes
+        self._pool_bytes = 0.0
+        self.soft: frozenset[int] = frozenset()  # campaigns over each limit
+        self.hard: frozenset[int] = frozenset()
+        self.congested = False
+        self.idle_bytes = 0.0  # pinned by held tasks and stalled campaigns
+        self.limit_bytes = 0.0
+
+    def update(self, room_bytes: int) -> bool:
+        """Say whether the set of campaigns over either limit has changed."""
+        lanes, pool_bytes = self._lanes, POOL_SHARE * max(room_bytes, 0)
+        if (
+            lanes.churn_bytes <= CHURN_SHARE * pool_bytes
+            and pool_bytes == self._pool_bytes
+            and self.soft <= lanes.waiting.keys()
+        ):
+            return False
+        lanes.churn_bytes, self._pool_bytes = 0, pool_bytes
+        live = lanes.live.values()
+        left_bytes = pool_bytes - sum([lane.backlog_bytes + lane.held_bytes for lane in live])
+        floor_bytes = FLOOR_SHARE * pool_bytes / max(len(live), 1)
+        soft_bytes = max(SOFT_FACTOR * left_bytes, floor_bytes)
+        self.limit_bytes = hard_bytes = max(HARD_FACTOR * left_bytes, floor_bytes)
+        soft, hard, flowing_bytes, self.idle_bytes = [], [], 0.0, 0.0
+        for lane in live:
+            backlog_bytes = lane.backlog_bytes
+            if backlog_bytes + lane.held_bytes > hard_bytes or len(lane.ready) >= MAX_READY:
+                hard.append(lane.id)
+            elif backlog_bytes > soft_bytes:
+                soft.append(lane.id)
+            self.idle_bytes += lane.held_bytes
+            if lane.stalled:
+                self.idle_bytes += backlog_bytes
+            else:
+                flowing_bytes += backlog_bytes
+        self.congested = flowing_bytes > CONGESTED_SHARE * pool_bytes
+        before = (self.soft, self.hard)
+        self.soft, self.hard = frozenset(soft + hard), frozenset(hard)
+        return (self.soft, self.hard) != before

@@ -1,0 +1,76 @@
+"""The proof that an order of reads cannot gridlock.
+
+Follow the order, and let every task run once it has its inputs. What is then left on disk is
+pinned: it waits for a later read. If each read fits beside what is pinned at its turn, the order
+can always be followed to its end.
+"""
+
+from dataclasses import dataclass
+
+import numpy as np
+from numpy.typing import NDArray
+
+from carousel.core.scheduler.demand import Ints, sums
+from carousel.core.scheduler.joins import Joins
+
+
+@dataclass(frozen=True, slots=True)
+class Certificate:
+    need_bytes: NDArray[np.int64]  # at each read: what is pinned, the file, and room lost to gaps
+    pinned_bytes: int  # the most that is on disk at any read
+    holds: bool
+
+    @property
+    def peak_bytes(self) -> int:
+        return int(self.need_bytes.max(initial=0))
+
+
+def certify(joins: Joins, order: Ints, shares: tuple[int, ...]) -> Certificate:
+    """`order` lists the joined files that are still to be read."""
+    place = np.full(len(joins.files), -1, np.int32)
+    place[order] = np.arange(len(order), dtype=np.int32)
+    until = joins.latest(np.maximum.reduceat(place[joins.inputs], joins.starts))
+    kept = np.flatnonzero(until >= 0)
+    since, until = np.maximum(place[kept], 0), until[kept]
+    held_bytes = overlap(since, until, joins.size[kept], len(order))
+    size = joins.size[order]
+    need_bytes = held_bytes + gap_bytes(size, shares)
+    doubtful = np.flatnonzero(need_bytes > sum(shares))
+    holds = True
+    if len(doubtful):
+        others = overlap(since, until, np.ones(len(kept), np.int64), len(order))[doubtful] - 1
+        largest = int(joins.size[kept].max())
+        holds = bool((others < _files_to_block(size[doubtful], largest, shares)).all())
+    return Certificate(need_bytes, int(held_bytes.max(initial=0)), holds)
+
+
+def need_from_empty(joins: Joins, turn: Ints, shares: tuple[int, ...]) -> int:
+    """The room in which these tasks can run one by one. Taking tasks away never raises it."""
+    wanted = joins.wanted
+    size = joins.size[wanted]
+    held_bytes = overlap(joins.earliest(turn)[wanted], joins.latest(turn)[wanted], size, len(turn))
+    return int(held_bytes.max() + gap_bytes(size.max(keepdims=True), shares)[0])
+
+
+def gap_bytes(size: Ints, shares: tuple[int, ...]) -> NDArray[np.int64]:
+    """The most room, beyond its own size, that can be free while a file fits on no node."""
+    ordered = np.array(sorted(shares), np.int64)
+    smaller = np.searchsorted(ordered, size)
+    free = np.r_[0, np.cumsum(ordered)][smaller] + (len(ordered) - smaller) * (size - 1)
+    gap: NDArray[np.int64] = np.maximum(free + 1 - size, 0)
+    return gap
+
+
+def _files_to_block(size: Ints, largest: int, shares: tuple[int, ...]) -> Ints:
+    """The fewest files that can leave no node with room for one of `size`."""
+    files = np.zeros(len(size), np.int64)
+    for share, nodes in zip(*np.unique_counts(np.array(shares, np.int64)), strict=True):
+        files += nodes * -(-np.maximum(share - size + 1, 0) // max(largest, 1))
+    return files
+
+
+def overlap(since: Ints, until: Ints, weight: Ints, count: int) -> NDArray[np.int64]:
+    """The total weight at each of `count` points, of spans that include both their ends."""
+    change = sums(since, weight, count + 1)
+    np.subtract.at(change, until + 1, weight)
+    return np.cumsum(change[:count])

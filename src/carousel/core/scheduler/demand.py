@@ -1,0 +1,88 @@
+"""What the planner is asked: a still picture of the campaigns, the tapes and the buffer."""
+
+from collections.abc import Iterable
+from dataclasses import dataclass, field
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from carousel.core.bulk import TaskBatch
+
+Ints = NDArray[np.signedinteger[Any]]
+Flags = NDArray[np.bool_]
+Masks = NDArray[np.uint8]  # sets of campaigns: a row a set, a bit a campaign
+
+JOINED = 1  # the lowest bit of a mask: the file waits for other inputs of some task
+
+
+@dataclass(frozen=True, slots=True)
+class Want:
+    """One campaign's part of the demand."""
+
+    campaign: int
+    tasks: TaskBatch
+    open: Flags  # by task
+    priority: int = 0
+    postponed: bool = False  # over its budget, so whatever touches it should come last
+
+    @property
+    def joined(self) -> bool:
+        return len(self.tasks.inputs) > self.tasks.count
+
+
+@dataclass(frozen=True, slots=True)
+class Demand:
+    wants: list[Want]  # the longest active first
+    size: Ints
+    cartridge: Ints
+    position: Ints
+    shares: tuple[int, ...]  # of the storage nodes, in bytes
+    drives: int = 1
+    on_disk: Ints = field(default_factory=lambda: np.zeros(0, np.int32))  # or on the way
+    closed: frozenset[int] = frozenset()  # cartridges that may not be mounted now
+    lean: bool = False  # a campaign is waiting for room, so keep little ahead of its time
+
+    @property
+    def bits(self) -> dict[int, int]:
+        """Each campaign's bit in a mask."""
+        return {want.campaign: JOINED << (n + 1) for n, want in enumerate(self.wants)}
+
+    @property
+    def mask_bytes(self) -> int:
+        return len(self.wants) // 8 + 1
+
+    def mask(self, wants: Iterable[Want]) -> Masks:
+        bits = self.bits
+        return mask_row(sum(bits[want.campaign] for want in wants), self.mask_bytes)
+
+
+def mask_row(bits: int, width: int) -> Masks:
+    return np.frombuffer(bits.to_bytes(width, "little"), np.uint8)
+
+
+def meets(masks: Masks, row: Masks) -> Flags:
+    """Which of the sets have a member in common with `row`."""
+    hit: Flags = (masks[:, 0] & row[0]) != 0
+    for column in range(1, len(row)):
+        hit |= (masks[:, column] & row[column]) != 0
+    return hit
+
+
+def sums(groups: Ints, values: Ints, count: int) -> NDArray[np.int64]:
+    """Exact totals by group: `bincount` would round them to floats."""
+    totals = np.zeros(count, np.int64)
+    np.add.at(totals, groups, values)
+    return totals
+
+
+def ranks(order: Ints) -> NDArray[np.int32]:
+    """Where each item comes in `order`."""
+    places = np.empty(len(order), np.int32)
+    places[order] = np.arange(len(order), dtype=np.int32)
+    return places
+
+
+def run_starts(values: Ints) -> Ints:
+    """Where each run of equal values begins."""
+    return np.flatnonzero(np.r_[len(values) > 0, values[1:] != values[:-1]])

@@ -1,0 +1,209 @@
+"""Hands ready tasks to workers: by priority, and then those that have pinned the buffer longest."""
+
+import math
+
+from carousel.core.context import Context
+from carousel.core.scheduler.buffer import Buffer
+from carousel.core.scheduler.lanes import Lane, Lanes
+from carousel.core.scheduler.workforce import NOT_STARTED, Pool, Run, Worker, Workforce
+from carousel.protocol.worker import Assign, Attempt, Input, Payload
+
+OUTPUT_COPIES = 2
+SHARED_CLAIMS = 8  # a file with so many tasks still to read it is worth a worker's cache
+# Attempts wait on busy workers only while at least this many tasks for each slot of the pool are
+# queued. With fewer, one could wait on one worker while another had nothing to do.
+PREFETCH_BACKLOG = 1 / 8
+MAX_ASSIGNED_PER_STEP = 20_000
+MAX_RETRIES_EXAMINED = 8  # for one that need not avoid the worker at hand
+DUPLICATE_SHARE = 1 / 50  # of a campaign's running tasks may have a second attempt
+TAIL_DUPLICATE_SHARE = 1 / 4  # or so many, when nothing else is left to start
+
+
+class Dispatcher:
+    def __init__(
+        self, context: Context, buffer: Buffer, lanes: Lanes, workforce: Workforce
+    ) -> None:
+        self._context, self._buffer = context, buffer
+        self._lanes, self._workforce = lanes, workforce
+        self._allowance = 0
+
+    @property
+    def outputs_blocked(self) -> bool:
+        return sum([node.writable for node in self._context.nodes]) < OUTPUT_COPIES
+
+    def advance(self) -> None:
+        waiting = self._lanes.waiting
+        if not waiting or self.outputs_blocked:
+            return
+        self._allowance = MAX_ASSIGNED_PER_STEP
+        for pool in self._workforce.pools.values():
+            if not (pool.idle or pool.spare or pool.passed):
+                continue
+            lanes = [
+                lane
+                for lane in waiting.values()
+                if pool.name in lane.pools
+                and lane.campaign.may_run
+                and (not lane.breaker.tripped or lane.breaker.probes)
+            ]
+            if pool.passed and any(lane.id not in pool.refused for lane in lanes):
+                self._workforce.recall_passed(pool)
+            if lanes and pool.idle:
+                self._serve(pool, lanes, prefetch=False)
+            lanes = [lane for lane in lanes if not lane.has_needs and not lane.breaker.tripped]
+            if lanes and pool.spare:
+                self._serve(pool, lanes, prefetch=True)
+        if self._allowance <= 0:
+            self._context.wake(self._context.now)
+
+    def duplicate_stragglers(self, lane: Lane, least_s: float) -> None:
+        times, now = lane.times, self._context.now
+        times.fit()
+        lane.overdue &= lane.runs.keys()
+        if lane.breaker.tripped or not lane.campaign.may_run:
+            return
+        before = now - max(times.least_overdue_s, least_s)
+        old = [run for run, *_ in lane.runs.values() if NOT_STARTED < run.started < before]
+        late = [(now - run.started) / times.overdue_s(run.input_bytes) for run in old]
+        overdue = [
+            (lateness, run.task, run)
+            for lateness, run in zip(late, old, strict=True)
+            if lateness > 1 and run.in_slot and len(lane.runs[run.task]) == 1
+        ]
+        share = TAIL_DUPLICATE_SHARE if lane.open_tasks <= len(lane.runs) else DUPLICATE_SHARE
+        twins = sum(len(lane.runs[t]) > 1 or lane.queued_at[t] for t in lane.overdue)
+        room = max(math.ceil(share * len(lane.runs)) - twins, 0)
+        if len(overdue) > room:
+            times.fit(eagerly=True)  # more likely, the pace has changed
+        for _, task, run in sorted(overdue, key=lambda entry: entry[:2], reverse=True)[:room]:
+            if task not in lane.overdue or lane.tries.get(task, 0) <= lane.campaign.spec.retries:
+                lane.overdue.add(task)
+                self._lanes.requeue(lane, task, run.worker.host.name)
+
+    def rebalance(self) -> None:
+        """Take back attempts that wait on busy workers while others have free slots."""
+        for lane in self._lanes.waiting.values():
+            for _ in range(len(lane.again)):  # a retry has now waited long enough for another host
+                task, size, _ = lane.again.popleft()
+                lane.again.append((task, size, ""))
+        for pool in self._workforce.pools.values():
+            self._workforce.recall_passed(pool)
+        for pool in self._workforce.pools.values():
+            free = sum([worker.slots - worker.load for worker in pool.idle])
+            if not free or any(pool.name in lane.pools for lane in self._lanes.waiting.values()):
+                continue
+            waiting = [
+                run
+                for other in self._workforce.pools.values()
+                for worker in other.workers.values()
+                if worker.load > worker.slots
+                for run in worker.runs.values()
+                if run.started == NOT_STARTED and pool.name in run.lane.pools
+            ]
+            self._workforce.cancel(waiting[:free], only_waiting=True)
+
+    def _serve(self, pool: Pool, lanes: list[Lane], *, prefetch: bool) -> None:
+        """Go round the workers, giving each its part of what is ready."""
+        workers = pool.spare if prefetch else pool.idle
+        keep = int(PREFETCH_BACKLOG * pool.slots) if prefetch else 0
+        refusals = 0
+        while refusals < len(workers) and self._allowance > 0:
+            backlog = sum([len(lane.ready) + len(lane.again) for lane in lanes]) - keep
+            if backlog <= 0:
+                return
+            worker = next(iter(workers))
+            room = (worker.most if prefetch else worker.slots) - worker.load
+            count = min(room, -(-backlog // len(workers)))
+            suited = [lane for lane in lanes if worker.suits(lane, self._context.now)]
+            del workers[worker]
+            if not suited:
+                ids = {lane.id for lane in lanes}
+                pool.refused = pool.refused & ids if pool.passed else ids
+                pool.passed[worker] = None
+                continue
+            refusals = 0 if self._assign(worker, suited, count) else refusals + 1
+            self._workforce.file(worker)
+
+    def _assign(self, worker: Worker, lanes: list[Lane], count: int) -> bool:
+        attempts: list[Attempt] = []
+        host = worker.host.name
+        while len(attempts) < count and lanes:
+            lane = lanes[0] if len(lanes) == 1 else min(lanes, key=_urgency)
+            if lane.has_needs and not worker.has(lane.needs, worker.taken):
+                break  # taking smaller tasks instead would starve this one
+            entry = self._take(lane, host)
+            if entry is None:
+                lanes.remove(lane)
+            elif attempt := self._attempt(lane, *entry, worker):
+                attempts.append(attempt)
+        if attempts and worker.peer is not None:
+            self._allowance -= len(attempts)
+            self._context.send_eager(worker.peer, Assign(attempts))
+        return bool(attempts)
+
+    def _take(self, lane: Lane, host: str) -> tuple[int, int] | None:
+        """The next task that this host may run, and its input bytes."""
+        if lane.breaker.tripped and not lane.breaker.probes:
+            return None
+        for number in range(min(len(lane.again), MAX_RETRIES_EXAMINED)) if lane.again else ():
+            task, size, avoid = lane.again[number]
+            if avoid != host:
+                del lane.again[number]
+                break
+        else:
+            if not lane.ready:
+                return None
+            _, task, size = lane.ready.popleft()
+        lane.queued_at[task] = False
+        lane.ready_bytes -= size
+        self._lanes.churn_bytes += size
+        if lane.bulk or not lane.ready:
+            self._lanes.settle(lane)
+        return task, size
+
+    def _attempt(self, lane: Lane, task: int, size: int, worker: Worker) -> Attempt | None:
+        """None if the task has no use for one. It is queued again when its inputs are back."""
+        campaign, context = lane.campaign, self._context
+        twins = lane.runs.get(task, ())
+        if campaign.state_at[task] or len(twins) > (task in lane.overdue) or worker.peer is None:
+            return None
+        by_file, servable = self._buffer.by_file, self._buffer.servable_at
+        claims = context.catalog.files.claims.data
+        inputs = []
+        for file in campaign.input_at[campaign.offset_at[task] : campaign.offset_at[task + 1]]:
+            if not servable[file]:
+                return None
+            copy = by_file[file]
+            shared = claims[file] >= SHARED_CLAIMS
+            inputs.append(Input(file, copy.id, copy.store.name, copy.size, shared))
+        revision = len(campaign.facts.commands)
+        if worker.payloads.get(lane.id) != revision:
+            worker.payloads[lane.id] = revision
+            context.send_eager(worker.peer, _payload(lane))
+        number = lane.tries.get(task) or lane.failures_at[task]
+        if twins:
+            number += twins[0].started != NOT_STARTED
+        if lane.breaker.probes:
+            lane.breaker.probes -= 1
+        run = Run(context.next_id, lane, task, size, worker)
+        context.next_id += 1
+        return Attempt(run.attempt, lane.id, task, revision, number, inputs)
+
+
+def _urgency(lane: Lane) -> tuple[int, float]:
+    since = -math.inf if lane.again or not lane.ready else lane.ready[0][0]
+    return -lane.campaign.facts.priority, since
+
+
+def _payload(lane: Lane) -> Payload:
+    campaign, spec = lane.campaign, lane.campaign.spec
+    return Payload(
+        campaign=lane.id,
+        revision=campaign.revision,
+        name=spec.name,
+        command=campaign.facts.commands[-1],
+        env=spec.env,
+        required_outputs=spec.required_outputs,
+        time_limit_s=spec.time_limit_s,
+        resources=lane.needs,
+    )

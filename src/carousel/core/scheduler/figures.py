@@ -1,0 +1,393 @@
+"""What the scheduler has to tell operators. Nothing here affects a decision."""
+
+from collections import deque
+from dataclasses import dataclass
+from typing import TYPE_CHECKING, Literal
+
+import numpy as np
+
+from carousel.core.campaign import LAST_CLAIMING
+from carousel.core.context import Context, LiveNode
+from carousel.core.records import Phase, TaskState
+from carousel.core.scheduler.buffer import ORDERED
+from carousel.core.scheduler.demand import Ints, meets, sums
+from carousel.core.scheduler.itinerary import Itinerary
+from carousel.core.scheduler.lanes import Lane
+from carousel.core.scheduler.why import why
+from carousel.core.scheduler.workforce import NOT_STARTED, Pool
+from carousel.protocol import status as s
+from carousel.units import duration, size
+
+if TYPE_CHECKING:
+    from carousel.core.scheduler.scheduler import Scheduler
+
+RATE_MARKS = 32  # rates are taken over this many rounds: about eight run times
+MAX_READERS_SAMPLED = 256  # of one file, to see which campaigns claim it
+# Counting the buffer by campaign takes time in proportion to its files, so a count stands for a
+# second for each this many.
+FILES_PER_COUNT_S = 20_000
+PHASES: dict[Phase, s.CampaignState] = {
+    Phase.QUEUED: "queued",
+    Phase.ASIDE: "aside",
+    Phase.SUSPENDED: "suspended",
+    Phase.CANCELLED: "cancelled",
+}
+
+
+@dataclass(frozen=True, slots=True)
+class _Mark:
+    at: float
+    read_bytes: int
+    committed: dict[int, int]
+
+
+@dataclass(frozen=True, slots=True)
+class _Count:
+    until: float
+    by_campaign: dict[int, int]
+    shared_bytes: int
+
+
+class Figures:
+    def __init__(self, context: Context, scheduler: "Scheduler") -> None:
+        self._context, self._catalog, self._of = context, context.catalog, scheduler
+        self._marks: deque[_Mark] = deque(maxlen=RATE_MARKS)
+        self._count = _Count(-np.inf, {}, 0)
+        self._order: Ints = np.zeros(0, np.int64)  # of the cartridges on the map
+        self._ordered_for: Ints | None = None
+        self._totals: tuple[int, Ints] = (-1, np.zeros(0, np.int64))
+        self.mark()
+
+    def mark(self) -> None:
+        committed = {lane.id: _committed(lane) for lane in self._of.lanes.all}
+        self._marks.append(_Mark(self._context.now, self._of.visits.read_bytes, committed))
+
+    def status(self) -> s.Status:
+        context, files, count = self._context, self._catalog.files, self._counted()
+        left = self._left_by_step()
+        return s.Status(
+            at=context.now,
+            epoch=context.epoch,
+            files=len(files),
+            archive_bytes=files.total_bytes,
+            cartridges=len(files.cartridge_names),
+            campaigns=[self._campaign(lane, count, left) for lane in self._of.lanes.all],
+            buffer=self._buffer(count),
+            tape=self._tape(int(left.sum())),
+            pools=[self._pool(pool) for pool in self._of.workforce.pools.values()],
+            storage=[self._node(node) for node in context.nodes],
+            alarms=self._alarms(),
+        )
+
+    def sample(self) -> s.Sample:
+        of, count = self._of, self._counted()
+        drives = [drive.state for _, drive in of.visits.drives.values()]
+        pools = of.workforce.pools.values()
+        return s.Sample(
+            at=self._context.now,
+            read_bytes=of.visits.read_bytes,
+            mounts=of.visits.mounts,
+            drives_busy=sum(state not in ("idle", "down") for state in drives),
+            slots=sum(pool.slots for pool in pools),
+            slots_busy=sum(map(_busy, pools)),
+            buffer_bytes=of.buffer.used_bytes,
+            buffer_by_campaign={
+                of.lanes.all[c].campaign.name: total for c, total in count.by_campaign.items()
+            },
+            committed={lane.campaign.name: _committed(lane) for lane in of.lanes.all},
+        )
+
+    def cartridge_map(self) -> s.CartridgeMap:
+        files, itinerary = self._catalog.files, self._of.admission.itinerary
+        count, version = len(files.cartridge_names), len(self._catalog.site.inventory)
+        if self._totals[0] != version:
+            self._totals = (version, sums(files.cartridge, files.size, count))
+        self._order = np.r_[self._order, np.arange(len(self._order), count)]
+        on_disk = self._of.buffer.files()
+        staged = self._of.buffer.servable[on_disk]
+        where, sizes = files.cartridge[on_disk], files.size[on_disk]
+        to_read = sums(where[~staged], sizes[~staged], count)
+        if itinerary:
+            to_read += sums(itinerary.plan.cartridge, self._left_by_step(), count)
+            self._follow_plan(itinerary)
+        order = self._order
+        return s.CartridgeMap(
+            names=[files.cartridge_names[cartridge] for cartridge in order.tolist()],
+            total_bytes=self._totals[1][order].tolist(),
+            to_read_bytes=to_read[order].tolist(),
+            staged_bytes=sums(where[staged], sizes[staged], count)[order].tolist(),
+        )
+
+    def file_story(self, file: int) -> str:
+        of, now = self._of, self._context.now
+        cartridge = of.media.cartridge(file)
+        name = self._catalog.files.cartridge_names[cartridge]
+        if copy := of.buffer.by_file.get(file):
+            age = duration(now - copy.since)
+            if copy.state is ORDERED:
+                return f"on its way from {name} to {copy.store.name}, ordered {age} ago"
+            away = "" if copy.store.node.peer is not None else ", which is out of reach"
+            return f"staged on {copy.store.name}{away}; in the buffer for {age}"
+        if not self._catalog.files.claims[file]:
+            return f"on {name}, and claimed by no task"
+        if cartridge in of.admission.closed:
+            held = cartridge in self._catalog.site.held_cartridges
+            return f"on {name}, which is {'held' if held else 'unreadable'}"
+        itinerary = of.admission.itinerary
+        if itinerary and file < len(itinerary.plan.place) and itinerary.plan.place[file] >= 0:
+            place = int(itinerary.plan.place[file])
+            if itinerary.todo[place]:
+                ahead_bytes = int(self._left_by_step()[: itinerary.step_of(place)].sum())
+                return f"on {name}, with {size(ahead_bytes)} of other cartridges planned before it"
+        return f"on {name}, waiting to be read" + ("" if of.lanes.wanted(file) else " for a retry")
+
+    def task_story(self, lane: Lane, task: int) -> str:
+        stories = []
+        for run in lane.runs.get(task, ()):
+            where = f"{run.worker.host.name} (attempt {run.attempt})"
+            if run.started == NOT_STARTED:
+                stories.append(f"waiting for a slot on {where}")
+            elif run.in_slot:
+                stories.append(
+                    f"running for {duration(self._context.now - run.started)} on {where}"
+                )
+            else:
+                stories.append(f"finished on {where}, and storing its output again")
+        if stories:
+            return "; ".join(stories)
+        inputs = lane.campaign.inputs(task)
+        staged = sum(self._of.buffer.servable_at[file] for file in inputs)
+        if staged == len(inputs) and lane.live and not lane.campaign.state_at[task]:
+            return "its inputs are staged, and it waits for a slot"
+        return f"{staged} of its {len(inputs)} inputs are staged"
+
+    def _follow_plan(self, itinerary: Itinerary) -> None:
+        """Put the plan's cartridges in its order. Those that it lacks keep their places."""
+        plan = itinerary.plan
+        if self._ordered_for is not plan.cartridge:
+            self._ordered_for = plan.cartridge
+            by_size = np.argsort(np.diff(plan.starts), kind="stable")
+            main_step = np.full(len(self._order), -1)
+            main_step[plan.cartridge[by_size]] = by_size
+            self._order = self._order[np.argsort(main_step[self._order], kind="stable")]
+
+    def _left_by_step(self) -> Ints:
+        itinerary = self._of.admission.itinerary
+        return itinerary.left_bytes() if itinerary else np.zeros(0, np.int64)
+
+    def _counted(self) -> _Count:
+        now, readers, sizes = self._context.now, self._of.lanes.readers, self._catalog.files.size
+        if now < self._count.until:
+            return self._count
+        on_disk, by_campaign, claimed = self._of.buffer.files(), {}, [np.zeros(0, np.int32)]
+        for campaign, file, tasks in readers.of(on_disk, MAX_READERS_SAMPLED) if readers else ():
+            lane = self._of.lanes.all[campaign]
+            if lane.live:
+                file = file[lane.campaign.state[tasks] <= LAST_CLAIMING]
+                claimed.append(file[np.diff(file, prepend=-1) != 0])
+                by_campaign[campaign] = int(sizes[claimed[-1]].sum())
+        files, campaigns = np.unique_counts(np.concatenate(claimed))
+        shared_bytes = int(sizes[files[campaigns > 1]].sum())
+        self._count = _Count(now + len(on_disk) // FILES_PER_COUNT_S, by_campaign, shared_bytes)
+        return self._count
+
+    def _rate(self, now_count: int, then_count: int) -> float:
+        elapsed_s = self._context.now - self._marks[0].at
+        return (now_count - then_count) / elapsed_s if elapsed_s > 0 else 0.0
+
+    def _campaign(self, lane: Lane, count: _Count, left: Ints) -> s.CampaignStatus:
+        campaign, facts = lane.campaign, lane.campaign.facts
+        counts, committed, reason = (
+            facts.counts,
+            _committed(lane),
+            why(self._context, self._of, lane),
+        )
+        rate = self._rate(committed, self._marks[0].committed.get(lane.id, 0))
+        moving = reason.limit in ("none", "drives", "slots", "buffer") and not lane.stalled
+        return s.CampaignStatus(
+            name=campaign.name,
+            state=self._state(lane),
+            priority=facts.priority,
+            revision=campaign.revision,
+            tasks=campaign.tasks.count,
+            committed=counts[TaskState.COMMITTED],
+            open=counts[TaskState.OPEN],
+            held=counts[TaskState.HELD],
+            unreadable=counts[TaskState.UNREADABLE],
+            deferred=counts[TaskState.DEFERRED],
+            abandoned=counts[TaskState.ABANDONED],
+            superseded=counts[TaskState.SUPERSEDED],
+            skipped=facts.declared.skipped,
+            ready=lane.ready_tasks(),
+            running=len(lane.runs),
+            failures=facts.failures,
+            delivered=facts.delivered,
+            outputs_lost=0,
+            outputs_degraded=0,
+            input_bytes=facts.input_bytes,
+            committed_input_bytes=facts.committed_input_bytes,
+            output_bytes=facts.output_bytes,
+            buffer_bytes=count.by_campaign.get(lane.id, 0) if lane.live else 0,
+            tasks_per_s=rate if lane.live and lane.open_tasks else 0.0,
+            mean_task_s=facts.committed_seconds / committed if committed else None,
+            submitted_at=facts.declared.at,
+            finished_at=facts.finished_at,
+            forecast_at=self._forecast(lane, left) if moving else None,
+            deadline=campaign.spec.deadline,
+            why=reason,
+        )
+
+    def _state(self, lane: Lane) -> s.CampaignState:
+        facts = lane.campaign.facts
+        if facts.phase != Phase.CANCELLED and not lane.campaign.unfinished:
+            return "done"
+        if facts.phase in PHASES:
+            return PHASES[facts.phase]
+        if facts.paused:
+            return "paused"
+        sweep_due = facts.counts[TaskState.DEFERRED] and not self._of.turns.swept(lane)
+        return "running" if lane.open_tasks or sweep_due else "held"
+
+    def _forecast(self, lane: Lane, left: Ints) -> float | None:
+        """The later of when the drives reach its last file and when its slots can be through."""
+        of, itinerary, timing = self._of, self._of.admission.itinerary, self._of.timing
+        if not (lane.live and lane.open_tasks and itinerary and timing and of.drives):
+            return None
+        its = meets(itinerary.union, itinerary.row(itinerary.bits([lane.id]))) & (left > 0)
+        before = left[: np.flatnonzero(its)[-1] + 1] if its.any() else left[:0]
+        priority = lane.campaign.facts.priority
+        rivals = [o for o in of.lanes.live.values() if o.open_tasks and o is not lane]
+        tape_bytes = float(before.sum())
+        if any(other.campaign.facts.priority < priority for other in rivals):
+            facts = lane.campaign.facts
+            own_bytes = (facts.input_bytes - facts.committed_input_bytes) * lane.distinct
+            tape_bytes = min(tape_bytes, own_bytes * (2 if of.admission.budgets.congested else 1))
+        mounts_s = np.count_nonzero(before) * (timing.mount_s + timing.unmount_s)
+        tape_s = (tape_bytes / timing.drive_bytes_per_s + mounts_s) / of.drives
+        # Each task that shares a file with one of its own runs in the same stretch of the sweep.
+        running = len(lane.runs)
+        crowded = lane.id in of.lanes.waiting and running
+        slots_s = _run_s(lane) * lane.open_tasks / (running if crowded else lane.slots)
+        return self._context.now + max(tape_s + _run_s(lane), slots_s)
+
+    def _buffer(self, count: _Count) -> s.BufferStatus:
+        buffer, now = self._of.buffer, self._context.now
+        arriving_bytes = self._of.visits.pending_bytes
+        oldest = next(iter(buffer.by_file.values()), None)
+        deleting = (c for c in buffer.deleting.values() if c.store.node.peer is not None)
+        slowest = next(deleting, None)
+        return s.BufferStatus(
+            cap_bytes=self._context.settings.cap_bytes,
+            usable_bytes=buffer.room_bytes,
+            staged_bytes=buffer.used_bytes - arriving_bytes,
+            arriving_bytes=arriving_bytes,
+            shared_bytes=count.shared_bytes,
+            files=sum(len(store.copies) for store in buffer.stores),
+            oldest_claim_s=now - oldest.since if oldest else 0.0,
+            release_lag_s=now - slowest.since if slowest else 0.0,
+        )
+
+    def _tape(self, left_bytes: int) -> s.TapeStatus:
+        visits, names, site = (
+            self._of.visits,
+            self._catalog.files.cartridge_names,
+            self._catalog.site,
+        )
+        drives = []
+        for at, drive in sorted(visits.drives.values(), key=lambda pair: pair[1].drive):
+            visit = visits.open.get(drive.visit)
+            files, read = (visit.read_files, visit.read_bytes) if visit else (0, 0)
+            drives.append(
+                s.DriveStatus(
+                    drive=drive.drive,
+                    state="reading" if drive.state == "mounting" and files else drive.state,
+                    cartridge=drive.cartridge,
+                    since=at - drive.since_s,
+                    files=max(files, drive.files),
+                    bytes=max(read, drive.bytes),
+                )
+            )
+        closed = self._of.media.unreadable | site.held_cartridges
+        return s.TapeStatus(
+            connected=visits.peer is not None,
+            drives=drives,
+            drive_limit=site.drive_limit,
+            queue=[
+                s.VisitStatus(
+                    cartridge=names[visit.cartridge],
+                    mounted=visit.mounted,
+                    files=len(visit.pending),
+                    bytes=visit.pending_bytes,
+                    since=visit.since,
+                )
+                for visit in visits.open.values()
+                if visit.cartridge >= 0
+            ],
+            drive_bytes_per_s=visits.timing.drive_bytes_per_s if visits.timing else 0.0,
+            bytes_per_s=self._rate(visits.read_bytes, self._marks[0].read_bytes),
+            bytes_to_read=left_bytes + visits.pending_bytes,
+            read_bytes=visits.read_bytes,
+            read_files=visits.read_files,
+            mounts=visits.mounts,
+            held_cartridges={names[cartridge]: reason for cartridge, reason in closed.items()},
+        )
+
+    def _pool(self, pool: Pool) -> s.PoolStatus:
+        hosts = {worker.host for worker in pool.workers.values()}
+        return s.PoolStatus(
+            name=pool.name,
+            workers=sum(worker.peer is not None for worker in pool.workers.values()),
+            slots=sum(w.slots for w in pool.workers.values() if w.peer is not None),
+            busy=_busy(pool),
+            quarantined=sorted(host.name for host in hosts if host.barred),
+            drained=sorted(h.name for h in hosts if h.name in self._catalog.site.drained_hosts),
+        )
+
+    def _node(self, node: LiveNode) -> s.NodeStatus:
+        facts, used_bytes = node.facts, self._of.buffer.store(node.facts.id).used_bytes
+        state: Literal["up", "away", "written_off", "draining", "drained", "destroyed"] = "up"
+        if facts.standing != "good":
+            state = facts.standing
+        elif node.peer is None:
+            state = "away"
+        elif facts.draining:
+            state = "draining" if used_bytes or node.output_bytes else "drained"
+        return s.NodeStatus(
+            name=facts.name,
+            url=facts.url,
+            state=state,
+            share_bytes=facts.share_bytes,
+            buffer_bytes=used_bytes,
+            output_bytes=node.output_bytes,
+            output_limit_bytes=node.output_limit_bytes,
+        )
+
+    def _alarms(self) -> list[str]:
+        of, alarms = self._of, []
+        itinerary, names = of.admission.itinerary, self._catalog.files.cartridge_names
+        if itinerary and not itinerary.plan.certified and itinerary.todo.any():
+            alarms.append(
+                f"the live buffer of {size(sum(of.buffer.shares))} is too small to prove that the "
+                "campaigns can finish: bring storage back, or suspend a campaign"
+            )
+        alarms += [
+            f"every task of {lane.campaign.name} is failing"
+            for lane in of.lanes.live.values()
+            if lane.breaker.tripped
+        ]
+        return alarms + [f"cartridge {names[c]} is unreadable" for c in of.media.unreadable]
+
+
+def _committed(lane: Lane) -> int:
+    return sum(lane.campaign.facts.counts[TaskState.COMMITTED :])
+
+
+def _run_s(lane: Lane) -> float:
+    committed = _committed(lane)
+    if committed:
+        return lane.campaign.facts.committed_seconds / committed
+    return lane.campaign.spec.estimate_s or 0.0
+
+
+def _busy(pool: Pool) -> int:
+    return sum(min(w.load, w.slots) for w in pool.workers.values() if w.peer is not None)

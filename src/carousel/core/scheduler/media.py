@@ -1,0 +1,95 @@
+"""Reads that fail: another mount, then the second copy, then the affected tasks are held."""
+
+from collections import OrderedDict
+from collections.abc import Container
+
+import numpy as np
+
+from carousel.core.context import Context
+from carousel.core.records import TaskState
+from carousel.core.scheduler.demand import Ints
+from carousel.core.scheduler.lanes import Lanes
+from carousel.protocol.tape import ReadFailure
+
+MAX_MOUNTS = 3  # on which a file, or a whole cartridge, may fail before it is given up
+MAX_NOTES = 4_096  # lost copies whose cause may still be on its way from the library
+
+
+class Media:
+    def __init__(self, context: Context, lanes: Lanes) -> None:
+        self._context, self._lanes, self._files = context, lanes, context.catalog.files
+        self.detours: dict[int, tuple[int, int]] = {}  # file: where its second copy is
+        self.unreadable: dict[int, str] = {}  # cartridge: why
+        self.rerouted = False  # since the planner last looked
+        self._notes: OrderedDict[int, tuple[int, int]] = OrderedDict()  # copy: file, cartridge
+        self._file_faults: dict[int, int] = {}
+        self._cartridge_faults: dict[int, int] = {}
+        self._dead: list[tuple[Ints, str]] = []  # files with no copy left to try, and why
+
+    def cartridge(self, file: int) -> int:
+        detour = self.detours.get(file)
+        return detour[0] if detour else int(self._files.cartridge[file])
+
+    def position(self, file: int) -> int:
+        detour = self.detours.get(file)
+        return detour[1] if detour else int(self._files.position[file])
+
+    def note(self, copy: int, file: int, cartridge: int) -> None:
+        """A node's Removed and the library's reason for it come in either order."""
+        self._notes[copy] = (file, cartridge)
+        if len(self._notes) > MAX_NOTES:
+            self._notes.popitem(last=False)
+
+    def failed(self, failure: ReadFailure) -> None:
+        file, cartridge = self._notes.pop(failure.copy, (-1, -1))
+        if file < 0 or cartridge != self.cartridge(file):
+            return
+        why = failure.detail or failure.cause
+        if failure.cause == "cartridge":
+            faults = self._cartridge_faults[cartridge] = (
+                self._cartridge_faults.get(cartridge, 0) + 1
+            )
+            if faults >= MAX_MOUNTS:
+                self._give_up_cartridge(cartridge, why)
+        elif failure.cause in ("media", "missing"):
+            faults = self._file_faults[file] = self._file_faults.get(file, 0) + 1
+            if faults >= MAX_MOUNTS or failure.cause == "missing":
+                del self._file_faults[file]
+                name = self._files.names[file]
+                self._give_up([file], f"{name} cannot be read from {self._name(cartridge)}: {why}")
+
+    def forget(self) -> None:
+        """Something may have been mended, so every first copy gets another chance."""
+        self.rerouted |= bool(self.detours or self.unreadable)
+        for known in (self.detours, self.unreadable, self._file_faults, self._cartridge_faults):
+            known.clear()
+
+    def hold_tasks(self, on_disk: Container[int]) -> None:
+        while self._dead and self._lanes.readers:
+            files, why = self._dead.pop()
+            files = np.array([file for file in files.tolist() if file not in on_disk], np.int32)
+            for lane, tasks in self._lanes.open_readers(files):
+                defer = lane.campaign.spec.out_of_retries == "defer"
+                state = TaskState.DEFERRED if defer else TaskState.UNREADABLE
+                self._context.set_tasks(lane.id, tasks, state, why)
+
+    def _give_up_cartridge(self, cartridge: int, why: str) -> None:
+        self.unreadable[cartridge] = why
+        here = np.flatnonzero(self._files.cartridge == cartridge).tolist()
+        files = [file for file in here if file not in self.detours]
+        files += [file for file, place in self.detours.items() if place[0] == cartridge]
+        self._give_up(files, f"cartridge {self._name(cartridge)} is unreadable: {why}")
+
+    def _give_up(self, files: list[int], why: str) -> None:
+        dead = []
+        for file in files:
+            second = None if file in self.detours else self._files.second_copy(file)
+            if second and second[0] not in self.unreadable and second[0] != self.cartridge(file):
+                self.detours[file] = second
+            else:
+                dead.append(file)
+        self._dead.append((np.array(dead, np.int32), why))
+        self.rerouted = True
+
+    def _name(self, cartridge: int) -> str:
+        return self._files.cartridge_names[cartridge]

@@ -1,0 +1,303 @@
+"""From a demand to a plan: the order of all reads, in steps of one mount, with its certificate.
+
+This is slow and pure, and runs beside the event loop.
+"""
+
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass
+
+import numpy as np
+from numpy.typing import NDArray
+
+from carousel.core.scheduler.certificate import Certificate, certify, need_from_empty
+from carousel.core.scheduler.demand import (
+    JOINED,
+    Demand,
+    Flags,
+    Ints,
+    Masks,
+    meets,
+    ranks,
+    run_starts,
+    sums,
+)
+from carousel.core.scheduler.joins import Joins, has_joins
+from carousel.core.scheduler.lots import Lots
+from carousel.core.scheduler.sweep import cartridge_ranks, sweep_turns
+
+# Of the room that an order leaves, this much holds files read early to save mounts. The rest is
+# for the drives to work side by side, and for running tasks.
+EARLY_SHARE = 0.4
+LEAN_EARLY_SHARE = 0.05
+# An order that needs more of its room than this would leave most drives waiting for one.
+ROOMY_SHARE = 0.6
+# A fixed order that needs less of the buffer than this is good enough to fall back on.
+SMALL_SHARE = 1 / 8
+
+
+@dataclass(frozen=True, slots=True)
+class Plan:
+    """Step `s` reads `files[starts[s]:starts[s + 1]]` from `cartridge[s]`."""
+
+    demand: Demand
+    files: Ints
+    gates: Masks  # for each of `files`: the campaigns that must have budget for it, and JOINED
+    starts: Ints
+    cartridge: Ints
+    step_bytes: Ints
+    need_bytes: NDArray[np.int64]  # the certificate's peak from each step on, and a last 0
+    room_bytes: int  # what the certificate and reads ahead of their turn may take together
+    pinned_bytes: int
+    certified: bool
+    joined: Flags  # by file id
+    place: Ints  # by file id: its index in `files`, or -1
+
+
+Planner = Callable[[Demand], Plan]
+
+
+@dataclass(frozen=True, slots=True)
+class Order:
+    """A turn for each joined task, and the room in which it must work to be chosen."""
+
+    turn: Ints
+    span: int  # turns run from 0 to this, and then again for each lower tier
+    room_bytes: int
+    need_share: float = 1
+    tiered: bool = False
+
+
+class Draft:
+    """What all the orders of one demand have in common."""
+
+    def __init__(self, demand: Demand) -> None:
+        self.demand = demand
+        self.masks, single = _claimants(demand)
+        wanted = meets(self.masks, demand.mask(demand.wants))
+        wanted[demand.on_disk] = False
+        self.files = np.flatnonzero(wanted).astype(np.int32)
+        self.joins = Joins(demand) if has_joins(demand) else None
+        self.joined = np.zeros(len(demand.size), np.bool_)
+        if self.joins:
+            self.joined[self.joins.files[self.joins.wanted]] = True
+        self.rank = cartridge_ranks(
+            demand, self.files, self.masks[self.files], self.joined[self.files], self.joins
+        )
+        self.tier: Ints = np.zeros(0, np.int32)
+        if self.joins:
+            task_masks = _task_masks(self.joins, self.masks)
+            self.tier = _tiers(demand, self.joins, task_masks)
+            _widen_gates(self.joins, self.masks, task_masks, single)
+
+    def plan(self, orders: Callable[["Draft", Joins], Iterator[Order]]) -> Plan:
+        """By the first order that fits. Failing that, by the one that comes closest."""
+        joins, total_bytes = self.joins, sum(self.demand.shares)
+        if not joins or not len(joins.to_read):
+            nothing = np.zeros(0, np.int32)
+            return self._assemble(nothing, nothing, nothing, len(self.rank), total_bytes)
+        best: tuple[tuple[bool, int], Order, Lots] | None = None
+        for order in orders(self, joins):
+            lots = self.lots(joins, order)
+            base = self.certificate(joins, lots, lots.apart())
+            fits = base.holds and (
+                order.room_bytes == total_bytes
+                or base.peak_bytes <= order.need_share * order.room_bytes
+            )
+            if fits:
+                return self._with_merges(joins, order, lots, order.room_bytes - base.peak_bytes)
+            if best is None or (not base.holds, base.peak_bytes) < best[0]:
+                best = ((not base.holds, base.peak_bytes), order, lots)
+        if best is None:
+            raise ValueError("there must be an order to try")
+        return self._with_merges(joins, best[1], best[2], 0)
+
+    def lots(self, joins: Joins, order: Order) -> Lots:
+        turn, to_read = order.turn.astype(np.int64), joins.to_read
+        if order.tiered:
+            turn += self.tier * order.span
+        fence = self._postponed_tier * order.span if order.tiered else order.span
+        return Lots(
+            joins.cartridge[to_read], joins.earliest(turn)[to_read], joins.size[to_read], fence
+        )
+
+    def certificate(self, joins: Joins, lots: Lots, leads: Flags) -> Certificate:
+        visit_rank = ranks(np.lexsort((self.rank[lots.cartridge[leads]], lots.turn[leads])))
+        visit = visit_rank[np.cumsum(leads) - 1][lots.of_file]
+        position = self.demand.position[joins.files[joins.to_read]]
+        return certify(joins, joins.to_read[_in_order(visit, position)], self.demand.shares)
+
+    @property
+    def _postponed_tier(self) -> int:
+        return len({want.priority for want in self.demand.wants})
+
+    def _with_merges(self, joins: Joins, order: Order, lots: Lots, spare_bytes: int) -> Plan:
+        share = LEAN_EARLY_SHARE if self.demand.lean else EARLY_SHARE
+        early_bytes = int(share * spare_bytes)
+        # Every drive must be able to be partway through a visit of this size at once.
+        visit_bytes = 3 * (spare_bytes - early_bytes) // (2 * self.demand.drives)
+        leads = lots.merged(early_bytes, visit_bytes) if early_bytes > 0 else lots.apart()
+        visit = (np.cumsum(leads, dtype=np.int32) - np.int32(1))[lots.of_file]
+        turn = lots.turn[leads] - (self._postponed_tier - 1) * order.span * order.tiered
+        return self._assemble(visit, lots.cartridge[leads], turn, order.span, order.room_bytes)
+
+    def _assemble(
+        self, joined_visit: Ints, cartridge: Ints, turn: Ints, span: int, room_bytes: int
+    ) -> Plan:
+        """Add the files that wait for no other to their cartridge's largest visit, or a new one."""
+        demand, files, count = self.demand, self.files, len(self.rank)
+        joined = self.joined[files]
+        volume = sums(joined_visit, demand.size[files[joined]], len(cartridge))
+        by_volume = np.argsort(volume, kind="stable")
+        largest = np.arange(len(cartridge), len(cartridge) + count, dtype=np.int32)
+        largest[cartridge[by_volume]] = by_volume
+        visit = largest[demand.cartridge[files]]
+        visit[joined] = joined_visit
+        cartridge = np.r_[cartridge, np.arange(count)]
+        turn = np.r_[turn, self.rank.astype(np.int64) * span // count]
+        visit = ranks(np.lexsort((self.rank[cartridge], turn)))[visit]
+        files = files[_in_order(visit, demand.position[files])]
+        del visit
+        cartridge = demand.cartridge[files]
+        starts = run_starts(cartridge)
+        place = np.full(len(demand.size), -1, np.int32)
+        place[files] = np.arange(len(files), dtype=np.int32)
+        need_bytes, proof = self._prove(files, starts)
+        size = demand.size[files]
+        fit = bool(size.max(initial=0) <= max(demand.shares))
+        return Plan(
+            demand=demand,
+            files=files,
+            gates=self.masks[files],
+            starts=np.r_[starts, len(files)],
+            cartridge=cartridge[starts],
+            step_bytes=np.add.reduceat(size, starts),
+            need_bytes=np.maximum.accumulate(need_bytes[::-1])[::-1],
+            room_bytes=room_bytes,
+            pinned_bytes=proof.pinned_bytes,
+            certified=proof.holds and fit,
+            joined=self.joined,
+            place=place,
+        )
+
+    def _prove(self, files: Ints, starts: Ints) -> tuple[NDArray[np.int64], Certificate]:
+        need_bytes = np.zeros(len(starts) + 1, np.int64)
+        if not self.joins:
+            return need_bytes, Certificate(need_bytes, 0, holds=True)
+        places = np.flatnonzero(self.joined[files])
+        local = np.empty(len(self.joined), np.int32)
+        local[self.joins.files] = np.arange(len(self.joins.files), dtype=np.int32)
+        proof = certify(self.joins, local[files[places]], self.demand.shares)
+        np.maximum.at(need_bytes, np.searchsorted(starts, places, "right") - 1, proof.need_bytes)
+        return need_bytes, proof
+
+
+def make_plan(demand: Demand) -> Plan:
+    return Draft(demand).plan(_orders)
+
+
+def least_buffer_bytes(demand: Demand) -> int:
+    """What must be on disk at once in the most frugal order found, gaps on the nodes left out."""
+    draft = Draft(demand)
+    least_bytes = int(demand.size[draft.files].max(initial=0))
+    if not draft.joins:
+        return least_bytes
+    joins = draft.joins
+    orders = [Order(turn, len(turn), 0) for turn in joins.fixed_orders()]
+    orders.append(Order(sweep_turns(demand, joins, draft.rank), len(draft.rank) + 1, 0))
+    all_lots = (draft.lots(joins, order) for order in orders)
+    pinned = min(draft.certificate(joins, lots, lots.apart()).pinned_bytes for lots in all_lots)
+    return max(least_bytes, pinned)
+
+
+def _orders(draft: Draft, joins: Joins) -> Iterator[Order]:
+    """The orders to try, the quickest on tape first.
+
+    A plan is soft state, and the sweep depends on how far the work has come. So a plan either
+    follows a fixed order, or leaves free all the room that one needs: whatever is on disk, a new
+    leader can then prove that the work will finish.
+    """
+    demand, total_bytes = draft.demand, sum(draft.demand.shares)
+    fixed: list[tuple[int, Ints]] = []
+    for turn in joins.fixed_orders():
+        fixed.append((need_from_empty(joins, turn, demand.shares), turn))
+        if fixed[-1][0] <= SMALL_SHARE * total_bytes:
+            break
+    fixed.sort(key=lambda pair: pair[0])
+    reserve_bytes = fixed[0][0]
+    if reserve_bytes <= SMALL_SHARE * total_bytes:
+        reserve_bytes *= 2  # nodes fill evenly, so this much outlasts the loss of half of them
+    room_bytes = total_bytes - max(reserve_bytes, 1)
+    sweep, span = sweep_turns(demand, joins, draft.rank), len(draft.rank) + 1
+    if room_bytes > 0:
+        yield Order(sweep, span, room_bytes, ROOMY_SHARE, tiered=True)
+        if draft.tier.min() < draft.tier.max():
+            yield Order(fixed[0][1], len(sweep), room_bytes, tiered=True)
+            yield Order(sweep, span, room_bytes, ROOMY_SHARE)
+    for _, turn in fixed:
+        yield Order(turn, len(turn), total_bytes)
+    yield Order(sweep, span, total_bytes)
+
+
+def _claimants(demand: Demand) -> tuple[Masks, Flags]:
+    """For each file, the campaigns that want it, and whether it is some task's only input."""
+    masks = np.zeros((len(demand.size), demand.mask_bytes), np.uint8)
+    single = np.zeros(len(demand.size), np.bool_)
+    for want in demand.wants:
+        inputs, row = want.tasks.inputs, demand.mask([want])
+        if want.joined:
+            counts = np.diff(want.tasks.offsets)
+            single[inputs[want.tasks.offsets[:-1][want.open & (counts == 1)]]] = True
+            inputs = inputs[np.repeat(want.open, counts)]
+        else:
+            inputs = inputs[want.open]
+            single[inputs] = True
+        column = int(row.argmax())
+        masks[:, column][inputs] |= row[column]
+    return masks, single
+
+
+def _task_masks(joins: Joins, masks: Masks) -> Masks:
+    """For each task, the campaigns with which it shares an input that is still to be read."""
+    shared = masks[joins.files]
+    shared[joins.hot | joins.on_disk] = 0
+    task_masks: Masks = np.bitwise_or.reduceat(shared[joins.inputs], joins.starts)
+    return task_masks
+
+
+def _tiers(demand: Demand, joins: Joins, task_masks: Masks) -> Ints:
+    """Tasks by the highest priority that they serve; last, those that cannot be completed now."""
+    priorities = sorted({want.priority for want in demand.wants}, reverse=True)
+    tier = np.zeros(len(task_masks), np.int64)
+    for number, priority in reversed(list(enumerate(priorities))):
+        level = demand.mask(want for want in demand.wants if want.priority == priority)
+        tier[meets(task_masks, level)] = number
+    blocked = meets(task_masks, demand.mask(want for want in demand.wants if want.postponed))
+    if demand.closed:
+        shut = np.isin(joins.cartridge, list(demand.closed)) & ~joins.on_disk
+        blocked |= np.logical_or.reduceat(shut[joins.inputs], joins.starts)
+    tier[blocked] = len(priorities)
+    return tier
+
+
+def _widen_gates(joins: Joins, masks: Masks, task_masks: Masks, single: Flags) -> None:
+    """Make a file wait for the campaigns that would hold up every one of its tasks.
+
+    A hot file waits for none: it is a sliver of any budget, and everything else waits for it.
+    """
+    own, of_task = masks[joins.files], task_masks[joins.task]
+    plain = single[joins.files] | ~joins.wanted
+    plain[joins.inputs[(own[joins.inputs] == of_task).all(axis=1)]] = True
+    gates = np.where(plain[:, None], own, np.uint8(255))
+    wider = ~plain[joins.inputs]
+    np.bitwise_and.at(gates, joins.inputs[wider], of_task[wider])
+    gates[joins.hot & joins.wanted] = 0
+    gates[joins.wanted, 0] |= JOINED
+    masks[joins.files] = gates
+
+
+def _in_order(visit: Ints, position: Ints) -> Ints:
+    """Sort by visit and then by position, with one key: five times quicker than with two."""
+    bits = 62 - int(visit.max(initial=0)).bit_length()
+    key = position >> max(int(position.max(initial=0)).bit_length() - bits, 0)
+    key |= visit.astype(np.int64) << bits
+    return np.argsort(key)

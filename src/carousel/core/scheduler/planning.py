@@ -1,0 +1,333 @@
+"""When to plan, and letting campaigns in: each only with a certificate from what is on disk."""
+
+from collections.abc import Callable
+from dataclasses import dataclass, replace
+from functools import partial
+
+import numpy as np
+
+from carousel.core.bulk import TaskBatch
+from carousel.core.context import Context
+from carousel.core.records import Phase, TaskState
+from carousel.core.scheduler.admission import Admission
+from carousel.core.scheduler.buffer import Buffer, under_limit
+from carousel.core.scheduler.certificate import gap_bytes
+from carousel.core.scheduler.demand import Demand, Ints, Want
+from carousel.core.scheduler.itinerary import Itinerary
+from carousel.core.scheduler.lanes import Lane, Lanes
+from carousel.core.scheduler.media import Media
+from carousel.core.scheduler.planner import Plan, Planner, least_buffer_bytes, make_plan
+from carousel.core.scheduler.readers import Readers
+from carousel.core.scheduler.visits import Visits
+from carousel.errors import CarouselError, Conflict, TooLarge
+from carousel.protocol.commands import CampaignSpec
+from carousel.units import size
+
+LATER_SWEEP = "a later sweep has begun"
+RETRY_SHARE = 1 / 50  # a campaign that must wait is tried again after so much of the open work
+
+
+@dataclass(frozen=True, slots=True)
+class _Proposal:
+    plan: Plan
+    joiners: list[int]  # the waiting campaigns that it includes
+    drain: bool  # one that it leaves out would fit if the buffer were emptier
+
+
+class Planning:
+    def __init__(
+        self,
+        context: Context,
+        parts: tuple[Buffer, Lanes, Visits, Media, Admission],
+        planner: Planner,
+    ) -> None:
+        self._context, self._catalog, self._planner = context, context.catalog, planner
+        self._buffer, self._lanes, self._visits, self._media, self._admission = parts
+        self.returning: set[int] = set()  # campaigns that stand aside, and may come back
+        self.second_sweep: set[int] = set()  # campaigns whose deferred tasks are due
+        self.busy = False
+        self._stale = True
+        self._incomplete = False  # the plan in force lacks files that are claimed
+        self._storage_known = False
+        self._retry_below: int | None = None  # open tasks
+        self._drain_to_bytes = 0
+        context.barrier(self._storage_is_known)
+
+    def replan(self, *, incomplete: bool = False) -> None:
+        self._stale = True
+        self._incomplete |= incomplete
+
+    def advance(self) -> None:
+        if self.busy:
+            return
+        admission, lanes = self._admission, self._lanes
+        if self._media.rerouted:
+            self._media.rerouted = False
+            self.replan(incomplete=True)
+        if self._retry_below is not None and self._open_tasks() < self._retry_below:
+            self._stale = True
+        if admission.frozen and (self._buffer.used_bytes <= self._drain_to_bytes or self._quiet()):
+            self._stale = True
+        if admission.obstructed and admission.itinerary:
+            admission.obstructed = False
+            demand = admission.itinerary.plan.demand
+            postponed = {want.campaign for want in demand.wants if want.postponed}
+            self._stale |= (
+                not (admission.budgets.soft <= postponed) or admission.closed != demand.closed
+            )
+        if not self._stale:
+            return
+        batches = {lane.id: lane.campaign.tasks for lane in lanes.all if _may_read(lane)}
+        if lanes.readers is None or not batches.keys() <= set(lanes.readers.campaigns):
+            self.busy = True
+            self._context.run(partial(Readers, batches, self._catalog.files.size), self._indexed)
+        elif self._storage_known and any(self._buffer.shares):
+            self._start()
+
+    def review_postponed(self) -> None:
+        """A campaign that was moved to the end of the plan moves back once it has caught up."""
+        if itinerary := self._admission.itinerary:
+            for want in itinerary.plan.demand.wants:
+                lane = self._lanes.all[want.campaign]
+                caught_up = lane.live and not lane.stalled and not lane.ready
+                if want.postponed and caught_up and lane.id not in self._admission.budgets.soft:
+                    self._stale = True
+
+    def review(
+        self, spec: CampaignSpec, tasks: TaskBatch, then: Callable[[CarouselError | None], None]
+    ) -> None:
+        files, want = self._catalog.files, Want(0, tasks, np.ones(tasks.count, np.bool_))
+        shares = under_limit(self._nominal_shares(), self._catalog.site.buffer_limit_bytes)
+        demand = Demand([want], files.size, files.cartridge, files.position, shares, self._drives())
+        self._context.run(partial(_refusal, spec.name, demand, files.names.__getitem__), then)
+
+    def review_buffer_limit(self, buffer_bytes: int) -> None:
+        itinerary = self._admission.itinerary
+        shares = under_limit(self._nominal_shares(), buffer_bytes)
+        if itinerary is None or not itinerary.todo.any():
+            return
+        plan = itinerary.plan
+        largest_bytes = int(plan.demand.size[plan.files[itinerary.todo]].max())
+        if largest_bytes > max(shares, default=0):
+            raise Conflict(
+                f"a buffer of {size(buffer_bytes)} leaves each node at most "
+                f"{size(max(shares, default=0))}, and a file of {size(largest_bytes)} is still "
+                "to be read"
+            )
+        need_bytes = itinerary.need_bytes + itinerary.early_bytes
+        if need_bytes > buffer_bytes and buffer_bytes < sum(plan.demand.shares):
+            raise Conflict(
+                f"the running campaigns need {size(need_bytes)} of buffer to finish, which is more "
+                f"than {size(buffer_bytes)}: suspend one of those with several inputs a task first"
+            )
+
+    def _nominal_shares(self) -> list[int]:
+        """What the nodes hold when all are here, those that have yet to join included."""
+        settings, nodes = self._context.settings, self._context.nodes
+        total_bytes = max(sum(settings.storage_nodes.values()), settings.cap_bytes, 1)
+        shares = {
+            name: most_bytes * settings.cap_bytes // total_bytes
+            for name, most_bytes in settings.storage_nodes.items()
+        } | {node.facts.name: node.target_bytes for node in nodes}
+        return list(shares.values()) or [settings.cap_bytes]
+
+    def _storage_is_known(self) -> None:
+        self._storage_known = True
+
+    def _drives(self) -> int:
+        return max(len(self._visits.drives), 1)
+
+    def _open_tasks(self) -> int:
+        return sum([lane.open_tasks for lane in self._lanes.live.values()])
+
+    def _quiet(self) -> bool:
+        """Whether the buffer holds only what will not leave without further reads."""
+        moving = any(
+            lane.runs or (lane.id in self._lanes.waiting and not lane.stalled)
+            for lane in self._lanes.live.values()
+        )
+        return not (moving or self._visits.reading or self._buffer.deleting)
+
+    def _indexed(self, readers: Readers) -> None:
+        self.busy = False
+        self._lanes.use(readers)
+        for campaign in readers.campaigns:
+            lane = self._lanes.all[campaign]
+            if lane.campaign.active and not lane.live:
+                self._lanes.start(lane)
+
+    def _start(self) -> None:
+        lanes, admission, files = self._lanes, self._admission, self._catalog.files
+        active = sorted((lane for lane in lanes.live.values() if lane.open_tasks), key=_seniority)
+        waiting = [lane for lane in lanes.all if self._waits(lane)]
+        waiting.sort(key=lambda lane: -lane.campaign.facts.priority)
+        cartridge, position = files.cartridge.copy(), files.position
+        if detours := self._media.detours:
+            position = position.copy()
+            cartridge[list(detours)], position[list(detours)] = zip(*detours.values(), strict=True)
+        demand = Demand(
+            wants=[self._want(lane, TaskState.OPEN) for lane in active],
+            size=files.size,
+            cartridge=cartridge,
+            position=position,
+            shares=self._buffer.shares,
+            drives=self._drives(),
+            on_disk=self._buffer.files(),
+            closed=admission.closed,
+        )
+        joiners = [
+            self._want(lane, TaskState.DEFERRED if lane.live else TaskState.OPEN)
+            for lane in waiting
+        ]
+        then = partial(self._planned, self._incomplete, self._quiet())
+        self.busy, self._stale, self._incomplete, self._retry_below = True, False, False, None
+        self._context.run(partial(_propose, self._planner, demand, joiners), then)
+
+    def _waits(self, lane: Lane) -> bool:
+        phase = lane.campaign.facts.phase
+        return (
+            phase == Phase.QUEUED
+            or (phase == Phase.ASIDE and lane.id in self.returning)
+            or (phase == Phase.ACTIVE and lane.id in self.second_sweep)
+        )
+
+    def _want(self, lane: Lane, also: TaskState) -> Want:
+        campaign = lane.campaign
+        is_open = campaign.state == TaskState.OPEN
+        if also != TaskState.OPEN:
+            is_open |= campaign.state == also
+        postponed = lane.id in self._admission.budgets.soft
+        return Want(lane.id, campaign.tasks, is_open, campaign.facts.priority, postponed)
+
+    def _planned(self, incomplete: bool, was_quiet: bool, proposal: _Proposal) -> None:
+        self.busy = False
+        admission, lanes = self._admission, self._lanes
+        itinerary, safe = self._catch_up(proposal.plan)
+        old = admission.itinerary
+        if safe or old is None or incomplete or _is_closer(itinerary, old, self._buffer.shares):
+            admission.follow(itinerary)
+        overtaken = proposal.plan.certified and not safe
+        for campaign in proposal.joiners if safe else ():
+            if self._waits(lanes.all[campaign]):
+                self._let_in(lanes.all[campaign], proposal.plan)
+        if any(self._waits(lane) for lane in lanes.all):
+            self._retry_below = int(self._open_tasks() * (1 - RETRY_SHARE)) + 1
+            self._retry_below = min(self._retry_below, self._open_tasks())
+        # Admission stops while the buffer drains, or while a plan that was overtaken is made again.
+        admission.frozen = overtaken or (proposal.drain and not was_quiet)
+        self._drain_to_bytes = self._buffer.used_bytes // 2
+        self._stale |= overtaken
+        admission.reconsider()
+
+    def _let_in(self, lane: Lane, plan: Plan) -> None:
+        self.returning.discard(lane.id)
+        if lane.id in self.second_sweep and lane.live:
+            self.second_sweep.remove(lane.id)
+            want = next(want for want in plan.demand.wants if want.campaign == lane.id)
+            tasks = np.flatnonzero(want.open & (lane.campaign.state == TaskState.DEFERRED))
+            stale, incomplete = self._stale, self._incomplete
+            if len(tasks):
+                self._context.set_tasks(lane.id, tasks, TaskState.OPEN, LATER_SWEEP)
+            self._stale, self._incomplete = stale, incomplete  # this plan has them already
+        else:
+            self._context.set_phase(lane.id, Phase.ACTIVE)
+
+    def _catch_up(self, plan: Plan) -> tuple[Itinerary, bool]:
+        """Allow for what was ordered and deleted while the plan was made. Is it still proven?"""
+        itinerary, buffer, sizes = Itinerary(plan), self._buffer, self._catalog.files.size.data
+        on_disk = buffer.files()
+        places = plan.place[on_disk[on_disk < len(plan.place)]]
+        for place in places[places >= 0].tolist():
+            file, step = int(plan.files[place]), itinerary.step_of(place)
+            if itinerary.joined_todo[place]:
+                itinerary.count_early(file, sizes[file], step)
+            itinerary.strike(place)
+            itinerary.touch(step)
+        gone = plan.demand.on_disk[~np.isin(plan.demand.on_disk, on_disk)]
+        for file in _still_wanted(plan, gone, self._lanes).tolist():
+            itinerary.give_back(file, sizes[file], self._media.cartridge(file))
+        total_bytes, safe = sum(buffer.shares), plan.certified
+        need_bytes = itinerary.need_bytes
+        if itinerary.early_bytes or buffer.shares != plan.demand.shares:
+            safe &= need_bytes + itinerary.early_bytes <= total_bytes
+        if itinerary.owed_bytes:
+            largest = plan.demand.size[gone].max(keepdims=True)
+            known = on_disk[on_disk < len(plan.joined)]
+            pinned_bytes = plan.demand.size[known[plan.joined[known]]].sum() + itinerary.owed_bytes
+            safe &= bool(pinned_bytes + gap_bytes(largest, buffer.shares)[0] <= total_bytes)
+        return itinerary, safe
+
+
+def _still_wanted(plan: Plan, files: Ints, lanes: Lanes) -> Ints:
+    """Those of the files that a task of the plan reads, unless it has committed since."""
+    wants = {want.campaign: want for want in plan.demand.wants}
+    found = [files[:0]]
+    for campaign, file, tasks in lanes.readers.of(files) if lanes.readers else ():
+        if campaign in wants:
+            unfinished = lanes.all[campaign].campaign.state[tasks] <= TaskState.DEFERRED
+            found.append(file[wants[campaign].open[tasks] & unfinished])
+    return np.unique(np.concatenate(found))
+
+
+def _is_closer(new: Itinerary, old: Itinerary, shares: tuple[int, ...]) -> bool:
+    """Of two plans, where the new one is not proven, whether it asks for less room."""
+    old_bytes = old.need_bytes + old.early_bytes + old.owed_bytes
+    shrunk = sum(shares) < sum(old.plan.demand.shares) or not old.plan.certified
+    return shrunk and new.need_bytes + new.early_bytes + new.owed_bytes < old_bytes
+
+
+def _may_read(lane: Lane) -> bool:
+    facts = lane.campaign.facts
+    return facts.phase != Phase.CANCELLED and any(facts.counts[: TaskState.COMMITTED])
+
+
+def _seniority(lane: Lane) -> tuple[float, int]:
+    facts = lane.campaign.facts
+    return facts.spans[-1][0] if facts.settled else np.inf, lane.id
+
+
+def _propose(planner: Planner, demand: Demand, waiting: list[Want]) -> _Proposal:
+    """Plan for the active campaigns, and for as many of the waiting ones as fit beside them."""
+
+    def including(base: Demand, wants: list[Want]) -> Demand:
+        return replace(base, wants=list({w.campaign: w for w in base.wants + wants}.values()))
+
+    plan = planner(including(demand, waiting))
+    if plan.certified or not waiting:
+        return _Proposal(plan, [want.campaign for want in waiting], drain=False)
+    joiners, drain = [], False
+    for want in waiting:
+        trial = including(demand, [want])
+        if len(waiting) > 1 and planner(trial).certified:
+            demand = trial
+            joiners.append(want.campaign)
+        elif not drain and len(demand.on_disk):
+            drain = planner(replace(trial, on_disk=demand.on_disk[:0])).certified
+    return _Proposal(planner(replace(demand, lean=drain)), joiners, drain)
+
+
+def _refusal(name: str, demand: Demand, file_name: Callable[[int], str]) -> CarouselError | None:
+    """Why a campaign could not finish even with the whole buffer to itself."""
+    want, total_bytes = demand.wants[0], sum(demand.shares)
+    tasks, sizes = want.tasks, demand.size[want.tasks.inputs]
+    task_bytes = np.add.reduceat(sizes, tasks.offsets[:-1]) if want.joined else sizes
+    task = int(task_bytes.argmax())
+    if task_bytes[task] > total_bytes:
+        return TooLarge(
+            f"task {tasks.names[task]} of {name} reads {size(task_bytes[task])}, and the whole "
+            f"buffer is {size(total_bytes)}: give it fewer inputs, or raise the cap"
+        )
+    if sizes.max() > max(demand.shares):
+        return TooLarge(
+            f"{name} reads {file_name(int(tasks.inputs[sizes.argmax()]))}, which is "
+            f"{size(sizes.max())}, and no storage node's share of the buffer is more than "
+            f"{size(max(demand.shares))}"
+        )
+    if not want.joined or (plan := make_plan(demand)).certified:
+        return None
+    return TooLarge(
+        f"{name} cannot be proven to fit the buffer of {size(total_bytes)}: in the best order "
+        f"found, its tasks keep {size(least_buffer_bytes(demand))} on disk at once, and need "
+        f"{size(plan.need_bytes[0])} allowing for gaps on {len(demand.shares)} nodes. Split it "
+        "into campaigns whose tasks share fewer files, or raise the cap"
+    )

@@ -1,0 +1,47 @@
+"""How long a campaign's tasks take, from the latest that have succeeded."""
+
+import math
+from collections import deque
+
+import numpy as np
+
+SAMPLES = 256
+MIN_SAMPLES = 5
+REFIT_AFTER = 1_024  # new samples, once there are enough
+# An attempt is overdue when it is both this many deviations and this many times over its forecast.
+OVERDUE_DEVIATIONS = 3
+OVERDUE_FACTOR = 2
+DEVIATION_PER_MAD = 1.4826
+
+
+class RunTimes:
+    """Run time is fitted as a power of the input bytes, so that a large task is not a straggler."""
+
+    def __init__(self, estimate_s: float | None) -> None:
+        self.samples: deque[tuple[int, float]] = deque(maxlen=SAMPLES)  # input bytes, seconds
+        self.unseen = 0  # samples added since the last fit
+        self.typical_s = estimate_s
+        self.least_overdue_s = math.inf
+        self._scale = math.inf
+        self._power = 0.0
+
+    def overdue_s(self, input_bytes: int) -> float:
+        return max(self._scale * math.pow(input_bytes + 1, self._power), self.least_overdue_s)
+
+    def fit(self, *, eagerly: bool = False) -> None:
+        if self.unseen < (1 if eagerly or len(self.samples) < SAMPLES else REFIT_AFTER):
+            return
+        self.unseen = 0
+        input_bytes, seconds = np.array(self.samples).T
+        self.typical_s = float(np.median(seconds))
+        if len(seconds) < MIN_SAMPLES:
+            return
+        x, y = np.log(input_bytes + 1), np.log(np.maximum(seconds, 1e-9))
+        spread = x - x.mean()
+        self._power = min(max(float(spread @ y / max(spread @ spread, 1e-9)), 0), 1)
+        rest = y - self._power * x
+        middle = np.median(rest)
+        deviation = DEVIATION_PER_MAD * np.median(np.abs(rest - middle))
+        margin = max(OVERDUE_DEVIATIONS * deviation, math.log(OVERDUE_FACTOR))
+        self._scale = math.exp(middle + margin)
+        self.least_overdue_s = self.typical_s

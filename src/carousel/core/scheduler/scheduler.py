@@ -1,0 +1,314 @@
+"""The scheduler's face to the engine: it routes events to its parts, and sets their order."""
+
+import math
+from collections.abc import Callable
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from carousel.core import records as r
+from carousel.core.bulk import TaskBatch
+from carousel.core.campaign import LAST_CLAIMING, Campaign
+from carousel.core.catalog import Unclaimed
+from carousel.core.context import Context
+from carousel.core.interface import Peer
+from carousel.core.records import Phase, TaskState
+from carousel.core.scheduler.admission import Admission
+from carousel.core.scheduler.blame import Blame
+from carousel.core.scheduler.buffer import Buffer, Store
+from carousel.core.scheduler.dispatch import Dispatcher
+from carousel.core.scheduler.figures import Figures
+from carousel.core.scheduler.lanes import Lanes
+from carousel.core.scheduler.media import Media
+from carousel.core.scheduler.planner import Planner, make_plan
+from carousel.core.scheduler.planning import LATER_SWEEP, Planning
+from carousel.core.scheduler.turns import Turns
+from carousel.core.scheduler.visits import Visits
+from carousel.errors import CarouselError
+from carousel.protocol import storage, tape, worker
+from carousel.protocol.base import Message
+from carousel.protocol.commands import CampaignSpec
+from carousel.protocol.status import CartridgeMap, Sample, Status
+
+ROUNDS_PER_RUN = 4  # looks for stragglers, probes and the like, in the shortest typical run time
+# Shares of the worker grace: the least time between rounds, and the least age of a straggler.
+LEAST_ROUND_SHARE = 1 / 150
+LEAST_OVERDUE_SHARE = 1 / 60
+# A new leader takes the workers to be back once none has said hello for this share of their grace.
+QUIET_SHARE = 1 / 5
+
+
+class Scheduler:
+    def __init__(self, context: Context, planner: Planner = make_plan) -> None:
+        self._context = context
+        self.buffer = buffer = Buffer(context)
+        self.lanes = lanes = Lanes(context, buffer)
+        self.media = media = Media(context, lanes)
+        self.visits = visits = Visits(context, buffer, media)
+        self.admission = admission = Admission(context, buffer, lanes, visits, media)
+        self.planning = Planning(context, (buffer, lanes, visits, media, admission), planner)
+        self.turns = Turns(context, (buffer, lanes, visits, admission), self.planning)
+        self.blame = Blame(context, lanes)
+        self.workforce = self.blame.workforce
+        self.dispatcher = Dispatcher(context, buffer, lanes, self.workforce)
+        self.figures = Figures(context, self)
+        # Until the workers are back, a task whose inputs an earlier leader staged may be running.
+        self._inherited = any(c.active and c.unfinished for c in context.catalog.campaigns)
+        self._round_at = math.inf
+        self._turns_due = False
+        self._receivers: dict[type, Callable[[Peer, Any], None]] = {
+            worker.Report: self.workforce.report,
+            worker.WorkerHello: self.workforce.hello,
+            storage.Staged: self._staged,
+            storage.Removed: self._removed,
+            storage.StorageHello: self._storage_hello,
+            tape.TapeReport: visits.report,
+            tape.TapeHello: self._tape_hello,
+        }
+
+    @property
+    def timing(self) -> tape.Timing | None:
+        return self.visits.timing
+
+    @property
+    def drives(self) -> int:
+        return self.admission.drives
+
+    @property
+    def slots(self) -> dict[str, int]:
+        return {name: pool.slots for name, pool in self.workforce.pools.items()}
+
+    def receive(self, peer: Peer, message: Message) -> None:
+        self._receivers[type(message)](peer, message)
+
+    def gone(self, peer: Peer) -> None:
+        self.workforce.gone(peer)
+        self.visits.gone(peer)
+        if peer in self._context.node_at:
+            self.buffer.away(self._store(peer))
+
+    def dismissed(self, results: list[worker.Result]) -> None:
+        self.workforce.dismissed(results)
+
+    def applied(self, record: r.Record, unclaimed: Unclaimed) -> None:
+        if isinstance(unclaimed, np.ndarray):
+            unclaimed = self.staged(unclaimed).tolist()
+        if unclaimed:
+            self.buffer.release(unclaimed)
+            if self.admission.itinerary:
+                self.admission.itinerary.released(unclaimed)
+        if isinstance(record, r.Committed):
+            self.workforce.committed(record.results)
+        elif not isinstance(record, r.Failed | r.Blamed | r.OutputsMoved | r.OutputsFlagged):
+            self._decided(record)
+
+    def advance(self) -> None:
+        context, buffer, admission = self._context, self.buffer, self.admission
+        shares = buffer.shares
+        if buffer.measure():
+            admission.reconsider()
+            if buffer.shares != shares:
+                self.planning.replan()
+        if self._inherited:
+            self._await_workers()
+        self.blame.advance()
+        self.media.hold_tasks(buffer.by_file)
+        if self.workforce.changed:
+            self.workforce.count_slots()
+            self._turns_due = True
+        if context.now >= self._round_at:
+            self._round()
+        self.dispatcher.advance()
+        lack = admission.lack
+        admission.advance()
+        if (self._turns_due or admission.lack is not lack) and not self._inherited:
+            self._turns_due = False
+            self.turns.review()
+        self.planning.advance()
+        if buffer.unwanted:
+            admission.advance()
+        self.visits.send_take_backs()
+        buffer.send_deletes()
+        if self._round_at == math.inf and self._in_motion():
+            self._round_at = context.now + self._round_s()
+        context.wake(self._round_at)
+
+    def review(
+        self, spec: CampaignSpec, tasks: TaskBatch, then: Callable[[CarouselError | None], None]
+    ) -> None:
+        self.planning.review(spec, tasks, then)
+
+    def review_buffer_limit(self, buffer_bytes: int) -> None:
+        self.planning.review_buffer_limit(buffer_bytes)
+
+    def staged(self, files: NDArray[np.int32]) -> NDArray[np.int32]:
+        on_disk = np.zeros(len(self._context.catalog.files), np.bool_)
+        on_disk[self.buffer.files()] = True
+        return files[on_disk[files]]
+
+    def status(self) -> Status:
+        return self.figures.status()
+
+    def cartridge_map(self) -> CartridgeMap:
+        return self.figures.cartridge_map()
+
+    def sample(self) -> Sample:
+        return self.figures.sample()
+
+    def file_story(self, file: int) -> str:
+        return self.figures.file_story(file)
+
+    def task_story(self, campaign: Campaign, task: int) -> str:
+        return self.figures.task_story(self.lanes.all[campaign.id], task)
+
+    def _store(self, peer: Peer) -> Store:
+        return self.buffer.store(self._context.node_at[peer].facts.id)
+
+    def _staged(self, peer: Peer, message: storage.Staged) -> None:
+        copies = self.buffer.staged(self._store(peer), message.copies)
+        self.visits.arrived(copies)
+        self.lanes.staged(copies)
+
+    def _removed(self, peer: Peer, message: storage.Removed) -> None:
+        self.buffer.removed(self._store(peer), message.copies)
+
+    def _storage_hello(self, peer: Peer, hello: storage.StorageHello) -> None:
+        copies = self.buffer.hello(self._store(peer), hello)
+        self.visits.arrived(copies)
+        if not self._inherited:
+            self.lanes.staged(copies)
+
+    def _tape_hello(self, peer: Peer, hello: tape.TapeHello) -> None:
+        self.visits.hello(peer, hello)
+        itinerary = self.admission.itinerary
+        if self.planning.busy or (itinerary and itinerary.plan.demand.drives != len(hello.drives)):
+            self.planning.replan()
+
+    def _await_workers(self) -> None:
+        context = self._context
+        grace_s = context.settings.worker_grace_s
+        until = context.started_at + grace_s
+        if self.workforce.last_hello_at >= context.started_at:
+            until = min(until, self.workforce.last_hello_at + QUIET_SHARE * grace_s)
+        if context.now < until:
+            context.wake(until)
+        elif self.lanes.readers:
+            self._inherited, self._turns_due = False, True
+            self.lanes.scan(list(self.lanes.live.values()))
+
+    def _decided(self, record: r.Record) -> None:
+        self._turns_due = True
+        match record:
+            case r.Declared():
+                self.lanes.add_new()
+                self.workforce.changed = True
+                self.planning.replan()
+            case r.PhaseChanged():
+                self._phase_changed(record)
+            case r.TasksChanged():
+                self._tasks_changed(record)
+            case r.Paused() | r.Amended():
+                self._amended(record)
+            case r.FilesAdded():
+                self.buffer.fit_inventory()
+            case r.FilesMoved():
+                self.media.forget()
+                self.planning.replan(incomplete=True)
+            case r.WrittenOff():
+                self.buffer.write_off(self.buffer.store(record.node))
+            case r.Limited() | r.CartridgeHeld():
+                self.admission.enforce_limits()
+                if isinstance(record, r.CartridgeHeld) and record.reason is None:
+                    self.planning.replan()
+            case r.HostDrained():
+                self.workforce.review_host(record.host)
+
+    def _phase_changed(self, record: r.PhaseChanged) -> None:
+        lane = self.lanes.all[record.campaign]
+        if record.phase == Phase.ACTIVE:
+            self.lanes.start(lane)
+            self.lanes.scan([lane])
+            lane.breaker.probe_at = record.at
+        else:
+            self.lanes.stop(lane)
+            self.blame.forget(lane, None)
+            self.workforce.cancel_hopeless(lane)
+            self.planning.second_sweep.discard(lane.id)
+            self.planning.replan()
+
+    def _tasks_changed(self, record: r.TasksChanged) -> None:
+        if record.state == TaskState.SUPERSEDED:
+            return
+        lane, tasks = self.lanes.all[record.campaign], r.unpack(record.tasks)
+        if record.state != TaskState.OPEN and record.state <= LAST_CLAIMING:
+            lane.held.update(tasks.tolist())
+        elif lane.held:
+            lane.held.difference_update(tasks.tolist())
+        self.lanes.weigh_held(lane)
+        if record.state == TaskState.OPEN:
+            self._reopened(record)
+            return
+        lane.queued[tasks] = False
+        self.blame.forget(lane, tasks.tolist() if lane.id in self.blame.doubts else [])
+        self.lanes.purge(lane)
+        self.workforce.cancel_hopeless(lane)
+        if record.state == TaskState.DEFERRED:
+            self.turns.deferred(lane, by_owner=record.reason == "by the owner")
+
+    def _reopened(self, record: r.TasksChanged) -> None:
+        lane, tasks = self.lanes.all[record.campaign], r.unpack(record.tasks)
+        lane.missing.clear()
+        self.blame.reset(lane)
+        self.media.forget()
+        self.workforce.changed = True
+        self.lanes.offer(lane, tasks)
+        if record.reason == LATER_SWEEP:
+            self.turns.sweep_begun(lane)
+        elif not self.buffer.servable[lane.campaign.tasks.inputs_of(tasks)].all():
+            self.planning.replan(incomplete=True)
+
+    def _amended(self, record: r.Paused | r.Amended) -> None:
+        lane = self.lanes.all[record.campaign]
+        self.lanes.churn_bytes = math.inf
+        if isinstance(record, r.Paused):
+            if record.paused:
+                self.workforce.cancel_waiting(lane)
+            return
+        if record.command is not None:
+            self.workforce.cancel_waiting(lane)
+            self.blame.reset(lane)
+            self.turns.mended(lane)
+        if record.priority is not None:
+            self.planning.replan()
+
+    def _in_motion(self) -> bool:
+        running = any(lane.runs or lane.again for lane in self.lanes.live.values())
+        return running or self.visits.reading or self.blame.unsettled
+
+    def _round_s(self) -> float:
+        grace_s = self._context.settings.worker_grace_s
+        known = [
+            lane.times.typical_s
+            for lane in self.lanes.live.values()
+            if lane.times.typical_s is not None and lane.open_tasks
+        ]
+        if not known:
+            return max(
+                QUIET_SHARE * QUIET_SHARE * grace_s, self.timing.mount_s if self.timing else 0
+            )
+        return max(min(known) / ROUNDS_PER_RUN, LEAST_ROUND_SHARE * grace_s)
+
+    def _round(self) -> None:
+        """The work that no single event calls for."""
+        self._round_at, self._turns_due = math.inf, True
+        least_s = LEAST_OVERDUE_SHARE * self._context.settings.worker_grace_s
+        self.dispatcher.rebalance()
+        self.blame.review(tape_idle=not self.visits.reading)
+        for lane in list(self.lanes.live.values()):
+            if lane.runs or lane.times.unseen:
+                self.dispatcher.duplicate_stragglers(lane, least_s)
+            if lane.held:
+                self.lanes.weigh_held(lane)
+        self.planning.review_postponed()
+        self.figures.mark()

@@ -1,0 +1,141 @@
+"""What limits a campaign now, and the commands that would help."""
+
+from typing import TYPE_CHECKING
+
+from carousel.core.context import Context
+from carousel.core.records import Phase, TaskState
+from carousel.core.scheduler.admission import Lack
+from carousel.core.scheduler.lanes import Lane
+from carousel.protocol.status import Why
+from carousel.units import size
+
+if TYPE_CHECKING:
+    from carousel.core.scheduler.scheduler import Scheduler
+
+MAX_BLOCKERS = 20
+
+
+def why(context: Context, of: "Scheduler", lane: Lane) -> Why:
+    return (
+        _by_phase(lane)
+        or _by_owner(of, lane)
+        or _by_workers(of, lane)
+        or _by_others(of, lane)
+        or _by_tape(context, of, lane)
+    )
+
+
+def _by_phase(lane: Lane) -> Why | None:
+    name, facts = lane.campaign.name, lane.campaign.facts
+    resume = [f"carousel resume {name}"]
+    if facts.phase == Phase.CANCELLED:
+        return Why(limit="none", message="it was cancelled")
+    if not lane.campaign.unfinished:
+        return Why(limit="none", message="it has finished")
+    if facts.phase == Phase.SUSPENDED:
+        return Why(limit="owner", message="it is suspended, and claims nothing", commands=resume)
+    if facts.paused:
+        return Why(limit="owner", message="it is paused", commands=resume)
+    if facts.phase == Phase.QUEUED:
+        message = "it is queued until there is a plan in which it and the others can all finish"
+        return Why(limit="buffer", message=message)
+    if facts.phase == Phase.ASIDE and lane.slots and not lane.breaker.tripped:
+        return Why(limit="campaign", message="it held other campaigns up, and stands aside for now")
+    return None
+
+
+def _by_owner(of: "Scheduler", lane: Lane) -> Why | None:
+    name, counts = lane.campaign.name, lane.campaign.facts.counts
+    if lane.breaker.tripped:
+        return Why(
+            limit="breaker",
+            message="all its tasks were failing, so only a probe runs now and then, using no retry",
+            commands=[f"carousel failures {name}", f"carousel amend {name} -- COMMAND"],
+        )
+    over_budget = lane.id in of.admission.budgets.hard and lane.held_bytes > lane.backlog_bytes
+    if lane.open_tasks and not over_budget:
+        return None
+    verbs = [f"carousel {verb} {name}" for verb in ("retry", "defer", "abandon")]
+    if lane.held:
+        message = f"{len(lane.held):,} tasks are held, and keep {size(lane.held_bytes)} of buffer"
+        if counts[TaskState.UNREADABLE] > counts[TaskState.HELD]:
+            message += f"; {counts[TaskState.UNREADABLE]:,} have an input that cannot be read"
+            return Why(limit="cartridge", message=message, commands=verbs)
+        return Why(limit="held", message=message, commands=[f"carousel failures {name}", *verbs])
+    deferred = f"{counts[TaskState.DEFERRED]:,} deferred tasks"
+    if of.turns.swept(lane):
+        message = f"{deferred} have had their later sweep, and failed again"
+        return Why(limit="held", message=message, commands=verbs[:1])
+    return Why(limit="drives", message=f"{deferred} wait for a later sweep", commands=verbs[:1])
+
+
+def _by_workers(of: "Scheduler", lane: Lane) -> Why | None:
+    pools = sorted(lane.pools)
+    more = [f"carousel worker --pool {pool}" for pool in pools]
+    if not lane.slots:
+        message = f"no worker in {', '.join(pools)} can take its tasks"
+        return Why(limit="slots", message=message, blockers=pools, commands=more)
+    if lane.id not in of.lanes.waiting:
+        return None
+    if of.dispatcher.outputs_blocked:
+        message = "fewer than two storage nodes have room for outputs, so no task is started"
+        return Why(limit="outputs", message=message)
+    if lane.id in of.admission.budgets.soft or lane.ready_tasks() > len(lane.runs):
+        message = f"{lane.ready_tasks():,} tasks are ready, and wait for its {lane.slots:,} slots"
+        return Why(limit="slots", message=message, blockers=pools, commands=more)
+    return None
+
+
+def _by_others(of: "Scheduler", lane: Lane) -> Why | None:
+    admission, itinerary = of.admission, of.admission.itinerary
+    if itinerary is None or admission.lack is Lack.NOTHING:
+        return None
+    own = itinerary.bits([lane.id])
+    blockers = [
+        of.lanes.all[other]
+        for other in sorted(admission.budgets.soft - {lane.id})
+        if itinerary.shared_steps(own, itinerary.bits([other]))
+    ][:MAX_BLOCKERS]
+    if not blockers:
+        return None
+    names = [other.campaign.name for other in blockers]
+    return Why(
+        limit="campaign",
+        message=f"its remaining files are also read by {', '.join(names)}, which cannot keep up",
+        blockers=names,
+        commands=[
+            f"carousel {'defer' if other.held_bytes > other.backlog_bytes else 'suspend'} {name}"
+            for other, name in zip(blockers, names, strict=True)
+        ],
+    )
+
+
+def _by_tape(context: Context, of: "Scheduler", lane: Lane) -> Why:
+    admission, site, itinerary = of.admission, context.catalog.site, of.admission.itinerary
+    lift = ["carousel limit --lift"]
+    if itinerary is None:
+        return Why(limit="buffer", message="the storage nodes have yet to report what they hold")
+    cartridges = itinerary.cartridges_for(itinerary.bits([lane.id]))
+    if not cartridges and not of.visits.reading:
+        return Why(limit="none", message="all its files are staged, and its last tasks are running")
+    if of.visits.peer is None:
+        return Why(limit="drives", message="the tape service is not connected")
+    if cartridges and cartridges <= admission.closed:
+        names = sorted(context.catalog.files.cartridge_names[c] for c in cartridges)[:MAX_BLOCKERS]
+        return Why(
+            limit="cartridge",
+            message="all that it still needs is on cartridges that are held",
+            blockers=names,
+            commands=[f"carousel cartridge release {name}" for name in names],
+        )
+    if admission.frozen:
+        return Why(limit="buffer", message="reads wait while the buffer drains for a new plan")
+    if admission.lack in (Lack.ROOM, Lack.SLACK):
+        message = (
+            f"drives wait for room: {size(of.buffer.used_bytes)} of {size(of.buffer.room_bytes)} "
+            "is in use"
+        )
+        limited = site.buffer_limit_bytes is not None
+        return Why(limit="buffer", message=message, commands=lift if limited else [])
+    message = f"it goes at the pace of {admission.drives} drives"
+    return Why(limit="drives", message=message, commands=[] if site.drive_limit is None else lift)

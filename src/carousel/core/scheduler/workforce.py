@@ -1,0 +1,334 @@
+"""The workers, and the attempts that they hold. All of it is learned again from their hellos."""
+
+import math
+from collections.abc import Callable
+from functools import partial
+
+from carousel.core.context import Context
+from carousel.core.interface import Peer
+from carousel.core.scheduler.breaker import Breaker
+from carousel.core.scheduler.lanes import Lane, Lanes
+from carousel.protocol.worker import Cancel, Ended, Report, Resources, Result, WorkerHello
+
+SLOTS_PER_WAITING = 8  # a worker may hold one waiting attempt for so many slots, and at least one
+DEADLINE_MARGIN = 1.5  # times the typical run time: a pilot with less time left gets no task
+NOT_STARTED = -math.inf
+
+
+class Host:
+    __slots__ = ("assigned", "barred", "breaker", "name", "workers")
+
+    def __init__(self, name: str) -> None:
+        self.name = name
+        self.workers = self.assigned = 0
+        self.breaker = Breaker()
+        self.barred: dict[int, float] = {}  # campaign: until when it gets none of its tasks
+
+
+class Pool:
+    def __init__(self, name: str) -> None:
+        self.name = name
+        self.workers: dict[str, Worker] = {}
+        self.slots = 0
+        self.idle: dict[Worker, None] = {}  # those with a free slot
+        self.spare: dict[Worker, None] = {}  # those with none, but with room for a waiting attempt
+        self.passed: dict[Worker, None] = {}  # taken out of those two: they fit none of `refused`
+        self.refused: set[int] = set()
+
+
+class Worker:
+    def __init__(self, hello: WorkerHello, host: Host, pool: Pool) -> None:
+        self.name, self.host, self.pool = hello.worker, host, pool
+        self.slots, self.resources = hello.slots, hello.resources
+        self.most = hello.slots + max(hello.slots // SLOTS_PER_WAITING, 1)
+        self.peer: Peer | None = None
+        self.last_peer: Peer = -1
+        self.leaving = False
+        self.usable = False  # connected, not leaving, and its host is not drained
+        self.deadline = math.inf
+        self.runs: dict[int, Run] = {}  # by attempt, until each has ended or has a verdict
+        self.load = 0  # of those, the ones that hold a slot or wait for one
+        self.taken = [0, 0, 0]  # their cores, memory and scratch space
+        self.payloads: dict[int, int] = {}  # campaign: the revision sent on this connection
+
+    def suits(self, lane: Lane, now: float) -> bool:
+        """Whether it could take one of the lane's tasks if it had nothing else to do."""
+        if self.host.barred and lane.id in self.host.barred:
+            return False
+        if self.deadline - now < DEADLINE_MARGIN * (lane.times.typical_s or 0):
+            return False
+        return not lane.has_needs or self.has(lane.needs, [0, 0, 0])
+
+    def has(self, needs: Resources, taken: list[int]) -> bool:
+        return all(
+            not limit or need + used <= limit
+            for need, used, limit in zip(
+                _amounts(needs), taken, _amounts(self.resources), strict=True
+            )
+        )
+
+    def count(self, needs: Resources, sign: int) -> None:
+        self.taken = [
+            used + sign * need for used, need in zip(self.taken, _amounts(needs), strict=True)
+        ]
+
+
+class Run:
+    __slots__ = (
+        "attempt", "host_serial", "in_slot", "input_bytes", "lane", "serial", "started", "task",
+        "worker",
+    )  # fmt: skip
+
+    def __init__(self, attempt: int, lane: Lane, task: int, size: int, worker: Worker) -> None:
+        """Enter the attempt in the books of its lane and of its worker."""
+        self.attempt, self.lane, self.task, self.worker = attempt, lane, task, worker
+        self.input_bytes = size
+        self.started = NOT_STARTED
+        self.in_slot = True
+        self.serial, self.host_serial = lane.assigned, worker.host.assigned
+        lane.assigned += 1
+        worker.host.assigned += 1
+        worker.runs[attempt] = self
+        worker.load += 1
+        lane.runs.setdefault(task, []).append(self)
+        if lane.has_needs:
+            worker.count(lane.needs, 1)
+
+
+class Workforce:
+    def __init__(
+        self,
+        context: Context,
+        lanes: Lanes,
+        ended: Callable[[Run, Ended], None],
+        died: Callable[[Run], None],
+    ) -> None:
+        """The callbacks decide what becomes of a task whose attempt ended without a result."""
+        self._context, self._lanes, self._ended, self._died = context, lanes, ended, died
+        self.pools = {name: Pool(name) for name in context.settings.pools}
+        self.hosts: dict[str, Host] = {}
+        self.last_hello_at = -math.inf
+        self.changed = True  # since the lanes' slots were counted
+        self._by_name: dict[str, Worker] = {}
+        self._by_peer: dict[Peer, Worker] = {}
+
+    def hello(self, peer: Peer, hello: WorkerHello) -> None:
+        context, worker = self._context, self._by_name.get(hello.worker)
+        if worker is None:
+            host = self.hosts.setdefault(hello.host, Host(hello.host))
+            pool = self.pools.setdefault(hello.pool, Pool(hello.pool))
+            worker = self._by_name[hello.worker] = Worker(hello, host, pool)
+            pool.workers[worker.name] = worker
+            pool.slots += worker.slots
+            host.workers += 1
+        elif peer < worker.last_peer:
+            return
+        self._by_peer.pop(worker.last_peer, None)
+        self._by_peer[peer] = worker
+        worker.peer = worker.last_peer = peer
+        worker.leaving, worker.payloads = hello.draining, {}
+        if hello.seconds_left is not None:
+            worker.deadline = context.now + hello.seconds_left
+        self.last_hello_at = context.now
+        self._square(worker, hello)
+        self.review(worker)
+
+    def gone(self, peer: Peer) -> None:
+        worker, context = self._by_peer.pop(peer, None), self._context
+        if worker:
+            worker.peer = None
+            self.review(worker)
+            grace_s = context.settings.worker_grace_s
+            context.at(context.now + grace_s, partial(self._grace_over, worker, peer))
+
+    def report(self, peer: Peer, report: Report) -> None:
+        worker = self._by_peer.get(peer)
+        if worker is None:
+            return
+        runs, now = worker.runs, self._context.now
+        for attempt in report.started:
+            if run := runs.get(attempt):
+                run.started = now
+        for result in report.results:
+            run = runs.get(result.attempt)
+            if run and run.in_slot:
+                self._free_slot(run)
+                lane, breaker = run.lane, worker.host.breaker
+                lane.times.samples.append((run.input_bytes, result.seconds))
+                lane.times.unseen += 1
+                if run.attempt > lane.breaker.won:
+                    lane.breaker.won = run.attempt
+                if run.attempt > breaker.won:
+                    breaker.won = run.attempt
+        for ended in report.ended:
+            if run := runs.get(ended.attempt):
+                self._forget(run)
+                self._ended(run, ended)
+        if report.draining and not worker.leaving:
+            worker.leaving = True
+            self.review(worker)
+        self.file(worker)
+
+    def committed(self, results: list[Result]) -> None:
+        lanes = self._lanes.all
+        for result in results:
+            lane, task = lanes[result.campaign], result.task
+            for run in lane.runs.pop(task, ()):
+                if run.attempt == result.attempt and not run.in_slot:
+                    del run.worker.runs[run.attempt]
+                elif run.attempt == result.attempt:  # offered on a connection that was replaced
+                    self._forget(run)
+                    self.file(run.worker)
+                else:
+                    self.cancel([run])
+            if task in lane.tries:
+                del lane.tries[task]
+            if lane.held and task in lane.held:
+                lane.held.remove(task)
+                self._lanes.weigh_held(lane)
+
+    def dismissed(self, results: list[Result]) -> None:
+        attempts = {result.attempt for result in results}
+        for worker in self._by_name.values():
+            for attempt in sorted(attempts & worker.runs.keys()):
+                self._lose(worker.runs[attempt])
+                self.file(worker)
+
+    def cancel(self, runs: list[Run], *, only_waiting: bool = False) -> None:
+        by_peer: dict[Peer, list[int]] = {}
+        for run in runs:
+            if run.in_slot and run.worker.peer is not None:
+                by_peer.setdefault(run.worker.peer, []).append(run.attempt)
+        for peer, attempts in by_peer.items():
+            self._context.send(peer, Cancel(attempts, only_waiting))
+
+    def cancel_hopeless(self, lane: Lane) -> None:
+        """Stop the attempts that can no longer win. They no longer stand in for their tasks."""
+        can_win = lane.campaign.can_win
+        runs = [r for runs in lane.runs.values() for r in runs if not can_win(r.task, r.attempt)]
+        self.cancel(runs)
+        for run in runs:
+            self._unlist(run)
+
+    def cancel_waiting(self, lane: Lane) -> None:
+        waiting = [run for runs in lane.runs.values() for run in runs if run.started == NOT_STARTED]
+        self.cancel(waiting, only_waiting=True)
+
+    def review(self, worker: Worker) -> None:
+        drained = worker.host.name in self._context.catalog.site.drained_hosts
+        worker.usable = worker.peer is not None and not worker.leaving and not drained
+        self.changed = True
+        self.file(worker)
+
+    def review_host(self, host: str) -> None:
+        for worker in self._by_name.values():
+            if worker.host.name == host:
+                self.review(worker)
+                if not worker.usable:
+                    waiting = [run for run in worker.runs.values() if run.started == NOT_STARTED]
+                    self.cancel(waiting, only_waiting=True)
+
+    def file(self, worker: Worker) -> None:
+        """List the worker in its pool by what it can take now."""
+        pool, load = worker.pool, worker.load
+        if pool.passed:
+            pool.passed.pop(worker, None)
+        if worker.usable and load < worker.slots:
+            pool.idle[worker] = None
+            pool.spare.pop(worker, None)
+        else:
+            pool.idle.pop(worker, None)
+            if worker.usable and load < worker.most:
+                pool.spare[worker] = None
+            else:
+                pool.spare.pop(worker, None)
+
+    def recall_passed(self, pool: Pool) -> None:
+        for worker in list(pool.passed):
+            self.file(worker)
+
+    def count_slots(self) -> None:
+        """Work out what each unfinished campaign can run on."""
+        self.changed = False
+        now, drained = self._context.now, self._context.catalog.site.drained_hosts
+        staying = [
+            w for w in self._by_name.values() if not w.leaving and w.host.name not in drained
+        ]
+        for lane in self._lanes.all:
+            if lane.campaign.unfinished:
+                able = [w for w in staying if w.pool.name in lane.pools and w.suits(lane, now)]
+                slots = sum([worker.slots for worker in able])
+                if bool(slots) != bool(lane.slots):
+                    self._lanes.churn_bytes = math.inf
+                lane.slots, lane.hosts = slots, len({worker.host for worker in able})
+        for pool in self.pools.values():
+            self.recall_passed(pool)
+
+    def _square(self, worker: Worker, hello: WorkerHello) -> None:
+        listed = {held.attempt for held in hello.attempts}
+        for attempt in sorted(worker.runs.keys() - listed):
+            self._lose(worker.runs[attempt])
+        hopeless = []
+        for held in hello.attempts:
+            lane = self._lanes.all[held.campaign]
+            run = worker.runs.get(held.attempt)
+            if run is None:
+                size = self._lanes.input_bytes(lane, held.task)
+                run = Run(held.attempt, lane, held.task, size, worker)
+            if held.running_s >= 0:
+                run.started = self._context.now - held.running_s
+            if not lane.campaign.can_win(run.task, run.attempt):
+                hopeless.append(run)
+                self._unlist(run)
+        self.cancel(hopeless)
+
+    def _grace_over(self, worker: Worker, last_peer: Peer) -> None:
+        if worker.last_peer != last_peer:
+            return
+        for run in list(worker.runs.values()):
+            running = run.in_slot and run.started != NOT_STARTED
+            self._forget(run)
+            if running and not worker.leaving:
+                self._died(run)
+            else:
+                self.run_again(run)
+        del self._by_name[worker.name], worker.pool.workers[worker.name]
+        worker.pool.slots -= worker.slots
+        worker.host.workers -= 1
+        if not worker.host.workers and not worker.host.breaker.tripped:
+            del self.hosts[worker.host.name]
+        self.changed = True
+
+    def run_again(self, run: Run, avoid: str = "", *, first: bool = True) -> None:
+        if run.task not in run.lane.runs:
+            self._lanes.requeue(run.lane, run.task, avoid, first=first)
+
+    def _lose(self, run: Run) -> None:
+        self._forget(run)
+        self.run_again(run)
+
+    def _free_slot(self, run: Run) -> None:
+        run.in_slot = False
+        run.worker.load -= 1
+        if run.lane.has_needs:
+            run.worker.count(run.lane.needs, -1)
+
+    def _forget(self, run: Run) -> None:
+        lane, task = run.lane, run.task
+        if run.in_slot:
+            self._free_slot(run)
+        del run.worker.runs[run.attempt]
+        self._unlist(run)
+        if run.started != NOT_STARTED and lane.campaign.can_win(task, run.attempt):
+            lane.tries[task] = max(lane.tries.get(task, 0), lane.failures_at[task]) + 1
+
+    def _unlist(self, run: Run) -> None:
+        runs = run.lane.runs.get(run.task, [])
+        if run in runs:
+            runs.remove(run)
+            if not runs:
+                del run.lane.runs[run.task]
+
+
+def _amounts(resources: Resources) -> tuple[int, int, int]:
+    return resources.cores, resources.memory_bytes, resources.scratch_bytes
