@@ -1,9 +1,8 @@
 """A site and the campaigns run on it, as bench/FORMAT.md describes them."""
 
-from collections import Counter
+import re
 from collections.abc import Iterable
 from dataclasses import dataclass
-from itertools import combinations
 from pathlib import Path
 from typing import Annotated, Literal
 
@@ -16,6 +15,9 @@ from msgspec import Meta
 
 from carousel.config import Positive
 from carousel.errors import BadInput, NotFound
+from carousel.inputs.document import Document
+from carousel.inputs.lookup import ABSENT, rows_of
+from carousel.inputs.resolve import TASKS_SCHEMA
 from carousel.protocol.commands import (
     MAX_INPUTS_PER_TASK,
     Count,
@@ -27,7 +29,6 @@ from carousel.protocol.commands import (
 from carousel.protocol.tape import Timing
 
 FILE_NAME = "scenario.toml"
-TASK_SCHEMA = pa.schema({"task": pa.large_string(), "files": pa.large_list(pa.int32())})
 
 Time = Annotated[float, Meta(ge=0, le=1e12)]
 EventKind = Literal["pool_down", "pool_slow", "campaign_broken", "drives_down"]
@@ -138,65 +139,79 @@ class Scenario:
 def load(folder: Path) -> Scenario:
     """Read and check `scenario.toml`. The tables are read when they are asked for."""
     path = folder / FILE_NAME
+    if not path.is_file():
+        raise NotFound(f"{path} does not exist: name the folder that holds {FILE_NAME}")
     try:
-        spec = msgspec.toml.decode(path.read_text("utf-8-sig"), type=Spec)
-    except (FileNotFoundError, NotADirectoryError):
-        raise NotFound(f"{path} does not exist: name the folder that holds {FILE_NAME}") from None
-    except (msgspec.DecodeError, UnicodeDecodeError) as error:
-        raise BadInput(f"{path}: {error}") from None
-    for problem in _problems(spec):
-        raise BadInput(f"{path}: {problem}")
+        spec = msgspec.convert(Document(path).data, Spec)
+    except msgspec.ValidationError as error:
+        where = re.search(r" - at `\$\.(\w+)(?:\[(\d+)\])?", str(error))
+        place = _place(path, where[1], int(where[2] or 0)) if where else path
+        raise BadInput(f"{place}: {error}") from None
+    for section, number, problem in _problems(spec):
+        raise BadInput(f"{_place(path, section, number)}: {problem}")
     return Scenario(
         folder, spec.library, spec.buffer.cap_bytes, spec.pool, spec.campaign, spec.event
     )
 
 
-def _problems(spec: Spec) -> Iterable[str]:
-    pools = Counter(pool.name for pool in spec.pool)
-    campaigns = Counter(campaign.name for campaign in spec.campaign)
-    for kind, names in (("pool", pools), ("campaign", campaigns)):
-        yield from (f"two {kind}s are named {name!r}" for name in names if names[name] > 1)
-    for campaign in spec.campaign:
+def _place(path: Path, section: str, number: int) -> str:
+    """The line on which one of the sections of that name begins."""
+    header = re.compile(rf"\s*\[\[?\s*{section}\s*\]")
+    texts = path.read_text("utf-8-sig").split("\n")
+    lines = [line for line, text in enumerate(texts, 1) if header.match(text)]
+    return f"{path}, line {lines[number]}" if number < len(lines) else str(path)
+
+
+def _problems(spec: Spec) -> Iterable[tuple[str, int, str]]:
+    pools = [pool.name for pool in spec.pool]
+    campaigns = [campaign.name for campaign in spec.campaign]
+    for section, names in (("pool", pools), ("campaign", campaigns)):
+        for number, name in enumerate(names):
+            if name in names[:number]:
+                yield section, number, f"two {section}s are named {name!r}"
+    for number, campaign in enumerate(spec.campaign):
         for pool in sorted(set(campaign.pools) - set(pools)):
-            yield f"campaign {campaign.name!r} names the unknown pool {pool!r}"
-    for number, event in enumerate(spec.event, 1):
+            yield "campaign", number, f"{campaign.name} names the unknown pool {pool!r}"
+    keys = set().union(*_EVENT_KEYS.values())
+    for number, event in enumerate(spec.event):
         wanted = _EVENT_KEYS[event.kind]
-        keys = set().union(*_EVENT_KEYS.values())
         if {key for key in keys if getattr(event, key) is not None} != wanted:
-            yield f"event {number}: {event.kind} takes exactly {' and '.join(sorted(wanted))}"
+            yield "event", number, f"{event.kind} takes exactly {' and '.join(sorted(wanted))}"
         if event.to_s < event.from_s:
-            yield f"event {number} ends before it begins"
+            yield "event", number, "the event ends before it begins"
         if event.pool not in (None, *pools) or event.campaign not in (None, *campaigns):
-            yield f"event {number} names the unknown {event.pool or event.campaign!r}"
+            yield "event", number, f"the event names the unknown {event.pool or event.campaign!r}"
         if (event.count or 0) > spec.library.drives:
-            yield f"event {number} takes down more drives than the library has"
-    for (i, a), (j, b) in combinations(enumerate(spec.event, 1), 2):
-        alike = (a.kind, a.pool) == (b.kind, b.pool) and a.kind != "campaign_broken"
-        if alike and a.from_s < b.to_s and b.from_s < a.to_s:
-            yield f"events {i} and {j} overlap"
+            yield "event", number, "the event takes down more drives than the library has"
+        for other in spec.event[:number] if event.kind != "campaign_broken" else ():
+            alike = (other.kind, other.pool) == (event.kind, event.pool)
+            if alike and other.from_s < event.to_s and event.from_s < other.to_s:
+                yield "event", number, "the event overlaps an earlier one of its kind"
 
 
 def _read_rows(path: Path, names: pa.ChunkedArray) -> pl.DataFrame:
     rows = pl.scan_parquet(path, glob=False)
     present = rows.collect_schema().names()
+    for column in {"task", "file", "seconds"}.difference(present):
+        raise BadInput(f"{path}: it needs a column {column!r}")
+    files = rows.select(pl.col("file").cast(pl.String).fill_null("")).collect().to_series()
     payload = (
         (pl.col(column).fill_null(default) if column in present else pl.lit(default)).alias(column)
         for column, default in _PAYLOAD_DEFAULTS.items()
     )
-    table = rows.select("task", pl.col("file").cast(pl.String), "seconds", *payload).collect()
-    known = pl.DataFrame({"file": names}).with_row_index("id")
-    table = table.join(known, on="file", how="left", maintain_order="left")
+    ids = rows_of(files, pl.Series(names))
+    table = rows.select("task", "seconds", *payload).collect().with_columns(id=ids)
     for cause, wrong in {
         "the task has no name": pl.col("task").is_null(),
-        "the file is not in the inventory": pl.col("id").is_null(),
+        "the file is not in the inventory": pl.col("id") == ABSENT,
         "`seconds` must be a number, 0 or more": ~_finite_from_zero("seconds"),
         "`fails` must be 0 or more": ~_finite_from_zero("fails"),
         "`straggle` must be a number, 0 or more": ~_finite_from_zero("straggle"),
     }.items():
         row = table.select(wrong.arg_true().first()).item()
         if row is not None:
-            raise BadInput(f"{path}, row {row + 1} ({table['file'][row]!r}): {cause}")
-    return table.drop("file")
+            raise BadInput(f"{path}, row {row + 1} ({files[row]!r}): {cause}")
+    return table
 
 
 def _finite_from_zero(column: str) -> pl.Expr:
@@ -205,18 +220,22 @@ def _finite_from_zero(column: str) -> pl.Expr:
 
 
 def _group(path: Path, rows: pl.DataFrame) -> Work:
+    """Rows that are in order of task already are spared a hash table of every task."""
     if rows.is_empty():
         raise BadInput(f"{path} has no tasks")
-    tasks = (
-        rows.filter(pl.struct("task", "id").is_first_distinct())
-        .group_by("task", maintain_order=True)
-        .agg(pl.col("seconds", "fails", "straggle").first(), files=pl.col("id").cast(pl.Int32))
-    )
-    for task in tasks.filter(pl.col("files").list.len() > MAX_INPUTS_PER_TASK)["task"]:
-        raise BadInput(f"{path}: task {task!r} has over {MAX_INPUTS_PER_TASK} inputs")
+    if not rows["task"].is_sorted():
+        first_row = pl.col("index").min().over("task")
+        rows = rows.with_row_index().sort(first_row, maintain_order=True)
+    if rows["task"].rle_id()[-1] + 1 < len(rows):
+        rows = rows.filter(pl.struct(pl.col("task").rle_id(), "id").is_first_distinct())
+    first = (rows["task"] != rows["task"].shift()).fill_null(True)
+    offsets, tasks = np.append(first.arg_true().to_numpy(), len(rows)), rows.filter(first)
+    for row in np.flatnonzero(np.diff(offsets) > MAX_INPUTS_PER_TASK).tolist():
+        raise BadInput(f"{path}: task {tasks['task'][row]!r} has over {MAX_INPUTS_PER_TASK} inputs")
+    files = pa.LargeListArray.from_arrays(offsets, rows["id"].to_numpy())
     return Work(
-        tasks.select(pl.col("task").cast(pl.String), "files").to_arrow().cast(TASK_SCHEMA),
-        tasks["seconds"].to_numpy().astype(np.float64),
-        tasks["fails"].to_numpy().astype(np.int32),
-        tasks["straggle"].to_numpy().astype(np.float64),
+        pa.table([tasks["task"].cast(pl.String).to_arrow(), files], schema=TASKS_SCHEMA),
+        tasks["seconds"].cast(pl.Float64).to_numpy(),
+        tasks["fails"].cast(pl.Int32).to_numpy(),
+        tasks["straggle"].cast(pl.Float64).to_numpy(),
     )

@@ -161,12 +161,15 @@ class Owners:
         for node in site.nodes:
             if node.draining:
                 order(c.ChangeNode(node=node.name, verb="undrain"))
+        states = {view.name: view.state for view in term.engine.scheduler.status().campaigns}
         for campaign, account in zip(catalog.campaigns, self._checker.books.accounts, strict=False):
             if account.over:
                 continue
             if campaign.facts.paused or account.phase == Phase.SUSPENDED:
                 order(c.ChangeCampaign(campaign=campaign.name, verb="resume"))
             held = np.isin(campaign.state, (TaskState.HELD, TaskState.UNREADABLE))
+            if states[campaign.name] == "held":  # its deferred tasks have had their later sweep
+                held |= campaign.state == int(TaskState.DEFERRED)
             doomed = account.declared.work.fails == FOR_GOOD
             if (tasks := np.flatnonzero(held & doomed)).size:
                 order(c.ChangeTasks(campaign=campaign.name, verb="abandon"), tasks.tolist())

@@ -10,9 +10,10 @@ import numpy as np
 import pyarrow as pa
 from msgspec.structs import replace
 
+from carousel.inputs.resolve import TASKS_SCHEMA
 from carousel.protocol.base import NO_CHECKSUM
 from carousel.protocol.commands import CampaignSpec
-from carousel.sim.scenario import TASK_SCHEMA, Campaign, Event, Library, Pool, Scenario, Work
+from carousel.sim.scenario import Campaign, Event, Library, Pool, Scenario, Work
 from carousel.sim.world import spec_of
 
 Trait = Literal[
@@ -143,7 +144,7 @@ def _declare(
             fails[task] = FOR_GOOD
     names = [f"t{task}" for task in range(len(inputs))]
     work = Work(
-        pa.table({"task": names, "files": inputs}, schema=TASK_SCHEMA),
+        pa.table({"task": names, "files": inputs}, schema=TASKS_SCHEMA),
         np.array([mean_s * rng.uniform(0.7, 1.3) for _ in inputs]),
         np.array(fails, np.int32),
         np.array([30.0 if flaky and rng.random() < 0.03 else 1.0 for _ in inputs]),

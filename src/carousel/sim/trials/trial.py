@@ -151,14 +151,14 @@ class Trial:
     def _check_status(self, leader: Term) -> Status:
         """The views must work in any state, encode, and balance."""
         scheduler = leader.engine.scheduler
-        status = scheduler.status()
+        status: Status = scheduler.status()
         msgspec.json.encode([status, scheduler.sample(), scheduler.cartridge_map()])
         for c in status.campaigns:
             parts = (c.committed, c.open, c.held, c.unreadable, c.deferred, c.abandoned)
             require(sum(parts) + c.superseded == c.tasks, "status does not balance", f"{c}")
         for campaign in leader.engine.context.catalog.campaigns[:1]:
             task = self._audits % campaign.tasks.count
-            scheduler.task_story(campaign.id, task)
+            scheduler.task_story(campaign, task)
             scheduler.file_story(campaign.inputs(task)[0])
         return status
 

@@ -1,0 +1,160 @@
+"""`carousel plan`: what a campaign would cost, before it is submitted."""
+
+import time
+from datetime import UTC, datetime
+from pathlib import Path
+from typing import Annotated, Any
+
+import typer
+
+from carousel.cli import common
+from carousel.cli.common import DEFAULT_CLUSTER, ClusterOption, JsonOption
+from carousel.config import LibraryConfig
+from carousel.errors import BadInput
+from carousel.protocol.forecast import Forecast
+from carousel.units import duration, parse_size, size
+
+OFFLINE = "With no cluster"
+ANY_POOL = "any"
+MAX_DRIVES = 10_000
+LAST_DATE = datetime(9999, 1, 1, tzinfo=UTC).timestamp()
+
+
+def register(app: typer.Typer) -> None:
+    app.command(rich_help_panel=common.STUDY)(plan)
+
+
+def _offline(help: str, metavar: str, default: str = "", **limits: Any) -> Any:
+    return typer.Option(
+        help=help, metavar=metavar, show_default=default or False, rich_help_panel=OFFLINE, **limits
+    )
+
+
+def plan(
+    campaign: Annotated[Path, typer.Argument(help="The campaign's TOML file.")],
+    skip_unknown: Annotated[
+        bool, typer.Option("--skip-unknown", help="Leave out inputs that are not on tape.")
+    ] = False,
+    inventory: Annotated[
+        Path | None, _offline("Plan against this inventory, not a cluster.", "FILE")
+    ] = None,
+    beside: Annotated[
+        list[Path] | None, _offline("A campaign that starts with it. Repeat for more.", "TOML")
+    ] = None,
+    drives: Annotated[
+        int | None, _offline("How many drives.", "N", "4", min=1, max=MAX_DRIVES)
+    ] = None,
+    drive_speed: Annotated[str | None, _offline("Bytes a second.", "SIZE", "292MB")] = None,
+    buffer: Annotated[
+        str | None, _offline("The buffer's cap.", "SIZE", "the archive's size")
+    ] = None,
+    slots: Annotated[int | None, _offline("How many tasks at once.", "N", "enough", min=1)] = None,
+    cluster: ClusterOption = DEFAULT_CLUSTER,
+    as_json: JsonOption = False,
+) -> None:
+    """Say what a campaign would read, the buffer it needs, when it would end, and whom it delays.
+
+    Nothing is submitted. Exits with 1 if it would be refused, or would miss its deadline.
+    """
+    from carousel.inputs.campaign import read
+
+    if inventory:
+        usual = LibraryConfig()
+        speed = _positive(drive_speed) if drive_speed else usual.drive_bytes_per_s
+        library = LibraryConfig(drives=drives or usual.drives, drive_bytes_per_s=speed)
+        buffer_bytes = _positive(buffer) if buffer else None
+        paths = [*(beside or []), campaign]
+        answer = _from_files(inventory, paths, skip_unknown, library, buffer_bytes, slots or 0)
+    elif beside or drives or drive_speed or buffer or slots:
+        raise BadInput(
+            "a cluster knows its own drives, buffer, slots and campaigns: add --inventory"
+        )
+    else:
+        spec, selection = read(campaign)
+        with common.connect(cluster) as client:
+            answer = client.plan(spec, selection, Forecast, skip_unknown)
+    common.emit(answer, as_json, describe(answer))
+    if not answer.fits or _late_s(answer) > 0:
+        raise typer.Exit(common.Exit.FAILED)
+
+
+def _positive(text: str) -> int:
+    if not 0 < (size_bytes := parse_size(text, bare=False)) < 2**62:
+        raise BadInput(f"{text!r} must be more than nothing, and less than 4 EiB")
+    return size_bytes
+
+
+def _from_files(
+    path: Path,
+    campaigns: list[Path],
+    skip_unknown: bool,
+    library: LibraryConfig,
+    buffer_bytes: int | None,
+    slots: int,
+) -> Forecast:
+    """The last of `campaigns` is the new one. All pools are taken to be one."""
+    from msgspec.structs import replace
+
+    from carousel.core.bulk import FileBatch, TaskBatch
+    from carousel.core.scheduler.demand import Demand
+    from carousel.inputs import campaign, inventory, resolve
+    from carousel.sim.forecast import Picture, forecast
+    from carousel.tape.machine import timing_of
+
+    read = [campaign.read(toml) for toml in campaigns]
+    table, declared = inventory.read(path), []
+    for spec, selection in read:
+        resolved = resolve.resolve(selection, table, skip_unknown)
+        if len(resolved.unknown) and not skip_unknown:
+            raise BadInput(resolve.describe_unknown(resolved.unknown))
+        declared.append((replace(spec, pools=[]), TaskBatch(resolved.tasks)))
+    files = FileBatch(table)
+    shares = (buffer_bytes or int(files.size.sum()),)
+    demand = Demand(
+        [], files.size, files.first.cartridge, files.first.position, shares, library.drives
+    )
+    picture = Picture(time.time(), timing_of(library), {ANY_POOL: slots}, demand)
+    for spec, tasks in declared[:-1]:
+        picture = picture.with_campaign(spec, tasks)
+    return forecast(picture, *declared[-1])
+
+
+def _late_s(answer: Forecast) -> float:
+    if answer.deadline is None or answer.finish_s is None:
+        return 0
+    return answer.at + answer.finish_s - answer.deadline
+
+
+def _finish(answer: Forecast) -> str:
+    if answer.finish_s is None:
+        return "never: it does not fit in the buffer, and would be refused"
+    date = datetime.fromtimestamp(min(answer.at + answer.finish_s, LAST_DATE), UTC)
+    text = (
+        f"in {duration(answer.finish_s)} ({date:%Y-%m-%d %H:%M} UTC), limited by the {answer.limit}"
+    )
+    if answer.deadline is not None:
+        late_s = _late_s(answer)
+        text += f"; {duration(abs(late_s))} {'PAST' if late_s > 0 else 'before'} its deadline"
+    return text
+
+
+def describe(answer: Forecast) -> str:
+    facts = {
+        "Tasks": f"{answer.tasks:,}",
+        "Reads": f"{size(answer.input_bytes)} in {answer.files:,} files, "
+        f"on {answer.cartridges:,} cartridges",
+        "Shares": f"{size(answer.shared_bytes)} of that with other campaigns",
+        "Buffer": f"needs {size(answer.least_buffer_bytes)} at the least, and about "
+        f"{size(answer.streaming_buffer_bytes)} to keep the drives streaming; "
+        f"has {size(answer.buffer_bytes)}",
+        "Finishes": _finish(answer),
+    }
+    lines = [f"Plan for {answer.name}", *(f"  {label:<10}{text}" for label, text in facts.items())]
+    lines += [f"  {'Assumes':<10}{text}" for text in answer.assumptions]
+    if answer.neighbours:
+        rows = [
+            (n.name, size(n.shared_bytes), duration(n.finish_s), duration(n.delay_s))
+            for n in answer.neighbours
+        ]
+        lines += ["", common.table(["CAMPAIGN", ">SHARED", ">WOULD END IN", ">DELAYED BY"], rows)]
+    return "\n".join(lines)

@@ -1,0 +1,31 @@
+"""The answer to `carousel plan`. Durations count from `at`, a Unix time."""
+
+from carousel.protocol.status import Limiter, View
+
+
+class Neighbour(View, kw_only=True):
+    """A running campaign, and what the new one would do to it."""
+
+    name: str
+    shared_bytes: int  # that both still have to read
+    finish_s: float  # without the new campaign
+    delay_s: float
+
+
+class Forecast(View, kw_only=True):
+    name: str
+    at: float
+    tasks: int
+    files: int
+    input_bytes: int  # each file once
+    cartridges: int
+    shared_bytes: int  # that running campaigns read anyway
+    least_buffer_bytes: int  # with less, no order that the planner knows can finish
+    streaming_buffer_bytes: int  # with less, drives wait for room
+    buffer_bytes: int
+    fits: bool  # if not, it would be refused
+    finish_s: float | None
+    limit: Limiter
+    deadline: float | None
+    neighbours: list[Neighbour]
+    assumptions: list[str]

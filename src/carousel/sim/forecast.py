@@ -1,0 +1,147 @@
+"""What a campaign would cost before it is submitted, from the scheduler's own planner."""
+
+from collections.abc import Mapping
+from dataclasses import dataclass, field, replace
+
+import numpy as np
+
+from carousel.core.bulk import TaskBatch
+from carousel.core.campaign import Campaign
+from carousel.core.engine import Engine
+from carousel.core.records import Phase, TaskState
+from carousel.core.scheduler import Scheduler
+from carousel.core.scheduler.demand import Demand, Flags, Want
+from carousel.core.scheduler.planner import least_buffer_bytes, make_plan
+from carousel.errors import BadInput, Conflict, Unavailable
+from carousel.protocol.commands import CampaignSpec
+from carousel.protocol.forecast import Forecast, Neighbour
+from carousel.protocol.tape import Timing
+from carousel.sim.pace import Load, Pace, open_inputs, pace
+
+
+@dataclass(frozen=True, slots=True)
+class Picture:
+    """A site at one moment. It shares no column that commits change, so a thread may read it."""
+
+    at: float
+    timing: Timing
+    slots: Mapping[str, int]  # by pool
+    demand: Demand  # with no wants: they come from `running`
+    running: dict[str, Load] = field(default_factory=dict)
+
+    def with_campaign(self, spec: CampaignSpec, tasks: TaskBatch) -> "Picture":
+        if spec.name in self.running:
+            raise Conflict(f"{spec.name} is running already: `carousel status` has its forecast")
+        for pool in sorted(set(spec.pools) - set(self.slots)):
+            raise BadInput(
+                f"there is no pool named {pool!r}; the pools are {', '.join(self.slots)}"
+            )
+        number = 1 + max((load.want.campaign for load in self.running.values()), default=-1)
+        want = Want(number, tasks, np.ones(tasks.count, np.bool_), spec.priority)
+        load = Load(want, frozenset(spec.pools or self.slots), spec.estimate_s or 0)
+        return replace(self, running=self.running | {spec.name: load})
+
+
+def of_cluster(engine: Engine[Scheduler]) -> Picture:
+    """Call this on the leader's loop, and `forecast` beside it."""
+    context, scheduler = engine.context, engine.scheduler
+    catalog, status, timing = context.catalog, scheduler.status(), scheduler.timing
+    drives = sum(drive.state != "down" for drive in status.tape.drives)
+    drives = min(drives, drives if status.tape.drive_limit is None else status.tape.drive_limit)
+    shares = [node.target_bytes for node in context.nodes if node.target_bytes]
+    if timing is None or not drives or not shares:
+        raise Unavailable(
+            "the cluster has no drive or no storage node to use now, so nothing would finish: "
+            "see `carousel status`, or plan against a file with --inventory"
+        )
+    limit_bytes = min(catalog.site.buffer_limit_bytes or sum(shares), sum(shares))
+    limited = tuple(share * limit_bytes // sum(shares) for share in shares)
+    slots = dict.fromkeys(context.settings.pools, 0) | {p.name: p.slots for p in status.pools}
+    on_disk = scheduler.staged(np.arange(len(catalog.files), dtype=np.int32))
+    files = catalog.files
+    demand = Demand([], files.size, files.cartridge, files.position, limited, drives, on_disk)
+    running = {
+        campaign.name: _load(campaign, slots)
+        for campaign in catalog.campaigns
+        if campaign.facts.counts[TaskState.OPEN]
+        and campaign.facts.phase not in (Phase.SUSPENDED, Phase.CANCELLED)
+    }
+    return Picture(context.now, timing, slots, demand, running)
+
+
+def _load(campaign: Campaign, slots: Mapping[str, int]) -> Load:
+    """Run times that have been seen take over from the owner's estimate."""
+    facts = campaign.facts
+    want = Want(campaign.id, campaign.tasks, campaign.state == int(TaskState.OPEN), facts.priority)
+    done = facts.counts[TaskState.COMMITTED] + facts.counts[TaskState.SUPERSEDED]
+    task_s = facts.committed_seconds / done if done else campaign.spec.estimate_s or 0
+    return Load(want, frozenset(campaign.spec.pools or slots), task_s)
+
+
+def forecast(before: Picture, spec: CampaignSpec, tasks: TaskBatch) -> Forecast:
+    after, size = before.with_campaign(spec, tasks), before.demand.size
+    load = after.running[spec.name]
+    wanted = _files_of(load.want, len(size))
+    alone = replace(before.demand, wants=[load.want], on_disk=before.demand.on_disk[:0])
+    least_bytes = least_buffer_bytes(alone)
+    fits = int(size[wanted].max()) <= max(alone.shares) and (
+        not load.want.joined or make_plan(alone).certified
+    )
+    old = _pace(before) if before.running else None
+    new = _pace(after) if fits else None
+    claimed, neighbours = np.zeros(len(size), np.bool_), []
+    for name, other in before.running.items():
+        shared = _files_of(other.want, len(size)) & wanted
+        claimed |= shared
+        number = other.want.campaign
+        finish_s = old.finish_s[number] if old else 0
+        delay_s = max(0, new.finish_s[number] - finish_s) if new else 0
+        neighbours.append(
+            Neighbour(
+                name=name, shared_bytes=int(size[shared].sum()), finish_s=finish_s, delay_s=delay_s
+            )
+        )
+    inflow = before.demand.drives * before.timing.drive_bytes_per_s
+    wanted_bytes = int(size[wanted].sum())
+    in_flight_bytes = before.demand.drives * wanted_bytes / np.count_nonzero(wanted)
+    return Forecast(
+        name=spec.name,
+        at=before.at,
+        tasks=tasks.count,
+        files=int(np.count_nonzero(wanted)),
+        input_bytes=wanted_bytes,
+        cartridges=int(np.count_nonzero(np.bincount(before.demand.cartridge[wanted]))),
+        shared_bytes=int(size[claimed].sum()),
+        least_buffer_bytes=least_bytes,
+        streaming_buffer_bytes=min(
+            wanted_bytes, least_bytes + int(in_flight_bytes + inflow * load.task_s)
+        ),
+        buffer_bytes=sum(alone.shares),
+        fits=fits,
+        finish_s=new.finish_s[load.want.campaign] if new else None,
+        limit=new.limit if new else "buffer",
+        deadline=spec.deadline,
+        neighbours=neighbours,
+        assumptions=_assumptions(after, spec.name),
+    )
+
+
+def _files_of(want: Want, count: int) -> Flags:
+    files = np.zeros(count, np.bool_)
+    files[open_inputs(want)] = True
+    return files
+
+
+def _pace(picture: Picture) -> Pace:
+    loads = list(picture.running.values())
+    plan = make_plan(replace(picture.demand, wants=[load.want for load in loads]))
+    return pace(plan, loads, picture.timing, picture.slots)
+
+
+def _assumptions(picture: Picture, name: str) -> list[str]:
+    load = picture.running[name]
+    if not load.task_s:
+        return [f'tasks take no time, since {name} gives no estimate (such as estimate = "1 h")']
+    if not sum(picture.slots[pool] for pool in load.pools):
+        return ["there will be slots enough, since none is known"]
+    return []

@@ -1,0 +1,128 @@
+"""How long a plan takes, without playing it task by task.
+
+The plan's mounts are dealt to the drives, which says when each task could start. That timeline is
+cut into stretches of one buffer's worth, within which the buffer evens things out, and a stretch
+is drawn out if its tasks need longer of a pool, or of the buffer, than tape does.
+"""
+
+from collections.abc import Mapping
+from dataclasses import dataclass
+from heapq import heapreplace
+
+import numpy as np
+from numpy.typing import NDArray
+
+from carousel.core.scheduler.demand import Ints, Want
+from carousel.core.scheduler.planner import Plan
+from carousel.protocol.status import Limiter
+from carousel.protocol.tape import Timing
+
+Floats = NDArray[np.float64]
+
+MAX_STRETCHES = 10_000
+
+
+@dataclass(frozen=True, slots=True)
+class Load:
+    """A campaign's call on the workers."""
+
+    want: Want
+    pools: frozenset[str]
+    task_s: float  # 0 if unknown
+
+
+@dataclass(frozen=True, slots=True)
+class Pace:
+    finish_s: dict[int, float]  # by campaign
+    limit: Limiter  # what sets the pace for most of the time
+
+
+def open_inputs(want: Want) -> Ints:
+    return want.tasks.inputs[np.repeat(want.open, np.diff(want.tasks.offsets))]
+
+
+def pace(plan: Plan, loads: list[Load], timing: Timing, slots: Mapping[str, int]) -> Pace:
+    demand = plan.demand
+    buffer_bytes = max(sum(demand.shares), 1)
+    staged_s = _staged_s(plan, timing)
+    end_s = max(float(staged_s.max()), 1e-9)
+    fill_s = buffer_bytes / (demand.drives * timing.drive_bytes_per_s)
+    count = int(np.clip(end_s / fill_s, 1, MAX_STRETCHES))
+    stretch = np.minimum(staged_s * (count / end_s), count - 1).astype(np.int32)
+
+    last_s, work_s = [], []
+    stay_s = np.zeros(len(demand.size), np.float32)
+    for load in loads:
+        tasks, is_open, inputs = load.want.tasks, load.want.open, open_inputs(load.want)
+        stay_s[inputs] = np.maximum(stay_s[inputs], load.task_s)
+        last_s.append(float(staged_s[inputs].max(initial=0)))
+        ready = np.maximum.reduceat(stretch[tasks.inputs], tasks.offsets[:-1])[is_open]
+        work_s.append(np.bincount(ready, minlength=count).astype(np.float64) * load.task_s)
+
+    needs_s: dict[Limiter, Floats] = {
+        "drives": np.full(count, end_s / count),
+        "slots": _slot_s(loads, work_s, slots),
+        "buffer": np.bincount(stretch, demand.size * stay_s, count) / np.float64(buffer_bytes),
+    }
+    table = np.array(list(needs_s.values()))
+    length_s = table.max(axis=0)
+    edges_s = np.r_[0, np.cumsum(length_s)]
+    drawn_out_s = np.interp(last_s, np.linspace(0, end_s, count + 1), edges_s).tolist()
+    finish_s = {
+        # With all its inputs on disk already, a campaign still needs its turn in the slots.
+        load.want.campaign: max(last, float(_slot_s([load], [work], slots).sum())) + load.task_s
+        for load, last, work in zip(loads, drawn_out_s, work_s, strict=True)
+    }
+    return Pace(finish_s, list(needs_s)[np.bincount(table.argmax(axis=0), length_s).argmax()])
+
+
+def _staged_s(plan: Plan, timing: Timing) -> Floats:
+    """When each file is on disk, by id, if no drive ever waits. 0 for those that are not read."""
+    demand, first, last = plan.demand, plan.starts[:-1], plan.starts[1:] - 1
+    staged_s = np.zeros(len(demand.size))
+    if not len(plan.files):
+        return staged_s
+    position, size = demand.position[plan.files], demand.size[plan.files]
+    gap = position - np.roll(position + size, 1)
+    gap[first] = position[first]
+    own_s = _travel_s(timing, gap) + size / timing.drive_bytes_per_s
+    own_s[first] += timing.mount_s
+    elapsed_s = np.cumsum(own_s)
+    before_s = elapsed_s[first] - own_s[first]
+    leave_s = _travel_s(timing, -position[last] - size[last]) + timing.unmount_s
+    length_s = (elapsed_s[last] - before_s + leave_s).tolist()
+    free_s, start_s = [0.0] * demand.drives, np.zeros(len(first))
+    for step in _in_turn(plan):
+        start_s[step] = heapreplace(free_s, free_s[0] + length_s[step])
+    staged_s[plan.files] = elapsed_s + np.repeat(start_s - before_s, np.diff(plan.starts))
+    return staged_s
+
+
+def _in_turn(plan: Plan) -> list[int]:
+    """The plan's steps, those that serve a higher priority first, unless joins fix the order."""
+    priority = np.full(len(plan.cartridge), -np.inf)
+    if not plan.joined.any():
+        for want in plan.demand.wants:
+            places = plan.place[open_inputs(want)]
+            serves = np.zeros(len(plan.files), np.bool_)
+            serves[places[places >= 0]] = True
+            steps = np.logical_or.reduceat(serves, plan.starts[:-1])
+            priority[steps] = np.maximum(priority[steps], want.priority)
+    order: list[int] = np.argsort(-priority, kind="stable").tolist()
+    return order
+
+
+def _travel_s(timing: Timing, gap: NDArray[np.int64]) -> Floats:
+    """`tape.drives.travel_s`, for millions of gaps at once."""
+    locate_s = timing.locate_s + np.abs(gap) / timing.locate_bytes_per_s
+    return np.where(gap >= 0, np.minimum(locate_s, gap / timing.drive_bytes_per_s), locate_s)
+
+
+def _slot_s(loads: list[Load], work_s: list[Floats], slots: Mapping[str, int]) -> Floats:
+    """Each set of pools must do the work of all campaigns that can run nowhere else."""
+    longest_s = np.zeros(len(work_s[0]))
+    for pools in {load.pools for load in loads} | {frozenset(slots)}:
+        if count := sum(slots.get(pool, 0) for pool in pools):
+            bound = [s for load, s in zip(loads, work_s, strict=True) if load.pools <= pools]
+            longest_s = np.maximum(longest_s, sum(bound) / count)
+    return longest_s
