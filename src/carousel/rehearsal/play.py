@@ -10,7 +10,7 @@ import msgspec
 
 from carousel import files
 from carousel.client import Client
-from carousel.errors import BadInput, CarouselError, NotFound, Unavailable
+from carousel.errors import BadInput, NotFound, Unavailable
 from carousel.inputs import selection
 from carousel.protocol.api import Submission
 from carousel.protocol.commands import ChangeTasks
@@ -27,10 +27,8 @@ STATUS_EVERY_S = 0.25
 ORIGIN_NOTICE_S = 1.0  # for the worker processes and the library to learn the origin
 
 
-class Stuck(CarouselError):
+class Stuck(Exception):
     """A rehearsal has stopped making progress."""
-
-    code = "stuck"
 
 
 class Play:
