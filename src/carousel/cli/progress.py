@@ -1,5 +1,6 @@
 """Progress on stderr: bars on a terminal, and a line now and then anywhere else."""
 
+import math
 import time
 from typing import Self
 
@@ -7,13 +8,12 @@ from rich.console import Console
 from rich.progress import BarColumn, Progress, TaskID, TextColumn
 
 from carousel import units
-from carousel.cli import common
+from carousel.cli import common, views
 from carousel.errors import Unavailable
 from carousel.protocol.status import CampaignStatus
 
 LINE_EVERY_S = 10
-# The others are the ordinary pace of work, and not worth a warning beside the bar.
-NOTABLE_LIMITS = ("campaign", "held", "cartridge", "breaker", "outputs", "owner")
+LASTING_S = 5  # an obstacle that passes sooner is not worth a word
 
 
 class Bars:
@@ -30,7 +30,7 @@ class Bars:
         )
         self._bars: dict[str, TaskID] = {}
         self._line_due: dict[str, float] = {}
-        self._said: dict[str, str] = {}
+        self._obstacles: dict[str, tuple[str, float]] = {}  # each with when to speak of it
 
     def __enter__(self) -> Self:
         self._progress.start()
@@ -67,20 +67,22 @@ class Bars:
     def campaigns(self, news: list[CampaignStatus] | Unavailable) -> None:
         """For `Client.wait` to call."""
         if isinstance(news, Unavailable):
-            self._tell_once("", "outage", f"Still waiting: {news}")
+            if self._obstacles.get("") is None:
+                self.tell(f"Still waiting: {news}")
+            self._obstacles[""] = ("outage", math.inf)
             return
-        self._said.pop("", None)
+        self._obstacles.pop("", None)
         for campaign in news:
             self.show(campaign.name, campaign.committed, campaign.tasks, _note(campaign))
-            why = campaign.why
-            if why.limit in NOTABLE_LIMITS and campaign.state != "held":
-                advice = "".join(f"\n  {command}" for command in why.commands)
-                self._tell_once(campaign.name, why.limit, f"{campaign.name}: {why.message}{advice}")
+            self._tell_if_lasting(campaign)
 
-    def _tell_once(self, subject: str, topic: str, text: str) -> None:
-        if self._said.get(subject) != topic:
-            self._said[subject] = topic
-            self.tell(text)
+    def _tell_if_lasting(self, campaign: CampaignStatus) -> None:
+        limit, due = self._obstacles.get(campaign.name, ("", math.inf))
+        if campaign.why.limit != limit:
+            self._obstacles[campaign.name] = (campaign.why.limit, time.monotonic() + LASTING_S)
+        elif limit not in views.ORDINARY_LIMITS and time.monotonic() >= due:
+            self._obstacles[campaign.name] = (limit, math.inf)
+            self.tell(views.why(campaign))
 
 
 def _note(campaign: CampaignStatus) -> str:

@@ -22,7 +22,8 @@ from carousel.site import ports
 READY_TIMEOUT_S = 120
 STOP_TIMEOUT_S = 20  # then SIGKILL
 POLL_S = 0.05
-LOG_TAIL_BYTES = 3_000
+LOG_TAIL_BYTES = 10_000
+LOG_TAIL_LINES = 8
 CAROUSEL = (sys.executable, "-P", "-m", "carousel")
 
 
@@ -244,4 +245,5 @@ def _birth(pid: int) -> str | None:
 def _tail(path: Path) -> str:
     with path.open("rb") as file:
         file.seek(max(0, path.stat().st_size - LOG_TAIL_BYTES))
-        return file.read().decode(errors="replace").strip()
+        lines = file.read().decode(errors="replace").splitlines()
+    return "\n".join(lines[-LOG_TAIL_LINES:])
