@@ -4,8 +4,10 @@ import asyncio
 import random
 import threading
 
+import msgspec
 import pytest
 
+from carousel import protocol
 from carousel.errors import (
     Conflict,
     Corrupt,
@@ -15,9 +17,10 @@ from carousel.errors import (
     Unavailable,
     VersionMismatch,
 )
+from carousel.net import security
 from carousel.protocol import storage as m
 from carousel.protocol.base import NO_CHECKSUM
-from carousel.storage import buffer, node, streams
+from carousel.storage import buffer, node, pipe, server, streams, wire
 from carousel.storage.wire import CHUNK_BYTES, SMALL_BYTES
 from tests.storage.rig import flip, input_of, read_of, rig_of
 from tests.support.sites import make_site, until
@@ -283,3 +286,45 @@ async def test_a_folder_serves_one_node_and_one_format(rig, monkeypatch):
     monkeypatch.setattr(node, "FORMAT", node.FORMAT + 1)
     with pytest.raises(VersionMismatch):
         await node.run(site, "s1", site.data("s1"))
+
+
+async def test_a_slow_source_is_waited_for_and_a_silent_sender_is_not(rig, monkeypatch):
+    monkeypatch.setattr(pipe, "TICK_S", 0.02)
+    held, slow = await begin(rig, 1)
+    silent, _ = await rig.tape._call("s1", wire.PutCopy(2, 102, len(LARGE), NO_CHECKSUM))
+    await until(rig.removed)
+    silent.close()
+    held.go.set()
+    await slow
+    assert (await rig.barrier()).buffer_bytes == len(LARGE)
+    assert (rig.staged(), rig.removed()) == ([1], [2])
+
+
+async def test_downloads_past_the_limit_wait_their_turn(tmp_path, monkeypatch):
+    monkeypatch.setattr(server, "MAX_DOWNLOADS", 2)
+    monkeypatch.setattr(server, "SIGN_OF_LIFE_S", 0.001)
+    async with rig_of(make_site(tmp_path / "cluster", storage=2)) as rig:
+        await rig.tape.deliver(read_of(1, LARGE), LARGE)
+        fetches = [asyncio.create_task(rig.worker.fetch(input_of(1, LARGE))) for _ in range(12)]
+        await asyncio.wait(fetches, return_when=asyncio.FIRST_COMPLETED)
+        for fetch in fetches[::2]:
+            fetch.cancel()
+        assert await asyncio.gather(*fetches[1::2]) == [LARGE] * 6
+        assert await rig.worker.fetch(input_of(1, LARGE)) == LARGE
+
+
+async def test_a_stream_needs_a_token_and_the_same_protocol(rig):
+    async def refusal(version: int, token: str) -> str:
+        config = rig.site.storage("s1")
+        line = await pipe.Pipe.dial(config.host, config.port, None, "s1")
+        request = msgspec.Raw(wire.encode(wire.GetCopy(1)))
+        await line.run(lambda: line.send(wire.Opening(version, token, request)))
+        reply = await line.run(lambda: line.receive(wire.Reply))
+        line.close()
+        return reply.error
+
+    token = security.token(rig.site, "worker")
+    assert await refusal(protocol.VERSION, token) == NotFound.code
+    assert await refusal(protocol.VERSION, "wrong") == Forbidden.code
+    assert await refusal(protocol.VERSION, security.token(rig.site, "viewer")) == Forbidden.code
+    assert await refusal(protocol.VERSION + 1, token) == VersionMismatch.code

@@ -62,6 +62,7 @@ class Call:
         sending = asyncio.create_task(asyncio.sleep(0))
         gathered: list[bytes] = []
         total_bytes = sent_bytes = 0
+        pipe.uploading = True
         try:
             async for chunk in chunks:
                 gathered.append(chunk)
@@ -74,6 +75,7 @@ class Call:
                     gathered, sent_bytes = [], total_bytes
             await sending
         finally:
+            pipe.uploading = False
             sending.cancel()
             await asyncio.gather(sending, return_exceptions=True)
         await pipe.run(partial(self._send, gathered))

@@ -6,6 +6,7 @@ the cores, and the event loop sees only their beginnings and ends.
 
 import asyncio
 import contextlib
+import os
 import socket
 import ssl
 import struct
@@ -25,9 +26,12 @@ T = TypeVar("T")
 PIECE_BYTES = 512 * 1024  # small enough to stay in a core's cache from the socket to the disk
 MAX_MESSAGE_BYTES = 16 * 1024
 CONNECT_S = 5.0
-STALL_S = 60.0  # a transfer that moves nothing for this long has failed
+TICK_S = 1.0
+STALL_TICKS = 30  # a transfer that moves nothing for this long has failed
+SEND_FILE_BYTES = 2 << 20
 
-_LENGTH = struct.Struct("<Q")
+_LENGTH = struct.Struct("<q")
+_PAUSE = -1  # in place of a length: the sender is alive, and waits for its source
 
 
 class Pipe:
@@ -40,7 +44,13 @@ class Pipe:
         self._socket, self._peer = connection, peer
         self._thread = ThreadPoolExecutor(1, "pipe")
         self._cancelled = False
-        connection.settimeout(STALL_S)
+        self.uploading = False  # while so, a slow source is not taken for a dead sender
+        self._loop = asyncio.get_running_loop()
+        self._waiting = False  # the thread is in a call on the socket
+        self._still_ticks = 0
+        self._timer = self._loop.call_later(TICK_S, self._tick)
+        # With a time limit on the socket, each TLS record would cost a poll as well.
+        connection.setblocking(True)
 
     @classmethod
     async def dial(cls, host: str, port: int, context: ssl.SSLContext | None, peer: str) -> "Pipe":
@@ -56,12 +66,14 @@ class Pipe:
                 connection.close()
                 raise
 
-        with _faults(peer):
+        try:
             return cls(await asyncio.to_thread(connect), peer)
+        except OSError as error:
+            raise _broken(peer, error) from None
 
     async def run(self, work: Callable[[], T], sever: int = socket.SHUT_RDWR) -> T:
         """If cancelled, it severs the connection and outlasts the thread, which may be writing."""
-        future = asyncio.get_running_loop().run_in_executor(self._thread, work)
+        future = self._loop.run_in_executor(self._thread, work)
         try:
             return await asyncio.shield(future)
         except asyncio.CancelledError:
@@ -79,6 +91,7 @@ class Pipe:
             socket.socket.shutdown(self._socket, how)
 
     def close(self) -> None:
+        self._timer.cancel()
         self._thread.submit(self._socket.close)
         self._thread.shutdown(wait=False)
 
@@ -89,7 +102,7 @@ class Pipe:
     def receive(self, kind: type[T]) -> T:
         """The first call on the listening side also makes the TLS handshake."""
         length = self._length()
-        if length > MAX_MESSAGE_BYTES:
+        if not 0 <= length <= MAX_MESSAGE_BYTES:
             raise BadInput(f"a message of {length} bytes is past the limit of {MAX_MESSAGE_BYTES}")
         try:
             return msgspec.msgpack.decode(self.read(length), type=kind)
@@ -110,6 +123,8 @@ class Pipe:
         """No byte past the space that was set aside gets through. Returns the size."""
         space, size_bytes = memoryview(bytearray(PIECE_BYTES)), 0
         while length := self._length():
+            if length <= _PAUSE:
+                continue
             size_bytes += length
             if size_bytes > most_bytes:
                 self._pour(length, space, len)  # closing on unread bytes could lose our answer
@@ -127,15 +142,39 @@ class Pipe:
                 self._send(space[:count])
             return
         try:
-            self._socket.sendfile(file)
+            self._waiting = True
+            while os.sendfile(self._socket.fileno(), file.fileno(), None, SEND_FILE_BYTES):
+                self._still_ticks = 0
         except OSError as error:
             raise error if disk.is_damage(error) else _broken(self._peer, error) from None
+        finally:
+            self._waiting = False
+
+    def _tick(self) -> None:
+        self._still_ticks += self._waiting
+        if self._still_ticks > STALL_TICKS:
+            self.shut(socket.SHUT_RDWR)
+        if self.uploading and not self._waiting:
+            self._thread.submit(self._send, _LENGTH.pack(_PAUSE))
+        self._timer = self._loop.call_later(TICK_S, self._tick)
+
+    @contextlib.contextmanager
+    def _on_socket(self) -> Iterator[None]:
+        self._waiting = True
+        try:
+            yield
+        except OSError as error:
+            stalled = self._still_ticks > STALL_TICKS
+            raise _broken(self._peer, "nothing moved for too long" if stalled else error) from None
+        finally:
+            self._waiting = False
 
     def _send(self, data: bytes | memoryview) -> None:
-        view = memoryview(data)
-        with _faults(self._peer):
-            for start in range(0, len(view), PIECE_BYTES):  # the time limit is for each call
-                self._socket.sendall(view[start : start + PIECE_BYTES])
+        view, send = memoryview(data), self._socket.send
+        with self._on_socket():
+            while view:
+                view = view[send(view[:PIECE_BYTES]) :]
+                self._still_ticks = 0
 
     def _length(self) -> int:
         return int(_LENGTH.unpack(self.read(_LENGTH.size))[0])
@@ -148,21 +187,14 @@ class Pipe:
 
     def _fill(self, space: memoryview) -> None:
         receive = self._socket.recv_into
-        with _faults(self._peer):
+        with self._on_socket():
             while space:
                 count = receive(space)
                 if not count or self._cancelled:
                     raise ConnectionError("the other end hung up")
                 space = space[count:]
+                self._still_ticks = 0
 
 
-@contextlib.contextmanager
-def _faults(peer: str) -> Iterator[None]:
-    try:
-        yield
-    except OSError as error:
-        raise _broken(peer, error) from None
-
-
-def _broken(peer: str, error: OSError) -> Unavailable:
+def _broken(peer: str, error: OSError | str) -> Unavailable:
     return Unavailable(f"the transfer with {peer} broke: {error}")
