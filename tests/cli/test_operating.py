@@ -17,7 +17,7 @@ TEN = {"files": ["/raw/f00*"]}
 COPY = ["cat", "{input}", ">", "copy"]
 # Fails for f003 and f007 alone, with something in its log that a terminal would obey.
 PICKY = [
-    *("sh", "-c", 'case $1 in *f00[37]*) printf "\\033[2Jbad input"; exit 3;; esac; cat "$1"'),
+    *("sh", "-c", 'case $1 in *f00[37]*) printf "\\033[2Jbad input" >&2; exit 3;; esac; cat "$1"'),
     *("sh", "{input}", ">", "copy"),
 ]
 

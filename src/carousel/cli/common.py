@@ -44,6 +44,7 @@ STEER = "Steer"
 NODES = "Run one node"
 REPAIR = "Maintain"
 STUDY = "Forecast and test"
+PANELS = (START, CAMPAIGNS, SEE, STEER, STUDY, NODES, REPAIR)
 
 
 class Exit(IntEnum):

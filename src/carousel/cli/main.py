@@ -45,6 +45,9 @@ def build() -> typer.Typer:
         module = importlib.import_module(f"{cli.__name__}.{found.name}")
         if hasattr(module, "register"):
             module.register(app)
+    app.registered_commands.sort(
+        key=lambda command: common.PANELS.index(str(command.rich_help_panel))
+    )
     return app
 
 

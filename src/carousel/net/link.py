@@ -116,6 +116,8 @@ class LeaderLink:
             for task in tasks:
                 task.cancel()
             log.info("disconnected", extra={"url": url})
+            # A close that finds the reader still waiting could time out with the socket open.
+            await asyncio.gather(*tasks, return_exceptions=True)
             await _close(socket)
 
     def _disconnect(self) -> None:
