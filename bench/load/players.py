@@ -81,6 +81,7 @@ class Tape:
         self.nodes = {node.name: Node(site, node.name) for node in site.cluster.storage}
         self.link = LeaderLink(site, "node", self.hello, self.receive)
         self.drives = Drives(TIMING, DRIVES, self, time.monotonic())
+        self.links = [self.link, *(node.link for node in self.nodes.values())]
         self.position = positions.data
 
     def hello(self) -> t.TapeHello:
@@ -123,6 +124,7 @@ class Workers:
         self.unsent: dict[Worker, w.Report] = {}
         self.acknowledged = array("q")
         self.workers = [Worker(self, site, f"h{first + i}", n) for i, n in enumerate(slots)]
+        self.links = [worker.link for worker in self.workers]
 
     def report(self, worker: "Worker") -> w.Report:
         return self.unsent.get(worker) or self.unsent.setdefault(worker, w.Report())
@@ -201,9 +203,9 @@ def _names(x: w.Attempt | w.Result) -> tuple[int, int, int, int]:
     return x.attempt, x.campaign, x.task, x.revision
 
 
-async def _play(player: Tape | Workers, links: list[LeaderLink]) -> None:
+async def play(player: Tape | Workers) -> None:
     async with asyncio.TaskGroup() as group:
-        for link in links:
+        for link in player.links:
             group.create_task(link.run())
         while True:
             player.tick()
@@ -221,12 +223,11 @@ async def main(args: argparse.Namespace) -> None:
                 await stack.enter_async_context(http.serve(app, site, site.storage(name)))
             await asyncio.Future()
     elif args.role == "tape":
-        tape = Tape(site, np.load(args.cluster / "positions.npy"))
-        await _play(tape, [tape.link, *(node.link for node in tape.nodes.values())])
+        await play(Tape(site, np.load(args.cluster / "positions.npy")))
     else:
         team = Workers(site, args.first, args.slots, args.task_s, args.seed)
         try:
-            await _play(team, [worker.link for worker in team.workers])
+            await play(team)
         finally:
             np.save(args.cluster / f"acknowledged-{args.first}.npy", team.acknowledged)
 

@@ -27,6 +27,8 @@ READERS: tuple[Role, ...] = ("operator", "viewer")
 OPERATOR_REQUESTS_PER_S = 200
 PARQUET = {"Content-Type": "application/vnd.apache.parquet"}
 
+_encode = msgspec.json.Encoder(enc_hook=lambda number: number.item()).encode  # NumPy's scalars
+
 Handler = Callable[[Desk, web.Request], Awaitable[Any]]
 
 
@@ -76,6 +78,7 @@ class Api:
             "/v1/uploads": _upload,
             "/v1/inventory": _inventory,
             "/v1/campaigns": _submit,
+            "/v1/plan": _plan,
             "/v1/commands": _command,
             "/v1/audit": _audit,
         }
@@ -148,7 +151,7 @@ class Api:
 
 
 def _json(answer: object) -> web.Response:
-    return web.Response(body=msgspec.json.encode(answer), content_type="application/json")
+    return web.Response(body=_encode(answer), content_type="application/json")
 
 
 async def _body(request: web.Request, kind: Any) -> Any:
@@ -214,6 +217,10 @@ async def _inventory(desk: Desk, request: web.Request) -> object:
 
 async def _submit(desk: Desk, request: web.Request) -> object:
     return await changes.submit(desk, await _body(request, Submission))
+
+
+async def _plan(desk: Desk, request: web.Request) -> object:
+    return await changes.plan(desk, await _body(request, Submission))
 
 
 async def _command(desk: Desk, request: web.Request) -> object:

@@ -13,6 +13,8 @@ from carousel.core.records import TaskState
 from carousel.errors import BadInput, Conflict
 from carousel.protocol.api import InventoryRequest, Submission, Submitted
 from carousel.protocol.commands import ChangeTasks, Command, Outcome, Redo
+from carousel.protocol.forecast import Forecast
+from carousel.sim import forecast
 from carousel.storage import destination
 from carousel.worker import template
 
@@ -34,7 +36,7 @@ async def add_inventory(desk: Desk, request: InventoryRequest) -> Outcome:
         return await desk.leader.ask(desk.engine.add_files, first, second)
 
 
-async def resolve(desk: Desk, submission: Submission, tasks: Path) -> Submitted:
+async def _resolve(desk: Desk, submission: Submission, tasks: Path) -> Submitted:
     """Write the submission's tasks, unless it is not accepted."""
     template.check(submission.spec.command, submission.spec.required_outputs)
     if submission.spec.destination:
@@ -54,7 +56,7 @@ async def resolve(desk: Desk, submission: Submission, tasks: Path) -> Submitted:
 
 async def submit(desk: Desk, submission: Submission) -> Submitted:
     with desk.scratch() as tasks:
-        answer = await resolve(desk, submission, tasks)
+        answer = await _resolve(desk, submission, tasks)
         if not answer.accepted:
             return answer
         blob, batch = await _publish(desk, tasks, TaskBatch)
@@ -70,6 +72,18 @@ async def submit(desk: Desk, submission: Submission) -> Submitted:
     if news:
         answer.outcome.message += f". Skipped: {news}"
     return answer
+
+
+async def plan(desk: Desk, submission: Submission) -> Forecast:
+    """What `submit` would lead to."""
+    with desk.scratch() as path:
+        answer = await _resolve(desk, submission, path)
+        if not answer.accepted:
+            raise BadInput(answer.outcome.message)
+        picture = forecast.of_cluster(desk.engine)
+        return await asyncio.to_thread(
+            lambda: forecast.forecast(picture, submission.spec, TaskBatch(tables.read(path)))
+        )
 
 
 async def command(desk: Desk, command: Command) -> Outcome:

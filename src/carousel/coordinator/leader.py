@@ -6,6 +6,7 @@ The core runs ahead of the log. Whatever depends on a record waits here until it
 import asyncio
 import itertools
 import time
+from collections import deque
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
@@ -36,6 +37,9 @@ Arguments = TypeVarTuple("Arguments")
 
 JOB_THREADS = 2
 MIN_STEP_GAP_S = 0.001  # a step has a fixed cost, which a busy leader spreads over more events
+# A step takes in messages for this long, and acts on them for a few times longer. The rest wait,
+# since a flood that kept the loop from the heartbeats of the log would cost the leader its term.
+MAX_INTAKE_S = 0.005
 
 
 @dataclass(slots=True)
@@ -65,12 +69,8 @@ class Leader:
         self._loop = asyncio.get_running_loop()
         self.replica, self.catalog, self.term = replica, replica.catalog, term
         self.engine = Engine(replica.catalog, settings, term.epoch, self.now(), Scheduler)
-        self.hub = Hub(
-            site,
-            term.epoch,
-            lambda peer, messages: self.feed(self.engine.receive, peer, messages),
-            lambda peer: self.feed(self.engine.gone, peer),
-        )
+        self.hub = Hub(site, term.epoch, self._hear, self._hear)
+        self._inbox: deque[tuple[Peer, list[Message] | None]] = deque()  # None: the peer has gone
         self._checkpoints = Checkpoints(replica, term, offload, self._seal)
         self._threads = ThreadPoolExecutor(JOB_THREADS, "core-job")
         self._next, self._in_flight = _Pending(), _Pending()
@@ -146,6 +146,10 @@ class Leader:
             except Exception as bug:
                 self.ended.set_exception(bug)
 
+    def _hear(self, peer: Peer, messages: list[Message] | None = None) -> None:
+        self._inbox.append((peer, messages))
+        self._step_soon()
+
     def _step_soon(self) -> None:
         if not self._step_due:
             self._step_due = True
@@ -158,6 +162,7 @@ class Leader:
 
     def _step(self) -> None:
         self._step_due = False
+        self._take_in()
         ready = self.engine.step(self.now())
         self._route(ready)
         for peer in ready.drops:
@@ -171,6 +176,18 @@ class Leader:
                 self._alarm.cancel()
             self._alarm = self._loop.call_later(max(ready.wake_at - now, 0), self._ring)
             self._alarm_at = ready.wake_at
+
+    def _take_in(self) -> None:
+        now = began = self.now()
+        while self._inbox and now - began < MAX_INTAKE_S:
+            peer, messages = self._inbox.popleft()
+            if messages is None:
+                self.engine.gone(now, peer)
+            else:
+                self.engine.receive(now, peer, messages)
+            now = self.now()
+        if self._inbox:
+            self._step_soon()
 
     def _ring(self) -> None:
         self._alarm = None
@@ -224,7 +241,8 @@ class Leader:
     async def _append_forever(self) -> None:
         replica = self.replica
         while await self._append_due.wait():
-            self._step_if_due()  # so that every record in the catalog is in this batch
+            if self.engine.context.ready.records:  # the batch must have all that the catalog has
+                self._guarded(self._step)
             if self.ended.done():
                 await self.ended
             self._append_due.clear()

@@ -1,0 +1,104 @@
+"""A real coordinator on the local log, with the other nodes played by the load generators."""
+
+import asyncio
+from contextlib import AsyncExitStack, asynccontextmanager
+
+import numpy as np
+import polars as pl
+import pytest
+
+from bench.load import players
+from carousel.client import AsyncClient
+from carousel.consensus.term import BaseTerm
+from carousel.coordinator import checkpoints, node, offload
+from carousel.core.records import Committed
+from carousel.inputs import inventory, selection
+from carousel.protocol.commands import CampaignSpec
+from tests.support.sites import make_site, running, until
+
+FILES = 3_000
+
+
+class Rig:
+    def __init__(self, folder):
+        self.folder = folder
+        self.site = make_site(folder / "cluster", cap_bytes=300 * 10**9, pools=["grid"])
+        self.tape = players.Tape(self.site, np.arange(FILES) % 100 * 10**9)
+        self.team = players.Workers(self.site, 0, [30, 20], task_s=0.01, seed=1)
+
+    @asynccontextmanager
+    async def coordinator(self):
+        async with running(node.run(self.site, "c1", self.site.data("c1"))):
+            await until(lambda: all(link.connected for link in self.tape.links))
+            yield
+
+    def acknowledged(self) -> dict[int, int]:
+        rows = np.array(self.team.acknowledged).reshape(-1, 5)
+        return dict(rows[:, 3:].tolist())
+
+    async def submit(self, client: AsyncClient) -> None:
+        names = [f"/raw/{i}" for i in range(FILES)]
+        files = {"file": names, "size": 10**9, "order": np.arange(FILES) % 100}
+        tapes = [f"T{i // 100}" for i in range(FILES)]
+        pl.DataFrame(files | {"cartridge": tapes}).write_csv(self.folder / "files.csv")
+        pl.DataFrame({"task": range(FILES), "file": names}).write_csv(self.folder / "tasks.csv")
+        await client.add_inventory(inventory.read(self.folder / "files.csv"))
+        tasks = selection.from_task_table(self.folder / "tasks.csv")
+        await client.submit((CampaignSpec(name="reco", command=["true"]), tasks))
+
+
+@asynccontextmanager
+async def playing(folder):
+    rig = Rig(folder)
+    async with AsyncExitStack() as stack:
+        await stack.enter_async_context(running(players.play(rig.tape)))
+        await stack.enter_async_context(running(players.play(rig.team)))
+        yield rig, await stack.enter_async_context(AsyncClient(rig.site))
+
+
+@pytest.mark.parametrize("thread_limit_rows", [offload.THREAD_LIMIT_ROWS, FILES])
+async def test_every_commit_outlives_checkpoints_and_restarts(
+    tmp_path, monkeypatch, thread_limit_rows
+):
+    monkeypatch.setattr(checkpoints, "MAX_TAIL_BYTES", 20_000)
+    monkeypatch.setattr(offload, "THREAD_LIMIT_ROWS", thread_limit_rows)
+    async with playing(tmp_path) as (rig, client):
+        async with rig.coordinator():
+            await rig.submit(client)
+            await until(lambda: len(rig.acknowledged()) > FILES / 3)
+            await until(lambda: not list(rig.site.data("c1").glob(f"consensus/live/{0:020}")))
+        async with rig.coordinator():
+            await until(lambda: len(rig.acknowledged()) == FILES)
+            before = await client.manifest("reco"), await client.detail("reco")
+        async with rig.coordinator():
+            manifest = await client.manifest("reco")
+            assert (manifest, await client.detail("reco")) == before
+            story = await client.task_story("reco", "7")
+    assert dict(pl.DataFrame(manifest).select("task_id", "attempt").rows()) == rig.acknowledged()
+    assert manifest["inputs"][7].as_py() == ["/raw/7"]
+    assert manifest["sha256"][7].as_py() in story.history[-1].what
+    assert len(rig.team.acknowledged) == 5 * FILES
+
+
+async def test_no_verdict_and_no_delete_goes_out_before_the_commit_is_durable(
+    tmp_path, monkeypatch
+):
+    append, disk = BaseTerm.append, asyncio.Event()
+
+    async def stalled(term, entry):
+        if Committed.__name__.encode() in entry.data:
+            await disk.wait()
+        await append(term, entry)
+
+    monkeypatch.setattr(BaseTerm, "append", stalled)
+    async with playing(tmp_path) as (rig, client), rig.coordinator():
+        submitting = asyncio.create_task(rig.submit(client))
+        workers, nodes = rig.team.workers, rig.tape.nodes.values()
+        await until(lambda: sum(len(worker.kept) for worker in workers) > 100)
+        staged = {copy.file for each in nodes for copy in each.copies.values()}
+        assert {result.task for w in workers for result, _ in w.kept.values()} <= staged
+        assert not rig.acknowledged()
+        disk.set()
+        await submitting
+        await until(lambda: len(rig.acknowledged()) == FILES)
+        await until(lambda: not any(each.copies for each in nodes))
