@@ -327,7 +327,7 @@ class Admission:
     ) -> Lack:
         """Begin a visit for the first step that has files to read, if there is room for it."""
         plan = itinerary.plan
-        for step in itinerary.steps(blocked, wanted):
+        for step in itinerary.steps(blocked, wanted, self.drives):
             cartridge = int(plan.cartridge[step])
             if cartridge in busy:
                 continue

@@ -262,7 +262,7 @@ class Figures:
             facts = lane.campaign.facts
             own_bytes = (facts.input_bytes - facts.committed_input_bytes) * lane.distinct
             tape_bytes = min(tape_bytes, own_bytes * (2 if of.admission.budgets.congested else 1))
-        mounts_s = np.count_nonzero(before) * (timing.mount_s + timing.unmount_s)
+        mounts_s = int(np.count_nonzero(before)) * (timing.mount_s + timing.unmount_s)
         tape_s = (tape_bytes / timing.drive_bytes_per_s + mounts_s) / of.drives
         # Each task that shares a file with one of its own runs in the same stretch of the sweep.
         running = len(lane.runs)

@@ -14,6 +14,7 @@ from carousel.core.scheduler.demand import JOINED, Flags, Ints, Masks, mask_row,
 from carousel.core.scheduler.planner import Plan
 
 MAX_SEARCHES = 32  # remembered at once
+LAST_ROUNDS = 3  # the end is near when each drive has so many of the longest step's worth to read
 
 
 class Itinerary:
@@ -118,9 +119,9 @@ class Itinerary:
         if not owed:
             self.owed.pop(cartridge, None)
 
-    def steps(self, blocked: int, wanted: int) -> Iterator[int]:
-        """In order, the steps that may have files for one of `wanted` (0: for anyone) and for
-        none of `blocked`.
+    def steps(self, blocked: int, wanted: int, drives: int) -> Iterator[int]:
+        """The steps that may have files for one of `wanted` (0: for anyone) and for none of
+        `blocked`. They come in order, but the last go longest first: the drives then end together.
         """
         search = self._searches.get((blocked, wanted))
         if search is None:
@@ -130,6 +131,12 @@ class Itinerary:
             if wanted:
                 hopeful &= meets(self.union, self.row(wanted))
             self._searches[blocked, wanted] = search = bytearray(hopeful.view(np.uint8))
+        if self.cursor() == len(self.todo) and not wanted:
+            last = np.flatnonzero(np.frombuffer(search, np.bool_))
+            left = self.left_bytes()[last]
+            if left.sum() <= LAST_ROUNDS * drives * left.max(initial=0):
+                yield from last[np.argsort(-left, kind="stable")].tolist()
+                return
         step = search.find(1)
         while step >= 0:
             yield step

@@ -57,11 +57,12 @@ class Joins:
         return np.flatnonzero(self.wanted & ~self.on_disk).astype(np.int32)
 
     def fixed_orders(self) -> Iterator[Ints]:
-        """Each open task's turn, in orders that finish one cluster before they begin the next."""
+        """Each open task's turn, cluster by cluster, with each cluster's band narrowed, and as listed."""
         yield self._turns(np.lexsort((self._cluster, self._family)))
         if self._links.nnz:
             banded = ranks(reverse_cuthill_mckee((self._links + self._links.T).tocsr(), True))
             yield self._turns(np.lexsort((banded, self._cluster, self._family)))
+        yield np.arange(len(self.counts), dtype=np.int32)
 
     def earliest(self, turn: Ints) -> Ints:
         """For each file, the first turn of a task that reads it."""

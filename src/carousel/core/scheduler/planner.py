@@ -4,7 +4,7 @@ This is slow and pure, and runs beside the event loop.
 """
 
 from collections.abc import Callable, Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 from numpy.typing import NDArray
@@ -33,6 +33,7 @@ LEAN_EARLY_SHARE = 0.05
 ROOMY_SHARE = 0.6
 # A fixed order that needs less of the buffer than this is good enough to fall back on.
 SMALL_SHARE = 1 / 8
+SURE_SHARE = 3 / 4
 
 
 @dataclass(frozen=True, slots=True)
@@ -65,6 +66,7 @@ class Order:
     room_bytes: int
     need_share: float = 1
     tiered: bool = False
+    by_size: bool = False  # read each task's largest files first, whatever that costs in mounts
 
 
 class Draft:
@@ -115,10 +117,15 @@ class Draft:
         turn, to_read = order.turn.astype(np.int64), joins.to_read
         if order.tiered:
             turn += self.tier * order.span
+        first, size = joins.earliest(turn)[to_read], joins.size[to_read]
+        if order.by_size:
+            first = ranks(np.lexsort((-size, first)))
         fence = self._postponed_tier * order.span if order.tiered else order.span
-        return Lots(
-            joins.cartridge[to_read], joins.earliest(turn)[to_read], joins.size[to_read], fence
-        )
+        return Lots(joins.cartridge[to_read], first, size, fence)
+
+    def base(self, joins: Joins, order: Order) -> Certificate:
+        lots = self.lots(joins, order)
+        return self.certificate(joins, lots, lots.apart())
 
     def certificate(self, joins: Joins, lots: Lots, leads: Flags) -> Certificate:
         visit_rank = ranks(np.lexsort((self.rank[lots.cartridge[leads]], lots.turn[leads])))
@@ -195,6 +202,25 @@ def make_plan(demand: Demand) -> Plan:
     return Draft(demand).plan(_orders)
 
 
+def shortfall(demand: Demand) -> int | None:
+    """The room needed, gaps included, if the demand is not sure of a plan whenever it is asked.
+
+    The sweep changes with the other campaigns, so it counts only with a good margin.
+    """
+    draft, total_bytes = Draft(demand), sum(demand.shares)
+    joins = draft.joins
+    if (
+        not joins
+        or need_from_empty(joins, next(joins.fixed_orders()), demand.shares) <= total_bytes
+    ):
+        return None
+    proofs = [draft.base(joins, order) for order in _exact_orders(draft, joins)]
+    sweep = draft.base(joins, _sweep_order(draft, joins))
+    if any(proof.holds for proof in proofs) or sweep.peak_bytes <= SURE_SHARE * total_bytes:
+        return None
+    return min(proof.peak_bytes for proof in proofs)
+
+
 def least_buffer_bytes(demand: Demand) -> int:
     """What must be on disk at once in the most frugal order found, gaps on the nodes left out."""
     draft = Draft(demand)
@@ -202,11 +228,15 @@ def least_buffer_bytes(demand: Demand) -> int:
     if not draft.joins:
         return least_bytes
     joins = draft.joins
-    orders = [Order(turn, len(turn), 0) for turn in joins.fixed_orders()]
-    orders.append(Order(sweep_turns(demand, joins, draft.rank), len(draft.rank) + 1, 0))
-    all_lots = (draft.lots(joins, order) for order in orders)
-    pinned = min(draft.certificate(joins, lots, lots.apart()).pinned_bytes for lots in all_lots)
-    return max(least_bytes, pinned)
+    wanted_bytes = int(joins.size[joins.wanted].sum())
+    pinned = [need_from_empty(joins, turn, (wanted_bytes,)) for turn in joins.fixed_orders()]
+    pinned.append(draft.base(joins, _sweep_order(draft, joins)).pinned_bytes)
+    return max(least_bytes, min(pinned))
+
+
+def _sweep_order(draft: Draft, joins: Joins) -> Order:
+    turn = sweep_turns(draft.demand, joins, draft.rank)
+    return Order(turn, len(draft.rank) + 1, sum(draft.demand.shares))
 
 
 def _orders(draft: Draft, joins: Joins) -> Iterator[Order]:
@@ -227,15 +257,23 @@ def _orders(draft: Draft, joins: Joins) -> Iterator[Order]:
     if reserve_bytes <= SMALL_SHARE * total_bytes:
         reserve_bytes *= 2  # nodes fill evenly, so this much outlasts the loss of half of them
     room_bytes = total_bytes - max(reserve_bytes, 1)
-    sweep, span = sweep_turns(demand, joins, draft.rank), len(draft.rank) + 1
+    sweep = _sweep_order(draft, joins)
     if room_bytes > 0:
-        yield Order(sweep, span, room_bytes, ROOMY_SHARE, tiered=True)
+        roomy = replace(sweep, room_bytes=room_bytes, need_share=ROOMY_SHARE)
+        yield replace(roomy, tiered=True)
         if draft.tier.min() < draft.tier.max():
-            yield Order(fixed[0][1], len(sweep), room_bytes, tiered=True)
-            yield Order(sweep, span, room_bytes, ROOMY_SHARE)
+            yield Order(fixed[0][1], len(sweep.turn), room_bytes, tiered=True)
+            yield roomy
     for _, turn in fixed:
         yield Order(turn, len(turn), total_bytes)
-    yield Order(sweep, span, total_bytes)
+    yield from _exact_orders(draft, joins)
+    yield sweep
+
+
+def _exact_orders(draft: Draft, joins: Joins) -> Iterator[Order]:
+    """The fixed orders, made independent of where the files are on tape."""
+    for turn in joins.fixed_orders():
+        yield Order(turn, len(joins.to_read), sum(draft.demand.shares), by_size=True)
 
 
 def _claimants(demand: Demand) -> tuple[Masks, Flags]:

@@ -16,7 +16,7 @@ from carousel.core.scheduler.demand import Demand, Ints, Want
 from carousel.core.scheduler.itinerary import Itinerary
 from carousel.core.scheduler.lanes import Lane, Lanes
 from carousel.core.scheduler.media import Media
-from carousel.core.scheduler.planner import Plan, Planner, least_buffer_bytes, make_plan
+from carousel.core.scheduler.planner import Plan, Planner, least_buffer_bytes, shortfall
 from carousel.core.scheduler.readers import Readers
 from carousel.core.scheduler.visits import Visits
 from carousel.errors import CarouselError, Conflict, TooLarge
@@ -323,11 +323,11 @@ def _refusal(name: str, demand: Demand, file_name: Callable[[int], str]) -> Caro
             f"{size(sizes.max())}, and no storage node's share of the buffer is more than "
             f"{size(max(demand.shares))}"
         )
-    if not want.joined or (plan := make_plan(demand)).certified:
+    if not want.joined or (need_bytes := shortfall(demand)) is None:
         return None
     return TooLarge(
         f"{name} cannot be proven to fit the buffer of {size(total_bytes)}: in the best order "
         f"found, its tasks keep {size(least_buffer_bytes(demand))} on disk at once, and need "
-        f"{size(plan.need_bytes[0])} allowing for gaps on {len(demand.shares)} nodes. Split it "
+        f"{size(need_bytes)} allowing for gaps on {len(demand.shares)} nodes. Split it "
         "into campaigns whose tasks share fewer files, or raise the cap"
     )

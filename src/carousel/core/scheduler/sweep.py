@@ -8,8 +8,6 @@ from carousel.core.scheduler.demand import Demand, Flags, Ints, Masks, meets, ra
 from carousel.core.scheduler.joins import Joins
 
 GOLDEN = (5**0.5 - 1) / 2
-# The last cartridges go longest first, so that the drives finish together.
-TAIL_SHARE = 1 / 8
 # With joins, a cartridge is in a campaign's sweep if it has this much of the keenest one's
 # bytes there. A few strays left behind do not make it due.
 BULK_SHARE = 1 / 4
@@ -30,10 +28,6 @@ def cartridge_ranks(
     lap = _laps(demand, cartridge, size, masks, joined, count)
     # Neighbours in an inventory hold like data. Mixing them evens out the load on the pools.
     order = np.lexsort((np.arange(count) * GOLDEN % 1, lap))
-    volume = sums(cartridge, size, count)
-    for part in np.split(order, np.flatnonzero(np.diff(lap[order])) + 1):
-        tail = part[-max(int(len(part) * TAIL_SHARE), 2 * demand.drives) :]
-        tail[:] = tail[np.argsort(-volume[tail], kind="stable")]
     if joins:
         order = _by_adjacency(joins, -2.0 * lap - ranks(order) * (1e-6 / count))
     return ranks(order)
