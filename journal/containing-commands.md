@@ -19,7 +19,7 @@ with `setsid` and sees whether it survives. On a 32-core VM with a load of about
 | a subreaper, started as a new interpreter for each attempt | 39.3 ms | no | no |
 | a subreaper, forked from a small resident process | 3.9 ms | no | no |
 
-The process group, which is what most runners use, fails both ways. Making the worker itself a
+The process group fails both ways. Making the worker itself a
 subreaper was not built: it cannot tell whose orphan it has been handed, so it could not clean up
 after one attempt while others run, and it does nothing once the worker is dead.
 

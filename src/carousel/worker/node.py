@@ -2,7 +2,7 @@
 
 Its event log has these rows, where `t` is the wall clock, which nothing else here reads:
 
-    "start", t, attempt, campaign, task, copies     before the leader hears of it
+    "start", t, attempt, campaign, task             before the leader hears of it
     "end", t, attempt, outcome                      the slot is free; `result`, `lost` or an Ended's
     "verdict", t, attempt, verdict                  `accepted`, `refused` or `stale`
 """
@@ -235,8 +235,7 @@ class Worker:
 
     def _start(self, job: Job) -> None:
         attempt = job.attempt
-        copies = [wanted.copy for wanted in attempt.inputs]
-        self._events.add("start", time.time(), *_names(attempt)[:3], copies)
+        self._events.add("start", time.time(), attempt.attempt, attempt.campaign, attempt.task)
         job.started = time.monotonic()
         self._take(job.payload.resources, 1)
         running = _Running(job, self._spawn(self._attempt(job)))
