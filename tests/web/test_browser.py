@@ -200,7 +200,7 @@ def test_the_report_is_one_small_file_however_many_mounts(browser, tmp_path):
     assert path.stat().st_size < 400_000
     browser.get(path.as_uri())
     assert text(browser, "title") == MARKUP
-    assert "reading 75%" in text(browser, "drive-time")
+    assert "reading 75.0%" in text(browser, "drive-time")
     assert "reco 20,000,000 6,000,000 80 TB 20 days" in text(browser, "campaigns")
     whole, half = (share(browser, "#timeline canvas", colour) for colour in ("tape", "window"))
     assert half / whole == pytest.approx(0.5, abs=0.1)

@@ -110,7 +110,18 @@ function frame(holder, { from, to, clock }, name, entries) {
 // Each of `series` has a name, a colour, a value for each of `times`, and is drawn as an `area`
 // (stacked on the areas before it), a `line` or `dashes`. A null value is a gap.
 // `rules` are named levels, and `guides` are dashed lines between two [time, value] points.
-function timeChart(holder, axis, { name, times, series, format, rules = [], guides = [], most }) {
+// The scale reaches at least `least`, and at most `most`.
+function timeChart(holder, axis, chart) {
+  const {
+    name,
+    times,
+    series,
+    format,
+    rules = [],
+    guides = [],
+    least = 4,
+    most = Infinity,
+  } = chart;
   const plot = frame(holder, axis, name, [
     ...series.map((one) => [one.name, one.colour, one.style]),
     ...rules.map((rule) => [`${rule.name} ${format(rule.value)}`, rule.colour, "dashes"]),
@@ -124,7 +135,7 @@ function timeChart(holder, axis, { name, times, series, format, rules = [], guid
     return { ...one, under, top: floor };
   });
   const highest = [...layers.map((layer) => Math.max(...layer.top)), ...rules.map((r) => r.value)];
-  const ceiling = most ?? Math.max(4, ...highest) * 1.12;
+  const ceiling = Math.min(most, Math.max(least, ...highest) * 1.12);
   const y = (value) => bottom - (value / ceiling) * (bottom - MARGIN.top);
   const step = roundStep(ceiling / 5);
   for (let tick = 0; tick * step <= ceiling; tick++) {

@@ -83,6 +83,7 @@ function progressChart(holder, axis, samples, colours, campaigns) {
         colour: colours.get(campaign.name),
       })),
     format: percent,
+    least: 0.05,
     most: 1,
   });
 }

@@ -45,11 +45,8 @@ function neededRate(status) {
   return needs.filter((need) => need.rate > 0).sort((a, b) => b.rate - a.rate)[0];
 }
 
-function problems({ alarms, tape, buffer, storage, coordinators }) {
-  const missing = [
-    ...coordinators.filter((member) => ["unreachable", "waiting"].includes(member.role)),
-    ...storage.filter((node) => ["away", "written_off"].includes(node.state)),
-  ];
+function problems({ alarms, tape, buffer, storage }) {
+  const missing = storage.filter((node) => ["away", "written_off"].includes(node.state));
   return [
     ...alarms,
     !tape.connected && "The tape service is not connected.",
@@ -238,7 +235,9 @@ function coordinatorRows({ coordinators }) {
 
 function poolRows({ pools }) {
   return pools.map(({ name, workers, slots, busy, quarantined, drained }) => {
-    const note = `${count(busy)} of ${plural(slots, "slot")} busy, ${plural(workers, "worker")}`;
+    const note = workers
+      ? `${count(busy)} of ${count(slots)} busy, ${plural(workers, "worker")}`
+      : "no workers";
     const hosts = (list, what) =>
       list.length > 0 && el("div.warn", `${plural(list.length, "host")} ${what}`);
     return el(
@@ -252,7 +251,8 @@ function poolRows({ pools }) {
 }
 
 function storageCards({ storage }) {
-  return storage.map((node) => {
+  const byName = (a, b) => a.name.localeCompare(b.name, "en", { numeric: true });
+  return storage.toSorted(byName).map((node) => {
     const filling = node.output_bytes > 0.8 * node.output_limit_bytes;
     return el(
       "div.unit",

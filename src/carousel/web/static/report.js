@@ -13,12 +13,13 @@ const DRIVE_ROW_PX = 11;
 
 function driveTime(seconds) {
   const total = sum(Object.values(seconds));
-  const parts = Object.entries(seconds).map(([name, s]) => [
-    s,
-    own(ACTIVITY_COLOURS, name) ?? "other",
-    name,
+  const parts = Object.entries(seconds)
+    .filter(([, s]) => s >= 1)
+    .map(([name, s]) => [s, own(ACTIVITY_COLOURS, name) ?? "other", name]);
+  const entries = parts.map(([s, colour, name]) => [
+    `${name} ${((100 * s) / total).toFixed(1)}%`,
+    colour,
   ]);
-  const entries = parts.map(([s, colour, name]) => [`${name} ${percent(s / total)}`, colour]);
   return [bar(total, ...parts), el("div.legend", legend(entries))];
 }
 
