@@ -136,6 +136,17 @@ async def test_a_lost_stage_reply_is_reported_and_its_files_still_come(tmp_path,
     assert_clean(rig, lost=len(SIZES))
 
 
+@pytest.mark.parametrize("rereads", [False, True])
+async def test_a_second_copy_of_a_file_left_pinned_needs_tape_only_in_rehearsals(tmp_path, rereads):
+    async with connected(tmp_path, "eos", [SMALL], quirks={"rereads": rereads}) as rig, rig.tape():
+        inject(rig, conditions.SiteTrouble(1, "lost_stage_reply"))
+        await rig.check_bytes(rig.recall(1, "T0"))
+        await rig.check_bytes(rig.recall(2, "T0"))
+    assert rig.trace()[1]["copy"].to_list() == ([1, 2] if rereads else [2])
+    assert rehearsal.leftovers(rig.journal)["pins_left"] == 1
+    assert_clean(rig, lost=1)
+
+
 async def test_a_lost_release_reply_never_costs_another_user_their_hold(tmp_path):
     async with connected(tmp_path, "eos", [SMALL]) as rig:
         path = rig.files["file"][0]

@@ -5,6 +5,7 @@ from datetime import UTC, datetime
 from pathlib import Path
 from typing import Annotated
 
+import msgspec
 import typer
 
 from carousel import units
@@ -134,17 +135,21 @@ def serve(
         Path | None,
         typer.Option(metavar="TOML", help="The keys of a [tape] table, in place of a cluster's."),
     ] = None,
+    reread: Annotated[
+        bool, typer.Option("--reread", help="Read a downloaded file anew if it is staged again.")
+    ] = False,
     cluster: ClusterOption = DEFAULT_CLUSTER,
     journal: JournalOption = None,
 ) -> None:
     """Serve the simulated library through the WLCG Tape REST API, as a site would."""
     from carousel.net import process
-    from carousel.tape.rest import server
+    from carousel.tape.rest import dialects, server
 
     config = server.read_library(library) if library else _library(Site(cluster))
     folder = (library.parent if library else cluster) / config.path
     cache_bytes = units.parse_size(cache)
-    process.run("site", server.run(config, folder, dialect, port, cache_bytes, token_file, journal))
+    spoken = msgspec.structs.replace(dialects.named(dialect), rereads=reread)
+    process.run("site", server.run(config, folder, spoken, port, cache_bytes, token_file, journal))
 
 
 def _library(site: Site) -> LibraryConfig:

@@ -26,7 +26,7 @@ def tables(folder: Path, origin_wall_s: float) -> tuple[pl.DataFrame, pl.DataFra
 
 
 def site_tables(folder: Path, origin_wall_s: float) -> tuple[pl.DataFrame, pl.DataFrame]:
-    """Each of the site's reads gets the first copy made from it, or none."""
+    """Each of the site's reads gets its copy, or none. If a kill cut one short, the next counts."""
     mounts, reads, time_scale = _runs(folder, SITE_LOG, _READS | {"file": pl.String}, origin_wall_s)
     reads = reads.drop("delivered").rename({"copy": "serial", "file": "path"})
     rows = list(eventlog.read(folder, GATEWAY_LOG))
@@ -43,8 +43,8 @@ def site_tables(folder: Path, origin_wall_s: float) -> tuple[pl.DataFrame, pl.Da
             by="path",
             check_sortedness=False,
         )
-        .sort("delivered", descending=True, maintain_order=True)
-        .unique("serial", keep="first")
+        .sort("delivered", maintain_order=True)
+        .unique("serial", keep="last")
         .select("serial", "copy", "file", "delivered")
     )
     return mounts, reads.join(copies, on="serial", how="left").select(*_READS, "delivered")

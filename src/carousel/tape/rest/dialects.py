@@ -20,6 +20,9 @@ class Dialect(msgspec.Struct, frozen=True):
     counts_holds: bool = False  # a release ignores its id, and takes away anybody's hold
     checks_release: bool = False  # its id and its paths
     stops_recalls: bool = True  # when they are cancelled
+    # No real server does this. A trace has no row for a copy that needed no tape, so in rehearsals
+    # a file that has been downloaded and is then staged again is read again, even if still pinned.
+    rereads: bool = False
 
 
 DIALECTS = {

@@ -54,7 +54,7 @@ def prepare(
         "--journal": journal.resolve(),
     }
     words = [f"{option}={value}" for option, value in options.items()]
-    return config, [sys.executable, "-m", "carousel", "library", "serve", *words]
+    return config, [sys.executable, "-m", "carousel", "library", "serve", "--reread", *words]
 
 
 def leftovers(journal: Path) -> dict[str, object]:

@@ -21,8 +21,9 @@ from carousel.net import http
 from carousel.tape.cartridge import Extent
 from carousel.tape.logs import SITE_LOG
 from carousel.tape.machine import chunks_of
-from carousel.tape.rest import dialects, schema
+from carousel.tape.rest import schema
 from carousel.tape.rest.credentials import read_token
+from carousel.tape.rest.dialects import Dialect
 from carousel.tape.rest.site import NO_SUCH_FILE, TapeSite
 
 T = TypeVar("T")
@@ -48,7 +49,7 @@ def read_library(path: Path) -> LibraryConfig:
 async def run(
     config: LibraryConfig,
     folder: Path,
-    dialect: str,
+    dialect: Dialect,
     port: int,
     cache_bytes: int,
     token_file: Path,
@@ -56,7 +57,7 @@ async def run(
 ) -> None:
     read_token(token_file)
     with contextlib.closing(EventLog(journal, SITE_LOG)) as events:
-        site = TapeSite(config, folder, events, dialects.named(dialect), cache_bytes)
+        site = TapeSite(config, folder, events, dialect, cache_bytes)
         async with serve(site, port, token_file):
             await asyncio.Future()
 
@@ -192,7 +193,7 @@ class _Front:
         wants_bytes = request.method == "GET"
         if wants_bytes and self._site.next_trouble("eviction"):
             self._site.evict(path)
-        if wants_bytes and extent.length and not self._site.on_disk(path):
+        if wants_bytes and extent.length and not self._site.download(path):
             return _problem(503, "the file is on tape only: stage it first")
         response = web.StreamResponse()
         response.content_length = extent.length

@@ -63,6 +63,7 @@ class _File(msgspec.Struct):
     cartridge: int
     extent: Extent
     serial: int = 0  # of its read
+    downloaded: bool = False
     waiting: dict[str, _Entry] = {}  # by request
     pins: dict[str, float] = {}  # by request: when it expires
 
@@ -198,7 +199,7 @@ class TapeSite(Machine):
                 if entry.released:
                     self.events.add("released_twice", path)
                 entry.released = True
-            if file := self._cache.get(path):
+            if file := self._cache.get(path) or self._coming.get(path):
                 anonymous = self.dialect.counts_holds and name not in file.pins
                 file.pins.pop(next(iter(file.pins), name) if anonymous else name, None)
                 if not file.pins:
@@ -216,8 +217,11 @@ class TapeSite(Machine):
         unreadable = self.namespace.labels[found[0]] in self.drives.unreadable
         return schema.ArchiveInfo(path, "UNAVAILABLE" if unreadable else "TAPE")
 
-    def on_disk(self, path: str) -> bool:
-        return path in self._cache
+    def download(self, path: str) -> bool:
+        """False if the file is not on disk."""
+        if file := self._cache.get(path):
+            file.downloaded = True
+        return file is not None
 
     def evict(self, path: str) -> None:
         if file := self._cache.pop(path, None):
@@ -288,6 +292,10 @@ class TapeSite(Machine):
     def _want(self, name: str, path: str, entry: _Entry) -> list[_File]:
         """Returns the file if it has to be read from tape."""
         if file := self._cache.get(path):
+            if file.downloaded and self.dialect.rereads:
+                self.evict(path)
+                file.downloaded, file.waiting, self._coming[path] = False, {name: entry}, file
+                return [file]
             file.pins[name] = self.now() + entry.lifetime_s
             entry.finish("COMPLETED")
         elif file := self._coming.get(path):
