@@ -4,6 +4,8 @@ import asyncio
 import json
 import os
 import signal
+import socket
+import struct
 import sys
 import time
 from collections.abc import AsyncIterator, Iterable
@@ -17,6 +19,7 @@ from carousel.site import init
 from tests.consensus.rig import Rig, rig
 
 BEHIND = "127.0.0.2"  # where nodes really listen, while the switchboard has their public address
+NETLINK_SOCK_DIAG, SOCK_DIAG_BY_FAMILY = 4, 20
 
 
 class Farm:
@@ -154,20 +157,28 @@ class Farm:
 
     def _caller(self, from_port: int, to_port: int) -> str:
         """Which of this farm's processes has the other end of a connection."""
-        inodes = _inodes(f"0100007F:{from_port:04X} 0100007F:{to_port:04X}")
+        wanted = _socket_between(from_port, to_port)
         for name, process in self.processes.items():
             with suppress(OSError):
                 children = Path(f"/proc/{process.pid}/task/{process.pid}/children").read_text()
                 parts = {process.pid: name} | {int(p): f"{name}/etcd" for p in children.split()}
                 for pid, part in parts.items():
-                    if _sockets(pid) & inodes:
+                    if wanted in _sockets(pid):
                         return part
         return "a stranger"
 
 
-def _inodes(ends: str) -> set[str]:
-    rows = Path("/proc/net/tcp").read_text().splitlines()
-    return {f"socket:[{row.split()[9]}]" for row in rows if ends in row}
+def _socket_between(from_port: int, to_port: int) -> str:
+    """Its name under /proc/PID/fd, by sock_diag(7). /proc/net/tcp is too slow on a busy machine."""
+    loopback = socket.inet_aton("127.0.0.1").ljust(16, b"\0")
+    ends = struct.pack("!HH16s16s", from_port, to_port, loopback, loopback)
+    query = struct.pack("BBxxi", socket.AF_INET, socket.IPPROTO_TCP, -1)
+    query += ends + struct.pack("Iii", 0, -1, -1)
+    with socket.socket(socket.AF_NETLINK, socket.SOCK_RAW, NETLINK_SOCK_DIAG) as kernel:
+        kernel.send(struct.pack("IHHII", 16 + len(query), SOCK_DIAG_BY_FAMILY, 1, 0, 0) + query)
+        reply = kernel.recv(4096)
+    found = struct.unpack_from("H", reply, 4) == (SOCK_DIAG_BY_FAMILY,)
+    return f"socket:[{struct.unpack_from('I', reply, 84)[0]}]" if found else ""
 
 
 def _sockets(pid: int) -> set[str]:

@@ -76,7 +76,7 @@ async def storm(farm: Farm, draw: random.Random, seconds: float) -> None:
     Disks are lost only as the promises allow: a minority of the coordinators' and one witness's.
     """
     kinds = list((SIGNALS | PARTITIONS).values())
-    shaky = draw.sample(farm.names, len(farm.names) // 2) + [draw.choice(farm.rig.witnesses)]
+    shaky = [*draw.sample(farm.names, len(farm.names) // 2), draw.choice(farm.rig.witnesses)]
     copied: set[str] = set()
     undos: dict[str, Undo] = {}
 

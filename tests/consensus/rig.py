@@ -1,7 +1,9 @@
 """Coordinators that do nothing but keep a log, and witnesses, inside the test's own process."""
 
 import asyncio
+import os
 import shutil
+import signal
 from collections.abc import AsyncIterator, Coroutine
 from contextlib import asynccontextmanager, suppress
 from pathlib import Path
@@ -123,10 +125,9 @@ class Rig:
 
     async def kill(self, *names: str) -> None:
         """Their members die first and together, so that nothing is handed over or flushed."""
-        processes = [self.keepers[n].log.membership.process for n in names if n in self.keepers]
-        for process in processes:
-            if process._child:
-                process._child.kill()
+        for keeper in filter(None, map(self.keepers.get, names)):
+            if self.site.cluster.consensus == "etcd" and keeper.log.membership.process.pid:
+                os.kill(keeper.log.membership.process.pid, signal.SIGKILL)
         await self.stop(*names)
 
     async def stop_all(self) -> None:

@@ -59,7 +59,7 @@ class Process:
 
     @property
     def pid(self) -> int | None:
-        return self._child.pid if self._child else None
+        return self._child.pid if self._child and self._child.returncode is None else None
 
     def check_ports(self) -> None:
         """Raises BadInput, where etcd would only exit."""

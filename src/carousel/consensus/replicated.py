@@ -46,13 +46,19 @@ class _Silence:
 
     signs: tuple[int, bytes] = (0, b"")
     since: float = 0
+    asked_at: float = 0  # of the first read since one was answered
     read_at: float = 0
     quorum_since: float = 0
+
+    def asking(self) -> None:
+        self.asked_at = self.asked_at or time.monotonic()
 
     def note(self, view: View) -> None:
         now = time.monotonic()
         if self.signs != (view.beat, view.head_frame):
-            self.signs, self.since = (view.beat, view.head_frame), now
+            # A dead leader's last write may show only once etcd has had its own election.
+            self.signs, self.since = (view.beat, view.head_frame), self.asked_at
+        self.asked_at = 0
         if now - self.read_at > QUORUM_S:
             self.quorum_since = now
         self.read_at = now
@@ -112,6 +118,7 @@ class ReplicatedLog:
         while True:
             if store := self.membership.store:
                 with suppress(Unavailable):
+                    silence.asking()
                     view = await store.open_view(cursor.sequence, cursor.count)
                     silence.note(view)
                     self.blobs.sequence = view.head.sequence
@@ -176,8 +183,9 @@ class ReplicatedLog:
             return True
         if not silence.longer_than(SUSPECT_S):
             return False
+        timeout_s = min(ASK_TIMEOUT_S, silence.since + lease_s - time.monotonic())
         try:
-            return not (await self._peers.standing(view.claim.name, ASK_TIMEOUT_S)).leading
+            return not (await self._peers.standing(view.claim.name, timeout_s)).leading
         except CarouselError as error:
             return isinstance(error, Refused)
 

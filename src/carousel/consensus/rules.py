@@ -7,6 +7,7 @@ or gone back to an old one without knowing.
 
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass
+from functools import cached_property
 from hashlib import sha256
 
 import msgspec
@@ -24,12 +25,12 @@ class Disk(msgspec.Struct, frozen=True):
     founder: bool = False
 
 
-@dataclass(frozen=True, slots=True)
+@dataclass(frozen=True)
 class Roster:
     coordinators: Sequence[str]
     witnesses: Sequence[str]
 
-    @property
+    @cached_property
     def digest(self) -> str:
         names = [sorted(self.coordinators), sorted(self.witnesses)]
         return sha256(msgspec.json.encode(names)).hexdigest()[:16]

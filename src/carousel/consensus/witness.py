@@ -9,6 +9,7 @@ from pathlib import Path
 
 import msgspec
 from aiohttp import web
+from msgspec.structs import replace
 
 from carousel import files
 from carousel.config import Site
@@ -32,17 +33,25 @@ class Ask(msgspec.Struct, array_like=True):
     incarnation: str = ""
 
 
-class Testimony(msgspec.Struct, array_like=True):
+class Testimony(msgspec.Struct, array_like=True, frozen=True):
     incarnation: str  # new at each start
     current: bool  # it has taken a mark since it started, so its disk cannot be an old one
     sealed: int
     mark: Head | None
 
 
-class _Kept(msgspec.Struct, array_like=True, frozen=True):
+class _Slot(msgspec.Struct, array_like=True):
     writes: int = 0
     sealed: int = 0
     mark: Head | None = None
+
+
+def hear(known: Testimony, ask: Ask) -> Testimony:
+    """What a witness knows after a request. It answers with that, once it is on its disk."""
+    sealed, mark = max(known.sealed, ask.seal), ask.mark
+    if mark and ask.incarnation == known.incarnation and mark.generation >= sealed:
+        return Testimony(known.incarnation, True, mark.generation, max(mark, known.mark or mark))
+    return replace(known, sealed=sealed)
 
 
 class Witness:
@@ -51,38 +60,37 @@ class Witness:
         self._path = folder / "mark"
         if not self._path.exists():
             files.write_atomic(self._path, bytes(2 * SLOT_BYTES))
-        self._kept = _read(self._path.read_bytes())
-        self._incarnation = secrets.token_hex(8)
-        self._current = False
+        slot = _read(self._path.read_bytes())
+        self._writes = slot.writes
+        self._known = Testimony(secrets.token_hex(8), False, slot.sealed, slot.mark)
         self._lock = asyncio.Lock()
 
     async def answer(self, ask: Ask) -> Testimony:
         async with self._lock:
-            sealed, mark, current = max(self._kept.sealed, ask.seal), self._kept.mark, self._current
-            if ask.mark and ask.incarnation == self._incarnation and ask.mark.generation >= sealed:
-                sealed, mark, current = ask.mark.generation, max(ask.mark, mark or ask.mark), True
-            if (sealed, mark) != (self._kept.sealed, self._kept.mark):
-                await in_thread(lambda: self._write(_Kept(self._kept.writes + 1, sealed, mark)))
-            self._current = current
-            return Testimony(self._incarnation, current, sealed, mark)
+            known = hear(self._known, ask)
+            if (known.sealed, known.mark) != (self._known.sealed, self._known.mark):
+                await in_thread(lambda: self._write(known))
+            self._known = known
+            return known
 
-    def _write(self, kept: _Kept) -> None:
-        body = msgspec.msgpack.encode(kept)
+    def _write(self, known: Testimony) -> None:
+        writes = self._writes + 1
+        body = msgspec.msgpack.encode(_Slot(writes, known.sealed, known.mark))
         with self._path.open("r+b", buffering=0) as file:
-            file.seek(kept.writes % 2 * SLOT_BYTES)
+            file.seek(writes % 2 * SLOT_BYTES)
             file.write(_SLOT_HEADER.pack(len(body), zlib.crc32(body)) + body)
             os.fdatasync(file)
-        self._kept = kept
+        self._writes = writes
 
 
-def _read(data: bytes) -> _Kept:
-    found = [_Kept()]
+def _read(data: bytes) -> _Slot:
+    found = [_Slot()]
     for start in range(0, len(data) - SLOT_BYTES + 1, SLOT_BYTES):
         size_bytes, checksum = _SLOT_HEADER.unpack_from(data, start)
         body = data[start + _SLOT_HEADER.size :][:size_bytes]
         if body and zlib.crc32(body) == checksum:
-            found.append(msgspec.msgpack.decode(body, type=_Kept))
-    return max(found, key=lambda kept: kept.writes)
+            found.append(msgspec.msgpack.decode(body, type=_Slot))
+    return max(found, key=lambda slot: slot.writes)
 
 
 def routes(site: Site, data: Path) -> list[web.RouteDef]:

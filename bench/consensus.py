@@ -1,0 +1,103 @@
+"""The log's figures: `python -m bench.consensus append|failover|together|chaos|model`."""
+
+import argparse
+import os
+import random
+import statistics
+import tempfile
+import time
+from pathlib import Path
+
+import uvloop
+
+from tests.consensus import faults
+from tests.consensus.farm import farm
+from tests.consensus.model import Model
+from tests.consensus.rig import Keeper, started
+from tests.consensus.test_gate import lose_entries
+
+SIZES_BYTES = {1_000: 1_000, 20_000: 500, 200_000: 100, 1_000_000: 30}  # and how many of each
+
+
+async def append(folder: Path, options: argparse.Namespace) -> None:
+    """Commit latency: etcd, then the witnesses. The leader shares its process with all of them."""
+    async with started(folder, options.coordinators) as cluster:
+        leader: Keeper = await cluster.leader()
+        for size_bytes, count in SIZES_BYTES.items():
+            times_ms = []
+            for _ in range(count):
+                data, began = os.urandom(size_bytes), time.perf_counter()
+                await leader.append(data)
+                times_ms.append(1e3 * (time.perf_counter() - began))
+            p50, p99 = (
+                statistics.quantiles(times_ms, n=100, method="inclusive")[n] for n in (49, 98)
+            )
+            print(f"{size_bytes:>9,} bytes: p50 {p50:.1f} ms, p99 {p99:.1f} ms")
+
+
+async def failover(folder: Path, options: argparse.Namespace) -> None:
+    """From a fault of the leader to the first commit of the next."""
+    for kinds in (faults.SIGNALS, faults.PARTITIONS):
+        switched = kinds is faults.PARTITIONS
+        async with farm(folder / str(switched), options.coordinators, switched) as cluster:
+            for kind, fault in kinds.items():
+                gaps_s = []
+                for _ in range(options.runs):
+                    leader, epoch = await cluster.healthy()
+                    began = time.monotonic()
+                    undo = await fault(cluster, leader)
+                    gaps_s.append(await cluster.commit_after(began, epoch) - began)
+                    await undo()
+                median_s = statistics.median(gaps_s)
+                print(f"{kind:>24}: median {median_s:.2f} s, worst {max(gaps_s):.2f} s", flush=True)
+            print("violations:", cluster.violations())
+
+
+async def together(folder: Path, options: argparse.Namespace) -> None:
+    """Start all at once after a roll-back, in a random order. It fails if an entry is lost."""
+    async with started(folder, options.coordinators) as cluster:
+        for run in range(options.runs):
+            await lose_entries(cluster, ("rolled back", "wiped")[run % 2])
+            cluster.start(*random.Random(run).sample(cluster.coordinators, options.coordinators))
+            await cluster.settled()
+        print(f"{options.runs} starts; all {len(cluster.acknowledged)} entries were kept")
+
+
+async def chaos(folder: Path, options: argparse.Namespace) -> None:
+    """Overlapping faults of every kind, with no wait for recovery. `--runs` is the seed count."""
+    for seed in range(options.seed, options.seed + options.runs):
+        async with farm(folder / str(seed), options.coordinators, switched=True) as cluster:
+            await faults.storm(cluster, random.Random(seed), options.seconds)
+            began = time.monotonic()
+            await cluster.healthy()
+            healed_s = time.monotonic() - began
+            await cluster.stop(*cluster.names)
+            await cluster.start(*cluster.names)
+            await cluster.healthy()
+            print(
+                f"seed {seed}: {len(cluster.acks)} entries, {len(cluster.logs)} terms, "
+                f"healed in {healed_s:.1f} s, violations: {cluster.violations()}",
+                flush=True,
+            )
+
+
+async def model(_: Path, options: argparse.Namespace) -> None:
+    """Explore every state of the gate's model, further than the tests have time to."""
+    bounds = Model(options.coordinators, options.witnesses, options.generations, options.entries)
+    print(f"{bounds}: {bounds.explore():,} states, no violation")
+
+
+if __name__ == "__main__":
+    figures = {figure.__name__: figure for figure in (append, failover, together, chaos, model)}
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("figure", choices=figures)
+    parser.add_argument("--coordinators", type=int, default=3)
+    parser.add_argument("--runs", type=int, default=5)
+    parser.add_argument("--seed", type=int, default=0)
+    parser.add_argument("--seconds", type=float, default=60)
+    parser.add_argument("--witnesses", type=int, default=3)
+    parser.add_argument("--generations", type=int, default=2)
+    parser.add_argument("--entries", type=int, default=1)
+    arguments = parser.parse_args()
+    with tempfile.TemporaryDirectory() as scratch:
+        uvloop.run(figures[arguments.figure](Path(scratch), arguments))

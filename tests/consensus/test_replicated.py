@@ -1,0 +1,197 @@
+"""The replicated log: fencing, retries, witnesses, blobs, trimming, and who etcd lets in."""
+
+import asyncio
+import os
+import socket
+import ssl
+from contextlib import nullcontext
+from pathlib import Path
+
+import aiohttp
+import pytest
+
+from carousel.consensus import blobs, frames, member
+from carousel.consensus.gateway import Gateway, connect, get
+from carousel.consensus.interface import MAX_ENTRY_BYTES, Checkpoint, Entry, Lost
+from carousel.consensus.leadership import ReplicatedTerm
+from carousel.consensus.open import open_log
+from carousel.consensus.store import Claim, Store
+from carousel.errors import BadInput, NotFound, Unavailable
+from carousel.net import security
+from tests.consensus.rig import Keeper, Rig, needs_etcd, rig, started
+
+pytestmark = needs_etcd
+
+
+def followers(cluster: Rig, leader: Keeper) -> list[str]:
+    return [name for name in cluster.coordinators if name != leader.name]
+
+
+async def depose(leader: Keeper) -> None:
+    """Win an election behind the leader's back, as while it is paused."""
+    store = leader.log.membership.store
+    while not await store.claim(await store.view(), Claim("c9", leader.term.epoch + 1, "x"), 10):
+        pass
+
+
+@pytest.mark.parametrize("fenced", [True, False])
+async def test_a_deposed_leader_cannot_append(tmp_path: Path, monkeypatch, fenced: bool) -> None:
+    """Without the fence it can, so that the next leader would act on a log that lacks the entry."""
+    monkeypatch.setattr(ReplicatedTerm, "_beat", lambda term, last: term.lost())
+    if not fenced:
+        monkeypatch.setattr(Store, "_fence", lambda store, claim: [])
+    async with started(tmp_path) as cluster:
+        leader = await cluster.leader()
+        store, sequence = leader.log.membership.store, len(leader.catalog)
+        await depose(leader)
+        with pytest.raises(Lost) if fenced else nullcontext():
+            await leader.append(b"from the past")
+        assert (await store.view()).head.sequence == sequence + (not fenced)
+
+
+async def test_a_lost_reply_appends_once(tmp_path: Path, monkeypatch) -> None:
+    real, sent = Gateway.txn, []
+
+    async def lose_first_replies(gateway, compare, success, *rest, **options):
+        reply = await real(gateway, compare, success, *rest, **options)
+        if len(compare) == 2 and len(success) > 1 and success not in sent:
+            sent.append(success)
+            raise Unavailable("the reply was lost")
+        return reply
+
+    async with started(tmp_path) as cluster:
+        leader = await cluster.leader()
+        term = leader.term
+        monkeypatch.setattr(Gateway, "txn", lose_first_replies)
+        for _ in range(2):
+            await cluster.write(3)
+            await leader.checkpoint()
+        await leader.append(bytes(MAX_ENTRY_BYTES))
+        await cluster.settled()
+        assert leader.term is term
+        assert len(sent) >= 10
+        assert len(leader.catalog) == len(cluster.acknowledged) + 1
+
+
+async def test_appends_need_one_of_two_witnesses(tmp_path: Path) -> None:
+    async with started(tmp_path, storage=2) as cluster:
+        await cluster.stop("s1")
+        leader = await cluster.write(3)
+        await cluster.kill(leader.name)
+        leader = await cluster.write(3)
+        await cluster.stop("s2")
+        append = asyncio.create_task(leader.append(b"held"))
+        await cluster.until(lambda: leader.term.lacking)
+        assert not append.done()
+        cluster.start("s1")
+        await append
+
+
+async def test_a_seal_makes_the_cluster_form_anew(tmp_path: Path) -> None:
+    """As after an attempt at the gate that got no further. Followers keep their catalogs."""
+    async with started(tmp_path) as cluster:
+        leader = await cluster.leader()
+        await leader.log._peers.testimonies(seal=7)
+        with pytest.raises(Lost):
+            await leader.append(b"unmarked")
+        await cluster.settled()
+        assert leader.log.membership.gate.standing.generation.number == 8
+
+
+async def test_a_follower_that_took_a_dropped_entry_starts_over(tmp_path: Path) -> None:
+    async with started(tmp_path) as cluster:
+        leader = await cluster.leader()
+        follower = cluster.keepers[followers(cluster, leader)[0]]
+        store = follower.log.membership.store
+        real = store.open_view
+        forged = frames.encode_link(leader.term.head.digest, Entry(2, b"never acknowledged"))
+
+        async def once(*arguments):
+            store.open_view = real
+            view = await real(*arguments)
+            view.links.append(forged)
+            return view
+
+        store.open_view, before = once, follower.taken
+        await cluster.until(lambda: follower.taken is not before)
+        assert before[-1].data == b"never acknowledged"
+        await cluster.settled()
+        assert b"never acknowledged" not in follower.catalog
+
+
+async def test_checkpoints_bound_etcd_and_the_blobs(tmp_path: Path, monkeypatch) -> None:
+    monkeypatch.setattr(blobs, "READ_GRACE_S", 0)
+    async with started(tmp_path) as cluster:
+        leader = await cluster.leader()
+        laggard = followers(cluster, leader)[0]
+        await cluster.kill(laggard)
+        kept, unnamed = await leader.publish(b"kept"), await leader.publish(b"named only later")
+        for _ in range(5):
+            await cluster.write(5)
+            await leader.checkpoint(kept)
+        await leader.append(b"late", (unnamed,))
+        store = leader.log.membership.store
+        keys = [pair.key for pair in (await store.gateway.txn((), [get(b"\0", b"\0")])).pairs]
+        numbered = [key.split(b"/")[1:] for key in keys if key[-1:].isdigit()]
+        assert [(kind, int(number)) for kind, number in numbered] == [(b"blobs", 26), (b"blobs", 27), (b"link", 27)]
+        with pytest.raises(Unavailable, match="compacted"):
+            await store.gateway.compact(5)
+
+        cluster.start(laggard)
+        await cluster.settled()
+        first = cluster.keepers[laggard].taken[0]
+        assert isinstance(first, Checkpoint)
+        for keeper in cluster.keepers.values():
+            assert {*keeper.log.blobs.names()} == {*first.blobs, unnamed}
+        await cluster.kill(*cluster.coordinators)
+        cluster.start(*cluster.coordinators)
+        await cluster.settled()
+
+
+async def test_a_blob_is_on_a_majority_and_a_damaged_copy_is_replaced(tmp_path: Path) -> None:
+    data = os.urandom(5 * 2**20)
+    async with started(tmp_path) as cluster:
+        leader = await cluster.leader()
+        holder, absent = followers(cluster, leader)
+        await cluster.kill(absent)
+        name = await leader.publish(data)
+        assert cluster.keepers[holder].log.blobs.path(name).read_bytes() == data
+        await leader.append(b"named", (name,))
+        damaged = leader.log.blobs.path(name)
+        await cluster.kill(leader.name, holder)
+        damaged.write_bytes(data[:-1] + b"?")
+
+        cluster.start(leader.name, absent)
+        await cluster.until(lambda: any(name in (why or "") for why in cluster.waiting().values()))
+        cluster.start(holder)
+        await cluster.settled()
+        for keeper in cluster.keepers.values():
+            assert keeper.log.blobs.path(name).read_bytes() == data
+
+
+async def test_etcd_lets_in_coordinators_only(tmp_path: Path) -> None:
+    async with started(tmp_path) as cluster:
+        site, node = cluster.site, cluster.site.coordinator("c1")
+        authority = security.etcd_files(site, "c1").authority
+        anonymous, storage = (ssl.create_default_context(cafile=authority) for _ in range(2))
+        files = security.node_files(site, "s1")
+        storage.load_cert_chain(files.certificate, files.key)
+        for url in (member.client_url(node), member.peer_url(node)):
+            for context, scheme in ((anonymous, "https"), (storage, "https"), (anonymous, "http")):
+                async with connect(context) as session:
+                    with pytest.raises(aiohttp.ClientError):
+                        await session.get(
+                            url.replace("https", scheme) + "/version", raise_for_status=True
+                        )
+            async with connect(security.etcd_ssl(site, "c2")) as session:
+                await session.get(url + "/version", raise_for_status=True)
+
+
+async def test_a_port_in_use_and_a_missing_etcd_are_named(tmp_path: Path, monkeypatch) -> None:
+    async with rig(tmp_path) as cluster:
+        site, port = cluster.site, cluster.site.coordinator("c1").etcd_peer_port
+        with socket.create_server(("127.0.0.1", port)), pytest.raises(BadInput, match=str(port)):
+            await open_log(site, "c1", site.data("c1")).run()
+        monkeypatch.setattr(member, "find_etcd", lambda: None)
+        with pytest.raises(NotFound, match="need etcd"):
+            open_log(site, "c1", site.data("c1"))

@@ -1,0 +1,80 @@
+"""Frames, piecing a log together from damaged files, and a witness's disk."""
+
+from pathlib import Path
+
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from carousel.consensus import frames
+from carousel.consensus.frames import GENESIS, Head
+from carousel.consensus.history import piece_together
+from carousel.consensus.interface import Entry
+from carousel.consensus.witness import SLOT_BYTES, Ask, Witness
+from carousel.errors import Conflict, VersionMismatch
+
+
+def chain(datas: list[bytes], epoch: int = 1) -> list[bytes]:
+    """For each entry, its link and then its head."""
+    found, digest = [], GENESIS
+    for sequence, data in enumerate(datas, 1):
+        link = frames.encode_link(digest, Entry(sequence, data))
+        digest = frames.digest_of(link)
+        found += [link, frames.encode_head(Head(1, epoch, sequence, digest, ""))]
+    return found
+
+
+def datas_in(*contents: bytes) -> list[bytes]:
+    history = piece_together(contents).history
+    return [frames.decode_link(link).item.data for link in history.links] if history else []
+
+
+PIECES = st.sampled_from([frames._PREFIX, b"\x00", b"\x01", b"text"])
+
+
+@settings(derandomize=True, deadline=None)
+@given(st.lists(st.lists(PIECES).map(b"".join), min_size=1, max_size=5), st.randoms())
+def test_a_log_is_found_in_any_order_and_among_torn_copies(datas, draw) -> None:
+    whole = chain(datas)
+    pieces = [*whole, *(frame[: draw.randrange(len(frame))] for frame in whole), bytes(100)]
+    draw.shuffle(pieces)
+    assert datas_in(b"".join(pieces)) == datas
+
+
+def test_users_text_never_passes_for_a_frame() -> None:
+    forged = b"".join(chain([b"forged"], epoch=99))
+    assert datas_in(b"".join(chain([forged]))) == [forged]
+
+
+def test_a_fenced_leaders_longer_log_loses_to_a_later_epoch() -> None:
+    fenced, later = chain([b"a", b"x", b"y"], epoch=1), chain([b"a", b"b"], epoch=2)
+    assert datas_in(b"".join(later), b"".join(fenced)) == [b"a", b"b"]
+
+
+def test_a_frame_of_another_format_is_refused(monkeypatch) -> None:
+    with monkeypatch.context() as patch:
+        patch.setattr(frames, "FORMAT", 2)
+        newer = b"".join(chain([b"a"]))
+    with pytest.raises(VersionMismatch, match="format 2"):
+        piece_together([newer])
+
+
+async def test_a_witness_keeps_marks_and_seals_through_a_torn_write(tmp_path: Path) -> None:
+    heads = [Head(1, 1, sequence, GENESIS, "") for sequence in range(4)]
+    witness = Witness(tmp_path, "cluster")
+    stranger = await witness.answer(Ask(mark=heads[3]))
+    assert (stranger.mark, stranger.current) == (None, False)
+    for head in (heads[2], heads[1]):
+        said = await witness.answer(Ask(mark=head, incarnation=stranger.incarnation))
+        assert (said.mark, said.current) == (heads[2], True)
+    await witness.answer(Ask(seal=2))
+    assert (await witness.answer(Ask(mark=heads[3], incarnation=said.incarnation))).mark == heads[2]
+
+    await witness.answer(Ask(seal=3))
+    with (tmp_path / "mark").open("r+b") as file:
+        file.seek(SLOT_BYTES + 20)
+        file.write(b"torn")
+    again = await Witness(tmp_path, "cluster").answer(Ask())
+    assert (again.sealed, again.mark, again.current) == (2, heads[2], False)
+    with pytest.raises(Conflict):
+        Witness(tmp_path, "another cluster")
