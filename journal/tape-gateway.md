@@ -1,0 +1,49 @@
+# The gateway to a site: at most once, on the record, and in several processes
+
+## Stage and release cannot be repeated
+
+The Tape REST API has no idempotency keys and no listing of requests. In the servers' source, a second
+stage adds a second pin, and an EOS release ignores its request id and lowers a shared count. The
+discovery document does not say which server it is.
+
+| after a lost reply | if the site had done it | if it had not |
+| --- | --- | --- |
+| release again | on EOS, another user loses their hold | right |
+| never release again | right | our pin stays until it expires or is evicted |
+| stage again | one orphan pin a file | right |
+| never stage again | the files never come | the files never come |
+
+So a stage is repeated and a release is not, and both cases stay on record for `carousel library pins`.
+Each call is fsynced as an intent first, in SQLite, so that a crash looks the same as a lost reply. The
+record is the gateway's and not the catalog's: the gateway outlives leaders, and the catalog would carry
+three more entries for every file. The price is that losing the gateway's disk loses the list.
+
+Reading EOS's `TapeRestApiBusiness.cc` changed the design twice. A file evicted between two polls does
+not look queued for ever, as had been feared, but gets the error "File not requested with request ID", so
+no timeout on a wait for tape is needed. And `error` can come with `onDisk: true`, so being on disk wins.
+
+## One process is too slow
+
+The first gateway copied every file itself. `bench/tape_gateway.py`, with 500 MB files to 6 storage nodes
+on a shared 32-core VM:
+
+| | GB/s |
+| --- | --- |
+| in the gateway's process (`--movers 0`) | 0.82, 0.85 |
+| in up to 16 child processes | 4.75 (32 files), 4.18 (96 files) |
+
+Helix needs 7 GB/s, so the children stayed, and what limits them here was not looked for. They are
+started on demand, and end with their input pipe. Having storage nodes pull from the site would take the
+gateway's machine out of the path altogether. It was not built, since it puts the site's credentials on
+every storage node.
+
+## What went wrong
+
+- gfal2 had been seen to fall back to HEAD when PROPFIND is refused. Over `davs://` it did not, and
+  `gfal-copy` failed, so the simulated site answers PROPFIND.
+- The first rehearsal with faults failed the referee: three tasks "committed without their input". A lost
+  stage reply had left a pin, the file stayed in the site's cache, and a later copy needed no tape. The
+  cluster was right, but a trace has no row for such a copy. Inventing a read would have bent the trace.
+  In rehearsals the site now reads such a file again (`--reread`), which can only cost time.
+- A file that a poll did not list was at first staged again at once, which would pin it twice and record
+  nothing if the site was only slow to list it. It now gets ten polls, and then a row in the record.
