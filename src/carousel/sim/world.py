@@ -256,8 +256,15 @@ class _World:
             self._reads, self._progress_s = recorder.tally.reads, now
         return now - self._progress_s > MIN_PATIENCE_S and self._hopeless()
 
+    def _observe(self, at_s: float) -> Sample:
+        """The scheduler's own view, with the bytes that are really on the disks."""
+        on_disk = sum(node.used_bytes for node in self._nodes.storage.values())
+        return msgspec.structs.replace(
+            self._engine.scheduler.sample(), at=at_s, buffer_bytes=on_disk
+        )
+
     def _sample(self) -> None:
-        self._samples.append(self._engine.scheduler.sample())
+        self._samples.append(self._observe(self._now))
         if len(self._samples) >= MAX_SAMPLES:
             del self._samples[1::2]
             self._sample_every_s = 2 * self._now / MAX_SAMPLES
@@ -274,7 +281,7 @@ class _World:
         status = scheduler.status()
         endings = [self._ending(script, status) for script, _ in self._plays]
         stuck = any(campaign.unfinished for campaign in self._catalog.campaigns)
-        last = msgspec.structs.replace(scheduler.sample(), at=self._last_commit_s)
+        last = self._observe(self._last_commit_s)
         summary = Summary(
             "stuck" if stuck or self._unanswered else "refused" if self._refusals else "finished",
             self._last_commit_s,

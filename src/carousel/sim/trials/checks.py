@@ -48,7 +48,7 @@ class Checker(Observer):
         self.storage: dict[str, StorageNode] = {}
         self.seen: Counter[str] = Counter()  # so that a test can show what its seeds reached
         self.exact_space = True  # until a fault hides from the leader what a disk holds
-        self.exact_reads = True  # until two leaders, or a disk's past, can each make a copy
+        self.exact_reads = True  # until two leaders can each make a copy
         self.sole_copies_lost: set[int] = set()  # attempts whose last output copy a fault took
         self._site = site
         self._stays: dict[int, _Stay] = {}
@@ -73,6 +73,11 @@ class Checker(Observer):
                 require(not (spare and self.exact_reads), "recalled twice", f"{copy}, {other.copy}")
         self._stays[copy.copy] = stay
         self.seen["reads"] += 1
+
+    def resurrected(self, node: StorageNode, copy: Copy, now: float) -> None:
+        """A disk's past has brought back a copy, which the leader may have replaced already."""
+        self._doubted.add(copy.copy)
+        self.admitted(node, copy, now)
 
     def overflowed(self, node: StorageNode, copy: int) -> None:
         """The leader sets space aside first, so a refusal means that it freed some twice."""
@@ -202,6 +207,7 @@ class Checker(Observer):
     def _given_up(self, stay: _Stay) -> bool:
         copy, name = stay.copy.copy, stay.node.name
         gone = name in self.books.written_off or copy < self._floors[name]
+        gone |= copy in stay.node.arriving and not stay.node.alive
         return gone or copy in self._condemned or copy in self._doubted
 
     def check_releases(self, now: float, served: Callable[[Node], bool]) -> None:
@@ -242,6 +248,15 @@ class Checker(Observer):
         for file, claims in enumerate(catalog.files.claims.tolist()):
             due = sum(len(account.claimants(file)) for account in self.books.accounts)
             require(claims == due, "claims differ", f"file {file} has {claims} in {whose}")
+
+    def half_staged(self) -> int:
+        """How many open tasks have some of their inputs on disk, but not all."""
+        on_disk = {stay.copy.file for stay in self._stays.values()}
+        return sum(
+            state == TaskState.OPEN and 0 < len(on_disk.intersection(inputs)) < len(inputs)
+            for account in self.books.accounts
+            for state, inputs in zip(account.states, account.declared.inputs, strict=True)
+        )
 
     def unsafe_outputs(self) -> list[int]:
         """Winners with fewer than two copies, but for those that faults left with none."""

@@ -169,11 +169,10 @@ class Nemesis:
         for key in keys:
             node.outputs.add(key.campaign, key.task, key.attempt)
         node.lose([*node.staged, *node.arriving], self._clock.now)
-        self._checker.exact_reads = False
         for copy in copies:
             node.staged[copy.copy] = copy
             node.used_bytes += copy.size
-            self._checker.admitted(node, copy, self._clock.now)
+            self._checker.resurrected(node, copy, self._clock.now)
 
     def _drain(self) -> None:
         self._owners.shrunk = True

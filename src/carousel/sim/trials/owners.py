@@ -67,9 +67,11 @@ class Owners:
             term.engine.submit(council.clock.now, request, declared.spec, name, tasks)
 
         def then(answer: Answer) -> None:
-            known = self._checker.books.account(name) is not None
-            require(known or isinstance(answer, CarouselError), "accepted but not durable", name)
-            if not known:
+            account = self._checker.books.account(name)
+            require(account or isinstance(answer, CarouselError), "accepted but not durable", name)
+            if account:
+                self._checker.seen["queued for room"] += account.phase == Phase.QUEUED
+            else:
                 self.refused.add(name)
                 if not self.shrunk:
                     self._checker.check_refusal(declared, str(answer))

@@ -93,6 +93,7 @@ class Trial:
             self.network.dial(node)
 
     def _set_pool(self, pool: str, up: bool) -> None:
+        self.checker.seen["half staged in a stall"] += self.checker.half_staged() if up else 0
         self.nodes.set_pool(pool, up, self.clock.now)
         self._dial()
 

@@ -1,0 +1,201 @@
+"""Each checker catches the bug that it is there for, planted in the real core."""
+
+import pytest
+from msgspec.structs import replace
+
+from carousel.core import records as r
+from carousel.core.campaign import Campaign
+from carousel.core.catalog import Catalog
+from carousel.core.context import Context
+from carousel.core.custody import Custody
+from carousel.core.engine import Engine
+from carousel.core.roster import Roster
+from carousel.core.scheduler import Scheduler
+from carousel.core.scheduler.buffer import Buffer
+from carousel.core.scheduler.planning import Planning
+from carousel.errors import TooLarge
+from carousel.protocol.storage import CollectOutputs, Delete, OutputKey, OutputsLost
+from carousel.sim.trials.checks import Violation
+from carousel.sim.trials.trial import Trial
+
+MAX_SEEDS = 150
+
+
+def wrap(patch, owner, name, instead):
+    """`instead` is given the real method, bound, and then the object and the arguments."""
+    real = getattr(owner, name)
+    patch.setattr(owner, name, lambda self, *args: instead(real.__get__(self), self, *args))
+
+
+def release_at_the_first_commit(patch):
+    def committed(real, catalog, record):
+        real(record)
+        return sorted(
+            {f for x in record.results for f in catalog.campaigns[x.campaign].inputs(x.task)}
+        )
+
+    wrap(patch, Catalog, "_committed", committed)
+
+
+def cancel_takes_the_others_files(patch):
+    wrap(patch, Catalog, "_unclaim", lambda real, _, inputs: (real(inputs), inputs)[1])
+
+
+def claims_outlive_a_cancel(patch):
+    patch.setattr(Catalog, "_unclaim", lambda _, inputs: [])
+
+
+def claim_lapses_between_retries(patch):
+    def applied(real, scheduler, record, unclaimed):
+        if isinstance(record, r.Failed):
+            campaigns = scheduler._context.catalog.campaigns
+            unclaimed = [f for x in record.failures for f in campaigns[x.campaign].inputs(x.task)]
+        real(record, unclaimed)
+
+    wrap(patch, Scheduler, "applied", applied)
+
+
+def deletes_before_the_commit_is_durable(patch):
+    wrap(patch, Context, "send", lambda real, context, peer, message: (
+        context.send_eager if isinstance(message, Delete) else real)(peer, message)
+    )  # fmt: skip
+
+
+def no_fencing(patch):
+    def step(real, _, now):
+        ready = real(now)
+        ready.eager, ready.sends = ready.eager + ready.sends, []
+        return ready
+
+    wrap(patch, Engine, "step", step)
+
+
+def no_barrier_before_new_claims(patch):
+    patch.setattr(Context, "barrier", lambda context, then: context.at(context.now, then))
+
+
+def every_result_wins(patch):
+    def committed(real, catalog, record):
+        fresh = [x for x in record.results if catalog.campaigns[x.campaign].state_at[x.task] == 0]
+        return real(r.Committed(record.at, fresh, record.hosts))
+
+    patch.setattr(Campaign, "can_win", lambda *_: True)
+    wrap(patch, Catalog, "_committed", committed)
+
+
+def every_node_gets_all_it_can_hold(patch):
+    def adjust(real, roster, node):
+        node.target_bytes = node.facts.most_bytes
+        if node.facts.share_bytes < node.target_bytes:
+            roster._context.record(r.ShareChanged(0, node.facts.id, node.target_bytes))
+        real(node)
+
+    wrap(patch, Roster, "_adjust", adjust)
+
+
+def space_is_credited_twice(patch):
+    def delete(real, buffer, copy, reason):
+        copy.store.used_bytes -= copy.size
+        real(copy, reason)
+
+    wrap(patch, Buffer, "_delete", delete)
+
+
+def a_failed_recall_leaks_its_space(patch):
+    def give_up(real, buffer, copy):
+        real(copy)
+        if len(buffer.deleting) == 1:  # seldom, so that the rest can finish
+            copy.store.spare.clear()
+
+    wrap(patch, Buffer, "give_up", give_up)
+
+
+def a_lost_delete_is_never_sent_again(patch):
+    def hello(real, buffer, store, message):
+        staged = real(store, message)
+        store.released.clear()
+        return staged
+
+    wrap(patch, Buffer, "hello", hello)
+
+
+def a_new_leader_ignores_the_disks(patch):
+    def hello(real, buffer, store, message):
+        return real(store, replace(message, staged=[]))
+
+    wrap(patch, Buffer, "hello", hello)
+
+
+def a_winners_output_is_collected(patch):
+    def applied(real, custody, record, unclaimed):
+        real(record, unclaimed)
+        for x in record.results if isinstance(record, r.Committed) else ():
+            for peer in custody._context.node_at:
+                custody._context.send(
+                    peer, CollectOutputs([OutputKey(x.campaign, x.task, x.attempt)])
+                )
+
+    wrap(patch, Custody, "applied", applied)
+
+
+def lost_outputs_are_not_repaired(patch):
+    wrap(patch, Custody, "receive", lambda real, _, peer, message: (
+        isinstance(message, OutputsLost) or real(peer, message))
+    )  # fmt: skip
+
+
+def any_plan_counts_as_certified(patch):
+    def propose(real, planning, incomplete, quiet, proposal):
+        real(incomplete, quiet, proposal)
+        for lane in planning._lanes.all:
+            if lane.campaign.facts.phase == r.Phase.QUEUED:
+                planning._context.set_phase(lane.id, r.Phase.ACTIVE)
+                planning.replan(incomplete=True)
+
+    patch.setattr(Planning, "review", lambda _, spec, tasks, then: then(None))
+    wrap(patch, Planning, "_planned", propose)
+
+
+def everything_is_refused(patch):
+    patch.setattr(Planning, "review", lambda _, spec, tasks, then: then(TooLarge("too large")))
+
+
+def broken_rule(seed, traits, faults):
+    try:
+        Trial(seed, traits, faults).run()
+    except Violation as violation:
+        assert violation.__notes__[0].startswith(f"seed {seed} ")
+        return violation.rule
+    return None
+
+
+BUGS = [
+    (release_at_the_first_commit, ["hot"], [], "early delete"),
+    (cancel_takes_the_others_files, ["joins", "stalls"], ["cancel"], "early delete"),
+    (claims_outlive_a_cancel, ["joins"], ["cancel"], "slow release"),
+    (claim_lapses_between_retries, ["flaky"], [], "early delete"),
+    (deletes_before_the_commit_is_durable, [], ["deposed"], "early delete"),
+    (no_fencing, [], ["deposed"], "accepted but not durable"),
+    (no_barrier_before_new_claims, ["late", "crowd"], ["late"], "early delete"),
+    (every_result_wins, [], ["repeats", "worker_pause"], "two winners"),
+    (every_node_gets_all_it_can_hold, ["split"], [], "over the cap"),
+    (space_is_credited_twice, ["tiny"], [], "space credited twice"),
+    (a_failed_recall_leaks_its_space, [], ["library_restart"], "space leaked"),
+    (a_lost_delete_is_never_sent_again, [], ["lost", "late"], "slow release"),
+    (a_new_leader_ignores_the_disks, [], ["failover"], "recalled twice"),
+    (a_winners_output_is_collected, [], [], "winner collected"),
+    (lost_outputs_are_not_repaired, [], ["rot"], "outputs not repaired"),
+    (any_plan_counts_as_certified, ["joins", "hot", "strays", "tiny", "late"], [], "gridlock"),
+    (everything_is_refused, [], [], "false refusal"),
+]
+
+
+@pytest.mark.parametrize(
+    ("plant", "traits", "faults", "rule"), BUGS, ids=[b[0].__name__ for b in BUGS]
+)
+def test_a_planted_bug_is_caught(monkeypatch, plant, traits, faults, rule):
+    with monkeypatch.context() as patch:
+        plant(patch)
+        seed = next((s for s in range(MAX_SEEDS) if broken_rule(s, traits, faults) == rule), None)
+    assert seed is not None
+    assert broken_rule(seed, traits, faults) is None, "the seed fails without the bug too"

@@ -1,0 +1,154 @@
+"""`carousel simulate`, judged by the referee."""
+
+import json
+from collections import Counter
+
+import polars as pl
+import pytest
+
+from bench import shapes, workloads
+from bench.referee import Referee
+from carousel.sim import scenario, world
+from carousel.sim.library import TapeService
+from carousel.sim.policies import POLICIES
+from tests.support.clusters import Shell
+from tests.support.rehearsals import write_scenario
+
+TABLES = ("mounts", "reads", "attempts", "removals", "active")
+
+
+def workload(folder, name, cap_tb=None, files=3_000):
+    drawn = workloads.Scenario(folder, files, 30, seed=1, scatter=0.05)
+    workloads.WORKLOADS[name](drawn)
+    drawn.cap_bytes = cap_tb * 10**12 if cap_tb else drawn.cap_bytes // 10
+    drawn.save()
+    return folder
+
+
+def play(folder, trace, policy="carousel", **options):
+    run = world.simulate(scenario.load(folder), POLICIES[policy], trace, **options)
+    return run.summary, Referee(folder, trace).verdict()
+
+
+def tables(trace):
+    return [pl.read_parquet(trace / f"{name}.parquet").rows() for name in TABLES]
+
+
+@pytest.mark.parametrize("name", workloads.WORKLOADS)
+def test_each_workload_passes_the_referee_in_miniature(tmp_path, name):
+    summary, verdict = play(workload(tmp_path / "s", name), tmp_path / "t")
+    assert (summary.outcome, verdict["violations"]) == ("finished", {})
+    assert summary.totals.mounts == verdict["mounts"]
+    assert summary.end_s / world.DAY_S == pytest.approx(verdict["days"], abs=0.005)
+    peak_share = summary.totals.peak_buffer_bytes / summary.cap_bytes
+    assert peak_share == pytest.approx(verdict["buffer_peak_share"], abs=0.01)
+
+
+@pytest.mark.parametrize("name", ["pairs", "stormy"])
+def test_other_sites_pass_the_referee(tmp_path, name):
+    shapes.write(name, tmp_path / "s", files=3_000, cartridges=30)
+    summary, verdict = play(tmp_path / "s", tmp_path / "t")
+    assert (summary.outcome, verdict["violations"]) == ("finished", {})
+
+
+def test_a_run_repeats_exactly_in_another_process(tmp_path):
+    workload(tmp_path / "s", "stalled")
+    for trace in ("a", "b"):
+        Shell(tmp_path)("simulate", "s", "--trace", trace, "--seed", 5)
+    assert tables(tmp_path / "a") == tables(tmp_path / "b")
+
+
+def test_the_core_gets_no_notice_of_the_future(tmp_path):
+    """Until they show, a later campaign, an outage and a task's payload change nothing."""
+    surprise_s = 2_000
+    later = f"""
+        [[campaign]]
+        name = "late"
+        tasks = "pairs.parquet"
+        start_s = {surprise_s}
+        [[event]]
+        kind = "drives_down"
+        count = 3
+        from_s = {surprise_s}
+        to_s = 9_000
+    """
+    plain, other = write_scenario(tmp_path / "a"), write_scenario(tmp_path / "b", later)
+    play(plain, tmp_path / "ta", tick_s=5)
+    attempts = pl.read_parquet(tmp_path / "ta/attempts.parquet").filter(campaign="reco")
+    begun = attempts.filter(pl.col("start_s") < surprise_s)["task"].cast(pl.Int64).to_list()
+    slower = pl.when(pl.col("task").is_in(begun)).then("seconds").otherwise(900)
+    pl.read_parquet(other / "reco.parquet").with_columns(slower).write_parquet(
+        other / "reco.parquet"
+    )
+    play(other, tmp_path / "tb", tick_s=5)
+
+    def early(trace):
+        reads = pl.read_parquet(trace / "reads.parquet").filter(pl.col("end_s") < surprise_s)
+        return reads.rows()
+
+    assert len(early(tmp_path / "ta")) > 100
+    assert early(tmp_path / "ta") == early(tmp_path / "tb")
+    assert tables(tmp_path / "ta") != tables(tmp_path / "tb")
+
+
+def test_a_long_wait_for_tape_is_not_timed_out_and_ordered_again(tmp_path, monkeypatch):
+    folder, ordered, receive = write_scenario(tmp_path / "s"), Counter(), TapeService.receive
+    toml = folder / "scenario.toml"
+    text = toml.read_text().replace("mount_s = 90", "mount_s = 200_000")
+    toml.write_text(text.replace("start_s = 500", "start_s = 0"))
+
+    def count(service, message, now):
+        ordered.update(read.file for read in getattr(message, "reads", ()))
+        receive(service, message, now)
+
+    monkeypatch.setattr(TapeService, "receive", count)
+    summary, verdict = play(folder, tmp_path / "t")
+    assert (summary.outcome, verdict["violations"]) == ("finished", {})
+    assert ordered == Counter(range(600))
+
+
+def test_the_baselines_thrash_or_gridlock_where_the_carousel_does_not(tmp_path):
+    folder = workload(tmp_path / "s", "joined", cap_tb=15)
+    runs = {policy: play(folder, tmp_path / policy, policy) for policy in POLICIES}
+    ours, verdict = runs["carousel"]
+    assert (ours.outcome, verdict["violations"]) == ("finished", {})
+    for policy in ("on-demand", "window"):
+        summary, verdict = runs[policy]
+        assert list(verdict["violations"]) == ["file removed while a task still needed it"]
+        assert summary.totals.reads > 1.2 * ours.totals.reads
+        assert summary.totals.mounts > ours.totals.mounts
+    stuck, verdict = runs["window-keep"]
+    assert stuck.outcome == "stuck"
+    assert "file removed while a task still needed it" not in verdict["violations"]
+    assert verdict["buffer_peak_share"] > 0.9
+
+
+def test_the_command_prints_a_summary_and_draws_a_report(tmp_path):
+    write_scenario(tmp_path / "s")
+    answer = Shell(tmp_path).json("simulate", "s", "--trace", "t", "--report", "run.html")
+    assert [(c["name"], c["committed"]) for c in answer["campaigns"]] == [
+        ("reco", 600),
+        ("pairs", 149),
+    ]
+    assert sum(answer["drive_time"].values()) == pytest.approx(4 * answer["end_s"], rel=0.02)
+    assert json.loads((tmp_path / "t/run.json").read_text()) == {"time_scale": None}
+    assert "pairs" in (tmp_path / "run.html").read_text()
+
+
+def test_a_campaign_that_cannot_fit_is_reported_and_the_rest_finish(tmp_path):
+    folder = write_scenario(tmp_path / "s")
+    rows = {"task": "all", "file": [f"/raw/{n}" for n in range(300)], "seconds": 1.0}
+    pl.DataFrame(rows).write_parquet(folder / "pairs.parquet")
+    text = Shell(tmp_path)("simulate", "s", status=1)
+    assert "600 of 600 tasks: done" in text
+    assert "0 of 1 tasks" in text
+    assert "3 TB" in text
+
+
+def test_tasks_that_run_out_of_retries_end_the_run_with_the_reason(tmp_path):
+    folder = write_scenario(tmp_path / "s", files=100)
+    rows = pl.read_parquet(folder / "reco.parquet")
+    rows.with_columns(fails=(pl.col("task") == 7) * 99).write_parquet(folder / "reco.parquet")
+    summary, _ = play(folder, tmp_path / "t")
+    assert (summary.outcome, summary.campaigns[0].committed) == ("stuck", 99)
+    assert "held" in summary.campaigns[0].problem

@@ -1,0 +1,68 @@
+"""Seeded trials of the real core. A failure names its seed: see bench/trials.py to run it again."""
+
+from collections import Counter
+
+import pytest
+
+from carousel.sim.trials.nemesis import FAULTS
+from carousel.sim.trials.trial import Trial
+
+SEEDS_A_TEST = 20
+
+
+def reach(seeds, traits=None, faults=None) -> Counter:
+    return sum((Trial(seed, traits, faults).run() for seed in seeds), Counter())
+
+
+def batch(number: int) -> range:
+    return range(number * SEEDS_A_TEST, (number + 1) * SEEDS_A_TEST)
+
+
+@pytest.mark.parametrize("number", range(10))
+def test_random_faults_break_no_promise_and_the_healed_site_finishes(number):
+    assert reach(batch(number))["commits"]
+
+
+@pytest.mark.parametrize("number", range(10, 12))
+def test_each_campaign_on_a_random_site_finishes_or_is_truly_refused(number):
+    assert reach(batch(number), faults=["cancel"])["commits"]
+
+
+@pytest.mark.parametrize(
+    ("traits", "reached"),
+    [
+        pytest.param(
+            ["joins", "strays", "late", "tiny"], "queued for room", id="late joins, full buffer"
+        ),
+        pytest.param(
+            ["joins", "hot", "stalls"], "half staged in a stall", id="stall with half the inputs"
+        ),
+        pytest.param(["joins", "split", "tiny"], "commits", id="buffer split over nodes"),
+        pytest.param(["joins", "doomed", "tiny"], "HELD", id="tasks that fail for good"),
+        pytest.param(["crowd", "late", "joins", "stalls"], "ASIDE", id="thirty late campaigns"),
+    ],
+)
+def test_the_hard_kinds_of_site(traits, reached):
+    """At least a few seeds, and then as many as it takes to meet the case."""
+    seen = reach(range(4), traits, faults=[])
+    assert seen[reached] or any(reach([seed], traits, [])[reached] for seed in range(4, 100))
+
+
+@pytest.mark.parametrize("fault", FAULTS)
+def test_each_fault_by_itself(fault):
+    assert reach(range(2), ["joins", "split", "late"], [fault])["commits"]
+
+
+def test_a_failover_repeats_no_read_and_no_run():
+    for seed in range(10):
+        trial = Trial(seed, ["split"], ["failover"])
+        seen = trial.run()
+        files = {file for c in trial.site.campaigns for inputs in c.inputs for file in inputs}
+        assert seen["failover"]
+        assert seen["runs"] == seen["commits"], f"seed {seed}"
+        assert seen["reads"] == len(files) or len(trial.site.campaigns) > 1, f"seed {seed}"
+
+
+def test_a_seed_repeats_exactly():
+    first, second = Trial(3, faults=FAULTS), Trial(3, faults=FAULTS)
+    assert (first.run(), first.clock.now) == (second.run(), second.clock.now)
