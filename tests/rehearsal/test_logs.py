@@ -33,16 +33,17 @@ def test_another_format_is_refused(tmp_path):
 def test_what_a_kill_or_a_wipe_cut_short_is_lost(tmp_path):
     started = [("start", 1.0, number, 0, number) for number in (5, 6)]
     write(tmp_path, "worker-grid", *started, ("end", 2.0, 5, "result"))
-    begun = [("begin", 1.0, copy, copy, 9) for copy in (1, 2, 3)]
+    begun = [("begin", 1.0, copy, copy, 9) for copy in (1, 2, 3, 4)]
     write(tmp_path, "storage-s1", ("start", 0.0), *begun, ("removed", 2.0, 1, 1, 9, "released", 4))
     kept = [("found", 5.0, 2, 2, 9), ("removed", 6.0, 2, 2, 9, "released", 8)]
-    write(tmp_path, "storage-s1", ("start", 5.0), *kept)
+    sent_again = [("begin", 6.0, 4, 4, 9), ("removed", 7.0, 4, 4, 9, "released", 9)]
+    write(tmp_path, "storage-s1", ("start", 5.0), *kept, *sent_again)
 
     read = logs.read(tmp_path)
     attempts = read.attempts.sort("attempt").select("pool", "end", "outcome")
     assert attempts.rows() == [("grid", 2.0, "result"), ("grid", 2.0, "lost")]
     stays = read.stays.sort("copy").select("removed", "reason")
-    assert stays.rows() == [(2.0, "released"), (6.0, "released"), (5.0, "lost")]
+    assert stays.rows() == [(2.0, "released"), (6.0, "released"), (5.0, "lost"), (7.0, "released")]
 
 
 def test_a_file_that_took_anothers_place_is_not_counted_with_it(tmp_path, monkeypatch):

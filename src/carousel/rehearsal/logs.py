@@ -83,7 +83,7 @@ def _attempts(tables: dict[str, pl.DataFrame], pool: str) -> pl.DataFrame:
 
 
 def _stays(runs: list[dict[str, pl.DataFrame]], node: str) -> pl.DataFrame:
-    """A row for each copy that one node has held, with the first time that it left the disk."""
+    """A row for each copy that one node has held, and when it left the disk after it last came."""
     runs = [run for run in runs if len(run["start"])] or runs
     removals = [run["removed"].select("copy", "t", "reason", "sequence") for run in runs]
     for run, following in pairwise(runs):
@@ -97,12 +97,23 @@ def _stays(runs: list[dict[str, pl.DataFrame]], node: str) -> pl.DataFrame:
         removals.append(
             vanished.select("copy", t=when, reason=pl.lit("lost"), sequence=pl.lit(0, pl.Int64))
         )
-    first_removals = pl.concat(removals).sort("t").unique("copy", keep="first")
+    # If a node dies before it answers, the copy is sent again, and a wiped node takes it anew.
+    arrivals = (
+        pl.concat(run["begin"] for run in runs)
+        .group_by("copy")
+        .agg(col("file").first(), begun=col("t").max())
+    )
+    first_removals = (
+        pl.concat(removals)
+        .join(arrivals.select("copy", "begun"), on="copy")
+        .filter(col("t") >= col("begun"))
+        .sort("t")
+        .unique("copy", keep="first")
+        .select("copy", "reason", "sequence", removed="t")
+    )
     staged = pl.concat(run["staged"] for run in runs).group_by("copy").agg(staged=col("t").min())
     return (
-        pl.concat(run["begin"] for run in runs)
-        .unique("copy")
-        .select("copy", "file", node=pl.lit(node))
+        arrivals.select("copy", "file", node=pl.lit(node))
         .join(staged, on="copy", how="left")
-        .join(first_removals.rename({"t": "removed"}), on="copy", how="left")
+        .join(first_removals, on="copy", how="left")
     )

@@ -14,13 +14,13 @@ import msgspec
 from carousel.errors import BadInput
 from carousel.protocol.worker import Input
 from carousel.storage.client import StorageClient
+from carousel.storage.streams import in_thread
 from carousel.worker.cache import Cache
 from carousel.worker.collect import collect
 from carousel.worker.inputs import fetch_each
 from carousel.worker.job import INPUT_PATIENCE_S, Job, NoResult, Output
 from carousel.worker.processes import Answer, Order, Processes
 from carousel.worker.template import Invocation, Template, Values
-from carousel.worker.threads import in_thread
 from carousel.worker.warden import remove_tree
 
 # The command could not start for want of something on this machine, whatever the task.
@@ -96,12 +96,12 @@ class CommandRunner:
             await asyncio.sleep(PREEMPTION_NOTICE_S)
         _judge(answer)
 
-        def finish() -> list[str]:
+        def clear_up() -> list[str]:
             remove_tree(folder / "in")
             remove_tree(folder / "work")
             return collect(values.output, call.required, answer.tail)
 
-        return await in_thread(finish)
+        return await in_thread(clear_up)
 
     async def _fetch(self, wanted: Input, path: Path, storage: StorageClient) -> None:
         async def load() -> Path:

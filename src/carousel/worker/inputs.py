@@ -4,8 +4,8 @@ import asyncio
 from collections.abc import Awaitable, Callable
 
 from carousel.errors import CarouselError
+from carousel.storage.streams import finish
 from carousel.worker.job import NoResult
-from carousel.worker.threads import to_the_end
 
 PARALLEL_FETCHES = 16
 
@@ -29,4 +29,4 @@ async def fetch_each(count: int, fetch: Callable[[int], Awaitable[None]]) -> Non
         await asyncio.gather(*lanes)
     finally:
         if stopped := [task for task in lanes if task.cancel()]:
-            await to_the_end(asyncio.gather(*stopped, return_exceptions=True))
+            await finish(asyncio.gather(*stopped, return_exceptions=True))

@@ -9,8 +9,8 @@ from pathlib import Path
 
 import msgspec
 
+from carousel.storage.streams import finish
 from carousel.worker import warden
-from carousel.worker.threads import to_the_end
 
 ANSWER_LIMIT_BYTES = 1 << 16
 
@@ -63,7 +63,7 @@ class Processes:
                 line = await _read_line(ours)
             except asyncio.CancelledError:
                 ours.shutdown(socket.SHUT_WR)
-                await to_the_end(asyncio.ensure_future(_read_line(ours)))
+                await finish(asyncio.ensure_future(_read_line(ours)))
                 raise
         if not line:
             raise ChildProcessError("the command's keeper was killed")
