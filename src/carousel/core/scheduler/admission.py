@@ -49,6 +49,8 @@ class Admission:
         self.frozen = False  # so that the buffer drains for a campaign that waits
         self.lack = Lack.NOTHING  # why a drive is without a visit
         self.obstructed = False  # the certificate's next file waits, and so must all the others
+        self.over_budget_since: dict[int, float] = {}
+        self._trimmed = False  # the open visits have no files that the budgets forbid
         self._bound = False  # the open visits have their files from this itinerary
         self._stuck: dict[int, Visit] = {}  # hungry, and short of room or slack
         self._stuck_for_room = False
@@ -89,7 +91,10 @@ class Admission:
         if itinerary is None:
             return
         if self.budgets.update(buffer.room_bytes - itinerary.need_bytes):
-            self._apply_budgets(itinerary)
+            since, now = self.over_budget_since, self._context.now
+            self.over_budget_since = {other: since.get(other, now) for other in self.budgets.soft}
+            self._trimmed = False
+            self.reconsider()
         if not visits.trusted:
             self._bound = False
             return
@@ -97,6 +102,11 @@ class Admission:
             self._bind(itinerary)
         if self.frozen:
             return
+        if self.budgets.hard and self._resting(itinerary):
+            self.lack = Lack.FILES
+            return
+        if self.budgets.hard and not self._trimmed:
+            self._trim_visits(itinerary)
         if self._stuck or self.lack in (Lack.ROOM, Lack.SLACK):
             seen = (buffer.used_bytes, itinerary.early_bytes, itinerary.cursor())
             if seen != self._seen or visits.changed:
@@ -124,14 +134,19 @@ class Admission:
         buffer.lost, buffer.unwanted = [], []
         self.reconsider()
 
-    def _apply_budgets(self, itinerary: Itinerary) -> None:
+    def _resting(self, itinerary: Itinerary) -> bool:
+        """Whether every file left is for a campaign that is over budget but catching up. The open
+        visits then wait for it: with nothing else to read, ending them would only cost mounts.
+        """
+        if self.budgets.stalled or itinerary.owed:
+            return False
+        return next(itinerary.steps(itinerary.bits(self.budgets.hard), 0, 0), None) is None
+
+    def _trim_visits(self, itinerary: Itinerary) -> None:
         """Keep open visits from reading for campaigns past the hard limit."""
-        self.reconsider()
-        hard = self.budgets.hard
-        if not hard or not self._bound:
-            return
+        self._trimmed, hard = True, self.budgets.hard
         plan, visits, blocked = itinerary.plan, self._visits, itinerary.row(itinerary.bits(hard))
-        stalled = itinerary.row(itinerary.bits(c for c in hard if self._lanes.all[c].stalled))
+        stalled = itinerary.row(itinerary.bits(self.budgets.stalled))
         for visit in list(visits.open.values()):
             if visit.step < 0:
                 continue
@@ -151,7 +166,7 @@ class Admission:
 
     def _bind(self, itinerary: Itinerary) -> None:
         """Let the open visits go on, from where their heads are, with a new plan's files."""
-        self._bound, self._stuck = True, {}
+        self._bound, self._stuck, self._stuck_for_room = True, {}, False
         plan, blocked = itinerary.plan, itinerary.bits(self.budgets.hard)
         for visit in list(self._visits.open.values()):
             visit.step = -1

@@ -22,9 +22,9 @@ class Budgets:
         self._pool_bytes = 0.0
         self.soft: frozenset[int] = frozenset()  # campaigns over each limit
         self.hard: frozenset[int] = frozenset()
+        self.stalled: frozenset[int] = frozenset()  # over the hard limit, and not draining
         self.congested = False
         self.idle_bytes = 0.0  # pinned by held tasks and stalled campaigns
-        self.limit_bytes = 0.0
 
     def update(self, room_bytes: int) -> bool:
         """Say whether the set of campaigns over either limit has changed."""
@@ -40,7 +40,7 @@ class Budgets:
         left_bytes = pool_bytes - sum([lane.backlog_bytes + lane.held_bytes for lane in live])
         floor_bytes = FLOOR_SHARE * pool_bytes / max(len(live), 1)
         soft_bytes = max(SOFT_FACTOR * left_bytes, floor_bytes)
-        self.limit_bytes = hard_bytes = max(HARD_FACTOR * left_bytes, floor_bytes)
+        hard_bytes = max(HARD_FACTOR * left_bytes, floor_bytes)
         soft, hard, flowing_bytes, self.idle_bytes = [], [], 0.0, 0.0
         for lane in live:
             backlog_bytes = lane.backlog_bytes
@@ -54,6 +54,7 @@ class Budgets:
             else:
                 flowing_bytes += backlog_bytes
         self.congested = flowing_bytes > CONGESTED_SHARE * pool_bytes
-        before = (self.soft, self.hard)
+        before = (self.soft, self.hard, self.stalled)
+        self.stalled = frozenset(other for other in hard if lanes.live[other].stalled)
         self.soft, self.hard = frozenset(soft + hard), frozenset(hard)
-        return (self.soft, self.hard) != before
+        return (self.soft, self.hard, self.stalled) != before

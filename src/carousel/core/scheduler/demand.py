@@ -41,6 +41,8 @@ class Demand:
     drives: int = 1
     on_disk: Ints = field(default_factory=lambda: np.zeros(0, np.int32))  # or on the way
     closed: frozenset[int] = frozenset()  # cartridges that may not be mounted now
+    # Campaigns that have no open task now, but had a part in the fixed orders in force.
+    past: list[Want] = field(default_factory=list)
     lean: bool = False  # a campaign is waiting for room, so keep little ahead of its time
 
     @property

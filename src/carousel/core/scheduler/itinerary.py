@@ -131,7 +131,7 @@ class Itinerary:
             if wanted:
                 hopeful &= meets(self.union, self.row(wanted))
             self._searches[blocked, wanted] = search = bytearray(hopeful.view(np.uint8))
-        if self.cursor() == len(self.todo) and not wanted:
+        if self.cursor() == len(self.todo) and drives and not wanted:
             last = np.flatnonzero(np.frombuffer(search, np.bool_))
             left = self.left_bytes()[last]
             if left.sum() <= LAST_ROUNDS * drives * left.max(initial=0):

@@ -57,7 +57,7 @@ class Joins:
         return np.flatnonzero(self.wanted & ~self.on_disk).astype(np.int32)
 
     def fixed_orders(self) -> Iterator[Ints]:
-        """Each open task's turn, cluster by cluster, with each cluster's band narrowed, and as listed."""
+        """Each open task's turn: by cluster, by cluster with its band narrowed, and as listed."""
         yield self._turns(np.lexsort((self._cluster, self._family)))
         if self._links.nnz:
             banded = ranks(reverse_cuthill_mckee((self._links + self._links.T).tocsr(), True))
@@ -88,7 +88,7 @@ def has_joins(demand: Demand) -> bool:
 
 def _declared(demand: Demand) -> tuple[Ints, Ints, Flags]:
     counts, inputs, is_open = [], [], []
-    for want in sorted(demand.wants, key=lambda want: want.campaign):
+    for want in sorted(demand.wants + demand.past, key=lambda want: want.campaign):
         if want.joined:
             count = np.diff(want.tasks.offsets)
             several = count > 1

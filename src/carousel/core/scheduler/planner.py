@@ -207,13 +207,12 @@ def shortfall(demand: Demand) -> int | None:
 
     The sweep changes with the other campaigns, so it counts only with a good margin.
     """
-    draft, total_bytes = Draft(demand), sum(demand.shares)
-    joins = draft.joins
-    if (
-        not joins
-        or need_from_empty(joins, next(joins.fixed_orders()), demand.shares) <= total_bytes
-    ):
+    if not has_joins(demand):
         return None
+    joins, total_bytes = Joins(demand), sum(demand.shares)
+    if need_from_empty(joins, next(joins.fixed_orders()), demand.shares) <= total_bytes:
+        return None
+    draft = Draft(demand)
     proofs = [draft.base(joins, order) for order in _exact_orders(draft, joins)]
     sweep = draft.base(joins, _sweep_order(draft, joins))
     if any(proof.holds for proof in proofs) or sweep.peak_bytes <= SURE_SHARE * total_bytes:

@@ -1,11 +1,11 @@
 """When to plan, and letting campaigns in: each only with a certificate from what is on disk."""
 
 from collections.abc import Callable
-from dataclasses import dataclass, replace
 from functools import partial
 
 import numpy as np
 
+from carousel.core import records as r
 from carousel.core.bulk import TaskBatch
 from carousel.core.context import Context
 from carousel.core.records import Phase, TaskState
@@ -16,22 +16,17 @@ from carousel.core.scheduler.demand import Demand, Ints, Want
 from carousel.core.scheduler.itinerary import Itinerary
 from carousel.core.scheduler.lanes import Lane, Lanes
 from carousel.core.scheduler.media import Media
-from carousel.core.scheduler.planner import Plan, Planner, least_buffer_bytes, shortfall
+from carousel.core.scheduler.planner import Plan, Planner
+from carousel.core.scheduler.proposals import Proposal, propose, refusal
 from carousel.core.scheduler.readers import Readers
 from carousel.core.scheduler.visits import Visits
-from carousel.errors import CarouselError, Conflict, TooLarge
+from carousel.errors import CarouselError, Conflict
 from carousel.protocol.commands import CampaignSpec
 from carousel.units import size
 
+CAST = "campaigns in the fixed orders"
 LATER_SWEEP = "a later sweep has begun"
 RETRY_SHARE = 1 / 50  # a campaign that must wait is tried again after so much of the open work
-
-
-@dataclass(frozen=True, slots=True)
-class _Proposal:
-    plan: Plan
-    joiners: list[int]  # the waiting campaigns that it includes
-    drain: bool  # one that it leaves out would fit if the buffer were emptier
 
 
 class Planning:
@@ -84,6 +79,9 @@ class Planning:
         elif self._storage_known and any(self._buffer.shares):
             self._start()
 
+    def tasks_withdrawn(self) -> None:
+        self._stale |= self._retry_below is not None
+
     def review_postponed(self) -> None:
         """A campaign that was moved to the end of the plan moves back once it has caught up."""
         if itinerary := self._admission.itinerary:
@@ -97,13 +95,18 @@ class Planning:
         self, spec: CampaignSpec, tasks: TaskBatch, then: Callable[[CarouselError | None], None]
     ) -> None:
         files, want = self._catalog.files, Want(0, tasks, np.ones(tasks.count, np.bool_))
-        shares = under_limit(self._nominal_shares(), self._catalog.site.buffer_limit_bytes)
-        demand = Demand([want], files.size, files.cartridge, files.position, shares, self._drives())
-        self._context.run(partial(_refusal, spec.name, demand, files.names.__getitem__), then)
+        limit = self._catalog.site.buffer_limit_bytes
+        options = {under_limit(self._nominal_shares(draining), limit) for draining in (True, False)}
+        demands = [
+            Demand([want], files.size, files.cartridge, files.position, shares, self._drives())
+            for shares in sorted(options)
+        ]
+        reasons = (refusal(spec.name, demand, files.names.__getitem__) for demand in demands)
+        self._context.run(lambda: next(filter(None, reasons), None), then)
 
     def review_buffer_limit(self, buffer_bytes: int) -> None:
         itinerary = self._admission.itinerary
-        shares = under_limit(self._nominal_shares(), buffer_bytes)
+        shares = under_limit(self._nominal_shares(draining=False), buffer_bytes)
         if itinerary is None or not itinerary.todo.any():
             return
         plan = itinerary.plan
@@ -121,15 +124,14 @@ class Planning:
                 f"than {size(buffer_bytes)}: suspend one of those with several inputs a task first"
             )
 
-    def _nominal_shares(self) -> list[int]:
-        """What the nodes hold when all are here, those that have yet to join included."""
-        settings, nodes = self._context.settings, self._context.nodes
-        total_bytes = max(sum(settings.storage_nodes.values()), settings.cap_bytes, 1)
-        shares = {
-            name: most_bytes * settings.cap_bytes // total_bytes
-            for name, most_bytes in settings.storage_nodes.items()
-        } | {node.facts.name: node.target_bytes for node in nodes}
-        return list(shares.values()) or [settings.cap_bytes]
+    def _nominal_shares(self, draining: bool) -> list[int]:
+        """What the nodes hold when all are here, with or without those that are draining."""
+        settings = self._context.settings
+        most = dict(settings.storage_nodes)
+        for facts in self._catalog.site.nodes:
+            out = facts.standing == "destroyed" or (facts.draining and not draining)
+            most[facts.name] = 0 if out else facts.most_bytes
+        return list(under_limit(list(most.values()), settings.cap_bytes)) or [settings.cap_bytes]
 
     def _storage_is_known(self) -> None:
         self._storage_known = True
@@ -166,7 +168,7 @@ class Planning:
             position = position.copy()
             cartridge[list(detours)], position[list(detours)] = zip(*detours.values(), strict=True)
         demand = Demand(
-            wants=[self._want(lane, TaskState.OPEN) for lane in active],
+            wants=[self._want(lane) for lane in active],
             size=files.size,
             cartridge=cartridge,
             position=position,
@@ -174,14 +176,27 @@ class Planning:
             drives=self._drives(),
             on_disk=self._buffer.files(),
             closed=admission.closed,
+            past=[self._past(lane) for lane in self._cast() if lane not in active],
         )
-        joiners = [
-            self._want(lane, TaskState.DEFERRED if lane.live else TaskState.OPEN)
-            for lane in waiting
-        ]
+        joiners = [self._want(lane, deferred=lane.live) for lane in waiting]
         then = partial(self._planned, self._incomplete, self._quiet())
         self.busy, self._stale, self._incomplete, self._retry_below = True, False, False, None
-        self._context.run(partial(_propose, self._planner, demand, joiners), then)
+        unfinished = [
+            Want(lane.id, lane.campaign.tasks, lane.campaign.state <= TaskState.DEFERRED)
+            for lane in (dict.fromkeys([*lanes.live.values(), *waiting]) if waiting else ())
+            if lane.campaign.unfinished
+        ]
+        self._context.run(
+            partial(propose, self._planner, demand, joiners, unfinished, set(lanes.live)), then
+        )
+
+    def _cast(self) -> list[Lane]:
+        """The campaigns over which the fixed orders were last proven."""
+        noted = self._catalog.site.notes.get(CAST, b"")
+        return [self._lanes.all[campaign] for campaign in r.unpack(noted).tolist()]
+
+    def _past(self, lane: Lane) -> Want:
+        return Want(lane.id, lane.campaign.tasks, np.zeros(lane.campaign.tasks.count, np.bool_))
 
     def _waits(self, lane: Lane) -> bool:
         phase = lane.campaign.facts.phase
@@ -191,15 +206,15 @@ class Planning:
             or (phase == Phase.ACTIVE and lane.id in self.second_sweep)
         )
 
-    def _want(self, lane: Lane, also: TaskState) -> Want:
+    def _want(self, lane: Lane, *, deferred: bool = False) -> Want:
         campaign = lane.campaign
         is_open = campaign.state == TaskState.OPEN
-        if also != TaskState.OPEN:
-            is_open |= campaign.state == also
+        if deferred:
+            is_open |= campaign.state == TaskState.DEFERRED
         postponed = lane.id in self._admission.budgets.soft
         return Want(lane.id, campaign.tasks, is_open, campaign.facts.priority, postponed)
 
-    def _planned(self, incomplete: bool, was_quiet: bool, proposal: _Proposal) -> None:
+    def _planned(self, incomplete: bool, was_quiet: bool, proposal: Proposal) -> None:
         self.busy = False
         admission, lanes = self._admission, self._lanes
         itinerary, safe = self._catch_up(proposal.plan)
@@ -207,6 +222,11 @@ class Planning:
         if safe or old is None or incomplete or _is_closer(itinerary, old, self._buffer.shares):
             admission.follow(itinerary)
         overtaken = proposal.plan.certified and not safe
+        if safe and proposal.joiners:
+            demand = proposal.plan.demand
+            cast = r.pack(sorted(w.campaign for w in demand.wants + demand.past if w.joined))
+            if cast != self._catalog.site.notes.get(CAST, b""):
+                self._context.record(r.Noted(self._context.now, CAST, cast))
         for campaign in proposal.joiners if safe else ():
             if self._waits(lanes.all[campaign]):
                 self._let_in(lanes.all[campaign], proposal.plan)
@@ -284,50 +304,3 @@ def _may_read(lane: Lane) -> bool:
 def _seniority(lane: Lane) -> tuple[float, int]:
     facts = lane.campaign.facts
     return facts.spans[-1][0] if facts.settled else np.inf, lane.id
-
-
-def _propose(planner: Planner, demand: Demand, waiting: list[Want]) -> _Proposal:
-    """Plan for the active campaigns, and for as many of the waiting ones as fit beside them."""
-
-    def including(base: Demand, wants: list[Want]) -> Demand:
-        return replace(base, wants=list({w.campaign: w for w in base.wants + wants}.values()))
-
-    plan = planner(including(demand, waiting))
-    if plan.certified or not waiting:
-        return _Proposal(plan, [want.campaign for want in waiting], drain=False)
-    joiners, drain = [], False
-    for want in waiting:
-        trial = including(demand, [want])
-        if len(waiting) > 1 and planner(trial).certified:
-            demand = trial
-            joiners.append(want.campaign)
-        elif not drain and len(demand.on_disk):
-            drain = planner(replace(trial, on_disk=demand.on_disk[:0])).certified
-    return _Proposal(planner(replace(demand, lean=drain)), joiners, drain)
-
-
-def _refusal(name: str, demand: Demand, file_name: Callable[[int], str]) -> CarouselError | None:
-    """Why a campaign could not finish even with the whole buffer to itself."""
-    want, total_bytes = demand.wants[0], sum(demand.shares)
-    tasks, sizes = want.tasks, demand.size[want.tasks.inputs]
-    task_bytes = np.add.reduceat(sizes, tasks.offsets[:-1]) if want.joined else sizes
-    task = int(task_bytes.argmax())
-    if task_bytes[task] > total_bytes:
-        return TooLarge(
-            f"task {tasks.names[task]} of {name} reads {size(task_bytes[task])}, and the whole "
-            f"buffer is {size(total_bytes)}: give it fewer inputs, or raise the cap"
-        )
-    if sizes.max() > max(demand.shares):
-        return TooLarge(
-            f"{name} reads {file_name(int(tasks.inputs[sizes.argmax()]))}, which is "
-            f"{size(sizes.max())}, and no storage node's share of the buffer is more than "
-            f"{size(max(demand.shares))}"
-        )
-    if not want.joined or (need_bytes := shortfall(demand)) is None:
-        return None
-    return TooLarge(
-        f"{name} cannot be proven to fit the buffer of {size(total_bytes)}: in the best order "
-        f"found, its tasks keep {size(least_buffer_bytes(demand))} on disk at once, and need "
-        f"{size(need_bytes)} allowing for gaps on {len(demand.shares)} nodes. Split it "
-        "into campaigns whose tasks share fewer files, or raise the cap"
-    )

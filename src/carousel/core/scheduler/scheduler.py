@@ -252,6 +252,7 @@ class Scheduler:
         lane.queued[tasks] = False
         self.blame.forget(lane, tasks.tolist() if lane.id in self.blame.doubts else [])
         self.lanes.purge(lane)
+        self.planning.tasks_withdrawn()
         self.workforce.cancel_hopeless(lane)
         if record.state == TaskState.DEFERRED:
             self.turns.deferred(lane, by_owner=record.reason == "by the owner")

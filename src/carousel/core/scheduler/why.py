@@ -13,6 +13,7 @@ if TYPE_CHECKING:
     from carousel.core.scheduler.scheduler import Scheduler
 
 MAX_BLOCKERS = 20
+LASTING_RUNS = 4
 
 
 def why(context: Context, of: "Scheduler", lane: Lane) -> Why:
@@ -20,7 +21,7 @@ def why(context: Context, of: "Scheduler", lane: Lane) -> Why:
         _by_phase(lane)
         or _by_owner(of, lane)
         or _by_workers(of, lane)
-        or _by_others(of, lane)
+        or _by_others(context, of, lane)
         or _by_tape(context, of, lane)
     )
 
@@ -86,15 +87,17 @@ def _by_workers(of: "Scheduler", lane: Lane) -> Why | None:
     return None
 
 
-def _by_others(of: "Scheduler", lane: Lane) -> Why | None:
+def _by_others(context: Context, of: "Scheduler", lane: Lane) -> Why | None:
     admission, itinerary = of.admission, of.admission.itinerary
     if itinerary is None or admission.lack is Lack.NOTHING:
         return None
     own = itinerary.bits([lane.id])
     blockers = [
         of.lanes.all[other]
-        for other in sorted(admission.budgets.soft - {lane.id})
-        if itinerary.shared_steps(own, itinerary.bits([other]))
+        for other, since in sorted(admission.over_budget_since.items())
+        if other != lane.id
+        and _lasting(context, of.lanes.all[other], since)
+        and itinerary.shared_steps(own, itinerary.bits([other]))
     ][:MAX_BLOCKERS]
     if not blockers:
         return None
@@ -110,9 +113,15 @@ def _by_others(of: "Scheduler", lane: Lane) -> Why | None:
     )
 
 
+def _lasting(context: Context, lane: Lane, since: float) -> bool:
+    """Healthy campaigns take turns at being over budget, and that is nobody's fault."""
+    least_s = max(LASTING_RUNS * (lane.times.typical_s or 0), context.settings.worker_grace_s)
+    return lane.stalled or not lane.runs or context.now - since > least_s
+
+
 def _by_tape(context: Context, of: "Scheduler", lane: Lane) -> Why:
     admission, site, itinerary = of.admission, context.catalog.site, of.admission.itinerary
-    lift = ["carousel limit --lift"]
+    lift, limited = ["carousel limit --lift"], site.buffer_limit_bytes is not None
     if itinerary is None:
         return Why(limit="buffer", message="the storage nodes have yet to report what they hold")
     cartridges = itinerary.cartridges_for(itinerary.bits([lane.id]))
@@ -126,8 +135,15 @@ def _by_tape(context: Context, of: "Scheduler", lane: Lane) -> Why:
             limit="cartridge",
             message="all that it still needs is on cartridges that are held",
             blockers=names,
-            commands=[f"carousel cartridge release {name}" for name in names],
+            commands=[f"carousel hold {name} --undo" for name in names],
         )
+    if not itinerary.plan.certified and admission.lack is not Lack.NOTHING:
+        message = (
+            f"the live buffer of {size(sum(of.buffer.shares))}, on {len(of.buffer.shares)} nodes, "
+            "is too small for the campaigns that are running"
+        )
+        suspend = [f"carousel suspend {lane.campaign.name}"]
+        return Why(limit="buffer", message=message, commands=lift * limited + suspend)
     if admission.frozen:
         return Why(limit="buffer", message="reads wait while the buffer drains for a new plan")
     if admission.lack in (Lack.ROOM, Lack.SLACK):
@@ -135,7 +151,6 @@ def _by_tape(context: Context, of: "Scheduler", lane: Lane) -> Why:
             f"drives wait for room: {size(of.buffer.used_bytes)} of {size(of.buffer.room_bytes)} "
             "is in use"
         )
-        limited = site.buffer_limit_bytes is not None
-        return Why(limit="buffer", message=message, commands=lift if limited else [])
+        return Why(limit="buffer", message=message, commands=lift * limited)
     message = f"it goes at the pace of {admission.drives} drives"
     return Why(limit="drives", message=message, commands=[] if site.drive_limit is None else lift)
