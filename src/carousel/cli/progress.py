@@ -89,8 +89,8 @@ def _note(campaign: CampaignStatus) -> str:
     parts = [f"{campaign.committed:,} of {campaign.tasks:,}"]
     if campaign.state != "running":
         parts.append(campaign.state)
-    elif campaign.forecast_at:
-        parts.append(f"{units.duration(max(0, campaign.forecast_at - time.time()))} left")
+    elif campaign.forecast_at and campaign.forecast_at > time.time():
+        parts.append(f"{units.duration(campaign.forecast_at - time.time())} left")
     if campaign.failures:
         parts.append(f"{campaign.failures:,} failures")
     return ", ".join(parts)

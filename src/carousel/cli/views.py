@@ -9,7 +9,7 @@ from typing import TYPE_CHECKING
 from carousel.cli.common import table
 from carousel.protocol.api import Audit, CampaignDetail, FailureGroup, Moment, Story
 from carousel.protocol.status import CampaignStatus, Status, TapeStatus
-from carousel.units import duration, moment, size
+from carousel.units import count, duration, moment, size
 
 if TYPE_CHECKING:
     from carousel.client.answers import Books, Fetched
@@ -65,7 +65,7 @@ def _buffer(now: Status) -> str:
     )
     return (
         f"Buffer        {size(buffer.staged_bytes)} of {size(buffer.cap_bytes)}{usable} in "
-        f"{buffer.files:,} files, {size(buffer.shared_bytes)} shared, "
+        f"{count(buffer.files, 'file')}, {size(buffer.shared_bytes)} shared, "
         f"{size(buffer.arriving_bytes)} on the way; oldest claim "
         f"{duration(buffer.oldest_claim_s)}, release lag {duration(buffer.release_lag_s)}"
     )
@@ -76,22 +76,24 @@ def _tape(now: Status) -> str:
     facts = [] if tape.connected else ["THE TAPE SERVICE IS NOT CONNECTED"]
     facts.append(f"{size(tape.bytes_per_s)}/s, {size(tape.bytes_to_read)} to read")
     if tape.mounts:
-        facts.append(f"{size(tape.read_bytes / tape.mounts)} a mount over {tape.mounts:,} mounts")
+        facts.append(
+            f"{size(tape.read_bytes / tape.mounts)} a mount over {count(tape.mounts, 'mount')}"
+        )
     if tape.drive_limit is not None:
         facts.append(f"limited to {tape.drive_limit} drives")
     facts += [
         f"{name} is held ({why})".removesuffix(" ()") for name, why in tape.held_cartridges.items()
     ]
     return (
-        f"Archive       {now.files:,} files, {size(now.archive_bytes)}, on {now.cartridges:,} "
-        f"cartridges\nTape          {'; '.join(facts)}"
+        f"Archive       {count(now.files, 'file')}, {size(now.archive_bytes)}, on "
+        f"{count(now.cartridges, 'cartridge')}\nTape          {'; '.join(facts)}"
     )
 
 
 def _pools(now: Status) -> list[str]:
     return [
         f"Pool          {pool.name}: {pool.busy:,} of {pool.slots:,} slots busy, "
-        f"{pool.workers:,} workers"
+        f"{count(pool.workers, 'worker')}"
         + f"; failing every task: {', '.join(pool.quarantined)}" * bool(pool.quarantined)
         + f"; drained: {', '.join(pool.drained)}" * bool(pool.drained)
         for pool in now.pools
@@ -172,8 +174,8 @@ def why(now: CampaignStatus) -> str:
 def ending(now: CampaignStatus) -> str:
     text = f"{now.name} is {now.state}: {now.committed:,} of {now.tasks:,} tasks committed"
     for state in ("held", "unreadable", "deferred", "abandoned", "superseded", "outputs_lost"):
-        if count := getattr(now, state):
-            text += f", {count:,} {state.replace('_', ' ')}"
+        if tasks := getattr(now, state):
+            text += f", {tasks:,} {state.replace('_', ' ')}"
     return "\n  ".join([text, *now.why.commands])
 
 
@@ -231,18 +233,20 @@ def books(name: str, held: "Books") -> str:
 
 
 def fetched(result: "Fetched", folder: Path) -> str:
-    text = f"{folder} has {result.files:,} files, {size(result.bytes)}, all verified"
+    text = f"{folder} has {count(result.files, 'file')}, {size(result.bytes)}, all verified"
     text += f" ({result.already_there:,} were there already)." if result.already_there else "."
     if result.failed:
-        text += "\n  ".join([f"\nNOT FETCHED: {result.failed:,} outputs.", *result.problems])
+        text += "\n  ".join([f"\nNOT FETCHED: {count(result.failed, 'output')}.", *result.problems])
     return text
 
 
 def audit(found: Audit) -> str:
-    verdict = f"{len(found.problems):,} problems." if found.problems else "The catalog agrees."
+    verdict = (
+        f"{count(len(found.problems), 'problem')}." if found.problems else "The catalog agrees."
+    )
     lines = [*(f"PROBLEM: {p}" for p in found.problems), *(f"Note: {n}" for n in found.notes)]
     lines.append(
         f"The disks hold {found.staged_files:,} staged files ({size(found.buffer_bytes)}) and "
-        f"{found.outputs:,} outputs. {verdict}"
+        f"{count(found.outputs, 'output')}. {verdict}"
     )
     return "\n".join(lines)

@@ -11,7 +11,7 @@ import msgspec
 from carousel.config import LibraryConfig
 
 DATASET = "sky"
-RUNS = 4
+RUNS = 8
 LINES = 1_000
 LINE_BYTES = 32
 FILE_BYTES = LINES * LINE_BYTES
@@ -43,22 +43,22 @@ class Campaign:
 CAMPAIGNS = (
     Campaign(
         "compress",
-        ["gzip", "-1", "-c", "{input}", ">", "{input_name}.gz"],
+        ["gzip", "-1", "-c", "{inputs}", ">", "{input_stem}.gz"],
         f"/{DATASET}/*",
-        1,
+        2,
         lambda inputs, output: gzip.decompress(output) == inputs,
     ),
     Campaign(
         "merge",
         ["cat", "{inputs}", ">", "merged.txt"],
-        f"/{DATASET}/run[123]-*",
+        f"/{DATASET}/run[3-6]-*",
         2,
         lambda inputs, output: output == inputs,
     ),
     Campaign(
         "rank",
         ["sort", "{input}", ">", "ranked.txt"],
-        f"/{DATASET}/run3-*",
+        f"/{DATASET}/run5-*",
         1,
         lambda inputs, output: output.splitlines() == sorted(inputs.splitlines()),
     ),
