@@ -1,6 +1,7 @@
 """The buffer area, through a real node's sockets."""
 
 import asyncio
+import errno
 import random
 import threading
 
@@ -328,3 +329,31 @@ async def test_a_stream_needs_a_token_and_the_same_protocol(rig):
     assert await refusal(protocol.VERSION, "wrong") == Forbidden.code
     assert await refusal(protocol.VERSION, security.token(rig.site, "viewer")) == Forbidden.code
     assert await refusal(protocol.VERSION + 1, token) == VersionMismatch.code
+
+
+async def test_a_stalled_disk_holds_up_no_fetch_and_a_delete_follows_its_write(rig, monkeypatch):
+    await rig.tape.deliver(read_of(1, SMALL), SMALL)
+    go, write = threading.Event(), streams.write_new
+    monkeypatch.setattr(streams, "write_new", lambda *what: go.wait(30) and write(*what))
+    arriving = asyncio.create_task(rig.tape.deliver(read_of(2, SMALL), SMALL))
+    await until(lambda: len(rig.events("begin")) == 2)
+    rig.send(m.Delete([2]))
+    await rig.listing("s1")
+    assert await rig.worker.fetch(input_of(1, SMALL)) == SMALL and not rig.removed()
+    go.set()
+    with pytest.raises(Conflict):
+        await arriving
+    assert (await rig.barrier()).buffer_bytes == len(SMALL)
+    assert (rig.staged(), rig.removed(), len(rig.buffer_files())) == ([1], [2], 1)
+
+
+async def test_a_full_disk_is_no_room_and_leaks_no_space(rig, monkeypatch):
+    def full(file, data):
+        raise OSError(errno.ENOSPC, "No space left on device")
+
+    monkeypatch.setattr(streams, "write_all", full)
+    for copy, data in enumerate([SMALL, LARGE]):
+        with pytest.raises(NoRoom):
+            await rig.tape.deliver(read_of(copy, data), data)
+    assert (await rig.barrier()).buffer_bytes == 0
+    assert sorted(rig.removed()) == [0, 1] and not rig.buffer_files()

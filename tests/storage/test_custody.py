@@ -14,6 +14,7 @@ from carousel.core.catalog import Catalog
 from carousel.core.custody import reconcile
 from carousel.core.engine import Engine
 from carousel.core.interface import Settings
+from carousel.errors import Corrupt
 from carousel.net import http, wire
 from carousel.net.hub import LINK_ROLES, Hub
 from carousel.protocol import storage as m
@@ -320,3 +321,22 @@ async def test_dropped_outputs_leave_every_node_and_are_not_repaired(cluster):
     await until(lambda: cluster.on_disk("s1") == [11])
     await cluster.healthy([11])
     assert cluster.on_disk("s3") == cluster.on_disk("s4") == []
+
+
+@pytest.mark.parametrize("new_leader", [False, True])
+async def test_a_copy_lost_between_its_receipt_and_its_commit_is_repaired(cluster, new_leader):
+    result = await cluster.run_task(1)
+    spoil_output(cluster.site, "s1", result.attempt)
+    with pytest.raises(Corrupt):
+        await cluster.operator.peek_output(m.OutputKey(0, 1, result.attempt), "s1")
+    if new_leader:
+        await cluster.hub.close()
+        cluster.lead()
+        await cluster.start()
+    answers = []
+    cluster.custody.ask(cluster.live("s1"), -1, m.ListOutputs(-1, -1, 1), answers.append)
+    await until(lambda: answers)
+    await cluster.settled()
+    cluster.offer([result])
+    await until(lambda: cluster.campaign.state[1] == r.TaskState.COMMITTED)
+    await cluster.healthy([1])

@@ -15,6 +15,7 @@ from collections import OrderedDict
 from collections.abc import Callable, Coroutine
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
+from functools import partial
 from io import FileIO
 from pathlib import Path
 from typing import Literal
@@ -25,6 +26,7 @@ from carousel.eventlog import EventLog
 from carousel.protocol.base import NO_CHECKSUM, Message
 from carousel.protocol.storage import Copy, CopyListing, Removed, Staged
 from carousel.storage import disk, streams
+from carousel.storage.batcher import Batcher, Done
 from carousel.storage.wire import SMALL_BYTES
 
 log = logging.getLogger(__name__)
@@ -47,11 +49,16 @@ class Entry:
     state: Literal["arriving", "staged", "leaving"] = "arriving"
     reason: str = "broken"  # for the event log, once it is gone
     sequence: int = 0  # likewise
+    unlinked_at: float = 0
+    batched: bool = False  # it is small, and is written and unlinked with others
     deadline: asyncio.Timeout | None = None  # ends the stream that writes it
 
     @property
     def name(self) -> str:
         return f"{self.copy}-{self.file}-{self.size}-{self.adler32}.{self.suffix}"
+
+
+_Job = tuple[Entry, bytes | None]  # write these bytes, or else unlink
 
 
 class Buffer:
@@ -72,10 +79,16 @@ class Buffer:
         self._rechecks: dict[int, asyncio.Future[int]] = {}
         self._staged: list[Copy] = []  # these two are news that has not been sent yet
         self._removed: list[int] = []
+        self._small = Batcher[_Job](self._start_batch)
         self._chores: set[asyncio.Task[None]] = set()
         # Apart, so that a backlog of syncs never holds up a removal.
         self._syncers = ThreadPoolExecutor(DISK_THREADS, "sync")
         self._unlinkers = ThreadPoolExecutor(DISK_THREADS, "unlink")
+        self._small_thread = ThreadPoolExecutor(1, "small")
+
+    @property
+    def busy(self) -> bool:
+        return self._small.busy
 
     @property
     def share_bytes(self) -> int:
@@ -100,7 +113,7 @@ class Buffer:
         verdicts = await streams.in_thread(lambda: list(self._syncers.map(self._whole, found)))
         for entry, whole in zip(found, verdicts, strict=True):
             if whole and entry.copy not in self._entries:
-                entry.state = "staged"
+                entry.state, entry.batched = "staged", entry.size <= SMALL_BYTES
                 self._entries[entry.copy] = entry
                 self.used_bytes += entry.size
                 self._settle_later(entry)
@@ -110,12 +123,14 @@ class Buffer:
 
     async def close(self) -> None:
         """Unlinks under way finish. Copies not yet fsynced are checked at the next start."""
+        await self._small.idle()
         if self._leaving:
             await asyncio.wait(self._leaving.values(), timeout=UNLINK_RETRY_S)
         for chore in self._chores:
             chore.cancel()
         self._syncers.shutdown(wait=False, cancel_futures=True)
         self._unlinkers.shutdown(wait=False)
+        self._small_thread.shutdown(wait=False)
         self.flush()
 
     def listing(self) -> tuple[list[Copy], list[Copy]]:
@@ -162,20 +177,29 @@ class Buffer:
         """The removals that have been ordered and have not finished."""
         return list(self._leaving.values())
 
-    def put(self, copy: int, file: int, size: int, adler32: int, data: bytes) -> None:
+    def put(self, copy: int, file: int, size: int, adler32: int, data: bytes, done: Done) -> None:
         """Stage a small copy. It is never fsynced: checking it at a restart costs less."""
+        self._small.check_room()
         entry = self._admit(Entry(copy, file, size, zlib.adler32(data), "new"))
         if entry is None:
-            return
+            return done(None)
         try:
             self._check(entry, len(data), entry.adler32, adler32)
-            self._events.flush()
-            with FileIO(self._path(entry), "x") as out:
-                streams.write_all(out, data)
-        except (OSError, Corrupt) as error:
-            self._remove(entry)
-            raise _operating(error) from None
-        self._stage(entry)
+        except Corrupt:
+            self._gone(entry, time.time())
+            raise
+
+        def written(error: CarouselError | None) -> None:
+            if entry.state == "leaving":
+                error = _deleted(entry)
+            elif error:
+                self._remove(entry)
+            else:
+                self._stage(entry)
+            done(error)
+
+        entry.batched = True
+        self._small.add((entry, data), size, written)
 
     async def receive(
         self, copy: int, file: int, size: int, adler32: int, source: streams.Source
@@ -198,7 +222,7 @@ class Buffer:
             self._settle_later(entry)
         except (OSError, Corrupt) as error:
             if entry.state == "leaving":
-                raise Conflict(f"copy {copy} was deleted while it arrived") from None
+                raise _deleted(entry) from None
             if isinstance(error, Corrupt):
                 entry.reason = "corrupt"
             raise _operating(error) from None
@@ -266,8 +290,10 @@ class Buffer:
             return False
 
     def _refusal(self, copy: int, size: int) -> CarouselError | None:
+        if copy in self._entries and self._entries[copy].state == "arriving":
+            return Unavailable(f"copy {copy} is arriving already")
         if copy in self._entries or copy in self._tombstones:
-            return Conflict(f"copy {copy} has been delivered or removed already")
+            return Conflict(f"copy {copy} has been removed already")
         if self._share_bytes is None:
             return Unavailable("the storage node has not been given its share yet")
         if self.used_bytes + size > self._share_bytes:
@@ -360,17 +386,37 @@ class Buffer:
 
     def _remove(self, entry: Entry) -> None:
         entry.state = "leaving"
-        if entry.size <= SMALL_BYTES and entry.deadline is None:
-            # Handing a small unlink to a thread costs more than the unlink.
-            with contextlib.suppress(OSError):
-                os.unlink(self._path(entry))
-                return self._gone(entry, time.time())
         if entry.copy not in self._leaving:
             self._leaving[entry.copy] = self._loop.create_future()
-        if entry.deadline is None:
+        if entry.batched:  # and so after its own write, if that is still to come
+            self._small.add((entry, None), 0, partial(self._unlinked, entry))
+        elif entry.deadline is None:
             self._chore(self._unlink(entry))
         elif not entry.deadline.expired():
             entry.deadline.reschedule(0)  # `receive` stops writing, and then calls again
+
+    def _start_batch(self, jobs: list[_Job]) -> asyncio.Future[list[CarouselError | None]]:
+        """Making a file can take a busy disk a second, which no fetch should wait for."""
+        self._events.flush()
+        return self._loop.run_in_executor(self._small_thread, lambda: list(map(self._do, jobs)))
+
+    def _do(self, job: _Job) -> CarouselError | None:
+        entry, data = job
+        try:
+            if data is None:
+                os.unlink(self._path(entry))
+                entry.unlinked_at = time.time()
+            else:
+                streams.write_new(self._path(entry), data)
+        except OSError as error:
+            return disk.failure(error)
+        return None
+
+    def _unlinked(self, entry: Entry, error: CarouselError | None) -> None:
+        if error:
+            self._chore(self._unlink(entry))
+        else:
+            self._gone(entry, entry.unlinked_at)
 
     async def _unlink(self, entry: Entry) -> None:
         while True:
@@ -402,10 +448,16 @@ class Buffer:
 
 def _free(path: str) -> float:
     """Unlink a file, and empty it, or a stalled reader would keep its blocks on the disk."""
-    with contextlib.suppress(FileNotFoundError), FileIO(path, "r+") as file:
-        os.unlink(path)
-        file.truncate(0)
+    with contextlib.ExitStack() as afterwards:
+        with contextlib.suppress(OSError):  # a file too damaged to open can still be unlinked
+            file = afterwards.enter_context(FileIO(path, "r+"))
+            afterwards.callback(file.truncate, 0)
+        Path(path).unlink(missing_ok=True)
     return time.time()
+
+
+def _deleted(entry: Entry) -> Conflict:
+    return Conflict(f"copy {entry.copy} was deleted while it arrived")
 
 
 def _operating(error: OSError | Corrupt) -> CarouselError:

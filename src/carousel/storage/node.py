@@ -105,6 +105,8 @@ class StorageNode:
     def _hello(self) -> m.StorageHello:
         space = self.outputs.space()
         self._link.send(space)
+        if self.outputs.has_lost:
+            self._answer(self.outputs.losses)
         return m.StorageHello(
             self._config.name,
             self._site.url(self._config),

@@ -19,7 +19,6 @@ from carousel import files
 from carousel.errors import (
     BadInput,
     CarouselError,
-    Conflict,
     Corrupt,
     NoRoom,
     NotFound,
@@ -29,19 +28,19 @@ from carousel.errors import (
 from carousel.protocol.base import Message
 from carousel.protocol.storage import OutputKey, OutputsLost, OutputSpace
 from carousel.storage import disk, streams
-from carousel.storage.shelf import ROW_BYTES, ROWS_PER_STATEMENT, Layout, Output, Shelf
+from carousel.storage.batcher import Batcher, Done
+from carousel.storage.shelf import ROW_BYTES, Layout, Output, Shelf
 from carousel.storage.wire import SMALL_BYTES
 
 log = logging.getLogger(__name__)
 
 T = TypeVar("T")
-Done = Callable[[CarouselError | None], None]
 
 # Dispatch stops at the first. What is left is for attempts that are running, and for repairs.
 FULL_FRACTION = 0.9
 FREE_AGAIN_FRACTION = 0.85
 LEAST_FREE_DISK_BYTES = 256 << 20
-MAX_WAITING_BYTES = 64 << 20  # of small outputs that wait for their fsync
+MAX_LOSSES_KEPT = 10_000
 REPORT_S = 1.0
 
 PAGE = 256  # of outputs held in memory to be checked
@@ -59,9 +58,8 @@ class Outputs:
         self._loop = asyncio.get_running_loop()
         self._reserved_bytes = 0
         self._full = self._disk_full = False
-        self._waiting: deque[tuple[Output, Done]] = deque()
-        self._waiting_bytes = 0
-        self._committing = False
+        self._small = Batcher[Output](lambda rows: self.write(lambda shelf: shelf.add_small(rows)))
+        self._lost: deque[OutputKey] = deque(maxlen=MAX_LOSSES_KEPT)
         self._broken: asyncio.Future[CarouselError] = self._loop.create_future()
         # One thread writes, in order. Another reads, so that no listing holds up a receipt.
         self._write_thread = ThreadPoolExecutor(1, "write")
@@ -75,6 +73,7 @@ class Outputs:
             raise self._failure(error) from None
 
     async def close(self) -> None:
+        await self._small.idle()
         await self._loop.run_in_executor(self._read_thread, self._reader.close)
         await self._loop.run_in_executor(self._write_thread, self._writer.close)
         self._read_thread.shutdown()
@@ -82,7 +81,17 @@ class Outputs:
 
     @property
     def busy(self) -> bool:
-        return self._committing
+        return self._small.busy
+
+    @property
+    def has_lost(self) -> bool:
+        return bool(self._lost)
+
+    async def losses(self) -> OutputsLost:
+        """What this incarnation has lost, for a new leader: its receipts may still be offered."""
+        keys = list(self._lost)
+        missing = set(await self.missing([key.attempt for key in keys], deep=False))
+        return OutputsLost([key for key in keys if key.attempt in missing])
 
     def space(self) -> OutputSpace:
         return OutputSpace(self.used_bytes, self.limit_bytes, self._full)
@@ -102,16 +111,16 @@ class Outputs:
             raise TooLarge(f"an output of more than {SMALL_BYTES} bytes must be streamed")
         if hashlib.sha256(data).digest() != sha256:
             raise _corrupt(key)
-        if self._waiting_bytes > MAX_WAITING_BYTES:
-            raise Unavailable("the storage node's disk is not keeping up")
+        self._small.check_room()
         self._check_room(len(data))
         self._reserved_bytes += len(data) + ROW_BYTES
-        self._waiting_bytes += len(data) + ROW_BYTES
+
+        def ended(error: CarouselError | None) -> None:
+            self._reserved_bytes -= len(data) + ROW_BYTES
+            done(error)
+
         output = Output(key.attempt, key.campaign, key.task, len(data), sha256, data)
-        self._waiting.append((output, done))
-        if not self._committing:
-            self._committing = True
-            self._loop.call_soon(self._commit)
+        self._small.add(output, len(data), ended)
 
     async def put_one(self, key: OutputKey, sha256: bytes, data: bytes) -> None:
         verdict: asyncio.Queue[CarouselError | None] = asyncio.Queue(1)
@@ -280,31 +289,9 @@ class Outputs:
         gone, removed = await self.write(discard)
         if removed:
             log.error("the output of attempt %d was corrupt, and is removed", suspect.attempt)
+            self._lost.append(suspect.key)
             self._send(OutputsLost([suspect.key]))
         return gone
-
-    def _commit(self) -> None:
-        batch = [
-            self._waiting.popleft() for _ in range(min(len(self._waiting), ROWS_PER_STATEMENT))
-        ]
-        outputs = [output for output, _ in batch]
-
-        def ended(future: asyncio.Future[list[Conflict | None]]) -> None:
-            size_bytes = sum(output.size for output in outputs) + ROW_BYTES * len(outputs)
-            self._reserved_bytes -= size_bytes
-            self._waiting_bytes -= size_bytes
-            self._committing = bool(self._waiting)
-            if self._committing:
-                self._commit()
-            verdicts: Sequence[CarouselError | None]
-            try:
-                verdicts = future.result()
-            except CarouselError as error:
-                verdicts = [error] * len(batch)
-            for (_, done), verdict in zip(batch, verdicts, strict=True):
-                done(verdict)
-
-        self.write(lambda shelf: shelf.add_small(outputs)).add_done_callback(ended)
 
     def _judge_space(self) -> None:
         fraction = FREE_AGAIN_FRACTION if self._full else FULL_FRACTION

@@ -71,7 +71,9 @@ class Server:
         """Refuse new transfers, let those under way finish, and hang up."""
         self._stopping = True
         give_up_at = time.monotonic() + patience_s
-        while (self._streams or self._outputs.busy) and time.monotonic() < give_up_at:
+        while time.monotonic() < give_up_at and (
+            self._streams or self._outputs.busy or self._buffer.busy
+        ):
             await asyncio.sleep(DRAIN_POLL_S)
         await asyncio.sleep(DRAIN_POLL_S)  # for the last replies to leave
         for transport in self._transports:
@@ -136,15 +138,14 @@ class Server:
                 await outbox.emptied()
 
     def _answer(self, number: int, request: wire.Request, outbox: Outbox) -> None:
+        stored = partial(self._stored, number, outbox)
         if isinstance(request, wire.PutOutput):
-            stored = partial(self._stored, number, outbox)
             self._outputs.put(request.key, request.sha256, request.data, stored)
         elif isinstance(request, wire.GetCopy):
             outbox.add(number, wire.Reply(*self._buffer.get(request.copy)))
         elif isinstance(request, wire.PutCopy):
             put = request
-            self._buffer.put(put.copy, put.file, put.size, put.adler32, put.data)
-            outbox.add(number, self._receipt)
+            self._buffer.put(put.copy, put.file, put.size, put.adler32, put.data, stored)
 
     def _stored(self, number: int, outbox: Outbox, error: CarouselError | None) -> None:
         outbox.add(number, _refusal(error) if error else self._receipt)

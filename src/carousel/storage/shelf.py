@@ -18,13 +18,13 @@ from typing import Any, NamedTuple
 import msgspec
 
 from carousel import files
-from carousel.errors import Conflict
+from carousel.errors import CarouselError, Conflict
 from carousel.protocol.storage import OutputKey
 from carousel.storage import disk, streams
 
 ROW_BYTES = 64  # what an output takes on disk beside its own bytes
-ROWS_PER_STATEMENT = 2_000
 FOLDERS = 256
+PAGE_BYTES = 1024  # a commit writes every page that it touches, and most hold only a row or two
 CACHE_KIB = 16 * 1024
 WAL_LIMIT_BYTES = 16 << 20
 
@@ -98,6 +98,8 @@ class Shelf:
         files.make_folder(layout.pending)
         self._db = sqlite3.connect(layout.database, isolation_level=None, check_same_thread=False)
         for pragma in (
+            f"page_size = {PAGE_BYTES}",
+            f"wal_autocheckpoint = {WAL_LIMIT_BYTES // PAGE_BYTES // 2}",
             "auto_vacuum = FULL",
             "journal_mode = WAL",
             "synchronous = FULL",
@@ -131,12 +133,12 @@ class Shelf:
         query = "SELECT * FROM outputs WHERE attempt IN (SELECT value FROM json_each(?))"
         return [Output(*row) for row in self._db.execute(query, (_json(attempts),))]
 
-    def add_small(self, outputs: Sequence[Output]) -> list[Conflict | None]:
+    def add_small(self, outputs: Sequence[Output]) -> list[CarouselError | None]:
         """One fsync for all. Storing an output again mends its copy, if that has gone bad."""
         if self._insert(outputs) == len(outputs):
             return [None] * len(outputs)
         held = {row.attempt: row for row in self.get_many([new.attempt for new in outputs])}
-        verdicts: list[Conflict | None] = []
+        verdicts: list[CarouselError | None] = []
         for new in outputs:
             old = held[new.attempt]
             try:

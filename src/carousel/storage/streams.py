@@ -77,6 +77,11 @@ def write_all(file: FileIO, data: bytes | memoryview) -> None:
         view = view[file.write(view) :]
 
 
+def write_new(path: str, data: bytes) -> None:
+    with FileIO(path, "x") as file:
+        write_all(file, data)
+
+
 def writer(file: FileIO, digest: Sink) -> Sink:
     def write(data: bytes | memoryview) -> None:
         digest(data)

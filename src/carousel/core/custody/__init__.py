@@ -18,6 +18,7 @@ from carousel.protocol.base import Message
 from carousel.protocol.worker import Result
 
 GRACES_PER_ROUTINE_PASS = 10_000  # a week with the default grace
+MAX_LOST_EARLY = 100_000  # past it, the routine pass finds them
 _ANY_NEED = (Need.MOVE, Need.COPY, Need.STRANDED, Need.LOST)
 
 
@@ -33,6 +34,9 @@ class Custody:
         self._tidy_at = context.now  # the earliest next look for garbage on full nodes
         self._room: list[bool] = []
         self._questions: dict[int, tuple[Peer, Callable[[Message | None], None]]] = {}  # by token
+        # Lost between its receipt and its commit: by attempt, then by node id.
+        self._lost_early: dict[int, dict[int, m.OutputKey]] = {}
+        self._due: list[tuple[int, m.OutputKey]] = []  # those that have now committed
         self._alarms: dict[str, str] = {}
 
     @property
@@ -79,6 +83,10 @@ class Custody:
         """A node has said that it has no good copy of these."""
         for found in verdicts.of_keys(self._context.catalog, keys):
             self._needs.strike(found.campaign, found.winners(), node)
+            for key in found.keys(found.may_win()):
+                self._lost_early.setdefault(key.attempt, {})[node] = key
+        while len(self._lost_early) > MAX_LOST_EARLY:
+            del self._lost_early[next(iter(self._lost_early))]
 
     def gone(self, peer: Peer) -> None:
         if peer in self._context.node_at:
@@ -104,6 +112,8 @@ class Custody:
     def applied(self, record: r.Record, unclaimed: Unclaimed) -> None:
         campaigns = self._context.catalog.campaigns
         if isinstance(record, r.Committed):
+            for result in record.results if self._lost_early else ():
+                self._due += self._lost_early.pop(result.attempt, {}).items()
             if campaigns[record.results[-1].campaign].facts.finished_at is not None:
                 self._list_all()
         elif isinstance(record, r.OutputsMoved):
@@ -117,6 +127,9 @@ class Custody:
 
     def advance(self) -> None:
         context, needs = self._context, self._needs
+        while self._due:
+            node, key = self._due.pop()
+            self.strike(node, [key])
         if needs.scan():
             context.wake(context.now)
         elif needs.losses != self._losses_seen:  # some node may have a spare copy

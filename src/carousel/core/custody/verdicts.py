@@ -33,11 +33,15 @@ class Found:
         An attempt from `next_id` on is a later leader's, and this one knows nothing of its task.
         One from before a restore may have won in the part of the log that was lost.
         """
-        campaign, tasks, attempts = self.campaign, self.tasks, self.attempts
-        floors = np.maximum(campaign.attempt[tasks], campaign.facts.floor)
-        may_win = (campaign.state[tasks] <= LAST_CLAIMING) & (attempts >= floors)
-        judged = (restored_floor <= attempts) & (attempts < next_id)
-        return np.where(self.won(), ~kept(campaign, tasks), judged & ~may_win)
+        judged = (restored_floor <= self.attempts) & (self.attempts < next_id)
+        return np.where(self.won(), ~kept(self.campaign, self.tasks), judged & ~self.may_win())
+
+    def may_win(self) -> NDArray[np.bool_]:
+        """`Campaign.can_win`, for many."""
+        campaign = self.campaign
+        floors = np.maximum(campaign.attempt[self.tasks], campaign.facts.floor)
+        above: NDArray[np.bool_] = self.attempts >= floors
+        return above & (campaign.state[self.tasks] <= LAST_CLAIMING)
 
     def keys(self, chosen: NDArray[np.bool_]) -> list[OutputKey]:
         rows = zip(self.tasks[chosen].tolist(), self.attempts[chosen].tolist(), strict=True)
