@@ -175,9 +175,10 @@ def _changes(held: pl.DataFrame, offer: pl.DataFrame) -> pl.DataFrame:
         if clash.height:
             file, *pair = clash.select("file", now, old).row(0)
             here, there = (f"{x:08x}" if column == "adler32" else shown(x) for x in pair)
+            more = f" ({clash.height - 1:,} more like it)" if clash.height > 1 else ""
             raise Conflict(
-                f"{shown(file)} is in the inventory with {column} {there}, not {here} "
-                f"({clash.height:,} files differ so). A file may move, but not change"
+                f"{shown(file)} is in the inventory with {column} {there}, not {here}{more}. "
+                "A file may move, but not change"
             )
         kept.append(pl.when(now != absent).then(now).otherwise(old))
     only_second = pl.col("cartridge").eq_missing(pl.col("second_cartridge"))

@@ -4,6 +4,7 @@
 const PALETTE = ["c0", "c1", "c2", "c3", "c4", "c5", "c6", "c7"];
 // Bytes count when a whole file arrives, so a rate over a shorter step would be noise.
 const MOST_RATE_POINTS = 120;
+const MOST_HEADROOM = 10;
 
 // The first campaigns get colours of their own, and keep those that they had in `before`.
 function assignColours(names, before = new Map()) {
@@ -22,8 +23,7 @@ function throughputChart(holder, axis, samples, { fullSpeed, needed }) {
     return b.at > a.at ? Math.max(0, b.read_bytes - a.read_bytes) / (b.at - a.at) : 0;
   });
   const rules = [{ name: "all drives streaming", value: fullSpeed, colour: "quiet" }];
-  // A hopeless deadline would flatten the chart.
-  if (needed && needed.rate < 3 * fullSpeed) {
+  if (needed) {
     rules.push({ name: `${needed.name}'s deadline needs`, value: needed.rate, colour: "warn" });
   }
   timeChart(holder, axis, {
@@ -32,6 +32,8 @@ function throughputChart(holder, axis, samples, { fullSpeed, needed }) {
     series: [{ name: "read from tape", colour: "tape", style: "area", opacity: 0.16, values }],
     rules: rules.filter((rule) => rule.value > 0),
     format: speed,
+    // A rule far above the rates would flatten them, so it is left to the legend.
+    most: MOST_HEADROOM * Math.max(0, ...values) || Infinity,
   });
 }
 
@@ -76,7 +78,7 @@ function progressChart(holder, axis, samples, colours, campaigns) {
       ),
     })),
     guides: shown
-      .filter((campaign) => campaign.deadline)
+      .filter((campaign) => campaign.deadline && !campaign.finished_at)
       .map((campaign) => ({
         from: [campaign.submitted_at, 0],
         to: [campaign.deadline, 1],

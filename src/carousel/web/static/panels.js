@@ -127,9 +127,7 @@ function driveCards({ tape, at }, map) {
         el("span", drive.state),
         el("span", drive.bytes ? size(drive.bytes) : duration(at - drive.since)),
       ),
-      drive.state === "down"
-        ? bar(1, [1, colour])
-        : bar(drive.bytes + left + 1, [drive.bytes || 1, colour]),
+      drive.state === "down" ? bar(1, [1, colour]) : bar(drive.bytes + left, [drive.bytes, colour]),
     );
   });
 }
