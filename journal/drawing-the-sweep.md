@@ -10,7 +10,7 @@ Only the chosen design was built.
 - **Plain scripts on canvases.** A chart library would have had to be copied into the package, and
   draws neither the ring nor the drives' timeline. Scripts without modules can be served one by one
   to the page and pasted end to end into the report. A full redraw at Helix's size took 30 to 33 ms,
-  every 2 s, so nothing is cached.
+  and 70 ms once on a busier machine. It happens every 2 s, so nothing is cached.
 - **The map and the carousel are one picture.** Cartridges fill a ring in reading order, spoke by
   spoke, with as many tracks as keep the cells square. That works from 10 cartridges to 6,000. It
   needs the scheduler to keep finished cartridges in their places; otherwise the window would stand
