@@ -136,7 +136,7 @@ class Workers:
             worker.finish(attempt, now)
         for worker in [worker for worker in self.unsent if worker.quiet_until <= now]:
             worker.link.send(self.unsent.pop(worker))
-            worker.quiet_until = now + 0
+            worker.quiet_until = now + w.report_gap_s(self.task_s)
 
 
 class Worker:

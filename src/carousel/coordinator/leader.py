@@ -30,16 +30,18 @@ from carousel.protocol.base import Message
 from carousel.protocol.commands import Outcome
 from carousel.protocol.storage import Delete
 from carousel.protocol.tape import Recall
-from carousel.protocol.worker import Assign
+from carousel.protocol.worker import Assign, Verdicts
 
 T = TypeVar("T")
 Arguments = TypeVarTuple("Arguments")
 
 JOB_THREADS = 2
-MIN_STEP_GAP_S = 0.001  # a step has a fixed cost, which a busy leader spreads over more events
+# An append takes some turns of the loop for each reply. With a step in every turn, a busy leader's
+# appends took a second each.
+TURNS_PER_STEP = 8
 # A step takes in messages for this long, and acts on them for a few times longer. The rest wait,
 # since a flood that kept the loop from the heartbeats of the log would cost the leader its term.
-MAX_INTAKE_S = 0.005
+MAX_INTAKE_S = 0.003
 
 
 @dataclass(slots=True)
@@ -78,7 +80,7 @@ class Leader:
         self._requests = itertools.count()
         self._replies: dict[int, asyncio.Future[Outcome]] = {}
         self._step_due = False
-        self._stepped_at = self._alarm_at = 0.0
+        self._alarm_at = 0.0
         self._alarm: asyncio.TimerHandle | None = None
         self.ended: asyncio.Future[None] = self._loop.create_future()
 
@@ -153,15 +155,16 @@ class Leader:
     def _step_soon(self) -> None:
         if not self._step_due:
             self._step_due = True
-            pause_s = MIN_STEP_GAP_S if self.now() - self._stepped_at < MIN_STEP_GAP_S else 0
-            self._loop.call_later(pause_s, self._step_if_due)
+            self._step_after(TURNS_PER_STEP)
 
-    def _step_if_due(self) -> None:
-        if self._step_due:
+    def _step_after(self, turns: int) -> None:
+        if turns:
+            self._loop.call_soon(self._step_after, turns - 1)
+        else:
+            self._step_due = False
             self._guarded(self._step)
 
     def _step(self) -> None:
-        self._step_due = False
         self._take_in()
         ready = self.engine.step(self.now())
         self._route(ready)
@@ -170,11 +173,10 @@ class Leader:
         for job in ready.jobs:
             running = self._loop.run_in_executor(self._threads, job.work)
             running.add_done_callback(partial(self._job_done, job))
-        self._stepped_at = now = self.now()
         if ready.wake_at < (self._alarm_at if self._alarm else float("inf")):
             if self._alarm:
                 self._alarm.cancel()
-            self._alarm = self._loop.call_later(max(ready.wake_at - now, 0), self._ring)
+            self._alarm = self._loop.call_later(max(ready.wake_at - self.now(), 0), self._ring)
             self._alarm_at = ready.wake_at
 
     def _take_in(self) -> None:
@@ -204,6 +206,7 @@ class Leader:
         waiting.batch.records.extend(ready.records)  # type: ignore[arg-type]
         # Even an answer that changed nothing takes an append: a deposed leader's may be stale.
         waiting.then.extend(partial(self._reply, *reply) for reply in ready.replies)
+        _pair_with_verdicts(ready)
         if waiting.numbers_files or in_flight.numbers_files:
             (waiting if waiting.numbers_files else in_flight).sends.extend(ready.eager)
         else:
@@ -261,3 +264,13 @@ class Leader:
             self._send(pending.sends)
             for then in pending.then:
                 then()
+
+
+def _pair_with_verdicts(ready: Ready) -> None:
+    """Let a worker's next attempts wait for its verdicts: one frame costs half as much as two."""
+    judged = {peer for peer, message in ready.sends if type(message) is Verdicts}
+    if judged:
+        eager, ready.eager, paired = ready.eager, [], []
+        for send in eager:
+            (paired if send[0] in judged and type(send[1]) is Assign else ready.eager).append(send)
+        ready.sends[:0] = paired

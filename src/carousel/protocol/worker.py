@@ -142,3 +142,11 @@ class Verdicts(Message):
     accepted: list[int] = []
     refused: list[int] = []
     stale: list[int] = []
+
+
+def report_gap_s(run_s: float) -> float:
+    """The least time between a worker's reports, when its tasks take `run_s`.
+
+    A frame costs the leader more than the commit in it, so those of a busy worker carry several.
+    """
+    return min(run_s / 50, 0.08)
