@@ -7,31 +7,43 @@ from carousel.core.bulk import FileBatch
 from carousel.core.interface import Peer, Settings
 from carousel.protocol.base import Message
 from carousel.sim.library import TapeService
-from carousel.sim.scenario import Scenario
-from carousel.sim.storage import Shelf, StorageNode, new_keys
+from carousel.sim.scenario import Pool, Scenario
+from carousel.sim.storage import StorageNode
 from carousel.sim.wire import Node, Observer, Wire
 from carousel.sim.workers import OUTPUT_COPIES, Farm, Worker
+
+MAX_WORKERS_PER_POOL = 50
+
+
+def _slots_of_workers(pool: Pool) -> list[int]:
+    """In a large pool one worker stands for several nodes, so that its messages come in batches."""
+    count = min(pool.nodes, MAX_WORKERS_PER_POOL)
+    return [len(range(first, pool.nodes, count)) * pool.slots_per_node for first in range(count)]
 
 
 class Nodes:
     def __init__(
-        self, scenario: Scenario, files: FileBatch, observer: Observer, shares: list[int]
+        self,
+        scenario: Scenario,
+        files: FileBatch,
+        observer: Observer,
+        shares: list[int],
+        keeps_outputs: bool,
     ) -> None:
         """`shares` has the most that each storage node will stage."""
         self.scenario, self.wire = scenario, Wire()
         self.storage: dict[str, StorageNode] = {}
-        keys = new_keys()
         for number, share in enumerate(shares + [0] * (OUTPUT_COPIES - len(shares)), 1):
             name = f"s{number}"
             self.storage[name] = StorageNode(
-                self.wire, observer, name, share, self.storage, Shelf(keys)
+                self.wire, observer, name, share, self.storage, keeps_outputs
             )
         self.tape = TapeService(self.wire, observer, scenario, files.first.position, self.storage)
         self.farm = Farm(self.storage, scenario.events)
         self.workers = [
-            Worker(self.wire, observer, self.farm, pool, f"{pool.name}-{number}")
+            Worker(self.wire, observer, self.farm, pool.name, f"{pool.name}-{number}", slots)
             for pool in scenario.pools
-            for number in range(pool.nodes)
+            for number, slots in enumerate(_slots_of_workers(pool))
         ]
 
     def __iter__(self) -> Iterator[Node]:
@@ -75,5 +87,5 @@ class Nodes:
     def set_pool(self, pool: str, up: bool, now: float) -> None:
         """A pool that goes down loses its workers, and new ones come when it is back."""
         for worker in self.workers:
-            if worker.pool.name == pool and worker.alive != up:
+            if worker.pool == pool and worker.alive != up:
                 (worker.restart if up else worker.kill)(now)

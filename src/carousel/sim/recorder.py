@@ -95,7 +95,7 @@ class Recorder(Observer):
         script = self._scripts[run.script.number] = run.script
         if fate == "duplicate" and script.name not in self._active:
             fate = "lost"  # nothing beat it: its campaign stood aside
-        pool, outcome = self._pools[run.worker.pool.name], _FATE_NUMBER[fate]
+        pool, outcome = self._pools[run.worker.pool], _FATE_NUMBER[fate]
         self._attempts.fromlist(
             [script.number, run.attempt.task, pool, run.start_s, run.end_s, outcome, now]
         )

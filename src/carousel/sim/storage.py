@@ -1,10 +1,6 @@
 """A storage node in virtual time: its share of the buffer, and the names of its outputs."""
 
-from array import array
-from collections import defaultdict
 from collections.abc import Mapping
-
-import numpy as np
 
 from carousel.protocol.base import Message
 from carousel.protocol.storage import (
@@ -16,6 +12,7 @@ from carousel.protocol.storage import (
     CopyOutputs,
     Delete,
     ListOutputs,
+    OutputKey,
     OutputListing,
     OutputsChecked,
     OutputsCopied,
@@ -29,48 +26,13 @@ from carousel.protocol.tape import Read
 from carousel.sim.wire import Node, Observer, Reason, Wire
 
 OUTPUT_LIMIT_BYTES = 2**60  # scenarios say nothing of outputs, so only a fault fills the area
-_PAGE = 4_096
-_MAX_TASKS = 2**32
-
-
-def new_keys() -> defaultdict[int, "array[int]"]:
-    """Pages that give each stored attempt's campaign and task. All shelves share one set."""
-    return defaultdict(lambda: array("q", bytes(8 * _PAGE)))
-
-
-class Shelf:
-    """The outputs on one node, at a byte an attempt: ids are dense, so they index pages."""
-
-    def __init__(self, keys: defaultdict[int, "array[int]"]) -> None:
-        self._keys = keys
-        self._held: defaultdict[int, bytearray] = defaultdict(lambda: bytearray(_PAGE))
-
-    def add(self, campaign: int, task: int, attempt: int) -> None:
-        page, row = divmod(attempt, _PAGE)
-        self._keys[page][row] = campaign * _MAX_TASKS + task
-        self._held[page][row] = True
-
-    def has(self, attempt: int) -> bool:
-        return bool(self._held[attempt // _PAGE][attempt % _PAGE])
-
-    def discard(self, attempt: int) -> None:
-        self._held[attempt // _PAGE][attempt % _PAGE] = False
-
-    def listing(self, token: int, after_attempt: int, limit: int) -> OutputListing:
-        found = OutputListing(token, [], [], [])
-        for page in sorted(page for page in self._held if page >= after_attempt // _PAGE):
-            rows = np.flatnonzero(self._held[page])
-            rows = rows[rows + page * _PAGE > after_attempt][: limit - len(found.attempts)]
-            campaigns, tasks = np.divmod(np.asarray(self._keys[page])[rows], _MAX_TASKS)
-            found.campaigns += campaigns.tolist()
-            found.tasks += tasks.tolist()
-            found.attempts += (rows + page * _PAGE).tolist()
-            if len(found.attempts) == limit:
-                break
-        return found
 
 
 class StorageNode(Node):
+    """Without `keeps_outputs` it gives receipts and remembers nothing, and leaves questions about
+    outputs unanswered. Where no disk fails they would cost a fifth of the run and change nothing.
+    """
+
     def __init__(
         self,
         wire: Wire,
@@ -78,7 +40,7 @@ class StorageNode(Node):
         name: str,
         most_bytes: int,
         neighbours: Mapping[str, "StorageNode"],
-        outputs: Shelf,
+        keeps_outputs: bool,
     ) -> None:
         super().__init__(wire, observer)
         self.name, self.most_bytes, self._neighbours = name, most_bytes, neighbours
@@ -87,7 +49,8 @@ class StorageNode(Node):
         self.share_bytes = self.used_bytes = self._output_bytes = 0
         self.staged: dict[int, Copy] = {}
         self.arriving: dict[int, Copy] = {}
-        self.outputs = outputs
+        self.keeps_outputs = keeps_outputs
+        self.outputs: dict[int, OutputKey] = {}  # by attempt
         self._refused: set[int] = set()
         self._untold: list[Copy] = []
 
@@ -147,16 +110,23 @@ class StorageNode(Node):
         elif isinstance(message, Barrier):
             self.flush()
             self.send(BarrierPassed(message.token, self.used_bytes))
-        elif isinstance(message, ListOutputs):
-            self.send(self.outputs.listing(message.token, message.after_attempt, message.limit))
+        elif self.keeps_outputs:
+            self._serve_outputs(message)
+
+    def _serve_outputs(self, message: Message) -> None:
+        if isinstance(message, ListOutputs):
+            attempts = sorted(a for a in self.outputs if a > message.after_attempt)[: message.limit]
+            keys = [self.outputs[attempt] for attempt in attempts]
+            campaigns, tasks = [key.campaign for key in keys], [key.task for key in keys]
+            self.send(OutputListing(message.token, campaigns, tasks, attempts))
         elif isinstance(message, CheckOutputs):
-            missing = [attempt for attempt in message.attempts if not self.outputs.has(attempt)]
+            missing = [attempt for attempt in message.attempts if attempt not in self.outputs]
             self.send(OutputsChecked(message.token, missing))
         elif isinstance(message, CollectOutputs):
             for key in message.keys:
-                if self.outputs.has(key.attempt):
+                if key.attempt in self.outputs:
                     self._observer.collected(self, key.attempt)
-                    self.outputs.discard(key.attempt)
+                    del self.outputs[key.attempt]
         elif isinstance(message, CopyOutputs):
             self._copy_outputs(message)
 
@@ -178,12 +148,12 @@ class StorageNode(Node):
         source = self._neighbours[order.source]
         answer = OutputsCopied(source.name, [], [], [], order.token)
         for key in order.keys:
-            if self.outputs.has(key.attempt):
+            if key.attempt in self.outputs:
                 answer.stored.append(key)
             elif not (source.reachable and self.reachable):
                 answer.failed.append(key)
-            elif source.outputs.has(key.attempt):
-                self.outputs.add(key.campaign, key.task, key.attempt)
+            elif key.attempt in source.outputs:
+                self.outputs[key.attempt] = key
                 answer.stored.append(key)
             else:
                 answer.absent.append(key)

@@ -7,6 +7,7 @@ from carousel.core.interface import Peer
 from carousel.protocol.base import Message
 from carousel.protocol.storage import Copy
 from carousel.protocol.tape import Read
+from carousel.protocol.worker import Report
 
 if TYPE_CHECKING:
     from carousel.sim.storage import StorageNode
@@ -57,6 +58,7 @@ class Wire:
     def __init__(self) -> None:
         self.sent: list[tuple[Peer, Message | None]] = []
         self.nodes: dict[Peer, Node] = {}
+        self.open_reports: dict[Peer, Report] = {}  # in `sent`, and taking more news until it goes
         self._last_peer = 0
 
     def open(self, node: "Node") -> Peer:
@@ -67,6 +69,7 @@ class Wire:
     def take(self) -> list[tuple[Peer, Message | None]]:
         sent = self.sent.copy()
         self.sent.clear()
+        self.open_reports.clear()
         return sent
 
 

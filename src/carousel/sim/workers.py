@@ -8,7 +8,7 @@ from heapq import heappop, heappush
 from typing import Literal
 
 from carousel.protocol.base import Message
-from carousel.protocol.storage import Directory
+from carousel.protocol.storage import Directory, OutputKey
 from carousel.protocol.worker import (
     Assign,
     Attempt,
@@ -24,7 +24,7 @@ from carousel.protocol.worker import (
     Verdicts,
     WorkerHello,
 )
-from carousel.sim.scenario import Event, Pool, Work
+from carousel.sim.scenario import Event, Work
 from carousel.sim.storage import StorageNode
 from carousel.sim.wire import Node, Observer, Wire
 
@@ -69,7 +69,7 @@ class Run:
 
 
 class Farm:
-    """One agenda for all workers, so that results reach the leader in the order they were made."""
+    """One agenda for all workers, so that the first of two rival results is heard first."""
 
     def __init__(self, storage: Mapping[str, StorageNode], events: list[Event]) -> None:
         self.storage, self.events = storage, events
@@ -98,11 +98,13 @@ class Farm:
 
 
 class Worker(Node):
-    def __init__(self, wire: Wire, observer: Observer, farm: Farm, pool: Pool, host: str) -> None:
+    def __init__(
+        self, wire: Wire, observer: Observer, farm: Farm, pool: str, host: str, slots: int
+    ) -> None:
         super().__init__(wire, observer)
-        self.pool, self.host, self._farm = pool, host, farm
+        self.pool, self.host, self.slots, self._farm = pool, host, slots, farm
         self.slowdowns = [
-            (e.from_s, e.to_s, e.factor) for e in farm.events if e.factor and e.pool == pool.name
+            (e.from_s, e.to_s, e.factor) for e in farm.events if e.factor and e.pool == pool
         ]
         self.faulty = False  # a machine on which every task fails
         self.running: dict[int, Run] = {}
@@ -131,8 +133,7 @@ class Worker(Node):
         ages = [(run.attempt, min(now, run.end_s) - run.start_s) for run in runs]
         ages += [(attempt, -1.0) for attempt in self.waiting]
         held = [Held(a.attempt, a.campaign, a.task, a.revision, age_s) for a, age_s in ages]
-        slots = self.pool.slots_per_node
-        self.send(WorkerHello(self.name, self.host, self.pool.name, slots, Resources(), held))
+        self.send(WorkerHello(self.name, self.host, self.pool, self.slots, Resources(), held))
         self.send(Report(results=[r for _, r in self.finished.values() if r.receipts]))
 
     def receive(self, message: Message, now: float) -> None:
@@ -157,6 +158,8 @@ class Worker(Node):
             self._observer.settled(run, "failed", now)
             self._fill(now, [], [_ended(attempt, now - run.start_s, "failed", "exit 1")])
         else:
+            if run.script.starts[attempt.task] > 1:  # it must not overtake a twin that ended first
+                self._wire.open_reports.pop(self.peer, None)
             self._fill(now, self._store(run), [])
 
     def offer_again(self, attempt: int) -> None:
@@ -172,7 +175,8 @@ class Worker(Node):
         if len(nodes) >= OUTPUT_COPIES:
             for turn in range(OUTPUT_COPIES):
                 node = nodes[(number + turn) % len(nodes)]
-                node.outputs.add(campaign, task, number)
+                if node.keeps_outputs:
+                    node.outputs[number] = OutputKey(campaign, task, number)
                 receipts.append(Receipt(node.name, node.incarnation))
         else:
             self._farm.unstored.append(run)
@@ -187,7 +191,7 @@ class Worker(Node):
         """Start waiting attempts in the free slots, and report that with the other news."""
         started = []
         storage, waiting, running = self._farm.storage, self.waiting, self.running
-        while waiting and len(running) < self.pool.slots_per_node:
+        while waiting and len(running) < self.slots:
             attempt = waiting.popleft()
             for wanted in attempt.inputs:
                 node = storage[wanted.node]
@@ -201,8 +205,13 @@ class Worker(Node):
                 heappush(self._farm.agenda, (run.end_s, attempt.attempt, run))
                 started.append(attempt.attempt)
                 self._observer.started(run)
-        if started or results or ended:
-            self.send(Report(started, results, ended))
+        if report := self._wire.open_reports.get(self.peer):
+            report.started += started
+            report.results += results
+            report.ended += ended
+        elif self.peer and (started or results or ended):
+            report = self._wire.open_reports[self.peer] = Report(started, results, ended)
+            self.send(report)
 
     def _hear(self, verdicts: Verdicts, now: float) -> None:
         for attempt in verdicts.accepted:

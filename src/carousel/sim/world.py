@@ -111,7 +111,7 @@ def simulate(
     with TraceWriter(trace) if trace else nullcontext() as writer:
         recorder = Recorder(scenario, files, writer)
         shares = [scenario.cap_bytes // storage_nodes] * storage_nodes
-        nodes = Nodes(scenario, files, recorder, shares)
+        nodes = Nodes(scenario, files, recorder, shares, keeps_outputs=False)
         engine = Engine(Catalog(), nodes.settings(seed), 1, 0.0, policy)
         engine.add_files(0.0, 0, ("inventory", files))
         world = _World(nodes, engine, recorder, plays, tick_s or _tick_s(scenario, plays))

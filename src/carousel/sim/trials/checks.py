@@ -114,7 +114,7 @@ class Checker(Observer):
             given = [wanted.file for wanted in attempt.inputs]
             require(given == wanted, "wrong inputs", f"{attempt} should read {wanted}")
             pools = account.declared.spec.pools
-            require(not pools or run.worker.pool.name in pools, "wrong pool", f"{attempt}")
+            require(not pools or run.worker.pool in pools, "wrong pool", f"{attempt}")
 
     def settled(self, run: Run, fate: Fate, now: float) -> None:
         """Promise 2, as the workers hear it."""
@@ -202,7 +202,7 @@ class Checker(Observer):
             require(earned, "held without cause", f"task {task} of {spec.name}: {dict(fates)}")
 
     def holders(self, attempt: int) -> list[StorageNode]:
-        return [node for node in self.storage.values() if node.outputs.has(attempt)]
+        return [node for node in self.storage.values() if attempt in node.outputs]
 
     def _given_up(self, stay: _Stay) -> bool:
         copy, name = stay.copy.copy, stay.node.name

@@ -23,7 +23,6 @@ Fault = Literal[
 ]  # fmt: skip
 FAULTS: tuple[Fault, ...] = get_args(Fault)
 
-ALL_OUTPUTS = 2**31
 QUICK_S = 0.5  # within which the peers of a killed process find its sockets closed
 
 
@@ -128,19 +127,15 @@ class Nemesis:
             node.reachable = False
             self._repair_later((node, "cut"), lambda: setattr(node, "reachable", node.alive))
 
-    def _outputs(self, node: StorageNode) -> list[OutputKey]:
-        held = node.outputs.listing(0, 0, ALL_OUTPUTS)
-        return list(map(OutputKey, held.campaigns, held.tasks, held.attempts))
-
     def _lose_outputs(self, node: StorageNode, keys: list[OutputKey]) -> None:
         for key in keys:
-            node.outputs.discard(key.attempt)
+            del node.outputs[key.attempt]
             if not self._checker.holders(key.attempt):
                 self._checker.sole_copies_lost.add(key.attempt)
 
     def _wipe(self, node: StorageNode) -> None:
         node.lose([*node.staged, *node.arriving], self._clock.now)
-        self._lose_outputs(node, self._outputs(node))
+        self._lose_outputs(node, list(node.outputs.values()))
 
     def _destroy(self, node: StorageNode) -> None:
         self._wipe(node)
@@ -158,16 +153,15 @@ class Nemesis:
     def _back_up(self) -> None:
         self._council.log.checkpoint()
         for node in self._nodes.storage.values():
-            self._backups[node.name] = list(node.staged.values()), self._outputs(node)
+            self._backups[node.name] = list(node.staged.values()), list(node.outputs.values())
 
     def _roll_back(self, node: StorageNode) -> None:
         """The disk returns to how it was at a backup, if the node's share still covers that."""
         copies, keys = self._backups.get(node.name, ([], []))
         if self._owners.shrunk:
             copies = []
-        self._lose_outputs(node, [key for key in self._outputs(node) if key not in keys])
-        for key in keys:
-            node.outputs.add(key.campaign, key.task, key.attempt)
+        self._lose_outputs(node, [key for key in node.outputs.values() if key not in keys])
+        node.outputs = {key.attempt: key for key in keys}
         node.lose([*node.staged, *node.arriving], self._clock.now)
         for copy in copies:
             node.staged[copy.copy] = copy
@@ -186,7 +180,7 @@ class Nemesis:
         node = self._storage_node()
         if node.alive and node.staged:
             node.lose([self._rng.choice(list(node.staged))], self._clock.now)
-        if node.alive and (keys := self._outputs(node)):
+        if node.alive and (keys := list(node.outputs.values())):
             rotten = [self._rng.choice(keys)]
             self._lose_outputs(node, rotten)
             node.send(OutputsLost(rotten))

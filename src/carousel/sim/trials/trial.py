@@ -45,7 +45,9 @@ class Trial:
         self.site = site = sites.draw(rng, self.traits)
         self.clock, self.checker = Clock(), Checker(site)
         shares = site.shares + [0] * (3 - len(site.shares))  # so that outputs outlive one node
-        self.nodes = nodes = Nodes(site.scenario, FileBatch(site.inventory), self.checker, shares)
+        self.nodes = nodes = Nodes(
+            site.scenario, FileBatch(site.inventory), self.checker, shares, keeps_outputs=True
+        )
         self.checker.storage = nodes.storage
         for number, declared in enumerate(site.campaigns):
             name = declared.spec.name
