@@ -1,9 +1,10 @@
 """Promise 3 across nodes, and the barrier behind promise 1."""
 
+from carousel.core.bulk import FileBatch
 from carousel.errors import Conflict
 from carousel.protocol.commands import ChangeCampaign, ChangeNode, ChangeTasks
 from carousel.protocol.storage import BarrierPassed, StorageHello
-from tests.core.harness import GRACE_S, Harness
+from tests.core.harness import GRACE_S, Harness, inventory
 
 
 def shares(core: Harness) -> list[int]:
@@ -92,3 +93,11 @@ def test_the_last_two_nodes_cannot_be_drained():
     assert core.command(ChangeNode(node="s1", verb="drain")).changed
     assert isinstance(core.command(ChangeNode(node="s2", verb="drain")), Conflict)
     assert shares(core) == [0, 450, 450]
+
+
+def test_one_node_gets_room_for_a_file_that_an_even_split_would_not_hold():
+    core = Harness()
+    large = inventory(2, first=50).drop_columns("size").append_column("size", [[400, 5_000]])
+    core.engine.add_files(0, 0, ("large", FileBatch(large)))
+    core.settle()
+    assert shares(core) == [600, 150, 150]

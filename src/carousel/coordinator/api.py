@@ -125,8 +125,9 @@ class Api:
             raise http.explain(leader, error) from None
 
     def _not_leader(self) -> web.Response:
-        log = self._host.log
-        return hub.not_leader(self._host.site, log.leader(), log.waiting_for())
+        me = self._host.member()
+        why = f"{me.name} waits for {me.detail}" if me.detail else None
+        return hub.not_leader(self._host.site, self._host.log.leader(), why)
 
     async def _link(self, request: web.Request) -> web.StreamResponse:
         desk = self._host.desk

@@ -46,7 +46,7 @@ class Watch:
         status.coordinators = sorted([me, *others], key=lambda row: row.name)
         status.alarms += engine.custody.alarms()
         status.alarms += [
-            f"coordinator {row.name} is {row.role}{f': {row.detail}' if row.detail else ''}"
+            f"coordinator {row.name} is {row.role}" + f" for {row.detail}" * bool(row.detail)
             for row in self._others.values()
             if row.role in ("waiting", "unreachable")
         ]
@@ -64,6 +64,7 @@ class Watch:
         read_bytes, mounts = (
             (self.history[-1].read_bytes, self.history[-1].mounts) if self.history else (0, 0)
         )
+        await asyncio.sleep(POLL_S)  # for the nodes to find this leader
         while True:
             sample = leader.engine.scheduler.sample()
             sample.at = leader.now()

@@ -34,7 +34,7 @@ class Files:
         self.claims: NDArray[np.int32] = np.zeros(0, np.int32)
         self.cartridge_names: list[str] = []
         self.cartridge_ids: dict[str, int] = {}
-        self.total_bytes = 0
+        self.total_bytes = self.largest_bytes = 0
 
     def __len__(self) -> int:
         return len(self.size)
@@ -56,6 +56,7 @@ class Files:
         self.names.extend(batch.names)
         self.size[rows] = batch.size
         self.total_bytes += int(batch.size.sum())
+        self.largest_bytes = int(batch.size.max(initial=self.largest_bytes))
         self._place(rows, batch)
 
     def move(self, batch: FileBatch) -> None:

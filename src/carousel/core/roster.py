@@ -5,6 +5,7 @@ from dataclasses import dataclass
 from functools import partial
 
 from carousel.core import records as r
+from carousel.core import shares
 from carousel.core.context import Context, LiveNode
 from carousel.core.interface import Peer
 from carousel.protocol.storage import (
@@ -84,7 +85,7 @@ class Roster:
 
     def applied(self, record: r.Record) -> None:
         nodes, known = self._context.nodes, self._context.catalog.site.nodes
-        if isinstance(record, r.NodeJoined | r.WrittenOff | r.NodeDraining):
+        if isinstance(record, r.NodeJoined | r.WrittenOff | r.NodeDraining | r.FilesAdded):
             nodes.extend(LiveNode(facts) for facts in known[len(nodes) :])
             self._set_targets()
             self._changed = True
@@ -136,14 +137,9 @@ class Roster:
 
     def _set_targets(self) -> None:
         context = self._context
-        most = dict(context.settings.storage_nodes)
-        for facts in context.catalog.site.nodes:
-            leaving = facts.draining or facts.standing == "destroyed"
-            most[facts.name] = 0 if leaving else facts.most_bytes
-        cap_bytes = context.settings.cap_bytes
-        total_bytes = max(sum(most.values()), cap_bytes, 1)
+        targets = shares.targets(context.settings, context.catalog)
         for node in context.nodes:
-            node.target_bytes = most[node.facts.name] * cap_bytes // total_bytes
+            node.target_bytes = targets[node.facts.name]
             node.usable_bytes = min(node.granted_bytes, node.target_bytes)
 
     def _adjust(self, node: LiveNode) -> None:

@@ -20,6 +20,7 @@ from carousel.core.scheduler.planner import Plan, Planner
 from carousel.core.scheduler.proposals import Proposal, propose, refusal
 from carousel.core.scheduler.readers import Readers
 from carousel.core.scheduler.visits import Visits
+from carousel.core.shares import targets
 from carousel.errors import CarouselError, Conflict
 from carousel.protocol.commands import CampaignSpec
 from carousel.units import size
@@ -127,11 +128,8 @@ class Planning:
     def _nominal_shares(self, draining: bool) -> list[int]:
         """What the nodes hold when all are here, with or without those that are draining."""
         settings = self._context.settings
-        most = dict(settings.storage_nodes)
-        for facts in self._catalog.site.nodes:
-            out = facts.standing == "destroyed" or (facts.draining and not draining)
-            most[facts.name] = 0 if out else facts.most_bytes
-        return list(under_limit(list(most.values()), settings.cap_bytes)) or [settings.cap_bytes]
+        shares = targets(settings, self._catalog, with_draining=draining)
+        return list(shares.values()) or [settings.cap_bytes]
 
     def _storage_is_known(self) -> None:
         self._storage_known = True
