@@ -233,3 +233,19 @@ async def test_a_damaged_database_stops_the_node_and_is_left_as_it_is(rig):
     with pytest.raises(Unavailable, match="aside"):
         await node.run(rig.site, "s1", rig.site.data("s1"))
     assert layout(rig).database.read_bytes() == LARGE
+
+
+async def test_a_node_whose_disk_hangs_is_passed_over_though_it_still_answers(rig, monkeypatch):
+    monkeypatch.setattr(channel, "TICK_S", 0.02)
+    monkeypatch.setattr(channel, "SILENT_TICKS", 10**9)
+    go, add = threading.Event(), Shelf.add_small
+
+    def hanging(shelf, rows):
+        if shelf._layout.folder == layout(rig, "s2").folder:
+            go.wait(30)
+        return add(shelf, rows)
+
+    monkeypatch.setattr(Shelf, "add_small", hanging)
+    rig.announce(["s1", "s2"], accepting=("s3",))
+    assert holders(await rig.worker.store(KEY, "out", SMALL)) == ["s1", "s3"]
+    go.set()

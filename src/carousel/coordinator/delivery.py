@@ -165,8 +165,12 @@ class Route:
             delivered = self._campaign.facts.delivered
             shares = self._share_out(list(filter(self._due, rows)))
             nodes = self._desk.engine.context.nodes
-            left = await asyncio.gather(*(self._send(nodes[n], shares[n]) for n in shares))
-            rows = [row for share in left for row in share]
+            senders = sorted(shares, key=lambda node: node in self._outages)
+            if not delivered:
+                # One node makes the folder. Any that then cannot see it does not share that disk.
+                del senders[1:]
+            left = await asyncio.gather(*(self._send(nodes[n], shares.pop(n)) for n in senders))
+            rows = [row for share in (*left, *shares.values()) for row in share]
             self._show()
             if self._campaign.facts.delivered > delivered:
                 self._pause_s = FIRST_PAUSE_S

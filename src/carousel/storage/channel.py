@@ -14,6 +14,7 @@ from carousel.storage import wire
 
 TICK_S = 0.5
 SILENT_TICKS = 10  # counted, not timed, so that a pause of this process condemns no node
+STUCK_TICKS = 60  # for one request, on a node whose disk hangs while it answers others
 
 
 class _Socket(Protocol):
@@ -73,7 +74,8 @@ class Channel:
         self._numbers = itertools.count()
         self._waiting: dict[int, asyncio.Future[wire.Reply]] = {}
         self._outbox = Outbox()
-        self._silent_ticks = 0
+        self._silent_ticks = self._stuck_ticks = 0
+        self._oldest: int | None = None  # the request that had waited longest at the last tick
         self._timer = self._loop.call_later(TICK_S, self._tick)
         self.task = self._loop.create_task(self._run(session))
 
@@ -97,8 +99,10 @@ class Channel:
 
     def _tick(self) -> None:
         self._silent_ticks = self._silent_ticks + 1 if self._waiting else 0
-        if self._silent_ticks > SILENT_TICKS:
-            self.close(f"has not answered for {SILENT_TICKS * TICK_S:g} s")
+        before, self._oldest = self._oldest, next(iter(self._waiting), None)
+        self._stuck_ticks = self._stuck_ticks + 1 if self._waiting and self._oldest == before else 0
+        if self._silent_ticks > SILENT_TICKS or self._stuck_ticks > STUCK_TICKS:
+            self.close("has stopped answering")
         else:
             self._timer = self._loop.call_later(TICK_S, self._tick)
 

@@ -7,6 +7,7 @@ call may work later. An OSError is about the caller's own files.
 import asyncio
 import contextlib
 import hashlib
+import logging
 import random
 import time
 import zlib
@@ -43,11 +44,14 @@ from carousel.storage.wire import SMALL_BYTES
 
 __all__ = ["SMALL_BYTES", "StorageClient", "Stored"]
 
+log = logging.getLogger(__name__)
+
 T = TypeVar("T")
 
 COPIES = 2
 FIRST_RETRY_S = 0.02
 LAST_RETRY_S = 1.0
+WARN_EVERY_S = 60.0
 SHUN_S = 2.0  # a node that failed to store an output is the last choice for this long
 
 
@@ -73,6 +77,7 @@ class StorageClient:
         self._nodes: dict[str, Address] = {}
         self._writable: list[str] = []
         self._shunned_until: dict[str, float] = {}
+        self._quiet_until = 0.0
         self._random = random.Random()
 
     async def __aenter__(self) -> Self:
@@ -264,7 +269,7 @@ class StorageClient:
         receipts: list[Receipt] = []
         holders = [receipt.node for receipt in earlier]
         unfit: dict[str, CarouselError] = {}
-        pause_s = FIRST_RETRY_S
+        pause_s, cause = FIRST_RETRY_S, "too few storage nodes are up"
         while True:
             skipped = {receipt.node for receipt in receipts} | unfit.keys()
             names = self._choose(COPIES - len(receipts), holders, skipped)
@@ -273,7 +278,8 @@ class StorageClient:
                 for name, put in zip(names, puts, strict=True):
                     try:
                         receipts.append(Receipt(name, (await put).incarnation))
-                    except (Unavailable, NoRoom):
+                    except (Unavailable, NoRoom) as error:
+                        cause = str(error)
                         self._shunned_until[name] = time.monotonic() + SHUN_S
                     except (TooLarge, Conflict, Corrupt) as error:
                         unfit[name] = error
@@ -285,6 +291,9 @@ class StorageClient:
                 return receipts
             if unfit and len(self._nodes.keys() - unfit.keys()) < COPIES:
                 raise next(iter(unfit.values()))
+            if pause_s == LAST_RETRY_S and time.monotonic() > self._quiet_until:
+                self._quiet_until = time.monotonic() + WARN_EVERY_S
+                log.warning("an output waits for two nodes to take it", extra={"cause": cause})
             await asyncio.sleep(pause_s * self._random.uniform(0.5, 1))
             pause_s = min(2 * pause_s, LAST_RETRY_S)
 

@@ -48,6 +48,11 @@ def _need(first: Worth, second: Worth) -> Need:
 _NEED_BY_WORTHS = np.array([[_need(a, b) for b in Worth] for a in Worth], np.uint8)
 
 
+def _tally(needs: NDArray[np.uint8]) -> NDArray[np.int64]:
+    """Several times quicker than `bincount`, which widens its input first."""
+    return np.array([np.count_nonzero(needs == int(need)) for need in Need])
+
+
 def kept(campaign: Campaign, tasks: Tasks | slice) -> NDArray[np.bool_]:
     """Which of these have an output that belongs on the storage nodes."""
     wanted: NDArray[np.bool_] = campaign.flags[tasks] & DROPPED == 0
@@ -119,17 +124,16 @@ class Needs:
             self._columns[campaign.id] = np.zeros(campaign.tasks.count, np.uint8)
             self._counts[campaign.id] = np.zeros(len(Need), np.int64)
         column = self._columns[campaign.id]
-        changed = needs != column[tasks]
-        old, new = column[tasks][changed], needs[changed]
-        self._counts[campaign.id] += np.bincount(new, minlength=len(Need))
-        self._counts[campaign.id] -= np.bincount(old, minlength=len(Need))
-        self.changes += bool(new.any())
-        self.losses += bool((new >= Need.STRANDED).any())
+        old = column[tasks]
+        self._counts[campaign.id] += _tally(needs) - _tally(old)
+        arisen = needs * (needs != old)
+        self.changes += bool(arisen.any())
+        self.losses += bool(arisen.max(initial=0) >= Need.STRANDED)
         column[tasks] = needs
 
     def of(self, campaign: Campaign, tasks: Tasks | slice) -> NDArray[np.uint8]:
-        worths = self.worth[campaign.holders[tasks]]
-        needs: NDArray[np.uint8] = _NEED_BY_WORTHS[worths[:, 0], worths[:, 1]]
+        worths = self.worth.take(campaign.holders[tasks])
+        needs: NDArray[np.uint8] = _NEED_BY_WORTHS.take(worths[:, 0] * len(Worth) + worths[:, 1])
         return needs * kept(campaign, tasks)
 
     def count(self, campaign: int, *needs: Need) -> int:
@@ -143,8 +147,7 @@ class Needs:
             if not self.count(campaign.id, *needs):
                 return
             column = self._columns[campaign.id][page]
-            tasks = np.flatnonzero(column != Need.NONE)
-            yield tasks[np.isin(column[tasks], needs)] + page.start
+            yield np.flatnonzero(np.any([column == int(n) for n in needs], axis=0)) + page.start
 
     def set_holders(self, campaign: Campaign, tasks: Tasks, holders: NDArray[np.int16]) -> None:
         if len(tasks):
