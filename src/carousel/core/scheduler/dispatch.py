@@ -48,7 +48,7 @@ class Dispatcher:
             ]
             if pool.passed and any(lane.id not in pool.refused for lane in lanes):
                 self._workforce.recall_passed(pool)
-            if lanes and pool.idle:
+            if pool.idle:
                 self._serve(pool, lanes, prefetch=False)
             lanes = [lane for lane in lanes if not lane.has_needs and not lane.breaker.tripped]
             if lanes and pool.spare:
@@ -63,12 +63,12 @@ class Dispatcher:
         if lane.breaker.tripped or not lane.campaign.may_run:
             return
         before = now - max(times.least_overdue_s, least_s)
-        old = [run for run, *_ in lane.runs.values() if NOT_STARTED < run.started < before]
-        late = [(now - run.started) / times.overdue_s(run.input_bytes) for run in old]
+        old = [runs for runs in lane.runs.values() if runs[0].started < before]
         overdue = [
             (lateness, run.task, run)
-            for lateness, run in zip(late, old, strict=True)
-            if lateness > 1 and run.in_slot and len(lane.runs[run.task]) == 1
+            for run in [runs[0] for runs in old if len(runs) == 1]
+            if run.in_slot and run.started != NOT_STARTED
+            if (lateness := (now - run.started) / times.overdue_s(run.input_bytes)) > 1
         ]
         share = TAIL_DUPLICATE_SHARE if lane.open_tasks <= len(lane.runs) else DUPLICATE_SHARE
         twins = sum(len(lane.runs[t]) > 1 or lane.queued_at[t] for t in lane.overdue)
@@ -104,62 +104,71 @@ class Dispatcher:
 
     def _serve(self, pool: Pool, lanes: list[Lane], *, prefetch: bool) -> None:
         """Go round the workers, giving each its part of what is ready."""
-        workers = pool.spare if prefetch else pool.idle
+        workers, now = pool.spare if prefetch else pool.idle, self._context.now
         keep = int(PREFETCH_BACKLOG * pool.slots) if prefetch else 0
+        backlog = sum([len(lane.ready) + len(lane.again) for lane in lanes]) - keep
+        if any(lane.bulk for lane in lanes):
+            backlog = MAX_ASSIGNED_PER_STEP
+        ids, some_needs = {lane.id for lane in lanes}, any(lane.has_needs for lane in lanes)
+        lanes.sort(key=_urgency)
         refusals = 0
-        while refusals < len(workers) and self._allowance > 0:
-            backlog = sum([len(lane.ready) + len(lane.again) for lane in lanes]) - keep
-            if backlog <= 0:
-                return
+        while lanes and backlog > 0 and refusals < len(workers) and self._allowance > 0:
             worker = next(iter(workers))
             room = (worker.most if prefetch else worker.slots) - worker.load
             count = min(room, -(-backlog // len(workers)))
-            suited = [lane for lane in lanes if worker.suits(lane, self._context.now)]
             del workers[worker]
-            if not suited:
-                ids = {lane.id for lane in lanes}
-                pool.refused = pool.refused & ids if pool.passed else ids
-                pool.passed[worker] = None
-                continue
-            refusals = 0 if self._assign(worker, suited, count) else refusals + 1
+            suited = lanes
+            if some_needs or worker.host.barred or worker.deadline < math.inf:
+                suited = [lane for lane in lanes if worker.suits(lane, now)]
+                if not any(worker.suits(self._lanes.all[campaign], now) for campaign in ids):
+                    pool.refused = pool.refused & ids if pool.passed else ids
+                    pool.passed[worker] = None
+                    continue
+                suited.sort(key=_urgency)
+            given = self._assign(worker, suited, count)
+            backlog, refusals = backlog - given, 0 if given else refusals + 1
             self._workforce.file(worker)
 
-    def _assign(self, worker: Worker, lanes: list[Lane], count: int) -> bool:
+    def _assign(self, worker: Worker, lanes: list[Lane], count: int) -> int:
+        """Keep `lanes` in order of urgency, and take out those that run dry."""
         attempts: list[Attempt] = []
-        host = worker.host.name
-        while len(attempts) < count and lanes:
-            lane = lanes[0] if len(lanes) == 1 else min(lanes, key=_urgency)
+        host, turn = worker.host.name, 0
+        while len(attempts) < count and turn < len(lanes):
+            lane = lanes[turn]
             if lane.has_needs and not worker.has(lane.needs, worker.taken):
                 break  # taking smaller tasks instead would starve this one
             entry = self._take(lane, host)
             if entry is None:
-                lanes.remove(lane)
-            elif attempt := self._attempt(lane, *entry, worker):
+                turn += 1
+                continue
+            since, task, size = entry
+            if attempt := self._attempt(lane, task, size, worker):
                 attempts.append(attempt)
+            if not (lane.ready or lane.again):
+                del lanes[turn]
+            elif not turn and len(lanes) > 1 and (not lane.ready or lane.ready[0][0] != since):
+                lanes.sort(key=_urgency)
         if attempts and worker.peer is not None:
             self._allowance -= len(attempts)
             self._context.send_eager(worker.peer, Assign(attempts))
-        return bool(attempts)
+        return len(attempts)
 
-    def _take(self, lane: Lane, host: str) -> tuple[int, int] | None:
-        """The next task that this host may run, and its input bytes."""
+    def _take(self, lane: Lane, host: str) -> tuple[float, int, int] | None:
+        """The next task that this host may run: since when it is ready, its id and input bytes."""
         if lane.breaker.tripped and not lane.breaker.probes:
             return None
-        for number in range(min(len(lane.again), MAX_RETRIES_EXAMINED)) if lane.again else ():
-            task, size, avoid = lane.again[number]
-            if avoid != host:
-                del lane.again[number]
-                break
-        else:
+        entry = _take_retry(lane, host) if lane.again else None
+        if entry is None:
             if not lane.ready:
                 return None
-            _, task, size = lane.ready.popleft()
+            entry = lane.ready.popleft()
+        _, task, size = entry
         lane.queued_at[task] = False
         lane.ready_bytes -= size
         self._lanes.churn_bytes += size
         if lane.bulk or not lane.ready:
             self._lanes.settle(lane)
-        return task, size
+        return entry
 
     def _attempt(self, lane: Lane, task: int, size: int, worker: Worker) -> Attempt | None:
         """None if the task has no use for one. It is queued again when its inputs are back."""
@@ -188,6 +197,15 @@ class Dispatcher:
         run = Run(context.next_id, lane, task, size, worker)
         context.next_id += 1
         return Attempt(run.attempt, lane.id, task, revision, number, inputs)
+
+
+def _take_retry(lane: Lane, host: str) -> tuple[float, int, int] | None:
+    for number in range(min(len(lane.again), MAX_RETRIES_EXAMINED)):
+        task, size, avoid = lane.again[number]
+        if avoid != host:
+            del lane.again[number]
+            return -math.inf, task, size
+    return None
 
 
 def _urgency(lane: Lane) -> tuple[int, float]:

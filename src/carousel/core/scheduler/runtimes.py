@@ -11,6 +11,7 @@ REFIT_AFTER = 1_024  # new samples, once there are enough
 # An attempt is overdue when it is both this many deviations and this many times over its forecast.
 OVERDUE_DEVIATIONS = 3
 OVERDUE_FACTOR = 2
+LEAST_OVERDUE_FACTOR = 1.5  # times the typical task, however small its own input
 DEVIATION_PER_MAD = 1.4826
 
 
@@ -44,4 +45,4 @@ class RunTimes:
         deviation = DEVIATION_PER_MAD * np.median(np.abs(rest - middle))
         margin = max(OVERDUE_DEVIATIONS * deviation, math.log(OVERDUE_FACTOR))
         self._scale = math.exp(middle + margin)
-        self.least_overdue_s = self.typical_s
+        self.least_overdue_s = LEAST_OVERDUE_FACTOR * self.typical_s
