@@ -26,6 +26,7 @@ AWKWARD = ["-rf", "two words.txt", "$(touch pwned)", "[bold]é;'.dat", "deep/er/
 def ordinary_folder(folder):
     contents = write_files(folder, 60, 200_000)
     contents |= {name: name.encode() * 100 for name in AWKWARD} | {"empty": b""}
+    contents["large"] = bytes(400_000)  # more than an even share of the cap
     for name, data in contents.items():
         (folder / name).parent.mkdir(parents=True, exist_ok=True)
         (folder / name).write_bytes(data)

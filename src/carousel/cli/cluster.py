@@ -1,18 +1,20 @@
 """Making a cluster, starting and stopping it here, and spreading it over machines."""
 
 import os
+import shlex
 import time
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from carousel import units
+from carousel import files, units
 from carousel.cli import common
 from carousel.cli.common import DEFAULT_CLUSTER, ClusterOption, JsonOption
 from carousel.errors import BadInput
 
 if TYPE_CHECKING:
+    from carousel.config import Cluster
     from carousel.site.local import LocalCluster
 
 MAX_COORDINATORS = 7
@@ -69,7 +71,7 @@ def init(
     as_json: JsonOption = False,
 ) -> None:
     """Make a cluster's folder: cluster.toml, tokens and certificates. Nothing is started."""
-    from carousel.config import FILE_NAME, LibraryConfig, WorkerConfig
+    from carousel.config import LibraryConfig, WorkerConfig
     from carousel.site import init
 
     members = _hosts("--coordinators", coordinators or _default_coordinators(), 1, MAX_COORDINATORS)
@@ -91,15 +93,18 @@ def init(
         free_ports=port == 0,
         first_port=port,
     )
-    made = site.cluster
+    common.emit(site.cluster, as_json, _describe(site.cluster, cluster))
+
+
+def _describe(made: "Cluster", folder: Path) -> str:
     here = all(node.on_loopback for node in made.listeners)
-    option = "" if cluster == DEFAULT_CLUSTER else f" --cluster {cluster}"
-    text = (
-        f"Made {cluster / FILE_NAME}: coordinators {', '.join(n.name for n in made.coordinator)}; "
-        f"{len(made.storage)} storage nodes; a buffer of {units.size(made.cap_bytes)}.\n"
+    option = "" if folder == DEFAULT_CLUSTER else f" --cluster {shlex.quote(str(folder))}"
+    return (
+        f"Made {folder / 'cluster.toml'}: coordinators "
+        f"{', '.join(node.name for node in made.coordinator)}; {len(made.storage)} storage nodes; "
+        f"a buffer of {units.size(made.cap_bytes)}.\n"
         f"Next: carousel {'up' if here else 'bundle NODE --to DIR'}{option}"
     )
-    common.emit(made, as_json, text)
 
 
 def _default_coordinators() -> str:
@@ -130,11 +135,12 @@ def up(
     """Start every node on this machine that is not running, and wait until they work together."""
     from carousel.config import Site
     from carousel.errors import CarouselError
-    from carousel.site.local import LocalCluster
+    from carousel.site.local import RUN_FOLDER, LocalCluster
 
     site = Site(cluster)
     local = LocalCluster(site, detached=not foreground)
-    started = local.start(*nodes or ())
+    with files.locked(site.folder / RUN_FOLDER):  # two at once would both start each node
+        started = local.start(*nodes or ())
     try:
         # A few nodes alone may have no majority to join.
         status = None if nodes and not local.has_majority() else local.wait_ready()
@@ -150,19 +156,22 @@ def up(
     lines.append(f"Logs are in {local.log('*').parent}. `carousel page` gives the live page.")
     common.emit({"started": started, "pids": pids}, as_json, "\n".join(lines))
     if foreground:
-        _stay(local)
+        _stay(local, started)
 
 
-def _stay(local: "LocalCluster") -> None:
+def _stay(local: "LocalCluster", started: list[str]) -> None:
     from carousel.site.local import NodeDied
 
-    with local:
-        while any(map(local.pid, local.names)):
+    try:
+        while any(map(local.pid, started)):
             time.sleep(0.5)
             try:
                 local.check()
             except NodeDied as death:
                 common.warn(str(death))
+    finally:
+        if started:
+            local.stop(*started)
 
 
 def down(
@@ -209,7 +218,7 @@ def renew(
     from carousel.site import credentials
 
     site = Site(cluster)
-    common.confirm(f"The secret of {name} will be replaced, here only. Go ahead?", yes)
+    common.confirm(f"The secret of {name} will be replaced, in this folder only.", yes)
     paths = credentials.renew(site, name)
     text = "\n  ".join(
         ["Copy these to the machines that have them, and restart those:", *map(str, paths)]

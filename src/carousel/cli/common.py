@@ -122,12 +122,12 @@ def _cell(value: object) -> str:
     return plain(str(value)).replace("\n", "\\n").replace("\t", "\\t")
 
 
-def confirm(question: str, yes: bool) -> None:
+def confirm(effect: str, yes: bool) -> None:
     """Ask before a step that cannot be taken back. A script has to pass --yes."""
     if yes:
         return
     if not sys.stdin.isatty():
-        raise errors.BadInput(f"{question} Pass --yes to go ahead; nothing was changed")
-    if not typer.confirm(plain(question), err=True):
+        raise errors.BadInput(f"{effect} Pass --yes to go ahead; nothing was changed")
+    if not typer.confirm(plain(f"{effect} Go ahead?"), err=True):
         warn("Nothing was changed.")
         raise typer.Exit(Exit.FAILED)

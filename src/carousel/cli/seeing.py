@@ -6,6 +6,7 @@ import typer
 
 from carousel.cli import common, views
 from carousel.cli.common import DEFAULT_CLUSTER, CampaignArgument, ClusterOption, JsonOption
+from carousel.errors import BadInput
 
 SomeCampaign = Annotated[str | None, typer.Argument(help="Only this campaign.", show_default="all")]
 
@@ -51,6 +52,8 @@ def story(
 ) -> None:
     """One file's history, with who claims it; or one task's."""
     with common.connect(cluster) as client:
+        if task is None and subject in [c.name for c in client.status().campaigns]:
+            raise BadInput(f"name a task of {subject} too, or try `carousel status {subject}`")
         told = client.file_story(subject) if task is None else client.task_story(subject, task)
     common.emit(told, as_json, views.story(told))
 

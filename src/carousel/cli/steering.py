@@ -58,7 +58,9 @@ def _send(cluster: Path, command: AnyCommand, as_json: bool, ask: bool = False) 
             if not effect.changed:
                 common.emit(effect, as_json, effect.message)
                 return
-            common.confirm(f"{effect.message}. Go ahead?", yes=False)
+            common.confirm(
+                f"If you go ahead: {effect.message.removeprefix('dry run: ')}.", yes=False
+            )
         outcome = client.command(command)
     common.emit(outcome, as_json, outcome.message)
 

@@ -180,7 +180,8 @@ def ending(now: CampaignStatus) -> str:
 
 
 def _history(moments: Sequence[Moment]) -> str:
-    return "\n".join(f"{moment(event.at)}  {event.what}" for event in moments)
+    lines = [f"{moment(event.at)}  {event.what}".replace("\n", "\n    | ") for event in moments]
+    return "\n".join(lines)
 
 
 def story(told: Story) -> str:

@@ -1,6 +1,7 @@
 """Gets a request to whichever coordinator leads. Every request of the API is safe to repeat."""
 
 import asyncio
+import logging
 import time
 from collections.abc import Awaitable, Callable
 from typing import Any, TypeVar
@@ -14,6 +15,8 @@ from carousel.net import http
 from carousel.net.search import jittered
 from carousel.protocol.status import CoordinatorStatus
 
+log = logging.getLogger(__name__)
+
 T = TypeVar("T")
 Attempt = Callable[[str], Awaitable[T]]  # given the leader's URL
 
@@ -21,6 +24,7 @@ MEMBER_TIMEOUT = aiohttp.ClientTimeout(total=3)
 # A request may rightly take minutes, so what ends the wait for it is a new leader, or none.
 NO_TIMEOUT = aiohttp.ClientTimeout(sock_connect=http.CONNECT_TIMEOUT_S)
 WATCH_S = 1.0
+QUIET_S = 5  # a failover is over sooner, and not worth a word
 RETRY_S = 0.2
 
 
@@ -41,7 +45,7 @@ class Transport:
 
     async def with_leader(self, attempt: Attempt[T]) -> T:
         """Try again through a failover, until there has been no leader for `patience_s`."""
-        give_up_at = None
+        since, warned = None, False
         while True:
             url = self._leader
             try:
@@ -49,10 +53,14 @@ class Transport:
                 return await self._watched(attempt, url)
             except (Unavailable, TooFast) as error:
                 self._leader = None
-                give_up_at = give_up_at or time.monotonic() + self._patience_s
+                since = since or time.monotonic()
+                waited_s = time.monotonic() - since
                 never_up = isinstance(error, _Down) and not self._has_answered
-                if never_up or time.monotonic() >= give_up_at:
+                if never_up or waited_s >= self._patience_s:
                     raise
+                if waited_s > QUIET_S and not warned:
+                    warned = True
+                    log.warning("Trying for up to %g s, since %s", self._patience_s, error)
             await asyncio.sleep(jittered(RETRY_S))
 
     async def request(
@@ -138,7 +146,7 @@ def _no_leader(answers: dict[str, CoordinatorStatus | CarouselError]) -> Carouse
     lines = [
         f"{name}: {answer}"
         if isinstance(answer, CarouselError)
-        else f"{name} is {answer.role}{': ' * bool(answer.detail)}{answer.detail}"
+        else f"{name}: waits for {answer.detail or 'an election'}"
         for name, answer in sorted(answers.items())
     ]
     return Unavailable("no coordinator leads\n  " + "\n  ".join(lines))

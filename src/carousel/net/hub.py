@@ -78,12 +78,13 @@ class Hub:
         peer, connection = next(_peers), _Connection(request.transport, wire.Outbox(socket))
         self._connections[peer] = connection
         try:
-            await self._carry(request, socket, peer, connection)
+            opened = await self._carry(request, socket, peer, connection)
         finally:
             self.drop(peer)
             if connection.greeted and not self._closed:
                 self._gone(peer)
-        return socket
+        # A caller that gave up during the handshake leaves a socket that aiohttp cannot finish.
+        return socket if opened else web.Response(status=Unavailable.http_status)
 
     def send(self, peer: Peer, message: Message) -> None:
         connection = self._connections.get(peer)
@@ -111,12 +112,12 @@ class Hub:
         socket: web.WebSocketResponse,
         peer: Peer,
         connection: _Connection,
-    ) -> None:
+    ) -> bool:
         try:
             await socket.prepare(request)
             await socket.send_frame(self._welcome, WSMsgType.TEXT)
         except OSError:
-            return
+            return False
         writer = asyncio.create_task(connection.outbox.run())
         try:
             refusal = await self._read(socket, peer, connection, request[http.ROLE])
@@ -127,6 +128,7 @@ class Hub:
             with suppress(OSError):
                 await socket.send_frame(http.encode_error(refusal), WSMsgType.TEXT)
                 await socket.close()
+        return True
 
     async def _read(
         self, socket: web.WebSocketResponse, peer: Peer, connection: _Connection, role: Role

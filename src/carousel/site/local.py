@@ -24,6 +24,7 @@ STOP_TIMEOUT_S = 20  # then SIGKILL
 POLL_S = 0.05
 LOG_TAIL_BYTES = 10_000
 LOG_TAIL_LINES = 8
+RUN_FOLDER = "run"
 CAROUSEL = (sys.executable, "-P", "-m", "carousel")
 
 
@@ -45,6 +46,7 @@ class LocalCluster:
         self._detached = detached
         self._commands = _commands(site, journal)
         self._children: dict[str, subprocess.Popen[bytes]] = {}
+        self._killed: set[str] = set()
 
     def __enter__(self) -> Self:
         return self
@@ -75,8 +77,8 @@ class LocalCluster:
         """Start those of the nodes, by default all, that are not running, and name them."""
         wanted = [name for name in self._known(names) if self.pid(name) is None]
         for node in self.site.cluster.listeners:
-            if node.name in wanted and not self.log(node.name).exists():
-                # Only at a first start: after a crash, a dying etcd may hold its port a moment.
+            # Not just after `kill`, when a dying etcd may hold its port for a moment more.
+            if node.name in wanted and node.name not in self._killed:
                 _require_ports(node.name, node.listen or node.host, node.ports)
         for name in wanted:
             self._spawn(name)
@@ -135,6 +137,7 @@ class LocalCluster:
         return running
 
     def kill(self, name: str) -> None:
+        self._killed.add(name)
         self._end(self._known([name]), signal.SIGKILL)
 
     def pause(self, name: str) -> None:
@@ -157,7 +160,7 @@ class LocalCluster:
         return list(names) or self.names
 
     def _pid_file(self, name: str) -> Path:
-        return self.site.folder / "run" / f"{name}.pid"
+        return self.site.folder / RUN_FOLDER / f"{name}.pid"
 
     def _spawn(self, name: str) -> None:
         self._forget(name)
