@@ -12,7 +12,7 @@ import pytest
 
 from carousel import eventlog
 from carousel.config import LibraryConfig, RestConfig
-from carousel.protocol.tape import Read, Recall, TakeBack, TapeHello
+from carousel.protocol.tape import Read, Recall, TakeBack, TapeHello, TapeReport
 from carousel.site.ports import free_port
 from carousel.tape import conditions, logs
 from carousel.tape.rest import gateway, movers, record, rehearsal, schema, server
@@ -59,6 +59,11 @@ def stop_drives(rig, for_s=3_600.0):
 
 def recorded(rig):
     return [pin.state for pin in record.pins(rig.site.data("tape"))]
+
+
+def states(rig):
+    latest = {d.drive: d.state for report in rig.leader.of(TapeReport) for d in report.drives}
+    return set(latest.values())
 
 
 def assert_clean(rig, lost=0):
@@ -229,9 +234,10 @@ async def test_a_renewed_token_is_picked_up_and_never_logged(tmp_path, caplog):
         await rig.check_bytes(rig.recall(1, "T0"))
         (tmp_path / "expected").write_text("second")
         reads = rig.recall(2, "T1")
-        await until(lambda: "401" in caplog.text)
+        await until(lambda: "401" in caplog.text and states(rig) == {"down"})
         (tmp_path / "token").write_text("second")
         await rig.check_bytes(reads)
+        await until(lambda: states(rig) == {"idle"})
     assert "first" not in caplog.text
     assert_clean(rig)
 

@@ -17,7 +17,7 @@ from carousel.cli.common import (
     JournalOption,
     JsonOption,
 )
-from carousel.config import TAPE, LibraryConfig, Site
+from carousel.config import TAPE, LibraryConfig, RestConfig, Site
 from carousel.errors import BadInput, CarouselError
 
 SHOWN_SKIPS = 5
@@ -99,9 +99,7 @@ def check(
     from carousel.tape.rest import client
 
     site = Site(cluster)
-    if isinstance(site.cluster.tape, LibraryConfig):
-        raise BadInput(f'{site.folder} uses the simulated library: [tape] needs kind = "rest"')
-    found = asyncio.run(client.probe(site.cluster.tape, site.folder, file))
+    found = asyncio.run(client.probe(_rest(site), site.folder, file))
     where = found.locality or found.error or "the site does not say"
     common.emit(found, as_json, f"Site {found.site}, at {found.endpoint}\n{found.path}: {where}")
     if not found.locality:
@@ -114,7 +112,9 @@ def pins(
     """List the files that the gateway holds at the site, or may have left pinned there."""
     from carousel.tape.rest import record
 
-    folder = data or Site(cluster).data(TAPE)
+    site = Site(cluster)
+    _rest(site)
+    folder = data or site.data(TAPE)
     if not folder.is_dir():
         raise BadInput(f"{folder} does not exist: run this where the tape service runs")
     found = record.pins(folder)
@@ -155,4 +155,10 @@ def serve(
 def _library(site: Site) -> LibraryConfig:
     if not isinstance(site.cluster.tape, LibraryConfig):
         raise BadInput(f"{site.folder} uses a site's tape system, not the simulated library")
+    return site.cluster.tape
+
+
+def _rest(site: Site) -> RestConfig:
+    if not isinstance(site.cluster.tape, RestConfig):
+        raise BadInput(f'{site.folder} uses the simulated library: [tape] needs kind = "rest"')
     return site.cluster.tape

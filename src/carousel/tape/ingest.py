@@ -62,7 +62,7 @@ def ingest(
         total_bytes = sum(source.size_bytes for source in sources)
         spread_bytes = -(-total_bytes // (CARTRIDGES_PER_DRIVE * library.drives))
         limit_bytes = min(FULL_CARTRIDGE_BYTES // library.size_scale, spread_bytes)
-        loads = list(_pack(sources, cartridge_bytes or limit_bytes))
+        loads = list(_pack(sources, limit_bytes if cartridge_bytes is None else cartridge_bytes))
         labels = _lay_out(shelf, loads, library.size_scale, dataset, inventory)
     except OSError as error:
         raise BadInput(f"{error.filename or shelf.folder}: {error.strerror}") from None

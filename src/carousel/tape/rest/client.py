@@ -37,6 +37,7 @@ KEEPALIVE_S = 4
 LONGEST_PAUSE_POLLS = 5
 LONGEST_RETRY_AFTER_S = 3_600
 WARN_EVERY_S = 30
+_DENIED = (401, 403)
 _SCHEMES = {"https": "https", "davs": "https", "http": "http", "dav": "http"}
 _ADLER32 = re.compile(r"(?:^|,)\s*adler32=([0-9a-f]{1,8})\s*(?:,|$)", re.IGNORECASE)
 
@@ -79,6 +80,8 @@ class SiteClient:
             auto_decompress=False,
         )
         self._warned_at = -float("inf")
+        self.down = False  # calls have been failing for a while, and not because the site is busy
+        self.changed = asyncio.Event()  # set when `down` changes
         self.site_name = ""
         self.base = URL()
 
@@ -194,11 +197,18 @@ class SiteClient:
                 failure = not_done
             if not self._patient:
                 raise failure.cause
+            if pause_s >= poll_s and not isinstance(failure.cause, TooFast):
+                self._set_down(True)
             if time.monotonic() > self._warned_at + WARN_EVERY_S:
                 self._warned_at = time.monotonic()
                 log.warning("waiting for the site: %s", failure)
             await asyncio.sleep(max(failure.retry_after_s, pause_s * random.uniform(0.5, 1)))
             pause_s = min(2 * pause_s, LONGEST_PAUSE_POLLS * poll_s)
+
+    def _set_down(self, down: bool) -> None:
+        if down != self.down:
+            self.down = down
+            self.changed.set()
 
     async def _try(self, method: str, url: URL, body: schema.Body | None) -> bytes:
         try:
@@ -220,6 +230,8 @@ class SiteClient:
             raise _NotDone(http.explain(str(url.origin()), error)) from None
         except http.UNREACHABLE as error:
             raise ReplyLost(f"{method} {url} got no answer: {type(error).__name__}") from None
+        if response.status < 500 and response.status not in _DENIED:
+            self._set_down(False)
         if response.status < 300:
             return data
         raise _failure(response, f"{method} {url} answered {response.status} {_why(data)}")
@@ -242,7 +254,7 @@ async def probe(config: RestConfig, folder: Path, name: str) -> Probe:
 
 
 def _failure(response: aiohttp.ClientResponse, detail: str) -> Exception:
-    if response.status in (401, 403):
+    if response.status in _DENIED:
         return _NotDone(Forbidden(f"{detail}; check the token or the certificate in [tape]"))
     if response.status == 429:
         after = response.headers.get("Retry-After", "")

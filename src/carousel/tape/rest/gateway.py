@@ -93,7 +93,7 @@ class Gateway:
         self._greeted.set()
         return hello_of(
             self._timing,
-            [self._describe(drive) for drive in range(len(self._drives))],
+            self._describe_all(),
             {visit.id: visit.cartridge for visit in self._visits.values()},
             ((job.visit.id, job.visit.cartridge, job.read) for job in self._jobs.values()),
             self._send,
@@ -129,6 +129,7 @@ class Gateway:
                 self._send(TapeReport(ended=[visit.id]))
 
     async def run(self) -> None:
+        self._tasks.create_task(self._report_outages())
         await self._client.discover()
         self._discovered.set()
         self._tasks.create_task(self._expire_inherited())
@@ -157,20 +158,24 @@ class Gateway:
 
     def _describe(self, drive: int) -> Drive:
         visit, now = self._drives[drive], time.monotonic()
-        if visit is None:
-            return Drive(drive, "idle", 0, "", now - self._idle_since_s[drive], 0, 0)
-        row = Drive(
-            drive,
-            "waiting",
-            visit.id,
-            visit.cartridge,
-            now - visit.since_s,
-            visit.files,
-            visit.bytes,
-        )
-        if visit.requested or not visit.files:
-            row.state = "reading" if visit.files else "mounting"
+        row = Drive(drive, "idle", 0, "", now - self._idle_since_s[drive], 0, 0)
+        if visit:
+            since_s = now - visit.since_s
+            row = Drive(drive, "mounting", visit.id, visit.cartridge, since_s, 0, 0)
+            if visit.files:
+                row.state = "reading" if visit.requested else "waiting"
+                row.files, row.bytes = visit.files, visit.bytes
+        if self._client.down:
+            row.state = "down"
         return row
+
+    def _describe_all(self) -> list[Drive]:
+        return [self._describe(drive) for drive in range(len(self._drives))]
+
+    async def _report_outages(self) -> None:
+        while await self._client.changed.wait():
+            self._client.changed.clear()
+            self._send(TapeReport(drives=self._describe_all()))
 
     async def _serve(self, visit: _Visit, drive: int) -> None:
         await self._discovered.wait()
