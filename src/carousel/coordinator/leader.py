@@ -51,7 +51,8 @@ class _Pending:
     batch: Batch = field(default_factory=Batch)
     sends: list[tuple[Peer, Message]] = field(default_factory=list)
     then: list[Callable[[], None]] = field(default_factory=list)
-    numbers_files: bool = False  # until it is durable, a file's id could yet mean another file
+    # Until it is durable, a file id could yet mean another file, or a campaign not have started.
+    holds_eager: bool = False
 
     def __bool__(self) -> bool:
         return bool(self.batch.records or self.then)
@@ -202,13 +203,13 @@ class Leader:
     def _route(self, ready: Ready) -> None:
         waiting, in_flight = self._next, self._in_flight
         for record in ready.records:
-            waiting.numbers_files |= isinstance(record, r.FilesAdded)
+            waiting.holds_eager |= isinstance(record, r.FilesAdded | r.Settled)
         waiting.batch.records.extend(ready.records)  # type: ignore[arg-type]
         # Even an answer that changed nothing takes an append: a deposed leader's may be stale.
         waiting.then.extend(partial(self._reply, *reply) for reply in ready.replies)
         _pair_with_verdicts(ready)
-        if waiting.numbers_files or in_flight.numbers_files:
-            (waiting if waiting.numbers_files else in_flight).sends.extend(ready.eager)
+        if waiting.holds_eager or in_flight.holds_eager:
+            (waiting if waiting.holds_eager else in_flight).sends.extend(ready.eager)
         else:
             self._send(ready.eager)
         if waiting:
