@@ -4,6 +4,7 @@ import asyncio
 import gzip
 import json
 import os
+import shutil
 import signal
 import sys
 
@@ -174,3 +175,11 @@ async def test_the_cache_stays_within_its_limit(bench):
         await bench.run("true", inputs=[wanted])
         assert sum(path.stat().st_size for path in bench.scratch.glob("*/cached-*")) <= 100
     assert [bench.storage.fetches[wanted.copy] for wanted in (first, second, large)] == [2, 1, 2]
+
+
+async def test_a_cleaner_may_empty_an_idle_workers_scratch(bench):
+    hot = bench.storage.stage(b"dark", shared=True)
+    await bench.run("true", inputs=[hot])
+    await until(lambda: not list(bench.scratch.glob("*/[0-9]*")))
+    shutil.rmtree(*bench.scratch.iterdir())
+    assert await bench.run("cat", "{input}", ">", "x", inputs=[hot]) == {"x": b"dark"}

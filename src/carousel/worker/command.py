@@ -109,11 +109,12 @@ class CommandRunner:
             return path.rename(self._root / f"cached-{wanted.file}")
 
         async with self._cache.hold(wanted, load) as cached:
-            if cached is None:
-                await storage.fetch_to(wanted, path, INPUT_PATIENCE_S)
-            else:
+            # A site's cleaner may have removed a file that was not read for days.
+            if cached is not None and cached.exists():
                 # A copy rather than a link: a command may write to its inputs.
                 await in_thread(lambda: shutil.copyfile(cached, path))
+            else:
+                await storage.fetch_to(wanted, path, INPUT_PATIENCE_S)
 
     def _order(self, job: Job, call: Invocation, values: Values) -> Order:
         work = str(self._folder(job) / "work")
