@@ -1,27 +1,32 @@
-"""The log's figures: `python -m bench.consensus append|failover|together|chaos|model`."""
+"""The replicated log's figures: `python -m bench.consensus FIGURE`."""
 
 import argparse
+import asyncio
 import os
 import random
 import statistics
+import subprocess
+import sys
 import tempfile
 import time
 from pathlib import Path
 
 import uvloop
 
+from carousel.consensus.interface import Checkpoint
 from tests.consensus import faults
 from tests.consensus.farm import farm
 from tests.consensus.model import Model
 from tests.consensus.rig import Keeper, started
 from tests.consensus.test_gate import lose_entries
 
+HOGS = 30
 SIZES_BYTES = {1_000: 1_000, 20_000: 500, 200_000: 100, 1_000_000: 30}  # and how many of each
 
 
 async def append(folder: Path, options: argparse.Namespace) -> None:
     """Commit latency: etcd, then the witnesses. The leader shares its process with all of them."""
-    async with started(folder, options.coordinators) as cluster:
+    async with started(folder, options.coordinators, storage=options.witnesses) as cluster:
         leader: Keeper = await cluster.leader()
         for size_bytes, count in SIZES_BYTES.items():
             times_ms = []
@@ -33,6 +38,34 @@ async def append(folder: Path, options: argparse.Namespace) -> None:
                 statistics.quantiles(times_ms, n=100, method="inclusive")[n] for n in (49, 98)
             )
             print(f"{size_bytes:>9,} bytes: p50 {p50:.1f} ms, p99 {p99:.1f} ms")
+
+
+async def soak(folder: Path, options: argparse.Namespace) -> None:
+    """Append without pause, with a checkpoint every 50 MB. Then restart one, and then all."""
+    async with started(folder, options.coordinators) as cluster:
+        leader, data = await cluster.leader(), b"x" * 50_000
+        blob = await leader.publish(os.urandom(500 * 10**6))
+        for _ in range(options.runs):
+            await leader.term.checkpoint(Checkpoint(len(leader.catalog), b"", [blob]))
+            began = time.monotonic()
+            for _ in range(1_000):
+                await leader.append(data)
+            status = Path(f"/proc/{leader.log.membership.process.pid}/status").read_text()
+            live = (cluster.site.data(leader.name) / "consensus" / "live").rglob("*")
+            print(
+                f"{1_000 / (time.monotonic() - began):.0f} appends/s; etcd has "
+                f"{int(status.split('RssAnon:')[1].split()[0]) // 1000} MB of memory and "
+                f"{sum(path.stat().st_size for path in live) // 10**6} MB of disk",
+                flush=True,
+            )
+        for names, wipe in ((["c1"], False), (["c1"], True), (cluster.coordinators, False)):
+            await cluster.kill(*names)
+            if wipe:
+                cluster.wipe(*names)
+            began = time.monotonic()
+            cluster.start(*names)
+            await cluster.until(lambda: not any(cluster.waiting().values()))
+            print(f"{names}, wiped={wipe}: back in {time.monotonic() - began:.1f} s", flush=True)
 
 
 async def failover(folder: Path, options: argparse.Namespace) -> None:
@@ -51,6 +84,24 @@ async def failover(folder: Path, options: argparse.Namespace) -> None:
                 median_s = statistics.median(gaps_s)
                 print(f"{kind:>24}: median {median_s:.2f} s, worst {max(gaps_s):.2f} s", flush=True)
             print("violations:", cluster.violations())
+
+
+async def starved(folder: Path, options: argparse.Namespace) -> None:
+    """Count needless elections, with everything on two cores beside busy loops."""
+    os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[-2:])
+    async with farm(folder, options.coordinators) as cluster:
+        terms, acks = len(cluster.logs), len(cluster.acks)
+        # In sessions of their own, as each etcd is, in case the kernel shares time by session.
+        command = [
+            sys.executable,
+            "-c",
+            f"import signal; signal.alarm({options.seconds:.0f})\nwhile True: pass",
+        ]
+        hogs = [subprocess.Popen(command, start_new_session=True) for _ in range(HOGS)]
+        await asyncio.sleep(options.seconds)
+        print(f"{len(cluster.logs) - terms} elections, {len(cluster.acks) - acks} entries")
+        for hog in hogs:
+            hog.wait()
 
 
 async def together(folder: Path, options: argparse.Namespace) -> None:
@@ -88,7 +139,10 @@ async def model(_: Path, options: argparse.Namespace) -> None:
 
 
 if __name__ == "__main__":
-    figures = {figure.__name__: figure for figure in (append, failover, together, chaos, model)}
+    figures = {
+        figure.__name__: figure
+        for figure in (append, soak, failover, starved, together, chaos, model)
+    }
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("figure", choices=figures)
     parser.add_argument("--coordinators", type=int, default=3)

@@ -71,7 +71,8 @@ class Keeper:
     async def _take(self, item: Entry | Checkpoint | Restored | Term) -> None:
         if isinstance(item, Checkpoint):
             assert item.sequence > len(self.catalog)
-            self.catalog = self.log.blobs.path(item.data.decode()).read_bytes().split(b"\n")
+            state = self.log.blobs.path(item.data.decode()).read_bytes() if item.data else b""
+            self.catalog = state.split(b"\n") if state else [b""] * item.sequence
         elif isinstance(item, Entry):
             assert all((self.log.blobs._folder / name).exists() for name in item.blobs)
             self.catalog.append(item.data)

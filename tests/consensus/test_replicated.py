@@ -133,7 +133,11 @@ async def test_checkpoints_bound_etcd_and_the_blobs(tmp_path: Path, monkeypatch)
         store = leader.log.membership.store
         keys = [pair.key for pair in (await store.gateway.txn((), [get(b"\0", b"\0")])).pairs]
         numbered = [key.split(b"/")[1:] for key in keys if key[-1:].isdigit()]
-        assert [(kind, int(number)) for kind, number in numbered] == [(b"blobs", 26), (b"blobs", 27), (b"link", 27)]
+        assert [(kind, int(number)) for kind, number in numbered] == [
+            (b"blobs", 26),
+            (b"blobs", 27),
+            (b"link", 27),
+        ]
         with pytest.raises(Unavailable, match="compacted"):
             await store.gateway.compact(5)
 

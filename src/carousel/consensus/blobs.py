@@ -28,7 +28,7 @@ class BlobStore:
     def __init__(self, folder: Path) -> None:
         self._folder = folder
         self._scratch = folder / "scratch"
-        self._verified: set[str] = set()  # since this process started
+        self._good: dict[str, bool] = {}  # of the files that this process has read through
         self._holds: dict[str, int] = {}  # kept until a checkpoint reaches this sequence number
         self._read_at: dict[str, float] = {}
         self._published_at: dict[str, float] = {}  # until the log names it
@@ -78,17 +78,16 @@ class BlobStore:
     async def has(self, name: str) -> bool:
         """Whether a good copy is here. Each file is read through once in a process's life."""
         path = self._place(name)
-        if name in self._verified:
-            return path.exists()
+        if name in self._good:
+            return self._good[name] and path.exists()
         try:
             good = (await asyncio.to_thread(sha256_of, path)).hex() == name
         except FileNotFoundError:
             return False
-        if good:
-            self._verified.add(name)
-        else:
+        if not good:
             log.error("a bulk file does not match its checksum", extra={"path": path})
-        return good
+        # A good copy may have taken its place meanwhile.
+        return self._good.setdefault(name, good)
 
     async def receive(self, name: str, chunks: AsyncIterable[bytes]) -> None:
         draft, digest = self.scratch(), hashlib.sha256()
@@ -110,13 +109,13 @@ class BlobStore:
         needed = {*checkpoint.blobs, *self._holds, *self._read_at, *self._published_at}
         # Renamed with no pause after the decision, so that no hold can come in between.
         doomed = [self._place(name).replace(self.scratch()) for name in {*self.names()} - needed]
-        self._verified &= needed
+        self._good = {name: good for name, good in self._good.items() if name in needed}
         for path in doomed:
             await asyncio.to_thread(path.unlink)
 
     async def _keep(self, path: Path, name: str) -> None:
         await in_thread(lambda: files.move(path, self._place(name)))
-        self._verified.add(name)
+        self._good[name] = True
 
     def _place(self, name: str) -> Path:
         if not _NAME.fullmatch(name):

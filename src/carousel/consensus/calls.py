@@ -1,15 +1,27 @@
-"""Small calls between nodes, in msgpack, and racing one wait against another."""
+"""Small calls between nodes, racing one wait against another, and a thread for fsyncs."""
 
 import asyncio
 from collections.abc import Awaitable, Callable, Coroutine
+from concurrent.futures import ThreadPoolExecutor
 from typing import Any, TypeVar
 
 import msgspec
 from aiohttp import web
 
 from carousel.errors import BadInput
+from carousel.storage.streams import finish
 
 T = TypeVar("T")
+
+
+class Scribe:
+    """A thread of its own, so that a commit never queues behind the process's bulk work."""
+
+    def __init__(self) -> None:
+        self._pool = ThreadPoolExecutor(1, "scribe")
+
+    async def do(self, work: Callable[[], T]) -> T:
+        return await finish(asyncio.get_running_loop().run_in_executor(self._pool, work))
 
 
 def procedure(path: str, kind: type[T], handle: Callable[[T], Awaitable[object]]) -> web.RouteDef:

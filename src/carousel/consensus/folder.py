@@ -55,6 +55,8 @@ class Folder:
 
     def settle(self, history: History | None) -> None:
         """Keep this log as the seed, and clear the way for a new member or a new segment."""
+        for draft in self.path.glob(".*.tmp"):
+            draft.unlink()
         if history:
             with files.replacing(self.seed) as file:
                 file.writelines(history.frames())

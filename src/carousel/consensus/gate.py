@@ -8,6 +8,7 @@ generation from the freshest log, once `rules` shows that it lacks nothing.
 import asyncio
 import logging
 import secrets
+import time
 from collections.abc import Callable
 from dataclasses import dataclass
 
@@ -38,6 +39,9 @@ from carousel.storage.streams import in_thread
 log = logging.getLogger(__name__)
 
 POLL_S = 0.1
+# Without it, two that each see a different majority arrive form rival generations. That is safe,
+# but each undoes the other.
+SETTLE_S = 0.5
 INVITE_PATH = ROUTES_PREFIX + "invite"
 
 
@@ -70,6 +74,8 @@ class Gate:
         self._history: History | None = None
         self._invited = asyncio.Event()
         self._objections: list[str] = []
+        self._company: set[str] = set()  # who was last seen at the gate, and since when
+        self._company_at = 0.0
 
     def routes(self) -> list[web.RouteDef]:
         return [
@@ -85,6 +91,7 @@ class Gate:
         """Only while this coordinator has no member."""
         disk = await in_thread(self._read_disk)
         self._invited.clear()
+        self._company = set()
         self.standing = Standing(self.standing.roster, Phase.GATE, secrets.token_hex(8), disk)
         before: dict[str, Standing] = {}
         ticket = None
@@ -128,6 +135,8 @@ class Gate:
             for name, other in now.items()
             if other.phase == Phase.GATE and name in before and before[name].visit == other.visit
         }
+        if present.keys() != self._company:
+            self._company, self._company_at = {*present}, time.monotonic()
         try:
             return await self._form(present)
         except Unavailable as error:
@@ -144,9 +153,13 @@ class Gate:
             raise Unavailable(obstacle)
         if (freshest := rules.freshest(disks)) != self._name:
             raise Unavailable(f"{freshest}, whose log is the freshest, to form the cluster")
+        if len(disks) < len(roster.coordinators) and time.monotonic() - self._company_at < SETTLE_S:
+            raise Unavailable("any others that are starting")
         history = self._history or History(None, [], Head(0, 0, 0, GENESIS, ""))
         await self._blobs.secure(await in_thread(history.blobs), history.head.sequence + 1)
 
+        if self.standing.generation:
+            raise Unavailable("the generation that it has been invited to")
         # After the seal, no earlier leader can acknowledge an entry past the mark that is read.
         number = rules.next_generation(disks.values(), heard.values())
         sealed = await self._peers.testimonies(seal=number)

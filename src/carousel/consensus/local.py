@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from carousel import files
 from carousel.consensus import backup, frames
 from carousel.consensus.blobs import BlobStore
+from carousel.consensus.calls import Scribe
 from carousel.consensus.folder import Folder
 from carousel.consensus.frames import GENESIS, Base, Head
 from carousel.consensus.history import History
@@ -75,9 +76,10 @@ class _LocalTerm(BaseTerm):
     def __init__(self, history: History, blobs: BlobStore, segments: "_Segments") -> None:
         super().__init__(history.head, history.base_sequence, blobs)
         self._segments = segments
+        self._scribe = Scribe()
 
     async def _store_link(self, entry: Entry, link: bytes, head: Head) -> None:
-        await in_thread(lambda: self._segments.append(link, head))
+        await self._scribe.do(lambda: self._segments.append(link, head))
 
     async def _store_base(self, base: Base) -> None:
         await in_thread(lambda: self._segments.trim(base))

@@ -25,7 +25,7 @@ log = logging.getLogger(__name__)
 
 POLL_S = 0.05
 HEALTH_POLL_S = 0.25
-RETRY_S = 0.3
+RETRY_S, MAX_RETRY_S = 0.1, 3.0
 TROUBLE_S = 2  # without a quorum for longer than an election of etcd's takes
 STUCK_S = 15  # without one, although a majority of the coordinators is in reach
 CATCH_UP_S = 300
@@ -45,6 +45,7 @@ class Membership:
     async def run(self) -> None:
         self.process.check_ports()
         async with connect(self._ssl) as session:
+            retry_s = RETRY_S
             while True:
                 ticket = await self.gate.enter()
                 generation = ticket.generation
@@ -59,12 +60,13 @@ class Membership:
                     await self._hand_over(local.gateway)
                     raise
                 finally:
+                    retry_s = RETRY_S if self.store else min(2 * retry_s, MAX_RETRY_S)
                     self.store = self.leader = None
                     self.gate.leave()
                     if self.term:
                         self.term.end("its etcd member has stopped")
                     await self.process.stop()
-                await asyncio.sleep(RETRY_S)
+                await asyncio.sleep(retry_s)
 
     async def _take_part(self, ticket: Ticket, local: Store, etcd: aiohttp.ClientSession) -> None:
         """Ends only by raising Unavailable, with the reason to go back to the gate."""
@@ -160,6 +162,9 @@ class Membership:
             with suppress(Unavailable):
                 view = await local.view(timeout_s=TIMEOUT_S)
             if view and view.state == CLOSED:
+                # Stay a moment, so that the others still have the quorum to read the same.
+                self.gate.standing.phase = Phase.VOTER
+                await asyncio.sleep(2 * HEALTH_POLL_S)
                 return "a new generation: the witnesses have been sealed against this one"
             if view and (view.state == OPEN or view.revision > revision):
                 revision, well_at = view.revision, time.monotonic()
@@ -190,13 +195,13 @@ class Membership:
 
     def _hopeless(self, mine: Generation, others: dict[str, Standing], in_reach_s: float) -> bool:
         serving = [one.generation for one in others.values() if one.phase == Phase.SERVING]
-        if any(generation and generation.number > mine.number for generation in serving):
+        if any(one and one != mine and one.number >= mine.number for one in serving):
             return True
         majority = self._peers.roster.majority
         voters = 1 + sum(
             one.generation == mine and one.phase != Phase.LEARNER for one in others.values()
         )
-        outnumbered = not serving and voters < majority <= 1 + len(others)
+        outnumbered = mine not in serving and voters < majority <= 1 + len(others)
         return outnumbered or in_reach_s > STUCK_S
 
     async def _hand_over(self, local: Gateway) -> None:

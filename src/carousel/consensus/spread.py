@@ -1,7 +1,6 @@
 """Bulk files on several coordinators: pushed to a majority, and fetched by whoever lacks one."""
 
 import asyncio
-import logging
 import time
 from collections.abc import Iterable
 from pathlib import Path
@@ -17,8 +16,6 @@ from carousel.consensus.peers import Peers, poll
 from carousel.errors import CarouselError, NotFound, Unavailable
 from carousel.net import http
 from carousel.storage.streams import read_files
-
-log = logging.getLogger(__name__)
 
 HOLD_PATH = ROUTES_PREFIX + "hold"
 BLOB_PATH = ROUTES_PREFIX + "blobs/"
@@ -56,7 +53,10 @@ class ReplicatedBlobs(BlobStore):
 
     async def publish(self, path: Path) -> str:
         name = await super().publish(path)
-        await self._spread(Hold([name], self.sequence + 1))
+        try:
+            await self._spread(Hold([name], self.sequence + 1))
+        except Unavailable as error:
+            raise Unavailable(f"gave up waiting for {error}") from None
         return name
 
     async def secure(self, names: Iterable[str], sequence: int) -> None:
@@ -75,12 +75,14 @@ class ReplicatedBlobs(BlobStore):
             return
         # Asked first, so that a paused coordinator does not hold up the fetch.
         awake, _ = await poll(self._others, self._peers.standing)
+        failures = []
         for other in awake:
             try:
                 return await self._fetch(other, name)
             except (CarouselError, *http.UNREACHABLE) as error:
-                log.warning("no bulk file", extra={"blob": name, "from": other, "cause": error})
-        raise Unavailable(f"a coordinator that has the bulk file {name}")
+                failures.append(f"{other}: {error}")
+        asked = "; ".join(sorted(failures)) or "no other answers"
+        raise Unavailable(f"a good copy of the bulk file {name}, which is not to be had ({asked})")
 
     async def _fetch(self, other: str, name: str) -> None:
         url = self._peers.url(other) + BLOB_PATH + name
@@ -99,7 +101,9 @@ class ReplicatedBlobs(BlobStore):
         failures: list[str] = []
         while needed:
             if len(pushes) < needed:
-                raise Unavailable(f"a majority to take bulk files ({'; '.join(failures)})")
+                raise Unavailable(
+                    f"a majority of the coordinators to take bulk files ({'; '.join(failures)})"
+                )
             done, _ = await asyncio.wait(pushes, return_when=asyncio.FIRST_COMPLETED)
             push = done.pop()
             pushes.remove(push)
@@ -142,6 +146,6 @@ class ReplicatedBlobs(BlobStore):
 
     async def _get(self, request: web.Request) -> web.FileResponse:
         path = self.path(request.match_info["name"])
-        if not path.exists():
-            raise NotFound(f"this coordinator has no bulk file {path.name}")
+        if not await self.has(path.name):
+            raise NotFound("it has none")
         return web.FileResponse(path)

@@ -88,7 +88,7 @@ class BaseTerm(ABC):
         try:
             await first(self._blobs.secure(record.blobs, record.sequence), self.lost())
         except Unavailable as error:
-            raise self.end(str(error)) from error
+            raise self.end(f"it gave up waiting for {error}") from error
         self._go_on()
 
     def _go_on(self) -> None:

@@ -13,9 +13,8 @@ from msgspec.structs import replace
 
 from carousel import files
 from carousel.config import Site
-from carousel.consensus.calls import procedure
+from carousel.consensus.calls import Scribe, procedure
 from carousel.consensus.frames import FORMAT, Head
-from carousel.storage.streams import in_thread
 
 PATH = "/v1/witness"
 # Two slots, written in turn, so that a torn write leaves the one before.
@@ -64,12 +63,13 @@ class Witness:
         self._writes = slot.writes
         self._known = Testimony(secrets.token_hex(8), False, slot.sealed, slot.mark)
         self._lock = asyncio.Lock()
+        self._scribe = Scribe()
 
     async def answer(self, ask: Ask) -> Testimony:
         async with self._lock:
             known = hear(self._known, ask)
             if (known.sealed, known.mark) != (self._known.sealed, self._known.mark):
-                await in_thread(lambda: self._write(known))
+                await self._scribe.do(lambda: self._write(known))
             self._known = known
             return known
 
