@@ -22,6 +22,7 @@ UNMOUNTED_SHARE = 1 / 4  # of that, for a visit that waits for a drive
 # A visit keeps a few reads on order in any case, and a new one needs room for a fair start, as
 # long as all drives together take no more than this much of the buffer for it.
 START_SHARE = 1 / 4
+PACKING_SHARE = 1 / 4  # of the buffer: if gaps on the nodes could waste more, they are packed
 FEW_READS = 3
 FEW_MOUNTS = 2
 MAX_READS_AHEAD = 4_096  # of one visit
@@ -71,6 +72,7 @@ class Admission:
     def follow(self, itinerary: Itinerary) -> None:
         self.itinerary, self._bound, self.obstructed = itinerary, False, False
         self._lanes.churn_bytes = np.inf
+        self._buffer.packing = itinerary.plan.gap_bytes > PACKING_SHARE * self._buffer.room_bytes
 
     def reconsider(self) -> None:
         """Something that limits the visits has changed."""

@@ -41,7 +41,7 @@ class Blame:
         self.workforce = Workforce(context, lanes, self._ended, self._died)
         self.doubts: dict[int, dict[int, list[Doubt]]] = {}  # by campaign, then by task
         self._parked: dict[int, set[int]] = {}  # tasks that may have used their last retry
-        self._deaths: dict[tuple[int, int], int] = {}
+        self._deaths: dict[int, dict[int, int]] = {}  # of workers, by campaign and task
         self._failures: list[r.Failure] = []
         self._killers: list[tuple[Lane, int]] = []
 
@@ -87,15 +87,18 @@ class Blame:
             host.barred.pop(lane.id, None)
         self.workforce.changed, self._lanes.churn_bytes = True, math.inf
 
-    def forget(self, lane: Lane, tasks: list[int] | None) -> None:
-        """These tasks, or with None all, have changed their state."""
+    def forget(self, lane: Lane, tasks: list[int] | None) -> int:
+        """Some tasks are no longer open, or the campaign is no longer active. `tasks` may say
+        which. Return how many of them were parked.
+        """
         doubts, parked = self.doubts.get(lane.id, {}), self._parked.get(lane.id, set())
-        for task in list(doubts) if tasks is None else doubts.keys() & tasks:
-            del doubts[task]
-            parked.discard(task)
-        for key in [key for key in self._deaths if key[0] == lane.id]:
-            if tasks is None or lane.campaign.state_at[key[1]]:
-                del self._deaths[key]
+        deaths, before = self._deaths.get(lane.id, {}), len(parked)
+        for task in [*doubts, *deaths] if tasks is None else tasks:
+            if lane.campaign.state_at[task] or not lane.live:
+                doubts.pop(task, None)
+                deaths.pop(task, None)
+                parked.discard(task)
+        return before - len(parked)
 
     def _run_s(self, lane: Lane) -> float:
         least_s = LEAST_PAUSE_SHARE * self._context.settings.worker_grace_s
@@ -177,8 +180,8 @@ class Blame:
             self.workforce.changed = True
 
     def _died(self, run: Run) -> None:
-        key = (run.lane.id, run.task)
-        deaths = self._deaths[key] = self._deaths.get(key, 0) + 1
+        counts = self._deaths.setdefault(run.lane.id, {})
+        deaths = counts[run.task] = counts.get(run.task, 0) + 1
         if deaths >= MAX_DEATHS:
             self._killers.append((run.lane, run.task))
         elif deaths == 1:

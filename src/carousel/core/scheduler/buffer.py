@@ -65,6 +65,8 @@ class Buffer:
         self.deleting: dict[int, Copy] = {}
         self.lost: list[Copy] = []  # this and the next wait for the visits to take them
         self.unwanted: list[Copy] = []  # ordered, and no longer claimed
+        # Put each copy on the fullest node that has room, which keeps the largest gaps whole.
+        self.packing = False
         self._open: list[Store] = []
         self._turn = 0
         self._seen: object = None
@@ -120,7 +122,11 @@ class Buffer:
             return None
         self._turn = turn = (self._turn + 1) % len(stores)
         store, other = stores[turn], stores[turn - 1]
-        if other.used_bytes * store.room_bytes < store.used_bytes * other.room_bytes:
+        if self.packing:
+            store = min(
+                stores, key=lambda s: ((left := s.room_bytes - s.used_bytes - size) < 0, left)
+            )
+        elif other.used_bytes * store.room_bytes < store.used_bytes * other.room_bytes:
             store = other
         if store.used_bytes + size > store.room_bytes:
             store = max(stores, key=lambda store: store.room_bytes - store.used_bytes)
@@ -141,7 +147,7 @@ class Buffer:
         store.copies[number] = copy = Copy(number, file, size, store, self._context.now)
         store.used_bytes += size
         self.used_bytes += size
-        known = 0 <= file < len(self._files) and self._files.size[file] == size
+        known = 0 <= file < len(self.servable_at) and self._files.size.item(file) == size
         if known and number >= store.node.facts.copy_floor and file not in self.by_file:
             self.by_file[file] = copy
         else:

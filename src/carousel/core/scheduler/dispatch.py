@@ -1,6 +1,7 @@
 """Hands ready tasks to workers: by priority, and then those that have pinned the buffer longest."""
 
 import math
+from itertools import takewhile
 
 from carousel.core.context import Context
 from carousel.core.scheduler.buffer import Buffer
@@ -13,7 +14,7 @@ SHARED_CLAIMS = 8  # a file with so many tasks still to read it is worth a worke
 # Attempts wait on busy workers only while at least this many tasks for each slot of the pool are
 # queued. With fewer, one could wait on one worker while another had nothing to do.
 PREFETCH_BACKLOG = 1 / 8
-MAX_ASSIGNED_PER_STEP = 20_000
+MAX_ASSIGNED_PER_STEP = 1_000
 MAX_RETRIES_EXAMINED = 8  # for one that need not avoid the worker at hand
 DUPLICATE_SHARE = 1 / 50  # of a campaign's running tasks may have a second attempt
 TAIL_DUPLICATE_SHARE = 1 / 4  # or so many, when nothing else is left to start
@@ -59,11 +60,11 @@ class Dispatcher:
     def duplicate_stragglers(self, lane: Lane, least_s: float) -> None:
         times, now = lane.times, self._context.now
         times.fit()
-        lane.overdue &= lane.runs.keys()
+        lane.overdue = {task for task in lane.overdue if task in lane.runs}
         if lane.breaker.tripped or not lane.campaign.may_run:
             return
         before = now - max(times.least_overdue_s, least_s)
-        old = [runs for runs in lane.runs.values() if runs[0].started < before]
+        old = takewhile(lambda runs: runs[0].started < before, lane.runs.values())
         overdue = [
             (lateness, run.task, run)
             for run in [runs[0] for runs in old if len(runs) == 1]

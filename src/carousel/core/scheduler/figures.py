@@ -365,7 +365,7 @@ class Figures:
     def _alarms(self) -> list[str]:
         of, alarms = self._of, []
         itinerary, names = of.admission.itinerary, self._catalog.files.cartridge_names
-        if itinerary and not itinerary.plan.certified and itinerary.todo.any():
+        if itinerary and not itinerary.proven(of.buffer.shares) and itinerary.todo.any():
             alarms.append(
                 f"the live buffer of {size(sum(of.buffer.shares))} is too small to prove that the "
                 "campaigns can finish: bring storage back, or suspend a campaign"

@@ -24,6 +24,7 @@ class Itinerary:
         self.todo: Flags = np.ones(len(plan.files), np.bool_)  # by place in the plan
         self.todo_at = self.todo.data
         self.joined_todo = bytearray(plan.gates[:, 0] & JOINED)
+        self._sorted = 1 in self.joined_todo
         self.owed: dict[int, dict[int, int]] = {}  # cartridge: file: the room kept for it
         self.owed_bytes = 0
         self.early_bytes = 0
@@ -68,6 +69,21 @@ class Itinerary:
     def slack_bytes(self, shares: tuple[int, ...]) -> int:
         shrunk_bytes = sum(self.plan.demand.shares) - sum(shares)
         return self.plan.room_bytes - shrunk_bytes - self.need_bytes - self.early_bytes
+
+    def proven(self, shares: tuple[int, ...]) -> bool:
+        """Whether the certificate holds on these nodes, which need not be those planned for."""
+        plan, planned = self.plan, sorted(self.plan.demand.shares)
+        if not plan.certified or sorted(shares) == planned:
+            return plan.certified
+        gaps_bytes = max(len(shares) - len(planned), 0) * plan.largest_bytes
+        fits = self.need_bytes + self.early_bytes + gaps_bytes <= sum(shares)
+        return fits and plan.largest_bytes <= max(shares, default=0)
+
+    def joined_bytes(self, on_disk: Ints) -> int:
+        """The most that can be pinned now: the joined files on disk, and those that are owed."""
+        plan = self.plan
+        known = on_disk[on_disk < len(plan.joined)]
+        return int(plan.demand.size[known[plan.joined[known]]].sum()) + self.owed_bytes
 
     def step_of(self, place: int) -> int:
         return int(np.searchsorted(self.plan.starts, place, "right")) - 1
@@ -143,7 +159,7 @@ class Itinerary:
             step = search.find(1, step + 1)
 
     def places(self, step: int, blocked: int, wanted: int, claims: Ints) -> Ints:
-        """The step's files that match, as for `steps`."""
+        """The step's files that match, as for `steps`, in the order to read them."""
         plan, first = self.plan, int(self.plan.starts[step])
         places = first + np.flatnonzero(self.todo[first : plan.starts[step + 1]])
         claimed = claims[plan.files[places]] > 0
@@ -162,6 +178,8 @@ class Itinerary:
             places = places[match & meets(gates, self.row(wanted)) if wanted else match]
         if not len(places) and (search := self._searches.get((blocked, wanted))):
             search[step] = 0
+        if not self._sorted:
+            places = places[np.argsort(plan.demand.position[plan.files[places]])]
         return places
 
     def left_bytes(self) -> Ints:

@@ -149,6 +149,7 @@ class Lanes:
                 if campaign in chosen:
                     lane = chosen[campaign]
                     lane.missing.clear()
+                    tasks = tasks[~np.isin(tasks, np.fromiter(lane.runs, np.int32), kind="table")]
                     firsts = np.unique(tasks, return_index=True)[1]
                     self.offer(lane, tasks[np.sort(firsts)], MAX_READY)
 

@@ -9,7 +9,7 @@ from dataclasses import dataclass, replace
 import numpy as np
 from numpy.typing import NDArray
 
-from carousel.core.scheduler.certificate import Certificate, certify, need_from_empty
+from carousel.core.scheduler.certificate import Certificate, certify, gap_bytes, need_from_empty
 from carousel.core.scheduler.demand import (
     JOINED,
     Demand,
@@ -38,7 +38,10 @@ SURE_SHARE = 3 / 4
 
 @dataclass(frozen=True, slots=True)
 class Plan:
-    """Step `s` reads `files[starts[s]:starts[s + 1]]` from `cartridge[s]`."""
+    """Step `s` reads `files[starts[s]:starts[s + 1]]` from `cartridge[s]`.
+
+    Where some file is joined, each step is in the order to read it. If none is, steps are unsorted.
+    """
 
     demand: Demand
     files: Ints
@@ -49,6 +52,8 @@ class Plan:
     need_bytes: NDArray[np.int64]  # the certificate's peak from each step on, and a last 0
     room_bytes: int  # what the certificate and reads ahead of their turn may take together
     pinned_bytes: int
+    largest_bytes: int  # of the files
+    gap_bytes: int  # the most that gaps on the nodes can cost a joined file
     certified: bool
     joined: Flags  # by file id
     place: Ints  # by file id: its index in `files`, or -1
@@ -162,7 +167,10 @@ class Draft:
         cartridge = np.r_[cartridge, np.arange(count)]
         turn = np.r_[turn, self.rank.astype(np.int64) * span // count]
         visit = ranks(np.lexsort((self.rank[cartridge], turn)))[visit]
-        files = files[_in_order(visit, demand.position[files])]
+        if len(joined_visit):
+            files = files[_in_order(visit, demand.position[files])]
+        else:  # a radix sort, so that a new leader has a plan in seconds
+            files = files[np.argsort(visit.astype(np.min_scalar_type(count)), kind="stable")]
         del visit
         cartridge = demand.cartridge[files]
         starts = run_starts(cartridge)
@@ -170,7 +178,8 @@ class Draft:
         place[files] = np.arange(len(files), dtype=np.int32)
         need_bytes, proof = self._prove(files, starts)
         size = demand.size[files]
-        fit = bool(size.max(initial=0) <= max(demand.shares))
+        largest_bytes = int(size.max(initial=0))
+        largest_joined = self.joins.size[self.joins.wanted].max() if self.joins else 0
         return Plan(
             demand=demand,
             files=files,
@@ -181,7 +190,9 @@ class Draft:
             need_bytes=np.maximum.accumulate(need_bytes[::-1])[::-1],
             room_bytes=room_bytes,
             pinned_bytes=proof.pinned_bytes,
-            certified=proof.holds and fit,
+            largest_bytes=largest_bytes,
+            gap_bytes=int(gap_bytes(np.array([largest_joined]), demand.shares)[0]),
+            certified=proof.holds and largest_bytes <= max(demand.shares),
             joined=self.joined,
             place=place,
         )

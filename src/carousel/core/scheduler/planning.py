@@ -11,13 +11,12 @@ from carousel.core.context import Context
 from carousel.core.records import Phase, TaskState
 from carousel.core.scheduler.admission import Admission
 from carousel.core.scheduler.buffer import Buffer, under_limit
-from carousel.core.scheduler.certificate import gap_bytes
 from carousel.core.scheduler.demand import Demand, Ints, Want
 from carousel.core.scheduler.itinerary import Itinerary
 from carousel.core.scheduler.lanes import Lane, Lanes
 from carousel.core.scheduler.media import Media
 from carousel.core.scheduler.planner import Plan, Planner
-from carousel.core.scheduler.proposals import Proposal, propose, refusal
+from carousel.core.scheduler.proposals import Applicants, Proposal, propose, refusal
 from carousel.core.scheduler.readers import Readers
 from carousel.core.scheduler.visits import Visits
 from carousel.core.shares import targets
@@ -119,6 +118,9 @@ class Planning:
                 "to be read"
             )
         need_bytes = itinerary.need_bytes + itinerary.early_bytes
+        if reserve_bytes := sum(plan.demand.shares) - plan.room_bytes:  # what a fixed order needs
+            pinned_bytes = itinerary.joined_bytes(self._buffer.files())
+            need_bytes = min(need_bytes, pinned_bytes + reserve_bytes)
         if need_bytes > buffer_bytes and buffer_bytes < sum(plan.demand.shares):
             raise Conflict(
                 f"the running campaigns need {size(need_bytes)} of buffer to finish, which is more "
@@ -161,9 +163,9 @@ class Planning:
         active = sorted((lane for lane in lanes.live.values() if lane.open_tasks), key=_seniority)
         waiting = [lane for lane in lanes.all if self._waits(lane)]
         waiting.sort(key=lambda lane: -lane.campaign.facts.priority)
-        cartridge, position = files.cartridge.copy(), files.position
+        cartridge, position = files.cartridge, files.position
         if detours := self._media.detours:
-            position = position.copy()
+            cartridge, position = cartridge.copy(), position.copy()
             cartridge[list(detours)], position[list(detours)] = zip(*detours.values(), strict=True)
         demand = Demand(
             wants=[self._want(lane) for lane in active],
@@ -184,9 +186,10 @@ class Planning:
             for lane in (dict.fromkeys([*lanes.live.values(), *waiting]) if waiting else ())
             if lane.campaign.unfinished
         ]
-        self._context.run(
-            partial(propose, self._planner, demand, joiners, unfinished, set(lanes.live)), then
-        )
+        applicants = Applicants(joiners, unfinished, set(lanes.live))
+        limit = self._catalog.site.buffer_limit_bytes
+        full_shares = under_limit(self._nominal_shares(draining=False), limit)
+        self._context.run(partial(propose, self._planner, demand, applicants, full_shares), then)
 
     def _cast(self) -> list[Lane]:
         """The campaigns over which the fixed orders were last proven."""
@@ -214,20 +217,14 @@ class Planning:
 
     def _planned(self, incomplete: bool, was_quiet: bool, proposal: Proposal) -> None:
         self.busy = False
-        admission, lanes = self._admission, self._lanes
-        itinerary, safe = self._catch_up(proposal.plan)
-        old = admission.itinerary
-        if safe or old is None or incomplete or _is_closer(itinerary, old, self._buffer.shares):
+        admission, lanes, itinerary = self._admission, self._lanes, proposal.itinerary
+        plan, old = itinerary.plan, admission.itinerary
+        safe = self._catch_up(itinerary)
+        if safe or old is None or incomplete or _is_closer(itinerary, old):
             admission.follow(itinerary)
-        overtaken = proposal.plan.certified and not safe
-        if safe and proposal.joiners:
-            demand = proposal.plan.demand
-            cast = r.pack(sorted(w.campaign for w in demand.wants + demand.past if w.joined))
-            if cast != self._catalog.site.notes.get(CAST, b""):
-                self._context.record(r.Noted(self._context.now, CAST, cast))
-        for campaign in proposal.joiners if safe else ():
-            if self._waits(lanes.all[campaign]):
-                self._let_in(lanes.all[campaign], proposal.plan)
+        overtaken = plan.certified and not safe
+        if safe and proposal.joiners and itinerary.proven(self._buffer.shares):
+            self._let_in(proposal.joiners, plan)
         if any(self._waits(lane) for lane in lanes.all):
             self._retry_below = int(self._open_tasks() * (1 - RETRY_SHARE)) + 1
             self._retry_below = min(self._retry_below, self._open_tasks())
@@ -237,22 +234,27 @@ class Planning:
         self._stale |= overtaken
         admission.reconsider()
 
-    def _let_in(self, lane: Lane, plan: Plan) -> None:
-        self.returning.discard(lane.id)
-        if lane.id in self.second_sweep and lane.live:
-            self.second_sweep.remove(lane.id)
-            want = next(want for want in plan.demand.wants if want.campaign == lane.id)
-            tasks = np.flatnonzero(want.open & (lane.campaign.state == TaskState.DEFERRED))
-            stale, incomplete = self._stale, self._incomplete
-            if len(tasks):
-                self._context.set_tasks(lane.id, tasks, TaskState.OPEN, LATER_SWEEP)
-            self._stale, self._incomplete = stale, incomplete  # this plan has them already
-        else:
-            self._context.set_phase(lane.id, Phase.ACTIVE)
+    def _let_in(self, joiners: list[int], plan: Plan) -> None:
+        context, wants = self._context, plan.demand.wants
+        cast = r.pack(sorted(want.campaign for want in wants + plan.demand.past if want.joined))
+        if cast != self._catalog.site.notes.get(CAST, b""):
+            context.record(r.Noted(context.now, CAST, cast))
+        for want in wants:
+            lane = self._lanes.all[want.campaign]
+            if lane.id not in joiners or not self._waits(lane):
+                continue
+            self.returning.discard(lane.id)
+            if lane.live:
+                self.second_sweep.remove(lane.id)
+                tasks = np.flatnonzero(want.open & (lane.campaign.state == TaskState.DEFERRED))
+                if len(tasks):
+                    context.set_tasks(lane.id, tasks, TaskState.OPEN, LATER_SWEEP)
+            else:
+                context.set_phase(lane.id, Phase.ACTIVE)
 
-    def _catch_up(self, plan: Plan) -> tuple[Itinerary, bool]:
+    def _catch_up(self, itinerary: Itinerary) -> bool:
         """Allow for what was ordered and deleted while the plan was made. Is it still proven?"""
-        itinerary, buffer, sizes = Itinerary(plan), self._buffer, self._catalog.files.size.data
+        plan, buffer, sizes = itinerary.plan, self._buffer, self._catalog.files.size.data
         on_disk = buffer.files()
         places = plan.place[on_disk[on_disk < len(plan.place)]]
         for place in places[places >= 0].tolist():
@@ -264,16 +266,12 @@ class Planning:
         gone = plan.demand.on_disk[~np.isin(plan.demand.on_disk, on_disk)]
         for file in _still_wanted(plan, gone, self._lanes).tolist():
             itinerary.give_back(file, sizes[file], self._media.cartridge(file))
-        total_bytes, safe = sum(buffer.shares), plan.certified
-        need_bytes = itinerary.need_bytes
-        if itinerary.early_bytes or buffer.shares != plan.demand.shares:
-            safe &= need_bytes + itinerary.early_bytes <= total_bytes
+        total_bytes, safe = sum(plan.demand.shares), plan.certified
+        if itinerary.early_bytes:
+            safe &= itinerary.need_bytes + itinerary.early_bytes <= total_bytes
         if itinerary.owed_bytes:
-            largest = plan.demand.size[gone].max(keepdims=True)
-            known = on_disk[on_disk < len(plan.joined)]
-            pinned_bytes = plan.demand.size[known[plan.joined[known]]].sum() + itinerary.owed_bytes
-            safe &= bool(pinned_bytes + gap_bytes(largest, buffer.shares)[0] <= total_bytes)
-        return itinerary, safe
+            safe &= itinerary.joined_bytes(on_disk) + plan.gap_bytes <= total_bytes
+        return safe
 
 
 def _still_wanted(plan: Plan, files: Ints, lanes: Lanes) -> Ints:
@@ -287,11 +285,11 @@ def _still_wanted(plan: Plan, files: Ints, lanes: Lanes) -> Ints:
     return np.unique(np.concatenate(found))
 
 
-def _is_closer(new: Itinerary, old: Itinerary, shares: tuple[int, ...]) -> bool:
-    """Of two plans, where the new one is not proven, whether it asks for less room."""
+def _is_closer(new: Itinerary, old: Itinerary) -> bool:
+    """Where neither plan is proven for the nodes that will be there, which asks for less room."""
     old_bytes = old.need_bytes + old.early_bytes + old.owed_bytes
-    shrunk = sum(shares) < sum(old.plan.demand.shares) or not old.plan.certified
-    return shrunk and new.need_bytes + new.early_bytes + new.owed_bytes < old_bytes
+    new_bytes = new.need_bytes + new.early_bytes + new.owed_bytes
+    return not old.proven(new.plan.demand.shares) and new_bytes < old_bytes
 
 
 def _may_read(lane: Lane) -> bool:

@@ -6,6 +6,7 @@ from dataclasses import dataclass, replace
 import numpy as np
 
 from carousel.core.scheduler.demand import Demand, Want
+from carousel.core.scheduler.itinerary import Itinerary
 from carousel.core.scheduler.planner import Plan, Planner, least_buffer_bytes, shortfall
 from carousel.errors import CarouselError, TooLarge
 from carousel.units import size
@@ -13,19 +14,32 @@ from carousel.units import size
 
 @dataclass(frozen=True, slots=True)
 class Proposal:
-    plan: Plan
+    itinerary: Itinerary
     joiners: list[int]  # the waiting campaigns that it includes
     drain: bool  # one that it leaves out would fit if the buffer were emptier
 
 
+@dataclass(frozen=True, slots=True)
+class Applicants:
+    """An owner may retry held or deferred tasks at any time, and a node may lose what it holds.
+    So a campaign comes in only if all that is unfinished would also fit from an empty buffer.
+    """
+
+    waiting: list[Want]
+    unfinished: list[Want]  # of the waiting and the active campaigns
+    active: set[int]
+
+
 def propose(
-    planner: Planner, demand: Demand, waiting: list[Want], unfinished: list[Want], live: set[int]
+    planner: Planner, demand: Demand, applicants: Applicants, full_shares: tuple[int, ...]
 ) -> Proposal:
     """Plan for the active campaigns, and for as many of the waiting ones as fit beside them.
 
-    `unfinished` has all these campaigns with their held and deferred tasks too. An owner may retry
-    those at any time, and a node may lose what it holds, so all must fit from an empty buffer.
+    If the live nodes are too few for any plan, it is made for `full_shares`: following that as far
+    as room allows leaves a way to finish once the other nodes are back.
     """
+    demand = replace(demand, cartridge=demand.cartridge.copy())  # a repack writes to this column
+    waiting, unfinished, live = applicants.waiting, applicants.unfinished, applicants.active
 
     def trial(joiners: list[Want]) -> tuple[Plan | None, bool]:
         wants = {want.campaign: want for want in demand.wants + joiners}
@@ -46,11 +60,14 @@ def propose(
             if larger:
                 plan, joiners = larger, [*joiners, want]
     plan = plan or planner(replace(demand, lean=drain))
-    return Proposal(plan, [want.campaign for want in joiners], drain)
+    if not plan.certified and sum(full_shares) > sum(demand.shares):
+        plan = planner(replace(demand, shares=full_shares))
+    return Proposal(Itinerary(plan), [want.campaign for want in joiners], drain)
 
 
 def refusal(name: str, demand: Demand, file_name: Callable[[int], str]) -> CarouselError | None:
     """Why a campaign could not finish even with the whole buffer to itself."""
+    demand = replace(demand, cartridge=demand.cartridge.copy())
     want, total_bytes = demand.wants[0], sum(demand.shares)
     tasks, sizes = want.tasks, demand.size[want.tasks.inputs]
     task_bytes = np.add.reduceat(sizes, tasks.offsets[:-1]) if want.joined else sizes

@@ -37,6 +37,7 @@ LEAST_ROUND_SHARE = 1 / 150
 LEAST_OVERDUE_SHARE = 1 / 60
 # A new leader takes the workers to be back once none has said hello for this share of their grace.
 QUIET_SHARE = 1 / 5
+MAX_TASKS_BY_NAME = 10_000  # a change to more is quicker to follow by going through the window
 
 
 class Scheduler:
@@ -106,6 +107,7 @@ class Scheduler:
     def advance(self) -> None:
         context, buffer, admission = self._context, self.buffer, self.admission
         shares = buffer.shares
+        self.workforce.offers.clear()
         if buffer.measure():
             admission.reconsider()
             if buffer.shares != shares:
@@ -233,7 +235,7 @@ class Scheduler:
         else:
             self.lanes.stop(lane)
             self.blame.forget(lane, None)
-            self.workforce.cancel_hopeless(lane)
+            self.workforce.cancel_hopeless(lane, lane.runs)
             self.planning.second_sweep.discard(lane.id)
             self.planning.replan()
 
@@ -249,11 +251,13 @@ class Scheduler:
         if record.state == TaskState.OPEN:
             self._reopened(record)
             return
+        few = tasks.tolist() if len(tasks) <= MAX_TASKS_BY_NAME else None
+        parked = self.blame.forget(lane, few)
+        if np.count_nonzero(lane.queued[tasks]) > parked or few is None:
+            self.lanes.purge(lane)
         lane.queued[tasks] = False
-        self.blame.forget(lane, tasks.tolist() if lane.id in self.blame.doubts else [])
-        self.lanes.purge(lane)
+        self.workforce.cancel_hopeless(lane, few or lane.runs)
         self.planning.tasks_withdrawn()
-        self.workforce.cancel_hopeless(lane)
         if record.state == TaskState.DEFERRED:
             self.turns.deferred(lane, by_owner=record.reason == "by the owner")
 
@@ -304,10 +308,11 @@ class Scheduler:
         """The work that no single event calls for."""
         self._round_at, self._turns_due = math.inf, True
         least_s = LEAST_OVERDUE_SHARE * self._context.settings.worker_grace_s
+        self.workforce.changed |= self.workforce.has_deadlines
         self.dispatcher.rebalance()
         self.blame.review(tape_idle=not self.visits.reading)
         for lane in list(self.lanes.live.values()):
-            if lane.runs or lane.times.unseen:
+            if (lane.runs or lane.times.unseen) and not self._inherited:
                 self.dispatcher.duplicate_stragglers(lane, least_s)
             if lane.held:
                 self.lanes.weigh_held(lane)

@@ -137,7 +137,7 @@ def _by_tape(context: Context, of: "Scheduler", lane: Lane) -> Why:
             blockers=names,
             commands=[f"carousel hold {name} --undo" for name in names],
         )
-    if not itinerary.plan.certified and admission.lack is not Lack.NOTHING:
+    if not itinerary.proven(of.buffer.shares) and admission.lack is not Lack.NOTHING:
         message = (
             f"the live buffer of {size(sum(of.buffer.shares))}, on {len(of.buffer.shares)} nodes, "
             "is too small for the campaigns that are running"

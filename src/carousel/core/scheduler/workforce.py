@@ -1,7 +1,7 @@
 """The workers, and the attempts that they hold. All of it is learned again from their hellos."""
 
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from functools import partial
 
 from carousel.core.context import Context
@@ -55,7 +55,7 @@ class Worker:
         """Whether it could take one of the lane's tasks if it had nothing else to do."""
         if self.host.barred and lane.id in self.host.barred:
             return False
-        if self.deadline - now < DEADLINE_MARGIN * (lane.times.typical_s or 0):
+        if self.deadline - now < _least_time_s(lane):
             return False
         return not lane.has_needs or self.has(lane.needs, [0, 0, 0])
 
@@ -109,6 +109,8 @@ class Workforce:
         self.hosts: dict[str, Host] = {}
         self.last_hello_at = -math.inf
         self.changed = True  # since the lanes' slots were counted
+        self.has_deadlines = False  # so that what a worker suits changes with time alone
+        self.offers: list[tuple[Worker, list[Result]]] = []  # reported in this step
         self._by_name: dict[str, Worker] = {}
         self._by_peer: dict[Peer, Worker] = {}
 
@@ -149,6 +151,8 @@ class Workforce:
         for attempt in report.started:
             if run := runs.get(attempt):
                 run.started = now
+        if report.results:
+            self.offers.append((worker, report.results))
         for result in report.results:
             run = runs.get(result.attempt)
             if run and run.in_slot:
@@ -189,10 +193,10 @@ class Workforce:
 
     def dismissed(self, results: list[Result]) -> None:
         attempts = {result.attempt for result in results}
-        for worker in self._by_name.values():
-            for attempt in sorted(attempts & worker.runs.keys()):
-                self._lose(worker.runs[attempt])
-                self.file(worker)
+        for worker, offered in self.offers:
+            for result in offered:
+                if result.attempt in attempts and result.attempt in worker.runs:
+                    self._lose(worker.runs[result.attempt])
 
     def cancel(self, runs: list[Run], *, only_waiting: bool = False) -> None:
         by_peer: dict[Peer, list[int]] = {}
@@ -202,10 +206,10 @@ class Workforce:
         for peer, attempts in by_peer.items():
             self._context.send(peer, Cancel(attempts, only_waiting))
 
-    def cancel_hopeless(self, lane: Lane) -> None:
+    def cancel_hopeless(self, lane: Lane, tasks: Iterable[int]) -> None:
         """Stop the attempts that can no longer win. They no longer stand in for their tasks."""
         can_win = lane.campaign.can_win
-        runs = [r for runs in lane.runs.values() for r in runs if not can_win(r.task, r.attempt)]
+        runs = [r for t in tasks for r in lane.runs.get(t, ()) if not can_win(t, r.attempt)]
         self.cancel(runs)
         for run in runs:
             self._unlist(run)
@@ -254,13 +258,20 @@ class Workforce:
         staying = [
             w for w in self._by_name.values() if not w.leaving and w.host.name not in drained
         ]
-        for lane in self._lanes.all:
-            if lane.campaign.unfinished:
+        # Most campaigns suit the same workers, and there may be a hundred of them.
+        barred = {campaign for host in self.hosts.values() for campaign in host.barred}
+        soonest = min([worker.deadline for worker in staying], default=math.inf)
+        self.has_deadlines = soonest < math.inf
+        counted: dict[object, tuple[int, int]] = {}
+        for lane in [lane for lane in self._lanes.all if lane.campaign.unfinished]:
+            special = lane.id in barred or soonest - now < _least_time_s(lane)
+            kind = lane.id if special else (lane.pools, lane.needs)
+            if kind not in counted:
                 able = [w for w in staying if w.pool.name in lane.pools and w.suits(lane, now)]
-                slots = sum([worker.slots for worker in able])
-                if bool(slots) != bool(lane.slots):
-                    self._lanes.churn_bytes = math.inf
-                lane.slots, lane.hosts = slots, len({worker.host for worker in able})
+                counted[kind] = (sum([w.slots for w in able]), len({w.host for w in able}))
+            if bool(counted[kind][0]) != bool(lane.slots):
+                self._lanes.churn_bytes = math.inf
+            lane.slots, lane.hosts = counted[kind]
         for pool in self.pools.values():
             self.recall_passed(pool)
 
@@ -328,6 +339,10 @@ class Workforce:
             runs.remove(run)
             if not runs:
                 del run.lane.runs[run.task]
+
+
+def _least_time_s(lane: Lane) -> float:
+    return DEADLINE_MARGIN * (lane.times.typical_s or 0)
 
 
 def _amounts(resources: Resources) -> tuple[int, int, int]:
