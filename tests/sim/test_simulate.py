@@ -13,16 +13,9 @@ from carousel.sim.library import TapeService
 from carousel.sim.policies import POLICIES
 from tests.support.clusters import Shell
 from tests.support.rehearsals import write_scenario
+from tests.support.workloads import workload
 
 TABLES = ("mounts", "reads", "attempts", "removals", "active")
-
-
-def workload(folder, name, cap_tb=None, files=3_000):
-    drawn = workloads.Scenario(folder, files, 30, seed=1, scatter=0.05)
-    workloads.WORKLOADS[name](drawn)
-    drawn.cap_bytes = cap_tb * 10**12 if cap_tb else drawn.cap_bytes // 10
-    drawn.save()
-    return folder
 
 
 def play(folder, trace, policy="carousel", **options):

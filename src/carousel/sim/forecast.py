@@ -84,11 +84,12 @@ def forecast(before: Picture, spec: CampaignSpec, tasks: TaskBatch) -> Forecast:
     wanted = _files_of(load.want, len(size))
     alone = replace(before.demand, wants=[load.want], on_disk=before.demand.on_disk[:0])
     least_bytes = least_buffer_bytes(alone)
+    old = _pace(before)[0] if before.running else None
+    together, certified = _pace(after)
     fits = int(size[wanted].max()) <= max(alone.shares) and (
-        not load.want.joined or make_plan(alone).certified
+        certified or make_plan(alone).certified
     )
-    old = _pace(before) if before.running else None
-    new = _pace(after) if fits else None
+    new = together if fits else None
     claimed, neighbours = np.zeros(len(size), np.bool_), []
     for name, other in before.running.items():
         shared = _files_of(other.want, len(size)) & wanted
@@ -122,7 +123,7 @@ def forecast(before: Picture, spec: CampaignSpec, tasks: TaskBatch) -> Forecast:
         limit=new.limit if new else "buffer",
         deadline=spec.deadline,
         neighbours=neighbours,
-        assumptions=_assumptions(after, spec.name),
+        assumptions=_assumptions(after, spec.name, new, certified),
     )
 
 
@@ -132,16 +133,23 @@ def _files_of(want: Want, count: int) -> Flags:
     return files
 
 
-def _pace(picture: Picture) -> Pace:
+def _pace(picture: Picture) -> tuple[Pace, bool]:
+    """Also whether the campaigns are proven to fit in the buffer together."""
     loads = list(picture.running.values())
     plan = make_plan(replace(picture.demand, wants=[load.want for load in loads]))
-    return pace(plan, loads, picture.timing, picture.slots)
+    return pace(plan, loads, picture.timing, picture.slots), plan.certified
 
 
-def _assumptions(picture: Picture, name: str) -> list[str]:
-    load = picture.running[name]
+def _assumptions(picture: Picture, name: str, new: Pace | None, certified: bool) -> list[str]:
+    load, found = picture.running[name], []
     if not load.task_s:
-        return [f'tasks take no time, since {name} gives no estimate (such as estimate = "1 h")']
-    if not sum(picture.slots[pool] for pool in load.pools):
-        return ["there will be slots enough, since none is known"]
-    return []
+        found.append(f'tasks take no time, since {name} gives no estimate = "1 h" or the like')
+    elif not sum(picture.slots[pool] for pool in load.pools):
+        found.append("there will be slots enough, since none is known")
+    if new and not certified:
+        found.append("it starts now, though it would be queued until others have made room")
+    if new and new.cramped:
+        found.append("a tight buffer is used perfectly, so the real finish will be later")
+    if any(other.want.priority < load.want.priority for other in picture.running.values()):
+        found.append("it gets every drive; the sweep keeps some if slots run short")
+    return found

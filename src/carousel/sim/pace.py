@@ -12,7 +12,7 @@ from heapq import heapreplace
 import numpy as np
 from numpy.typing import NDArray
 
-from carousel.core.scheduler.demand import Ints, Want
+from carousel.core.scheduler.demand import Ints, Want, run_starts
 from carousel.core.scheduler.planner import Plan
 from carousel.protocol.status import Limiter
 from carousel.protocol.tape import Timing
@@ -20,6 +20,7 @@ from carousel.protocol.tape import Timing
 Floats = NDArray[np.float64]
 
 MAX_STRETCHES = 10_000
+CRAMPED_SHARE = 1 / 3  # of the buffer, held by running tasks and by inputs that wait for others
 
 
 @dataclass(frozen=True, slots=True)
@@ -35,6 +36,7 @@ class Load:
 class Pace:
     finish_s: dict[int, float]  # by campaign
     limit: Limiter  # what sets the pace for most of the time
+    cramped: bool  # drives will wait for room in ways that this model leaves out
 
 
 def open_inputs(want: Want) -> Ints:
@@ -73,16 +75,20 @@ def pace(plan: Plan, loads: list[Load], timing: Timing, slots: Mapping[str, int]
         load.want.campaign: max(last, float(_slot_s([load], [work], slots).sum())) + load.task_s
         for load, last, work in zip(loads, drawn_out_s, work_s, strict=True)
     }
-    return Pace(finish_s, list(needs_s)[np.bincount(table.argmax(axis=0), length_s).argmax()])
+    limit = list(needs_s)[np.bincount(table.argmax(axis=0), length_s).argmax()]
+    used_share = needs_s["buffer"].sum() / edges_s[-1] + plan.pinned_bytes / buffer_bytes
+    return Pace(finish_s, limit, bool(used_share > CRAMPED_SHARE))
 
 
 def _staged_s(plan: Plan, timing: Timing) -> Floats:
     """When each file is on disk, by id, if no drive ever waits. 0 for those that are not read."""
-    demand, first, last = plan.demand, plan.starts[:-1], plan.starts[1:] - 1
+    demand, files = plan.demand, _in_turn(plan)
     staged_s = np.zeros(len(demand.size))
-    if not len(plan.files):
+    if not len(files):
         return staged_s
-    position, size = demand.position[plan.files], demand.size[plan.files]
+    first = run_starts(demand.cartridge[files])
+    last = np.r_[first[1:], len(files)] - 1
+    position, size = demand.position[files], demand.size[files]
     gap = position - np.roll(position + size, 1)
     gap[first] = position[first]
     own_s = _travel_s(timing, gap) + size / timing.drive_bytes_per_s
@@ -90,26 +96,23 @@ def _staged_s(plan: Plan, timing: Timing) -> Floats:
     elapsed_s = np.cumsum(own_s)
     before_s = elapsed_s[first] - own_s[first]
     leave_s = _travel_s(timing, -position[last] - size[last]) + timing.unmount_s
-    length_s = (elapsed_s[last] - before_s + leave_s).tolist()
-    free_s, start_s = [0.0] * demand.drives, np.zeros(len(first))
-    for step in _in_turn(plan):
-        start_s[step] = heapreplace(free_s, free_s[0] + length_s[step])
-    staged_s[plan.files] = elapsed_s + np.repeat(start_s - before_s, np.diff(plan.starts))
+    free_s = [0.0] * demand.drives
+    lengths_s = (elapsed_s[last] - before_s + leave_s).tolist()
+    start_s = np.array([heapreplace(free_s, free_s[0] + length_s) for length_s in lengths_s])
+    staged_s[files] = elapsed_s + np.repeat(start_s - before_s, last + 1 - first)
     return staged_s
 
 
-def _in_turn(plan: Plan) -> list[int]:
-    """The plan's steps, those that serve a higher priority first, unless joins fix the order."""
-    priority = np.full(len(plan.cartridge), -np.inf)
-    if not plan.joined.any():
-        for want in plan.demand.wants:
-            places = plan.place[open_inputs(want)]
-            serves = np.zeros(len(plan.files), np.bool_)
-            serves[places[places >= 0]] = True
-            steps = np.logical_or.reduceat(serves, plan.starts[:-1])
-            priority[steps] = np.maximum(priority[steps], want.priority)
-    order: list[int] = np.argsort(-priority, kind="stable").tolist()
-    return order
+def _in_turn(plan: Plan) -> Ints:
+    """The plan's files. Those of a higher priority go ahead, unless a join fixes their place."""
+    wants = sorted(plan.demand.wants, key=lambda want: want.priority)
+    if wants[0].priority == wants[-1].priority:
+        return plan.files
+    priority = np.zeros(len(plan.joined), np.int16)
+    for want in wants:
+        priority[open_inputs(want)] = want.priority
+    priority[plan.joined] = wants[0].priority
+    return plan.files[np.argsort(-priority[plan.files], kind="stable")]
 
 
 def _travel_s(timing: Timing, gap: NDArray[np.int64]) -> Floats:

@@ -128,6 +128,12 @@ class Worker(Node):
             self._observer.settled(run, "lost", now)
         self.running, self.finished, self.waiting = {}, {}, deque()
 
+    def leave(self, now: float) -> None:
+        """As a pilot does when its batch system ends it: hand everything back, and go."""
+        attempts = [*(run.attempt for run in self.running.values()), *self.waiting]
+        self.send(Report(ended=[_ended(a, 0, "returned") for a in attempts], draining=True))
+        self.kill(now)
+
     def greet(self, now: float) -> None:
         runs = [*self.running.values(), *(run for run, _ in self.finished.values())]
         ages = [(run.attempt, min(now, run.end_s) - run.start_s) for run in runs]
@@ -236,6 +242,9 @@ class Worker(Node):
 
 
 def _ended(
-    a: Attempt, seconds: float, outcome: Literal["failed", "cancelled", "input"], cause: str = ""
+    a: Attempt,
+    seconds: float,
+    outcome: Literal["failed", "cancelled", "input", "returned"],
+    cause: str = "",
 ) -> Ended:
     return Ended(a.attempt, a.campaign, a.task, a.revision, seconds, outcome, cause)

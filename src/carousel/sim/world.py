@@ -4,9 +4,10 @@ The nodes keep exact times. The core hears from them once a tick, which acts as 
 latency and makes the batches that a busy coordinator sees too.
 """
 
+import gc
 import math
-from collections.abc import Callable
-from contextlib import nullcontext
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, nullcontext
 from dataclasses import dataclass
 from functools import partial
 from heapq import heapify, heappop
@@ -42,6 +43,7 @@ MAX_ROUNDS_AT_ONCE = 50
 MAX_SAMPLES = 1_000
 MAX_BACKLOG = 4_000_000  # numbers that wait to be written to the trace
 MIN_PATIENCE_S = 7 * DAY_S  # without a commit or a read, before a run is called stuck
+GC_THRESHOLD = 100_000  # objects
 CHORES_EVERY = 16  # steps
 
 
@@ -108,7 +110,7 @@ def simulate(
     if storage_nodes is None:
         coarse = files.size.max() * MIN_FILES_PER_SHARE * STORAGE_NODES > scenario.cap_bytes
         storage_nodes = 1 if coarse else STORAGE_NODES
-    with TraceWriter(trace) if trace else nullcontext() as writer:
+    with TraceWriter(trace) if trace else nullcontext() as writer, _seldom_collecting():
         recorder = Recorder(scenario, files, writer)
         shares = [scenario.cap_bytes // storage_nodes] * storage_nodes
         nodes = Nodes(scenario, files, recorder, shares, keeps_outputs=False)
@@ -116,6 +118,17 @@ def simulate(
         engine.add_files(0.0, 0, ("inventory", files))
         world = _World(nodes, engine, recorder, plays, tick_s or _tick_s(scenario, plays))
         return world.run()
+
+
+@contextmanager
+def _seldom_collecting() -> Iterator[None]:
+    """A run makes millions of short-lived objects and hardly a cycle."""
+    before = gc.get_threshold()
+    gc.set_threshold(GC_THRESHOLD)
+    try:
+        yield
+    finally:
+        gc.set_threshold(*before)
 
 
 def _load(scenario: Scenario) -> tuple[FileBatch, list[tuple[Script, TaskBatch]]]:

@@ -19,6 +19,7 @@ from carousel.core.scheduler import Scheduler
 from carousel.errors import CarouselError
 from carousel.protocol.base import Message
 from carousel.protocol.commands import Outcome
+from carousel.protocol.worker import Assign, Verdicts
 from carousel.sim.trials.checks import Checker
 from carousel.sim.trials.clock import Clock
 from carousel.sim.trials.network import Network
@@ -89,18 +90,36 @@ class Term:
         ready = self.engine.step(self._clock.now)
         council.checker.decided(self.epoch, ready, self.deposed)
         self.wake_s = ready.wake_at
-        for peer, message in ready.eager:
-            council.network.carry_down(peer, message)
+        entries = [msgspec.msgpack.encode(record) for record in ready.records]
+        self._pending.append((entries, ready))
+        self._route_eager(ready)
         for peer in ready.drops:
             council.network.sever(peer)
         for job in ready.jobs:
             self._clock.after(council.delay_s(), partial(self._finish, job))
-        entries = [msgspec.msgpack.encode(record) for record in ready.records]
-        if entries or self._pending:
-            self._pending.append((entries, ready))
+        if entries or ready.replies or len(self._pending) > 1:
             self._clock.after(council.delay_s(), self._append)
         else:
-            self._release(ready)
+            self._release(self._pending.pop()[1])
+
+    def _route_eager(self, ready: Ready) -> None:
+        """As a coordinator does: assignments go with their worker's verdicts, and nothing goes
+        ahead of new file ids or a campaign's start.
+        """
+        judged = {peer for peer, message in ready.sends if isinstance(message, Verdicts)}
+        paired = [send for send in ready.eager if send[0] in judged and isinstance(send[1], Assign)]
+        eager = [send for send in ready.eager if send not in paired]
+        for _, batch in reversed(self._pending):
+            if any(isinstance(record, r.FilesAdded | r.Settled) for record in batch.records):
+                if batch is ready:
+                    paired = eager + paired
+                else:
+                    batch.sends += eager
+                break
+        else:
+            for peer, message in eager:
+                self._council.network.carry_down(peer, message)
+        ready.sends[:0] = paired
 
     def depose(self) -> None:
         """Appends that were on their way may have landed, though the leader never hears so."""
@@ -129,9 +148,8 @@ class Term:
     def _release(self, ready: Ready) -> None:
         for peer, message in ready.sends:
             self._council.network.carry_down(peer, message)
-        if not self.deposed:
-            for request, answer in ready.replies:
-                self._council.answered(request, answer)
+        for request, answer in ready.replies:
+            self._council.answered(request, answer)
 
 
 class Council:

@@ -18,7 +18,7 @@ from carousel.sim.wire import Node
 Fault = Literal[
     "late", "repeats", "lost", "failover", "no_majority", "deposed",
     "node_restart", "node_cut", "node_wipe", "node_rollback", "node_destroyed", "node_drain",
-    "rot", "outputs_full", "worker_kill", "worker_pause", "worker_faulty",
+    "rot", "outputs_full", "worker_kill", "worker_leaves", "worker_pause", "worker_faulty",
     "library_restart", "drive_dies", "bad_read", "unreadable", "repack", "commands", "cancel",
 ]  # fmt: skip
 FAULTS: tuple[Fault, ...] = get_args(Fault)
@@ -71,6 +71,7 @@ class Nemesis:
             "worker_pause": lambda: self._network.cut(
                 rng.choice(self._nodes.workers), self._length_s()
             ),
+            "worker_leaves": self._end_pilot,
             "worker_faulty": self._spoil_worker,
             "library_restart": lambda: self._kill(self._nodes.tape),
             "drive_dies": self._kill_drive,
@@ -189,6 +190,12 @@ class Nemesis:
         node = self._storage_node()
         node.set_full(True)
         self._repair_later((node, "full"), partial(node.set_full, False))
+
+    def _end_pilot(self) -> None:
+        worker = self._rng.choice(self._nodes.workers)
+        if worker.alive:
+            worker.leave(self._clock.now)
+            self._repair_later(worker, partial(self._revive, worker))
 
     def _spoil_worker(self) -> None:
         worker = self._rng.choice(self._nodes.workers)

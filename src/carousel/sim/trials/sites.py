@@ -94,7 +94,9 @@ def draw(rng: Random, traits: Collection[Trait]) -> RandomSite:
 
 
 def _inventory(rng: Random, sizes: list[int]) -> pa.Table:
-    """Neighbours in the list are written to one cartridge, or striped over a few."""
+    """Neighbours in the list are written to one cartridge, or striped over a few. A third of the
+    sites keep a second copy.
+    """
     stripe, per_cartridge = rng.randint(1, 3), rng.randint(3, 20)
     ends: dict[str, int] = {}
     cartridges, positions = [], []
@@ -104,6 +106,7 @@ def _inventory(rng: Random, sizes: list[int]) -> pa.Table:
         positions.append(ends.get(cartridge, 0))
         ends[cartridge] = positions[-1] + size
     count = len(sizes)
+    seconds = [f"copy of {name}" if per_cartridge % 3 == 0 else None for name in cartridges]
     return pa.table(
         {
             "file": pa.array([f"/raw/{file}" for file in range(count)], pa.large_string()),
@@ -111,8 +114,8 @@ def _inventory(rng: Random, sizes: list[int]) -> pa.Table:
             "position": positions,
             "size": sizes,
             "adler32": [NO_CHECKSUM] * count,
-            "second_cartridge": pa.nulls(count, pa.string()),
-            "second_position": pa.nulls(count, pa.int64()),
+            "second_cartridge": pa.array(seconds, pa.string()),
+            "second_position": positions,
         }
     )
 

@@ -1,0 +1,105 @@
+"""`carousel plan`: its facts are exact, and its times are near those of a simulation."""
+
+from dataclasses import replace as with_fields
+
+import pytest
+from msgspec.structs import replace
+
+from carousel.core.bulk import FileBatch, TaskBatch
+from carousel.core.scheduler import Scheduler
+from carousel.core.scheduler.demand import Demand
+from carousel.inputs import inventory
+from carousel.sim import forecast, scenario, world
+from carousel.sim.trials.trial import Trial
+from tests.support.clusters import Shell
+from tests.support.workloads import workload
+
+GB = 10**9
+OFFLINE = ("--inventory", "tape.csv", "--drives", 2, "--drive-speed", "100MB")
+
+
+@pytest.fixture
+def shell(tmp_path):
+    """Forty files of 10 GB on four cartridges, each of which is one dataset."""
+    rows = [f"/f{n},T{n // 10},{n % 10 * 10 * GB},{10 * GB},d{n // 10}" for n in range(40)]
+    (tmp_path / "tape.csv").write_text("\n".join(["file,cartridge,position,size,dataset", *rows]))
+    return Shell(tmp_path)
+
+
+def test_it_counts_bytes_overlap_and_the_cost_to_others(shell):
+    old = shell.campaign("old", ["true"], {"datasets": ["d0", "d1"]})
+    inputs = {"datasets": ["d1", "d2", "d3"], "files_per_task": 5}
+    new = shell.campaign("new", ["true"], inputs, estimate="60 s")
+    answer = shell.json("plan", new, "--beside", old, *OFFLINE)
+    facts = [answer[key] for key in ("tasks", "files", "cartridges", "input_bytes", "shared_bytes")]
+    assert facts == [6, 30, 3, 300 * GB, 100 * GB]
+    assert answer["least_buffer_bytes"] == 50 * GB
+    # Two cartridges a drive, at 90 s to mount and 1,000 s to read, with one unmount between.
+    assert answer["finish_s"] == pytest.approx(2 * 1_090 + 20 + 60, rel=0.01)
+    (neighbour,) = answer["neighbours"]
+    assert (neighbour["name"], neighbour["shared_bytes"]) == ("old", 100 * GB)
+    assert neighbour["finish_s"] == pytest.approx(1_090)
+
+
+def test_few_slots_set_the_pace_and_a_missed_deadline_fails(shell):
+    late = shell.campaign("late", ["true"], {"datasets": ["d*"]}, estimate="1 h", deadline=1e9)
+    text = shell("plan", late, "--slots", 4, *OFFLINE, status=1)
+    assert "in 11.0 h" in text
+    assert "limited by the slots" in text
+    assert "PAST its deadline" in text
+
+
+def test_a_campaign_too_large_for_the_buffer_would_be_refused(shell):
+    big = shell.campaign("big", ["true"], {"datasets": ["d0"], "files_per_task": 10})
+    answer = shell.json("plan", big, "--buffer", "99GB", *OFFLINE, status=1)
+    assert (answer["fits"], answer["finish_s"]) == (False, None)
+    assert shell.json("plan", big, "--buffer", "100GB", *OFFLINE)["fits"]
+
+
+def test_bad_requests_are_refused(shell):
+    toml = shell.campaign("c", ["true"], {"datasets": ["d0", "nowhere"]})
+    assert "'nowhere' is not in the inventory" in shell("plan", toml, *OFFLINE, status=2)
+    assert "add --inventory" in shell("plan", toml, "--drives", 3, status=2)
+    assert "more than nothing" in shell("plan", toml, "--buffer", "0GB", *OFFLINE, status=2)
+
+
+@pytest.mark.parametrize("name", ["helix", "busy", "scattered", "urgent"])
+def test_the_forecast_is_near_the_simulation_or_says_why_it_is_early(tmp_path, name):
+    site = scenario.load(workload(tmp_path, name, cap_tb=100, files=4_000, cartridges=240))
+    site = with_fields(site, campaigns=[replace(c, start_s=0) for c in site.campaigns])
+    table = inventory.read(site.inventory_path)
+    files = FileBatch(table)
+    demand = Demand(
+        [], files.size, files.first.cartridge, files.first.position, (site.cap_bytes,), 24
+    )
+    slots = {pool.name: pool.nodes * pool.slots_per_node for pool in site.pools}
+    picture = forecast.Picture(0, site.library.timing, slots, demand)
+    for campaign in site.campaigns:
+        work = site.work(campaign, table)
+        spec = replace(world.spec_of(campaign), estimate_s=float(work.seconds.mean()))
+        before, picture = picture, picture.with_campaign(spec, tasks := TaskBatch(work.tasks))
+    simulated_s = world.simulate(site, Scheduler).summary.campaigns[-1].end_s
+    answer = forecast.forecast(before, spec, tasks)
+    assert bool(answer.assumptions) == (name in ("scattered", "urgent"))
+    least = 0.5 if answer.assumptions else 0.85
+    assert least < answer.finish_s / simulated_s < 1.1
+
+
+def test_a_running_cluster_is_asked_only_for_what_is_left():
+    trial, answers = Trial(1, traits=[], faults=[]), []
+    declared = trial.site.campaigns[0]
+    spec, tasks = replace(declared.spec, name="again"), TaskBatch(declared.work.tasks)
+
+    def ask():
+        picture = forecast.of_cluster(trial.council.leader.engine)
+        claimed = sum(
+            size for f, size in enumerate(trial.site.sizes) if trial.checker.books.claimed(f)
+        )
+        answers.append((forecast.forecast(picture, spec, tasks), claimed))
+
+    trial.clock.at(trial.site.span_s / 3, ask)
+    trial.run()
+    ((answer, claimed_bytes),) = answers
+    assert 0 < answer.shared_bytes == claimed_bytes < answer.input_bytes == sum(trial.site.sizes)
+    assert answer.fits
+    assert answer.finish_s > 0
