@@ -6,6 +6,7 @@ from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path, PurePosixPath
 from typing import Any
 
+import pyarrow.compute as pc
 import pyarrow.parquet as pq
 
 from carousel import files
@@ -124,4 +125,4 @@ class Fetch:
 def _committed(manifest: Path) -> Iterator[Row]:
     with pq.ParquetFile(manifest) as parquet:
         for batch in parquet.iter_batches(BATCH_ROWS):
-            yield from (row for row in batch.to_pylist() if row["state"] == "committed")
+            yield from batch.filter(pc.field("state") == "committed").to_pylist()
