@@ -67,6 +67,7 @@ class Run:
         self.play("witnesses", "witnesses")
         self.play("library", "tape")
         self.cluster.start(*self.coordinators)
+        self.cluster.wait_ready()
         began = time.time()
         self.client.add_inventory(self.scenario / "inventory.parquet")
         self.figures["inventory_add_s"] = round(time.time() - began, 1)
