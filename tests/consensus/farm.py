@@ -57,7 +57,8 @@ class Farm:
     def send(self, how: int, *parts: str) -> None:
         for part in parts:
             name, _, member = part.partition("/")
-            if pid := self.members[name] if member else self.processes[name].pid:
+            parent = self.processes[name].pid
+            for pid in _children(parent) if member else [parent]:
                 with suppress(ProcessLookupError):
                     os.kill(pid, how)
 
@@ -71,7 +72,7 @@ class Farm:
         def check():
             for name, process in self.processes.items():
                 log = self.site.folder / f"{name}.log"
-                assert process.returncode is None, log.read_text()[-3000:]
+                assert process.returncode is None, (process.returncode, log.read_text()[-3000:])
             return condition()
 
         self.rig.waiting = lambda: self.waiting
@@ -151,6 +152,8 @@ class Farm:
             while data := await reader.read(2**16):
                 while way in self.cut:
                     await asyncio.sleep(0.05)
+                if writer.is_closing():
+                    return
                 writer.write(data)
                 await writer.drain()
         writer.close()
@@ -160,8 +163,7 @@ class Farm:
         wanted = _socket_between(from_port, to_port)
         for name, process in self.processes.items():
             with suppress(OSError):
-                children = Path(f"/proc/{process.pid}/task/{process.pid}/children").read_text()
-                parts = {process.pid: name} | {int(p): f"{name}/etcd" for p in children.split()}
+                parts = {process.pid: name} | dict.fromkeys(_children(process.pid), f"{name}/etcd")
                 for pid, part in parts.items():
                     if wanted in _sockets(pid):
                         return part
@@ -179,6 +181,10 @@ def _socket_between(from_port: int, to_port: int) -> str:
         reply = kernel.recv(4096)
     found = struct.unpack_from("H", reply, 4) == (SOCK_DIAG_BY_FAMILY,)
     return f"socket:[{struct.unpack_from('I', reply, 84)[0]}]" if found else ""
+
+
+def _children(pid: int) -> list[int]:
+    return [*map(int, Path(f"/proc/{pid}/task/{pid}/children").read_text().split())]
 
 
 def _sockets(pid: int) -> set[str]:

@@ -22,6 +22,7 @@ from tests.support.sites import make_site, until
 
 needs_etcd = pytest.mark.skipif(find_etcd() is None, reason="etcd is not installed")
 PATIENCE_S = 60
+ZEROS = bytes(2**20)
 
 
 class Keeper:
@@ -189,11 +190,11 @@ class Rig:
     def copy_disk(self, name: str) -> None:
         """Of a node that is down."""
         shutil.rmtree(self._copy(name), ignore_errors=True)
-        shutil.copytree(self.site.data(name), self._copy(name), copy_function=_copy_sparsely)
+        shutil.copytree(self.site.data(name), self._copy(name), copy_function=_copy_written)
 
     def roll_back(self, name: str) -> None:
         self.wipe(name)
-        shutil.copytree(self._copy(name), self.site.data(name), copy_function=_copy_sparsely)
+        shutil.copytree(self._copy(name), self.site.data(name), copy_function=_copy_written)
 
     def wipe(self, name: str) -> None:
         shutil.rmtree(self.site.data(name))
@@ -202,12 +203,11 @@ class Rig:
         return self.site.folder / "copies" / name
 
 
-def _copy_sparsely(source: str, target: str) -> None:
-    """etcd sets aside 64 MB of zeros for each file of its log."""
-    data = Path(source).read_bytes()
-    with open(target, "wb") as file:
-        file.write(data.rstrip(b"\0"))
-        file.truncate(len(data))
+def _copy_written(source: str, target: str) -> None:
+    """etcd sets aside 64 MB of zeros for each file of its log. No test's entry is that blank."""
+    with open(source, "rb") as original, open(target, "wb") as copy:
+        while (piece := original.read(len(ZEROS))) and piece != ZEROS:
+            copy.write(piece)
 
 
 @asynccontextmanager

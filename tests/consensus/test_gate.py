@@ -3,11 +3,14 @@
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
-from carousel.consensus import rules
+from carousel.consensus import membership, rules
+from carousel.site import credentials, init, ports
 from tests.consensus.rig import Rig, needs_etcd, rig, started
 
 pytestmark = needs_etcd
+PORTS = ("port", "etcd_client_port", "etcd_peer_port")
 
 
 def cast(cluster: Rig) -> tuple[list[str], list[str], list[str]]:
@@ -176,4 +179,38 @@ async def test_a_lone_survivor_and_one_that_returns_resume(tmp_path: Path) -> No
         await cluster.until(lambda: "majority" in (cluster.waiting()["c3"] or ""))
         cluster.wipe("c2")
         cluster.start("c2")
+        await cluster.settled()
+
+
+async def test_one_that_dies_while_joining_keeps_no_other_out(tmp_path: Path, monkeypatch) -> None:
+    monkeypatch.setattr(membership, "ABANDONED_S", 0.5)
+    async with started(tmp_path, 5) as cluster:
+        await cluster.kill("c1", "c2")
+        leader = await cluster.write(1)
+        assert (await leader.log.membership.store.take_seat("c1"))[0] == "c1"
+        cluster.start("c2")
+        await cluster.until(lambda: "c1 to finish joining" in cluster.waiting()["c2"])
+        await cluster.settled()
+
+
+async def test_one_coordinator_grows_to_three_only_with_all_present(tmp_path: Path) -> None:
+    """The log is the same whichever way it is kept. These also go by host names."""
+    async with started(tmp_path, 1) as cluster:
+        await cluster.stop("c1")
+        (first,) = cluster.site.cluster.coordinator
+        added = [
+            replace(first, name=name, host="localhost", **{key: ports.free_port() for key in PORTS})
+            for name in ("c2", "c3")
+        ]
+        grown = replace(cluster.site.cluster, consensus="etcd", coordinator=[first, *added])
+        cluster.site = init.save(cluster.site.folder, grown)
+        for node in added:
+            credentials.issue(cluster.site, node)
+            cluster.coordinators.append(node.name)
+        cluster.start("c1", "c2")
+        await cluster.all_wait_for("c3: after a change of coordinators or witnesses")
+        cluster.start("c3")
+        await cluster.settled()
+        await cluster.kill("c3")
+        cluster.start("c3")
         await cluster.settled()

@@ -51,7 +51,9 @@ class Folder:
 
     def salvage(self) -> Salvage:
         """Only while nothing writes to the folder."""
-        return salvage(path for path in (self.seed, *self.live.rglob("*")) if path.is_file())
+        # etcd renames a file before it relies on it, and its spare is 64 MB of zeros.
+        paths = (self.seed, *self.live.rglob("*"))
+        return salvage(path for path in paths if path.is_file() and path.suffix != ".tmp")
 
     def settle(self, history: History | None) -> None:
         """Keep this log as the seed, and clear the way for a new member or a new segment."""

@@ -28,6 +28,7 @@ HEALTH_POLL_S = 0.25
 RETRY_S, MAX_RETRY_S = 0.1, 3.0
 TROUBLE_S = 2  # without a quorum for longer than an election of etcd's takes
 STUCK_S = 15  # without one, although a majority of the coordinators is in reach
+ABANDONED_S = 60  # a seat whose holder is out of reach; freeing it stops commits for a moment
 CATCH_UP_S = 300
 HAND_OVER_S = 0.5
 
@@ -100,8 +101,7 @@ class Membership:
 
         remote = Store(gateway(sponsor), local.generation)
         await self._fetch_blobs(remote)
-        # One at a time, so that etcd's quorum is always a majority of all the coordinators.
-        seat = await remote.take_seat(self._name)
+        seat = await self._take_seat(remote)
         self.gate.wait_for(f"its log to catch up with {sponsor}'s")
         my_id, added = await self._replace_member(remote.gateway)
 
@@ -126,6 +126,21 @@ class Membership:
         await _until(promoted, STUCK_S, "promotion to a voter")
         self.gate.standing.phase = Phase.VOTER
         await remote.free_seat(seat)
+
+    async def _take_seat(self, remote: Store) -> int:
+        """One joins at a time, so that etcd's quorum is always a majority of all coordinators."""
+        seen_at = time.monotonic()
+        while True:
+            holder, revision = await remote.take_seat(self._name)
+            if holder == self._name:
+                return revision
+            self.gate.wait_for(f"{holder} to finish joining")
+            if holder in await self.gate.survey():
+                seen_at = time.monotonic()
+            elif time.monotonic() - seen_at > ABANDONED_S:
+                await remote.close()
+                raise Unavailable(f"a new generation, since {holder} went away while joining")
+            await asyncio.sleep(HEALTH_POLL_S)
 
     async def _replace_member(self, remote: Gateway) -> tuple[str, Members]:
         url = member.peer_url(self.process.node)
@@ -171,10 +186,12 @@ class Membership:
                 alone_at = well_at
                 self._serve(local, view)
             elif time.monotonic() - well_at > TROUBLE_S:
+                if self.gate.standing.phase == Phase.SERVING:
+                    self.gate.wait_for("its etcd member to find a quorum")
                 self.gate.standing.phase, self.leader = Phase.VOTER, None
                 others = await self.gate.survey()
-                self.gate.wait_for("a majority of the coordinators to be in reach")
                 if len(others) + 1 < self._peers.roster.majority:
+                    self.gate.wait_for("a majority of the coordinators to be in reach")
                     alone_at = time.monotonic()
                 if self._hopeless(local.generation, others, time.monotonic() - alone_at):
                     return "a new member: this one has lost its quorum"

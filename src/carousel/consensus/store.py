@@ -191,17 +191,17 @@ class Store:
         landed = reply.succeeded or [pair.value for pair in reply.pairs] == [_pad(sequence)]
         return reply.header.revision if landed else None
 
-    async def take_seat(self, name: str) -> int:
-        """Returns what `free_seat` needs. The seat never lapses: its holder may only be paused."""
-        is_open = holds(self._state, OPEN)
+    async def take_seat(self, name: str) -> tuple[str, int]:
+        """Who has it now, and since which revision. It never lapses: a holder may be paused."""
+        is_open, read = holds(self._state, OPEN), get(self._seat)
         for vacancy in (changed_at(self._seat, 0), holds(self._seat, name.encode())):
-            reply = await self.gateway.txn(
-                [is_open, vacancy], [put(self._seat, name.encode())], [get(self._seat)]
-            )
+            take = put(self._seat, name.encode())
+            reply = await self.gateway.txn([is_open, vacancy], [take], [read])
             if reply.succeeded:
-                return reply.header.revision
-        holder = reply.pairs[0].value.decode() if reply.pairs else "another coordinator"
-        raise Unavailable(f"{holder} to finish joining")
+                return name, reply.header.revision
+        if not reply.pairs or reply.pairs[0].value == name.encode():
+            raise Unavailable("another try at joining")
+        return reply.pairs[0].value.decode(), reply.pairs[0].mod_revision
 
     async def free_seat(self, taken_at: int) -> None:
         await self.gateway.txn([changed_at(self._seat, taken_at)], [delete(self._seat)])
