@@ -47,7 +47,7 @@ def compare(args: argparse.Namespace, name: str) -> str:
     places = (files.size, files.first.cartridge, files.first.position)
     slots = {pool.name: pool.nodes * pool.slots_per_node for pool in site.pools}
     demand = Demand([], *places, (site.cap_bytes,), drives)
-    picture = forecast.Picture(0, site.library.timing, slots, demand)
+    picture = forecast.Picture(0, site.library.timing, slots, demand, str)
     for campaign in site.campaigns:
         work = site.work(campaign, table)
         spec = replace(world.spec_of(campaign), estimate_s=float(work.seconds.mean()))

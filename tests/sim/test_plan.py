@@ -52,8 +52,9 @@ def test_few_slots_set_the_pace_and_a_missed_deadline_fails(shell):
 def test_a_campaign_too_large_for_the_buffer_would_be_refused(shell):
     big = shell.campaign("big", ["true"], {"datasets": ["d0"], "files_per_task": 10})
     answer = shell.json("plan", big, "--buffer", "99GB", *OFFLINE, status=1)
-    assert (answer["fits"], answer["finish_s"]) == (False, None)
-    assert shell.json("plan", big, "--buffer", "100GB", *OFFLINE)["fits"]
+    assert "reads 100 GB, and the whole buffer is 99 GB" in answer["refusal"]
+    assert answer["finish_s"] is None
+    assert shell.json("plan", big, "--buffer", "100GB", *OFFLINE)["refusal"] is None
 
 
 def test_bad_requests_are_refused(shell):
@@ -73,7 +74,7 @@ def test_the_forecast_is_near_the_simulation_or_says_why_it_is_early(tmp_path, n
         [], files.size, files.first.cartridge, files.first.position, (site.cap_bytes,), 24
     )
     slots = {pool.name: pool.nodes * pool.slots_per_node for pool in site.pools}
-    picture = forecast.Picture(0, site.library.timing, slots, demand)
+    picture = forecast.Picture(0, site.library.timing, slots, demand, str)
     for campaign in site.campaigns:
         work = site.work(campaign, table)
         spec = replace(world.spec_of(campaign), estimate_s=float(work.seconds.mean()))
@@ -101,5 +102,5 @@ def test_a_running_cluster_is_asked_only_for_what_is_left():
     trial.run()
     ((answer, claimed_bytes),) = answers
     assert 0 < answer.shared_bytes == claimed_bytes < answer.input_bytes == sum(trial.site.sizes)
-    assert answer.fits
+    assert answer.refusal is None
     assert answer.finish_s > 0

@@ -74,7 +74,7 @@ def plan(
         with common.connect(cluster) as client:
             answer = client.plan(spec, selection, Forecast, skip_unknown)
     common.emit(answer, as_json, describe(answer))
-    if not answer.fits or _late_s(answer) > 0:
+    if answer.refusal or _late_s(answer) > 0:
         raise typer.Exit(common.Exit.FAILED)
 
 
@@ -95,7 +95,7 @@ def _from_files(
     """The last of `campaigns` is the new one. All pools are taken to be one."""
     from msgspec.structs import replace
 
-    from carousel.core.bulk import FileBatch, TaskBatch
+    from carousel.core.bulk import FileBatch, TaskBatch, Texts
     from carousel.core.scheduler.demand import Demand
     from carousel.inputs import campaign, inventory, resolve
     from carousel.sim.forecast import Picture, forecast
@@ -113,7 +113,9 @@ def _from_files(
     demand = Demand(
         [], files.size, files.first.cartridge, files.first.position, shares, library.drives
     )
-    picture = Picture(time.time(), timing_of(library), {ANY_POOL: slots}, demand)
+    picture = Picture(
+        time.time(), timing_of(library), {ANY_POOL: slots}, demand, Texts(files.names).__getitem__
+    )
     for spec, tasks in declared[:-1]:
         picture = picture.with_campaign(spec, tasks)
     return forecast(picture, *declared[-1])
@@ -127,7 +129,7 @@ def _late_s(answer: Forecast) -> float:
 
 def _finish(answer: Forecast) -> str:
     if answer.finish_s is None:
-        return "never: it does not fit in the buffer, and would be refused"
+        return f"never, since it would be refused: {answer.refusal}"
     date = datetime.fromtimestamp(min(answer.at + answer.finish_s, LAST_DATE), UTC)
     text = (
         f"in {duration(answer.finish_s)} ({date:%Y-%m-%d %H:%M} UTC), limited by the {answer.limit}"

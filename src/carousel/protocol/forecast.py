@@ -23,7 +23,7 @@ class Forecast(View, kw_only=True):
     least_buffer_bytes: int  # with less, no order that the planner knows can finish
     streaming_buffer_bytes: int  # with less, drives wait for room
     buffer_bytes: int
-    fits: bool  # if not, it would be refused
+    refusal: str | None  # what `submit` would answer, if it can never fit
     finish_s: float | None
     limit: Limiter
     deadline: float | None

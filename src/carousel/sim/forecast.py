@@ -1,6 +1,6 @@
 """What a campaign would cost before it is submitted, from the scheduler's own planner."""
 
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field, replace
 
 import numpy as np
@@ -12,6 +12,7 @@ from carousel.core.records import Phase, TaskState
 from carousel.core.scheduler import Scheduler
 from carousel.core.scheduler.demand import Demand, Flags, Want
 from carousel.core.scheduler.planner import least_buffer_bytes, make_plan
+from carousel.core.scheduler.proposals import refusal
 from carousel.errors import BadInput, Conflict, Unavailable
 from carousel.protocol.commands import CampaignSpec
 from carousel.protocol.forecast import Forecast, Neighbour
@@ -27,6 +28,7 @@ class Picture:
     timing: Timing
     slots: Mapping[str, int]  # by pool
     demand: Demand  # with no wants: they come from `running`
+    file_name: Callable[[int], str]
     running: dict[str, Load] = field(default_factory=dict)
 
     def with_campaign(self, spec: CampaignSpec, tasks: TaskBatch) -> "Picture":
@@ -66,7 +68,7 @@ def of_cluster(engine: Engine[Scheduler]) -> Picture:
         if campaign.facts.counts[TaskState.OPEN]
         and campaign.facts.phase not in (Phase.SUSPENDED, Phase.CANCELLED)
     }
-    return Picture(context.now, timing, slots, demand, running)
+    return Picture(context.now, timing, slots, demand, files.names.__getitem__, running)
 
 
 def _load(campaign: Campaign, slots: Mapping[str, int]) -> Load:
@@ -86,10 +88,8 @@ def forecast(before: Picture, spec: CampaignSpec, tasks: TaskBatch) -> Forecast:
     least_bytes = least_buffer_bytes(alone)
     old = _pace(before)[0] if before.running else None
     together, certified = _pace(after)
-    fits = int(size[wanted].max()) <= max(alone.shares) and (
-        certified or make_plan(alone).certified
-    )
-    new = together if fits else None
+    refused = refusal(spec.name, alone, before.file_name)
+    new = None if refused else together
     claimed, neighbours = np.zeros(len(size), np.bool_), []
     for name, other in before.running.items():
         shared = _files_of(other.want, len(size)) & wanted
@@ -118,7 +118,7 @@ def forecast(before: Picture, spec: CampaignSpec, tasks: TaskBatch) -> Forecast:
             wanted_bytes, least_bytes + int(in_flight_bytes + inflow * load.task_s)
         ),
         buffer_bytes=sum(alone.shares),
-        fits=fits,
+        refusal=str(refused) if refused else None,
         finish_s=new.finish_s[load.want.campaign] if new else None,
         limit=new.limit if new else "buffer",
         deadline=spec.deadline,
