@@ -16,6 +16,7 @@ from carousel.protocol.storage import (
     OutputListing,
     OutputsChecked,
     OutputsCopied,
+    OutputsLost,
     OutputSpace,
     Removed,
     SetShare,
@@ -53,6 +54,7 @@ class StorageNode(Node):
         self.outputs: dict[int, OutputKey] = {}  # by attempt
         self._refused: set[int] = set()
         self._untold: list[Copy] = []
+        self._rotten: list[OutputKey] = []  # since this start, whose receipts are still valid
 
     def greet(self, now: float) -> None:
         self._untold = []
@@ -69,6 +71,8 @@ class StorageNode(Node):
                 OUTPUT_LIMIT_BYTES,
             )
         )
+        if missing := [key for key in self._rotten if key.attempt not in self.outputs]:
+            self.send(OutputsLost(missing))
 
     def admit(self, read: Read, now: float) -> bool:
         """The first byte of a read has come."""
@@ -159,6 +163,10 @@ class StorageNode(Node):
                 answer.absent.append(key)
         self.send(answer)
 
+    def report_rotten(self, key: OutputKey) -> None:
+        self._rotten.append(key)
+        self.send(OutputsLost([key]))
+
     def set_full(self, full: bool) -> None:
         self._output_bytes = OUTPUT_LIMIT_BYTES * full
         self.send(OutputSpace(self._output_bytes, OUTPUT_LIMIT_BYTES, full))
@@ -174,3 +182,4 @@ class StorageNode(Node):
         self.incarnation += 1
         self.share_bytes = 0
         self._refused.clear()
+        self._rotten.clear()

@@ -6,7 +6,7 @@ from random import Random
 from typing import Literal, get_args
 
 from carousel.protocol.commands import ChangeNode
-from carousel.protocol.storage import Copy, OutputKey, OutputsLost
+from carousel.protocol.storage import Copy, OutputKey
 from carousel.protocol.tape import ReadFailure
 from carousel.sim.nodes import Nodes
 from carousel.sim.storage import StorageNode
@@ -182,9 +182,9 @@ class Nemesis:
         if node.alive and node.staged:
             node.lose([self._rng.choice(list(node.staged))], self._clock.now)
         if node.alive and (keys := list(node.outputs.values())):
-            rotten = [self._rng.choice(keys)]
-            self._lose_outputs(node, rotten)
-            node.send(OutputsLost(rotten))
+            rotten = self._rng.choice(keys)
+            self._lose_outputs(node, [rotten])
+            node.report_rotten(rotten)
 
     def _fill_outputs(self) -> None:
         node = self._storage_node()
