@@ -66,10 +66,14 @@ class Pipe:
                 connection.close()
                 raise
 
+        # Not the loop's own few threads, which calls to one silent node could all take up.
+        thread = ThreadPoolExecutor(1, "dial")
         try:
-            return cls(await asyncio.to_thread(connect), peer)
+            return cls(await asyncio.wrap_future(thread.submit(connect)), peer)
         except OSError as error:
             raise _broken(peer, error) from None
+        finally:
+            thread.shutdown(wait=False)
 
     async def run(self, work: Callable[[], T], sever: int = socket.SHUT_RDWR) -> T:
         """If cancelled, it severs the connection and outlasts the thread, which may be writing."""
