@@ -1,0 +1,1 @@
+"""A black-box check of the promises: see README.md."""

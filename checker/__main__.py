@@ -1,0 +1,80 @@
+"""python -m checker --record DIR COMMAND ...; README.md shows how the commands fit together."""
+
+import argparse
+import asyncio
+import sys
+from pathlib import Path
+
+from checker import archive, watch
+from checker.history import FAULTS, History
+from checker.judge import judge
+from checker.record import Recorder, read
+
+
+def parse() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(prog="python -m checker", description=__doc__)
+    parser.add_argument("--record", type=lambda text: Path(text).resolve(), required=True)
+    commands = parser.add_subparsers(dest="command", required=True)
+
+    def command(name: str, summary: str, **arguments: type) -> argparse.ArgumentParser:
+        added = commands.add_parser(name, help=summary)
+        for argument, kind in arguments.items():
+            added.add_argument(argument, type=kind)
+        return added
+
+    command("archive", "write the files to ingest, in FOLDER/raw", folder=Path, files=int)
+    command("tapes", "record the cartridges' checksums: before and after", library=Path)
+    command("watch", "sample a storage node's buffer folder", node=str, buffer=Path)
+    command("poll", "ask every coordinator for status and manifests", cluster=Path)
+    command("load", "run campaigns until RECORD/stop exists", cluster=Path, files=int, seed=int)
+    begin = command("begin", "note that a fault begins")
+    begin.add_argument("fault", choices=FAULTS)
+    begin.add_argument("node", help="its name, or 'all'")
+    begin.add_argument("how", help="one word; 'wipe' and 'rollback' mean that a disk is lost")
+    command("end", "note that the node's fault has ended", node=str)
+    command("judge", "check the record against the promises")
+    command("local", "all of it on this machine, with a few faults", folder=Path)
+    return parser.parse_args()
+
+
+def report(record: Path) -> int:
+    verdict = judge(History(read(record)))
+    print(verdict.render())
+    return int(bool(verdict.violations))
+
+
+def main() -> int:
+    args = parse()
+    if args.command == "judge":
+        return report(args.record)
+    recorder = Recorder(args.record, args.command)
+    # Only the commands that need the client import it: a note must be written at once.
+    match args.command:
+        case "archive":
+            archive.write(args.folder, args.files)
+        case "tapes":
+            recorder.add("tapes", sha256=archive.fingerprint(args.library))
+        case "watch":
+            watch.run(recorder, args.node, args.buffer)
+        case "begin":
+            recorder.add("begin", fault=args.fault, node=args.node, how=args.how)
+        case "end":
+            recorder.add("end", node=args.node)
+        case "poll":
+            from checker import poll
+
+            asyncio.run(poll.run(recorder, args.cluster))
+        case "load":
+            from checker import load
+
+            load.run(recorder, args.record, args.cluster, args.files, args.seed)
+        case "local":
+            from checker import local
+
+            local.run(recorder, args.record, args.folder.resolve())
+            return report(args.record)
+    return 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,48 @@
+"""Files that say who they are, so that a watcher knows a good copy by its bytes alone."""
+
+import hashlib
+import random
+from pathlib import Path
+
+DATASET = "raw"
+HEAD_BYTES = 16
+LARGE_EVERY = 200
+
+
+def name(number: int) -> str:
+    return f"/{DATASET}/{number:07d}.dat"
+
+
+def content(number: int) -> bytes:
+    draw = random.Random(number)
+    large = number % LARGE_EVERY == LARGE_EVERY - 1
+    size_bytes = 1_200_000 if large else draw.randrange(5_000, 60_000)
+    return b"checker %07d\n" % number + draw.randbytes(size_bytes)
+
+
+def digest(number: int) -> str:
+    return hashlib.sha256(content(number)).hexdigest()
+
+
+def identify(data: bytes) -> int | None:
+    """The number of the file of which this is a whole and good copy."""
+    word, _, digits = data[:HEAD_BYTES].strip().partition(b" ")
+    if word == b"checker" and digits.isdigit() and data == content(int(digits)):
+        return int(digits)
+    return None
+
+
+def write(folder: Path, files: int) -> Path:
+    raw = folder / DATASET
+    raw.mkdir(parents=True)
+    for number in range(files):
+        (raw / Path(name(number)).name).write_bytes(content(number))
+    return raw
+
+
+def fingerprint(library: Path) -> dict[str, str]:
+    return {
+        path.name: hashlib.sha256(path.read_bytes()).hexdigest()
+        for path in library.iterdir()
+        if path.is_file()
+    }

@@ -1,0 +1,128 @@
+"""The record, arranged for the judge: who claimed what, and which copies existed, when."""
+
+import math
+from collections import defaultdict
+from collections.abc import Iterable
+from dataclasses import dataclass
+
+# Between machines' clocks.
+SLACK_S = 0.1
+# `coordinator` is a fault of a minority of them; `majority` a time with surely no majority.
+FAULTS = ["coordinator", "majority", "storage", "worker", "tape"]
+DISK_LOST = ("wipe", "rollback")
+
+Span = tuple[float, float]
+
+
+@dataclass
+class Fault:
+    fault: str
+    node: str
+    how: str
+    start: float
+    end: float = math.inf
+
+    def overlaps(self, start: float, end: float) -> bool:
+        return self.start <= end and start <= self.end
+
+
+@dataclass
+class Copy:
+    """A good copy, on disk from `came` until some time between `last_seen` and `missed`."""
+
+    node: str
+    file: int
+    came: float
+    last_seen: float = math.inf
+    missed: float = math.inf
+    # It was not there when its watcher restarted.
+    unwatched: bool = False
+
+
+def gaps(start: float, end: float, spans: Iterable[Span]) -> list[Span]:
+    """The parts of start..end that no span covers."""
+    found = []
+    for low, high in sorted(spans):
+        if start < low and start < end:
+            found.append((start, min(low, end)))
+        start = max(start, high)
+    return found + ([(start, end)] if start < end else [])
+
+
+class History:
+    def __init__(self, rows: list[dict]) -> None:
+        self.rows: dict[str, list[dict]] = defaultdict(list)
+        for row in rows:
+            self.rows[row["kind"]].append(row)
+        self.declared = {row["campaign"]: row for row in self.rows["declared"]}
+        self.final = {row["campaign"]: row for row in self.rows["final"]}
+        self.requests: dict[str, list[dict]] = defaultdict(list)
+        for row in self.rows["request"]:
+            if not row["refused"]:
+                self.requests[row["campaign"]].append(row)
+        self.readers: dict[int, list[tuple[str, str]]] = defaultdict(list)
+        for campaign, row in self.declared.items():
+            for task, files in row["tasks"].items():
+                for file in files:
+                    self.readers[file].append((campaign, task))
+        ended = {row["nonce"]: row for row in self.rows["ended"]}
+        self.runs: dict[tuple[str, str], list[dict]] = defaultdict(list)
+        for row in self.rows["started"]:
+            self.runs[row["campaign"], row["task"]].append(row | {"end": ended.get(row["nonce"])})
+        self.faults = self._faults()
+        self.copies = self._copies()
+
+    def _faults(self) -> list[Fault]:
+        faults = []
+        for row in self.rows["begin"]:
+            ends = (e["at"] for e in self.rows["end"] if e["node"] == row["node"])
+            end = next((at for at in ends if at > row["at"]), math.inf)
+            faults.append(Fault(row["fault"], row["node"], row["how"], row["at"], end))
+        return faults
+
+    def _copies(self) -> list[Copy]:
+        copies, held, written_at = [], defaultdict(dict), {}
+        for row in self.rows["buffer"]:
+            node, here = row["node"], held[row["node"]]
+            for file in here.keys() - row["came"] if row["first"] else row["went"]:
+                copy = here.pop(file)
+                copy.last_seen = written_at[node] if row["first"] else row["since"]
+                copy.missed, copy.unwatched = row["at"], row["first"]
+            for file in row["came"] - here.keys():
+                here[file] = Copy(node, file, row["at"])
+                copies.append(here[file])
+            written_at[node] = row["at"]
+        return copies
+
+    def winner(self, campaign: str, task: str) -> dict | None:
+        return self.final.get(campaign, {"winners": {}})["winners"].get(task)
+
+    def committed_at(self, campaign: str, task: str) -> float:
+        winner = self.winner(campaign, task)
+        return winner["committed_at"] if winner else math.inf
+
+    def wanted(self, campaign: str, task: str, surely: bool) -> list[Span]:
+        """When its owner surely, or possibly, wanted the task run.
+
+        A request takes effect at some time between its asking and its answer.
+        """
+        spans, start, given_up = [], None, False
+        for row in self.requests[campaign]:
+            if row["tasks"] and task not in row["tasks"]:
+                continue
+            if row["verb"] in ("submit", "resume") and start is None and not given_up:
+                start = row["at" if surely else "asked"]
+            elif row["verb"] in ("suspend", "cancel", "abandon") and start is not None:
+                spans.append((start, row["asked" if surely else "at"]))
+                start, given_up = None, row["verb"] != "suspend"
+        return spans + ([] if start is None else [(start, math.inf)])
+
+    def surely_wanted(self, campaign: str, task: str, start: float, end: float) -> bool:
+        spans = self.wanted(campaign, task, surely=True)
+        return any(low < start - SLACK_S and end + SLACK_S < high for low, high in spans)
+
+    def during(self, start: float, end: float, *kinds: str) -> list[Fault]:
+        return [f for f in self.faults if f.fault in kinds and f.overlaps(start, end)]
+
+    def between(self, kind: str, start: float, end: float) -> list[dict]:
+        return [row for row in self.rows[kind] if start <= row["at"] <= end]

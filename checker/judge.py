@@ -1,0 +1,334 @@
+"""Each promise, as a function from the history to the ways in which it was broken."""
+
+import bisect
+import functools
+import hashlib
+import itertools
+import math
+from collections import Counter, defaultdict
+from collections.abc import Iterator
+from dataclasses import dataclass
+
+from checker import archive, payload
+from checker.history import DISK_LOST, SLACK_S, Copy, Fault, History, gaps
+
+REMOVAL_S = 300
+RESUME_S = 5
+CATCH_UP_S = 60
+# Answers and deletes that were already on their way when the majority went.
+IN_FLIGHT_S = 1
+# A run that takes this many times its nominal time is a straggler, and may be duplicated.
+STRAGGLER = 2
+SHOWN = 5
+
+Found = Iterator[str]
+input_digest = functools.cache(archive.digest)
+
+
+def complete(h: History) -> Found:
+    """A record with a part missing must not pass for a clean one."""
+    for kind in ("site", "declared", "started", "status", "member", "manifest", "audit"):
+        if not h.rows[kind]:
+            yield f"the record has no {kind} row"
+    for site, audit in zip(h.rows["site"], h.rows["audit"], strict=False):
+        for node in site["storage"]:
+            if not any(copy.node == node for copy in h.copies):
+                yield f"no copy was ever seen on {node}"
+            if not any(r["node"] == node for r in h.between("buffer", audit["at"], math.inf)):
+                yield f"{node} was not watched to the end"
+    for row in h.rows["error"]:
+        yield f"a client failed: {row['message']}"
+    for row in h.rows["refusal"]:
+        if row["code"] not in (None, 503, 404):
+            yield f"{row['node']} answered {row['path']} with {row['code']}: {row['message']}"
+
+
+def excused(h: History, copy: Copy) -> bool:
+    """Whether its disk was lost, or its node written off, or its power cut."""
+    for fault in h.during(copy.last_seen, copy.missed, "storage"):
+        lost = fault.how in DISK_LOST or (fault.how == "power" and copy.unwatched)
+        if lost and fault.node in (copy.node, "all"):
+            return True
+    states = {s["storage"].get(copy.node) for s in h.between("status", copy.came, copy.missed)}
+    return "written_off" in states
+
+
+def claims(h: History) -> Found:
+    by_file = defaultdict(list)
+    for copy in h.copies:
+        by_file[copy.file].append(copy)
+    for copy in h.copies:
+        others = (c for c in by_file[copy.file] if c.came <= copy.missed + SLACK_S < c.missed)
+        if copy.missed == math.inf or any(others):
+            continue
+        claimants = [
+            reader
+            for reader in h.readers[copy.file]
+            if h.committed_at(*reader) > copy.missed + SLACK_S
+            and h.surely_wanted(*reader, copy.last_seen, copy.missed)
+        ]
+        if claimants and not excused(h, copy):
+            yield f"file {copy.file} left {copy.node} at {copy.missed}, claimed by {claimants}"
+
+
+def one_winner(h: History) -> Found:
+    for row in h.rows["manifest"]:
+        for task, winner in row["changed"].items():
+            if winner is None or winner != h.winner(row["campaign"], task):
+                yield (
+                    f"{row['campaign']}/{task}: {row['node']} gave {winner} at {row['at']}, "
+                    f"and the last manifest {h.winner(row['campaign'], task)}"
+                )
+    attempts = Counter(row["attempt"] for row in h.rows["started"])
+    yield from (f"attempt {number} ran {n} times" for number, n in attempts.items() if n > 1)
+
+
+def right_outputs(h: History) -> Found:
+    for campaign, final in h.final.items():
+        for task, winner in final["winners"].items():
+            runs = (r for r in h.runs[campaign, task] if r["attempt"] == winner["attempt"])
+            run = next(runs, None)
+            if not run or not run["end"] or run["end"]["failed"]:
+                yield f"{campaign}/{task}: the winner is not a run that succeeded"
+                continue
+            inputs = [input_digest(file) for file in h.declared[campaign]["tasks"][task]]
+            output = payload.output(campaign, task, run["attempt"], run["nonce"], inputs)
+            if hashlib.sha256(output).hexdigest() != winner["sha256"]:
+                yield f"{campaign}/{task}: the output is not what its inputs give"
+            if winner["committed_at"] < run["end"]["at"] - SLACK_S:
+                yield f"{campaign}/{task}: committed before its command ended"
+
+
+def readable(h: History) -> Found:
+    for row in h.rows["fetch"]:
+        campaign, got = row["campaign"], row["got"]
+        winners = h.final.get(campaign, {"winners": {}})["winners"]
+        if wrong := [t for t in got if got[t] != winners.get(t, {}).get("sha256")]:
+            yield f"{campaign}: fetched at {row['at']}, {wrong[:SHOWN]} are not the winners"
+        down = {fault.node for fault in h.during(row["asked"], row["at"], "storage")}
+        if row["problems"] and len(down) <= 1 and "all" not in down:
+            yield f"{campaign}: a fetch failed at {row['at']}: {row['problems']}"
+    last = {row["campaign"]: row["got"] for row in h.rows["fetch"] if row["final"]}
+    for campaign, final in h.final.items():
+        if missing := final["winners"].keys() - last.get(campaign, {}).keys():
+            yield f"{campaign}: {len(missing)} outputs could not be fetched at the end"
+        for row in final["rows"]:
+            if row["state"] == "committed" and (row["output"], len(set(row["nodes"]))) != (
+                "present",
+                2,
+            ):
+                yield f"{campaign}/{row['task']}: ends {row['output']} on {row['nodes']}"
+    for row in h.rows["audit"]:
+        yield from (f"audit: {problem}" for problem in row["problems"])
+
+
+def never_backwards(h: History) -> Found:
+    """An answer holds all that any answer held which was complete before it was asked."""
+    times, floors, floor = [], [], {}
+    submits = [r for rows in h.requests.values() for r in rows if r["verb"] == "submit"]
+    for row in sorted(h.rows["status"] + submits, key=lambda row: row["at"]):
+        if row["kind"] == "request":
+            counts = {row["campaign"]: 0}
+        else:
+            counts = {name: committed for name, (_, committed) in row["campaigns"].items()}
+            earlier = bisect.bisect_left(times, row["asked"])
+            known = floors[earlier - 1] if earlier else {}
+            if behind := {n: (counts.get(n), c) for n, c in known.items() if counts.get(n, -1) < c}:
+                yield f"{row['node']} at {row['at']} gave (commits, known before): {behind}"
+        floor = floor | {name: max(count, floor.get(name, 0)) for name, count in counts.items()}
+        times.append(row["at"])
+        floors.append(floor)
+
+
+def decisions_hold(h: History) -> Found:
+    for campaign, final in h.final.items():
+        for task, winner in final["winners"].items():
+            spans, at = h.wanted(campaign, task, surely=False), winner["committed_at"]
+            if not any(low - SLACK_S <= at <= high + SLACK_S for low, high in spans):
+                yield f"{campaign}/{task} was committed at {at}, while its claims were withdrawn"
+
+
+def peak_bytes(h: History) -> int:
+    used, peak = {}, 0
+    for row in h.rows["buffer"]:
+        used[row["node"]] = row["bytes"]
+        peak = max(peak, sum(used.values()))
+    return peak
+
+
+def cap(h: History) -> Found:
+    for site in h.rows["site"]:
+        if peak_bytes(h) > site["cap_bytes"]:
+            yield f"{peak_bytes(h):,} bytes were on disk, and the cap is {site['cap_bytes']:,}"
+
+
+def unclaimed_s(h: History, copy: Copy) -> float:
+    """The longest that the copy lay unclaimed, while its node and a majority could be reached."""
+    end = min(copy.missed, h.rows["buffer"][-1]["at"])
+    held = [
+        (low, min(high, h.committed_at(*reader)))
+        for reader in h.readers[copy.file]
+        for low, high in h.wanted(*reader, surely=False)
+    ]
+    away = [
+        (fault.start, fault.end)
+        for fault in h.during(copy.came, end, "majority", "storage")
+        if fault.fault == "majority" or fault.node in (copy.node, "all")
+    ]
+    stretches = (gaps(*stretch, away) for stretch in gaps(copy.came, end, held))
+    return max((sum(high - low for low, high in parts) for parts in stretches), default=0)
+
+
+def removal(h: History) -> Found:
+    for copy in h.copies:
+        if (seconds := unclaimed_s(h, copy)) > REMOVAL_S:
+            yield f"file {copy.file} lay unclaimed on {copy.node} for {seconds:.0f} s"
+    for node, used in {row["node"]: row["bytes"] for row in h.rows["buffer"]}.items():
+        if used:
+            yield f"{used:,} bytes are left on {node} at the end"
+
+
+def tapes(h: History) -> Found:
+    prints = [row["sha256"] for row in h.rows["tapes"]]
+    if len(prints) < 2 or not prints[0]:
+        yield "the cartridges were not read both before and after"
+    elif any(later != prints[0] for later in prints):
+        yield "the cartridges have changed"
+
+
+def rises(h: History) -> list[dict]:
+    """The answers that first showed some commit."""
+    found, most = [], 0
+    for row in h.rows["status"]:
+        if (total := sum(committed for _, committed in row["campaigns"].values())) > most:
+            found.append(row)
+            most = total
+    return found
+
+
+def silence_s(h: History, fault: Fault) -> float:
+    """The longest time in the fault for which clients saw no new commit."""
+    end = min(fault.end, h.rows["status"][-1]["at"])
+    times = [fault.start, *(r["at"] for r in rises(h) if fault.start < r["at"] < end), end]
+    return max(later - earlier for earlier, later in itertools.pairwise(times))
+
+
+def resumes(h: History) -> Found:
+    for fault in h.faults:
+        if fault.fault == "coordinator" and (seconds := silence_s(h, fault)) > RESUME_S:
+            yield f"no commit for {seconds:.1f} s in {fault}"
+
+
+def no_repeats(h: History) -> Found:
+    for (campaign, task), runs in h.runs.items():
+        for first, second in itertools.pairwise(runs):
+            span = first["at"], second["at"]
+            ran_s = (first["end"] or second)["at"] - first["at"]
+            if (
+                h.during(*span, "coordinator", "majority")
+                and not h.during(*span, "storage", "worker")
+                and h.surely_wanted(campaign, task, *span)
+                and not (first["end"] and first["end"]["failed"])
+                and ran_s < STRAGGLER * h.declared[campaign]["task_s"]
+            ):
+                yield f"{campaign}/{task} started at {span[0]} and again at {span[1]}"
+
+
+def stops_without_majority(h: History) -> Found:
+    for fault in h.during(0, math.inf, "majority"):
+        start, end = fault.start + IN_FLIGHT_S, fault.end
+        if seen := [row["at"] for row in rises(h) if start < row["at"] < end]:
+            yield f"a new commit was shown at {seen[0]}"
+        for row in h.between("request", start, end):
+            yield f"{row['verb']} {row['campaign']} was answered at {row['at']}"
+        for copy in h.copies:
+            if start < copy.last_seen and copy.missed < end and not excused(h, copy):
+                yield f"file {copy.file} left {copy.node} at {copy.missed}"
+
+
+def catch_up_s(h: History, fault: Fault) -> float:
+    """From the end of the fault until the coordinator has all that was answered before it."""
+    known = max((row["sequence"] for row in h.between("member", 0, fault.start)), default=0)
+    for row in h.between("member", fault.end, math.inf):
+        if (
+            row["node"] == fault.node
+            and row["role"] in ("leader", "follower")
+            and row["sequence"] >= known
+        ):
+            return row["at"] - fault.end
+    return math.inf
+
+
+def catches_up(h: History) -> Found:
+    for fault in h.during(0, math.inf, "coordinator"):
+        if fault.end < math.inf and catch_up_s(h, fault) > CATCH_UP_S:
+            yield f"not caught up {CATCH_UP_S} s after {fault}"
+
+
+def books(h: History) -> Found:
+    for campaign, declared in h.declared.items():
+        if campaign not in h.final:
+            yield f"{campaign} has no books"
+            continue
+        rows, kept = h.final[campaign]["rows"], h.final[campaign]["books"]
+        inputs = [(task, sorted(map(archive.name, f))) for task, f in declared["tasks"].items()]
+        if [(row["task"], sorted(row["inputs"])) for row in rows] != inputs:
+            yield f"{campaign}: the manifest's tasks are not those submitted"
+        counts = Counter(row["state"] for row in rows) + Counter(declared=len(inputs))
+        if Counter({k: n for k, n in kept.items() if k != "output_bytes"}) != counts:
+            yield f"{campaign}: the books say {kept}, and the manifest {dict(counts)}"
+        for row in rows:
+            allowed = {"committed"}
+            for request in h.requests[campaign]:
+                if request["verb"] == "cancel":
+                    allowed.add("cancelled")
+                elif request["verb"] == "abandon" and row["task"] in request["tasks"]:
+                    allowed.add("abandoned")
+            if row["state"] not in allowed:
+                yield f"{campaign}/{row['task']} ends {row['state']}"
+
+
+CHECKS = [
+    complete, claims, one_winner, right_outputs, readable, never_backwards, decisions_hold, cap,
+    removal, tapes, resumes, no_repeats, stops_without_majority, catches_up, books,
+]  # fmt: skip
+
+
+def figures(h: History) -> Found:
+    commits = sum(len(final["winners"]) for final in h.final.values())
+    yield (
+        f"{len(h.declared)} campaigns, {commits:,} commits of {len(h.rows['started']):,} runs, "
+        f"{len(h.copies):,} staged copies, {len(h.rows['request'])} requests, "
+        f"{len(h.rows['status']):,} statuses, {len(h.rows['manifest']):,} manifests, "
+        f"{sum(len(row['got']) for row in h.rows['fetch']):,} outputs fetched"
+    )
+    slowest_s = max((unclaimed_s(h, copy) for copy in h.copies), default=0)
+    yield f"peak buffer {peak_bytes(h):,} bytes; slowest removal {slowest_s:.1f} s"
+    for fault in h.faults if h.rows["status"] else []:
+        epochs = {row["epoch"] for row in h.between("status", fault.start - 1, fault.end + 1)}
+        after_s = next((r["at"] for r in rises(h) if r["at"] > fault.end), math.inf) - fault.end
+        yield (
+            f"{fault.start:.1f} {fault.fault:11} {fault.node:4} {fault.how:14} "
+            f"for {fault.end - fault.start:5.1f} s; longest without a commit "
+            f"{silence_s(h, fault):4.1f} s; next commit {after_s:4.1f} s after; "
+            f"epochs {sorted(epochs)}"
+        )
+
+
+@dataclass
+class Verdict:
+    violations: dict[str, list[str]]
+    figures: list[str]
+
+    def render(self) -> str:
+        lines = list(self.figures)
+        for name in (check.__name__ for check in CHECKS):
+            found = self.violations.get(name, [])
+            lines.append(f"{name}: {f'BROKEN {len(found)} times' if found else 'kept'}")
+            lines += [f"    {text}" for text in found[:SHOWN]]
+        return "\n".join(lines)
+
+
+def judge(h: History) -> Verdict:
+    found = {check.__name__: list(check(h)) for check in CHECKS}
+    return Verdict({name: texts for name, texts in found.items() if texts}, list(figures(h)))

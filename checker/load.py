@@ -1,0 +1,171 @@
+"""Overlapping campaigns, steered as their owners might, with every request and answer recorded."""
+
+import hashlib
+import itertools
+import json
+import random
+import sys
+import tempfile
+import threading
+import time
+import tomllib
+from collections.abc import Callable
+from concurrent.futures import Future, ThreadPoolExecutor
+from pathlib import Path
+
+import msgspec
+
+from carousel.client import Client
+from carousel.errors import Conflict, Unavailable
+from carousel.protocol.commands import ChangeCampaign, ChangeTasks
+from checker import archive
+from checker.poll import winners
+from checker.record import Recorder
+
+AT_ONCE = 5
+SHARED_FILE = 0
+SHAPES = ["single", "several", "single", "shared", "long"]
+SCRIPTS = [[], ["suspend", "resume"], ["cancel"], ["pause", "resume", "abandon"]]
+# Longer than a failover, so that some attempts run right through each one.
+LONG_TASK_S = 6.0
+FETCH_GAP_S = 5
+# The time that promise 4 allows; also the most that the last campaigns may stand still.
+SETTLE_S = 300
+
+
+def draw_tasks(draw: random.Random, shape: str, files: int) -> dict[str, list[int]]:
+    count = draw.randrange(files // 5, files // 2)
+    first = draw.randrange(1, files - count - 3)
+    numbers = range(first, first + count)
+    if shape == "several":
+        return {f"t{n}": list(range(n, n + draw.randint(2, 4))) for n in numbers[::2]}
+    if shape == "shared":
+        return {f"t{n}": [n, SHARED_FILE] for n in numbers}
+    return {f"t{n}": [n] for n in numbers[:: 25 if shape == "long" else 1]}
+
+
+class Load:
+    def __init__(self, recorder: Recorder, client: Client, record: Path, files: int) -> None:
+        self._recorder, self._client, self._record, self._files = recorder, client, record, files
+        self._names: list[str] = []
+        self.ending = threading.Event()
+        self._given_up = threading.Event()
+
+    def _call(self, request: Callable[[], object], **what: object) -> None:
+        """Repeats a request until it is answered, as the docs allow."""
+        asked = self._recorder.now()
+        while not self._given_up.is_set():
+            try:
+                answer, refused = msgspec.to_builtins(request()), False
+            except Unavailable as error:
+                self._recorder.add("unanswered", asked=asked, **what, message=str(error))
+                continue
+            except Conflict as error:
+                answer, refused = str(error), True
+            self._recorder.add("request", asked=asked, **what, answer=answer, refused=refused)
+            return
+
+    def _submit(self, name: str, tasks: dict[str, list[int]], task_s: float) -> None:
+        self._recorder.add("declared", campaign=name, tasks=tasks, task_s=task_s)
+        command = [sys.executable, "-S", "-m", "checker.payload", str(self._record), str(task_s)]
+        with tempfile.TemporaryDirectory() as folder:
+            pairs = [f"{task},{archive.name(n)}" for task, files in tasks.items() for n in files]
+            Path(folder, "tasks.csv").write_text("\n".join(["task,file", *pairs]))
+            path = Path(folder, "campaign.toml")
+            path.write_text(
+                f'name = "{name}"\ncommand = {json.dumps([*command, "{inputs}"])}\n'
+                f"env.PYTHONPATH = {json.dumps(str(Path(__file__).parent.parent))}\n"
+                'inputs.tasks = "tasks.csv"\n'
+            )
+            self._call(lambda: self._client.submit(path), campaign=name, verb="submit", tasks=None)
+        self._names.append(name)
+
+    def _steer(self, name: str, verb: str, tasks: list[str] | None) -> None:
+        if tasks:
+            command = ChangeTasks(campaign=name, verb=verb, tasks=tasks)
+        else:
+            command = ChangeCampaign(campaign=name, verb=verb)
+        self._call(lambda: self._client.command(command), campaign=name, verb=verb, tasks=tasks)
+
+    def campaign(self, seed: int, number: int) -> None:
+        draw = random.Random(f"{seed} {number}")
+        shape = SHAPES[number % len(SHAPES)]
+        name, tasks = f"{shape}{number}", draw_tasks(draw, shape, self._files)
+        self._submit(name, tasks, LONG_TASK_S if shape == "long" else draw.choice([0.2, 0.5, 1.0]))
+        verb = "submit"
+        for following in SCRIPTS[number % len(SCRIPTS)]:
+            # A long pause would stall those that share its inputs, and look like a slow failover.
+            time.sleep(0.5 if verb == "pause" else draw.uniform(0.2, self._files / 300))
+            verb = following
+            self._steer(name, verb, list(tasks)[-5:] if verb == "abandon" else None)
+        while not self._given_up.is_set():
+            try:
+                self._client.wait([name], timeout_s=5)
+                return
+            except TimeoutError:
+                continue
+
+    def fetch(self, name: str, final: bool) -> None:
+        call = {"asked": self._recorder.now(), "campaign": name, "final": final}
+        with tempfile.TemporaryDirectory() as folder:
+            try:
+                fetched = self._client.fetch(name, Path(folder))
+            except Unavailable as error:
+                self._recorder.add("unanswered", **call, verb="fetch", message=str(error))
+                return
+            paths = Path(folder).glob("*/out")
+            got = {p.parent.name: hashlib.sha256(p.read_bytes()).hexdigest() for p in paths}
+        self._recorder.add("fetch", **call, got=got, problems=fetched.problems[:3])
+
+    def fetch_now_and_then(self) -> None:
+        while not self.ending.wait(FETCH_GAP_S):
+            if self._names:
+                self.fetch(random.choice(self._names), final=False)
+
+    def settle(self, owners: list[Future]) -> None:
+        """Waits for the campaigns, the repairs and the last removals, while anything moves."""
+        moved_at, seen = time.monotonic(), None
+        while time.monotonic() < moved_at + SETTLE_S:
+            try:
+                status = self._client.status()
+            except Unavailable:
+                continue
+            busy = status.buffer.files + sum(c.outputs_degraded for c in status.campaigns)
+            if not busy and all(owner.done() for owner in owners):
+                break
+            if seen != (seen := sum(c.committed for c in status.campaigns)):
+                moved_at = time.monotonic()
+            time.sleep(0.2)
+        self._given_up.set()
+
+    def close_books(self) -> None:
+        for name in self._names:
+            manifest = self._client.manifest(name)
+            rows = manifest.select(["task", "state", "inputs", "nodes", "output"]).to_pylist()
+            books = msgspec.to_builtins(self._client.books(name))
+            self._recorder.add(
+                "final", campaign=name, rows=rows, winners=winners(manifest), books=books
+            )
+            self.fetch(name, final=True)
+        self._recorder.add("audit", **msgspec.to_builtins(self._client.audit()))
+
+
+def run(recorder: Recorder, record: Path, cluster: Path, files: int, seed: int) -> None:
+    """Keeps campaigns coming until the file `stop` appears in the record's folder."""
+    config = tomllib.loads((cluster / "cluster.toml").read_text())
+    nodes = {kind: [node["name"] for node in config[kind]] for kind in ("coordinator", "storage")}
+    recorder.add("site", cap_bytes=config["cap_bytes"], **nodes)
+    with Client(cluster) as client, ThreadPoolExecutor(100) as pool:
+        load = Load(recorder, client, record, files)
+        fetcher, owners = pool.submit(load.fetch_now_and_then), []
+        numbers = itertools.count()
+        while not (record / "stop").exists():
+            if sum(not owner.done() for owner in owners) < AT_ONCE:
+                owners.append(pool.submit(load.campaign, seed, next(numbers)))
+            time.sleep(0.5)
+        load.ending.set()
+        load.settle(owners)
+        for future in [fetcher, *owners]:
+            if error := future.exception():
+                recorder.add("error", message=repr(error))
+        load.close_books()

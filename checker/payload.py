@@ -1,0 +1,41 @@
+"""The tasks' command: python -m checker.payload RECORD SECONDS INPUT..."""
+
+import hashlib
+import os
+import sys
+import time
+from pathlib import Path
+
+from checker.record import Recorder
+
+FAILS_ONE_IN = 200
+LARGE_ONE_IN = 100
+
+
+def output(campaign: str, task: str, attempt: int, nonce: int, inputs: list[str]) -> bytes:
+    """Unique to one run of the command, and derivable from the SHA-256 of its inputs."""
+    head = f"{campaign} {task} {attempt} {nonce} {' '.join(inputs)}\n".encode()
+    size_bytes = 1_500_000 if nonce % LARGE_ONE_IN == 1 else nonce % 8_000
+    return head + hashlib.shake_128(head).digest(size_bytes)
+
+
+def main(record: str, seconds: str, *paths: str) -> int:
+    recorder = Recorder(Path(record), "payload")
+    run = {
+        "campaign": os.environ["CAROUSEL_CAMPAIGN"],
+        "task": os.environ["CAROUSEL_TASK"],
+        "attempt": int(os.environ["CAROUSEL_ATTEMPT"]),
+        "nonce": int.from_bytes(os.urandom(6)),
+    }
+    recorder.add("started", **run)
+    inputs = [hashlib.sha256(Path(path).read_bytes()).hexdigest() for path in paths]
+    time.sleep(float(seconds))
+    # A failing run leaves its output too, so that accepting it would show.
+    Path(os.environ["CAROUSEL_OUTPUT"], "out").write_bytes(output(**run, inputs=inputs))
+    failed = run["nonce"] % FAILS_ONE_IN == 0
+    recorder.add("ended", nonce=run["nonce"], failed=failed)
+    return int(failed)
+
+
+if __name__ == "__main__":
+    sys.exit(main(*sys.argv[1:]))

@@ -1,0 +1,218 @@
+"""The black-box check on this machine, and the judge against doctored copies of its record."""
+
+import copy
+import shutil
+
+import pytest
+
+from checker import archive, local, payload
+from checker.history import History, gaps
+from checker.judge import CHECKS, judge
+from checker.record import Recorder, read
+from checker.watch import Folder
+
+# These two hold the cluster to a time, which a loaded machine may miss.
+TIMED = {"resumes", "catches_up"}
+
+
+def of(rows, kind):
+    return [row for row in rows if row["kind"] == kind]
+
+
+def final(rows):
+    return next(row for row in of(rows, "final") if row["campaign"] == "single0")
+
+
+def fault(rows, kind):
+    return next(fault for fault in History(rows).faults if fault.fault == kind)
+
+
+def longest_run(rows):
+    """A winning run, far from any storage fault, with its task's first input."""
+    h = History(rows)
+    runs = [
+        run
+        for (campaign, task), (run, *others) in h.runs.items()
+        if not others
+        and h.winner(campaign, task)
+        and h.surely_wanted(campaign, task, run["at"], run["end"]["at"])
+        and not h.during(run["at"], run["end"]["at"], "storage")
+    ]
+    run = max(runs, key=lambda run: h.declared[run["campaign"]]["task_s"])
+    return run, h.declared[run["campaign"]]["tasks"][run["task"]][0]
+
+
+def sample(at, **fields):
+    blank = {"node": "s1", "bytes": 0, "first": False, "came": [], "went": []}
+    return {"kind": "buffer", "at": at, "since": at - 0.001, **blank, **fields}
+
+
+def an_early_delete(rows):
+    run, file = longest_run(rows)
+    for row in of(rows, "buffer"):
+        row["came"], row["went"] = ([f for f in row[k] if f != file] for k in ("came", "went"))
+    rows += [sample(run["at"], came=[file]), sample(run["at"] + 0.01, went=[file])]
+
+
+def a_second_winner(rows):
+    row = next(row for row in of(rows, "manifest") if row["changed"])
+    next(iter(row["changed"].values()))["attempt"] += 1
+
+
+def a_lost_commit(rows):
+    row = next(
+        row for row in of(rows, "manifest") if row["campaign"] == "single0" and row["changed"]
+    )
+    del final(rows)["winners"][next(iter(row["changed"]))]
+
+
+def a_commit_that_blinks(rows):
+    row = next(row for row in of(rows, "manifest") if row["changed"])
+    rows.append(row | {"at": row["at"] + 1, "changed": dict.fromkeys(row["changed"])})
+
+
+def an_output_of_other_inputs(rows):
+    next(iter(of(rows, "declared")[0]["tasks"].values()))[0] += 1
+
+
+def a_failed_winner(rows):
+    nonce = longest_run(rows)[0]["nonce"]
+    next(row for row in of(rows, "ended") if row["nonce"] == nonce)["failed"] = True
+
+
+def an_unreadable_output(rows):
+    next(row for row in of(rows, "fetch") if row["final"] and row["got"])["got"].popitem()
+
+
+def a_single_copy(rows):
+    final(rows)["rows"][0]["nodes"].pop()
+
+
+def a_stale_answer(rows):
+    statuses = of(rows, "status")
+    statuses[-1]["campaigns"]["single0"][1] -= 1
+
+
+def a_forgotten_campaign(rows):
+    del of(rows, "status")[-1]["campaigns"]["single0"]
+
+
+def a_commit_after_a_cancel(rows):
+    submit = next(row for row in of(rows, "request") if row["campaign"] == "single0")
+    rows.append(submit | {"verb": "cancel", "at": submit["at"] + 0.001})
+
+
+def a_byte_over_the_cap(rows):
+    rows.append(sample(0, bytes=of(rows, "site")[0]["cap_bytes"] + 1))
+
+
+def a_slow_removal(rows):
+    end = rows[-1]["at"]
+    rows += [sample(end + 1, came=[1]), sample(end + 302, went=[1])]
+
+
+def bytes_left_behind(rows):
+    of(rows, "buffer")[-1]["bytes"] = 1
+
+
+def a_changed_cartridge(rows):
+    of(rows, "tapes")[-1]["sha256"].popitem()
+
+
+def a_slow_failover(rows):
+    start = fault(rows, "coordinator").start
+    rows[:] = [
+        r for r in rows if r["kind"] not in ("status", "end") or not 0 < r["at"] - start < 5.1
+    ]
+
+
+def a_repeated_attempt(rows):
+    run, _ = longest_run(rows)
+    note = {"fault": "coordinator", "node": "c9", "how": "kill"}
+    next(r for r in of(rows, "ended") if r["nonce"] == run["nonce"])["at"] = run["at"] + 0.05
+    rows += [
+        {"kind": "begin", "at": run["at"], **note},
+        {"kind": "end", "at": run["at"] + 0.1, **note},
+        run | {"at": run["at"] + 0.1, "attempt": 1, "nonce": 1},
+    ]
+
+
+def a_delete_with_no_majority(rows):
+    end, file = fault(rows, "majority").end, local.FILES
+    rows += [sample(end - 0.2, came=[file]), sample(end - 0.1, went=[file])]
+
+
+def a_commit_with_no_majority(rows):
+    status = copy.deepcopy(of(rows, "status")[-1])
+    rows.append(status | {"at": fault(rows, "majority").end - 0.1})
+
+
+def a_coordinator_left_behind(rows):
+    node = fault(rows, "coordinator")
+    for row in of(rows, "member"):
+        if row["node"] == node.node and row["at"] > node.start:
+            row["sequence"] = 0
+
+
+def books_that_do_not_balance(rows):
+    final(rows)["books"]["committed"] += 1
+
+
+def a_task_never_run(rows):
+    final(rows)["rows"][0]["state"] = "open"
+
+
+def a_node_not_watched(rows):
+    rows[:] = [row for row in rows if row["kind"] != "buffer" or row["node"] != "s2"]
+
+
+DOCTORED = {
+    "claims": [an_early_delete],
+    "one_winner": [a_second_winner, a_lost_commit, a_commit_that_blinks],
+    "right_outputs": [an_output_of_other_inputs, a_failed_winner],
+    "readable": [an_unreadable_output, a_single_copy],
+    "never_backwards": [a_stale_answer, a_forgotten_campaign],
+    "decisions_hold": [a_commit_after_a_cancel],
+    "cap": [a_byte_over_the_cap],
+    "removal": [a_slow_removal, bytes_left_behind],
+    "tapes": [a_changed_cartridge],
+    "resumes": [a_slow_failover],
+    "no_repeats": [a_repeated_attempt],
+    "stops_without_majority": [a_delete_with_no_majority, a_commit_with_no_majority],
+    "catches_up": [a_coordinator_left_behind],
+    "books": [books_that_do_not_balance, a_task_never_run],
+    "complete": [a_node_not_watched],
+}
+
+
+@pytest.mark.skipif(not shutil.which("etcd"), reason="three coordinators need etcd")
+def test_a_real_record_passes_and_every_doctored_one_fails(tmp_path):
+    record = tmp_path / "record"
+    local.run(Recorder(record, "local"), record, tmp_path)
+    rows = read(record)
+    verdict = judge(History(rows))
+    assert verdict.violations.keys() <= TIMED, verdict.render()
+
+    missed = []
+    for check in CHECKS:
+        for doctor in DOCTORED[check.__name__]:
+            doctored = copy.deepcopy(rows)
+            doctor(doctored)
+            if not any(check(History(sorted(doctored, key=lambda row: row["at"])))):
+                missed.append(doctor.__name__)
+    assert missed == []
+
+
+def test_the_watcher_counts_every_byte_and_knows_only_good_copies(tmp_path):
+    good, partial, corrupt = archive.content(1), archive.content(2)[:-1], archive.content(3) + b"!"
+    for name, data in {"a": good, "b": partial, "c": corrupt, "stray": b"xyz"}.items():
+        (tmp_path / name).write_bytes(data)
+    assert Folder(tmp_path).scan() == (len(good + partial + corrupt) + 3, {1})
+
+
+def test_two_runs_of_one_task_give_different_outputs():
+    assert payload.output("c", "t", 1, 1000, ["x"]) != payload.output("c", "t", 1, 9000, ["x"])
+
+
+def test_gaps_are_what_no_span_covers():
+    assert gaps(0, 10, [(8, 20), (1, 3), (2, 4)]) == [(0, 1), (4, 8)]
