@@ -54,6 +54,7 @@ def test_bad_input_is_named_and_changes_nothing(carousel):
     assert f"c.toml, line {line_of('c', 'prioritty')}: unknown key 'prioritty'" in said
     said = refusal("d", pools=["gpu"])
     assert f"d.toml, line {line_of('d', 'pools')}: unknown pool 'gpu'" in said
+    assert "not valid text" in carousel("pause", "\udcff", status=2)
     assert carousel.json("why", "nobody", status=2)["code"] == "not_found"
     assert [campaign.name for campaign in carousel.client.status().campaigns] == before
 
@@ -163,6 +164,7 @@ def test_a_sample_reports_its_cost_and_a_failed_one_holds_nothing(carousel):
     assert tried["committed"] == len(tried["seconds"]) == len(tried["output_bytes"]) == 3
     file = carousel.campaign("trial", ["no-such-program"], EVERYTHING)
     assert "no-such-program" in carousel("submit", file, "--sample", 30, status=7)
+    assert carousel.json("submit", file, "--sample", 30, status=7)["name"] == "trial-sample-3"
     eventually(lambda: not carousel.staged())
 
 

@@ -9,7 +9,7 @@ import typer
 
 from carousel import cli
 from carousel.cli import common
-from carousel.errors import CarouselError
+from carousel.errors import BadInput, CarouselError
 
 
 def _show_version(wanted: bool) -> None:
@@ -56,6 +56,8 @@ def main() -> None:
         build()(prog_name="carousel")
     except CarouselError as error:
         _fail(error.code, str(error), common.exit_code(error))
+    except UnicodeEncodeError as error:
+        _fail(BadInput.code, f"a name is not valid text: {error}", common.Exit.BAD_INPUT)
     except OSError as error:
         if error.filename is None:
             raise

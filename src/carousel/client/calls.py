@@ -115,8 +115,12 @@ class AsyncClient:
         are to be skipped. A `sample` is a small campaign of its own, which goes ahead of the rest.
         """
         from carousel.client import submission
+        from carousel.inputs.campaign import read
 
-        spec, selection = submission.prepare(self.site, campaign, sample)
+        pools = self.site.cluster.pools
+        spec, selection = read(campaign, pools) if isinstance(campaign, Path) else campaign
+        if sample is not None:
+            spec = submission.as_sample(spec, {c.name for c in (await self.status()).campaigns})
 
         def body(upload: str) -> api.Submission:
             return api.Submission(

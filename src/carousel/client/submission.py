@@ -1,15 +1,14 @@
 """The client's own part in submitting a campaign."""
 
-import hashlib
+import itertools
+from collections.abc import Collection
 from pathlib import Path
 
 import msgspec
 import pyarrow as pa
 
 from carousel import files
-from carousel.config import Site
 from carousel.errors import BadInput, CarouselError, Conflict
-from carousel.inputs import campaign as campaign_file
 from carousel.inputs.document import Document
 from carousel.protocol.api import Submitted
 from carousel.protocol.commands import CampaignSpec
@@ -18,26 +17,18 @@ SAMPLE_PRIORITY = 1_000
 SAMPLE_PREFIX_LENGTH = 50  # leaves room for the suffix in a campaign's name
 
 
-def prepare(
-    site: Site, campaign: Path | tuple[CampaignSpec, pa.Table], sample: int | None
-) -> tuple[CampaignSpec, pa.Table]:
-    if isinstance(campaign, Path):
-        campaign = campaign_file.read(campaign, site.cluster.pools)
-    spec, selection = campaign
-    if sample is None:
-        return spec, selection
-    # Named after its content, so that a corrected command can be tried at once.
-    mark = hashlib.sha256(msgspec.json.encode([spec, sample, selection.num_rows])).hexdigest()
-    trial = msgspec.structs.replace(
+def as_sample(spec: CampaignSpec, taken: Collection[str]) -> CampaignSpec:
+    """Each trial is a campaign of its own, since what changed may be the program, not the file."""
+    names = (f"{spec.name[:SAMPLE_PREFIX_LENGTH]}-sample-{n}" for n in itertools.count(1))
+    return msgspec.structs.replace(
         spec,
-        name=f"{spec.name[:SAMPLE_PREFIX_LENGTH]}-sample-{mark[:6]}",
+        name=next(name for name in names if name not in taken),
         priority=SAMPLE_PRIORITY,
         retries=0,
         out_of_retries="hold",
         deadline=None,
         destination=None,
     )
-    return trial, selection
 
 
 def locate(campaign: Path, refusal: CarouselError) -> CarouselError:
