@@ -29,6 +29,8 @@ def describe(summary: Summary) -> str:
     spent = _drive_seconds(summary)
     shares = [f"{what} {s / sum(spent.values()):.1%}" for what, s in spent.items() if s >= 1]
     facts = _facts(summary) | {"Drive time": ", ".join(shares) or "none"}
+    if summary.retried_by_owner:
+        facts["Owner"] = f"had to retry a held task {summary.retried_by_owner:,} times"
     lines = [f"{label:<16}{text}" for label, text in facts.items()] + [""]
     width = max(len(campaign.name) for campaign in summary.campaigns) + 2
     for campaign in summary.campaigns:

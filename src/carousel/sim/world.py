@@ -6,15 +6,16 @@ latency and makes the batches that a busy coordinator sees too.
 
 import gc
 import math
+from collections import Counter
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, nullcontext
 from dataclasses import dataclass
 from functools import partial
-from heapq import heapify, heappop
 from pathlib import Path
 from typing import Literal, Protocol
 
 import msgspec
+import numpy as np
 
 from carousel.core import records as r
 from carousel.core.bulk import FileBatch, TaskBatch
@@ -25,8 +26,9 @@ from carousel.core.interface import Peer, Ready
 from carousel.errors import CarouselError
 from carousel.inputs import inventory
 from carousel.protocol.base import Message
-from carousel.protocol.commands import CampaignSpec
+from carousel.protocol.commands import CampaignSpec, ChangeTasks
 from carousel.protocol.status import Sample, Status
+from carousel.sim.clock import Clock
 from carousel.sim.nodes import Nodes
 from carousel.sim.recorder import DriveTime, Mount, Recorder, Tally
 from carousel.sim.scenario import Campaign, Scenario
@@ -43,6 +45,7 @@ MAX_ROUNDS_AT_ONCE = 50
 MAX_SAMPLES = 1_000
 MAX_BACKLOG = 4_000_000  # numbers that wait to be written to the trace
 MIN_PATIENCE_S = 7 * DAY_S  # without a commit or a read, before a run is called stuck
+MAX_OWNER_RETRIES = 10  # of one held task
 GC_THRESHOLD = 100_000  # objects
 CHORES_EVERY = 16  # steps
 
@@ -69,6 +72,7 @@ class Summary(msgspec.Struct):
     tick_s: float
     cap_bytes: int
     campaigns: list[Ending]
+    retried_by_owner: int  # times that a held task was given new retries
     totals: Tally
     drive_time: DriveTime
 
@@ -160,49 +164,46 @@ class _World:
     ) -> None:
         self._nodes, self._engine, self._recorder, self._tick_s = nodes, engine, recorder, tick_s
         self._scenario, self._catalog, self._plays = nodes.scenario, engine.context.catalog, plays
-        self._now = self._wake_s = self._progress_s = self._last_commit_s = 0.0
+        self._wake_s = self._progress_s = self._last_commit_s = 0.0
         self._reads = 0
         self._refusals: dict[str, str] = {}
         self._unanswered: set[int] = set()
         self._samples: list[Sample] = []
         self._sample_every_s, self._next_sample_s = tick_s, 0.0
         nodes.farm.scripts = {script.name: script for script, _ in plays}
-        self._plot = self._write_plot()
+        self._retries: Counter[tuple[str, int]] = Counter()
+        self._clock = Clock()
+        self._write_plot()
 
-    def _write_plot(self) -> list[tuple[float, int, Callable[[], None]]]:
+    def _write_plot(self) -> None:
         """What the scenario does, and when. At one instant, a pool's return precedes its loss."""
-        events, acts = self._scenario.events, list[tuple[float, Callable[[], None]]]()
-        outages = [(e.pool, e) for e in events if e.kind == "pool_down" and e.pool]
-        for pool, event in sorted(outages, key=lambda outage: (outage[1].from_s, outage[1].to_s)):
-            acts.append((event.from_s, partial(self._set_pool, pool, False)))
-            acts.append((event.to_s, partial(self._set_pool, pool, True)))
-        acts += [(event.to_s, self._dial) for event in events]  # so that no run ends as stuck
+        for event in sorted(self._scenario.events, key=lambda event: (event.from_s, event.to_s)):
+            if event.kind == "pool_down" and event.pool:
+                self._clock.at(event.from_s, partial(self._set_pool, event.pool, False))
+                self._clock.at(event.to_s, partial(self._set_pool, event.pool, True))
+            self._clock.at(event.to_s, self._dial)  # so that no run is called stuck before then
         for number, campaign in enumerate(self._scenario.campaigns):
-            acts.append((campaign.start_s, partial(self._submit, number)))
-        plot = [(at_s, order, act) for order, (at_s, act) in enumerate(acts)]
-        heapify(plot)
-        return plot
+            self._clock.at(campaign.start_s, partial(self._submit, number))
 
     def run(self) -> Simulation:
-        nodes, plot, steps = self._nodes, self._plot, 0
+        nodes, clock, steps = self._nodes, self._clock, 0
         self._dial()
         self._converse()
         while True:
-            if plot and plot[0][0] <= self._now:
-                while plot and plot[0][0] <= self._now:
-                    heappop(plot)[2]()
+            if clock.next_s <= clock.now:
+                clock.run_due()
                 self._converse()
-                self._progress_s = self._now
-            due_s = self._now if nodes.wire.sent else min(nodes.next_s, self._wake_s)
-            next_s = min(max(due_s, self._now + self._tick_s), plot[0][0] if plot else math.inf)
+                self._progress_s = clock.now
+            due_s = clock.now if nodes.wire.sent else min(nodes.next_s, self._wake_s)
+            next_s = min(max(due_s, clock.now + self._tick_s), clock.next_s)
             steps += 1
             if next_s == math.inf or (steps % CHORES_EVERY == 0 and self._chores()):
                 return self._conclude()
-            self._now = next_s
+            clock.now = next_s
             self._exchange()
 
     def _exchange(self) -> None:
-        now, nodes, engine = self._now, self._nodes, self._engine
+        now, nodes, engine = self._clock.now, self._nodes, self._engine
         nodes.advance(now)
         feed(engine, now, nodes.wire.take())
         while True:
@@ -217,17 +218,19 @@ class _World:
         """Let the nodes and the core talk with no time passing, so that a submission is on time."""
         for _ in range(MAX_ROUNDS_AT_ONCE):
             self._exchange()
-            if not self._nodes.wire.sent and self._wake_s > self._now:
+            if not self._nodes.wire.sent and self._wake_s > self._clock.now:
                 return
 
     def _carry_out(self, ready: Ready) -> None:
-        now, nodes = self._now, self._nodes
+        now, nodes = self._clock.now, self._nodes
         for record in ready.records:
             if isinstance(record, r.Committed):
                 self._progress_s = self._last_commit_s = now
             elif isinstance(record, r.PhaseChanged):
                 name = self._catalog.campaigns[record.campaign].name
                 self._recorder.activity(name, record.phase == r.Phase.ACTIVE, now)
+            elif isinstance(record, r.TasksChanged) and record.state == r.TaskState.HELD:
+                self._plan_retry(self._catalog.campaigns[record.campaign].name, record.tasks)
         nodes.deliver(ready.eager, now)
         nodes.deliver(ready.sends, now)
         for request, answer in ready.replies:
@@ -240,23 +243,36 @@ class _World:
                 node.connect(now)
         self._wake_s = ready.wake_at
 
+    def _plan_retry(self, name: str, held: bytes) -> None:
+        """The owner retries held tasks a few times, once any bad release is over."""
+        tasks = r.unpack(held).tolist()
+        tasks = [task for task in tasks if self._retries[name, task] < MAX_OWNER_RETRIES]
+        self._retries.update((name, task) for task in tasks)
+        broken = self._nodes.farm.scripts[name].broken
+        at_s = max(
+            [self._clock.now, *(to_s for from_s, to_s in broken if from_s <= self._clock.now)]
+        )
+        retry, ids = ChangeTasks(campaign=name, verb="retry"), np.array(tasks, np.int32)
+        if tasks:
+            self._clock.at(at_s, lambda: self._engine.command(self._clock.now, 0, retry, ids))
+
     def _dial(self) -> None:
         for node in self._nodes:
             if node.alive and not node.peer:
-                node.connect(self._now)
+                node.connect(self._clock.now)
 
     def _set_pool(self, pool: str, up: bool) -> None:
-        self._nodes.set_pool(pool, up, self._now)
+        self._nodes.set_pool(pool, up, self._clock.now)
         self._dial()
 
     def _submit(self, number: int) -> None:
         spec = spec_of(self._scenario.campaigns[number])
         self._unanswered.add(number + 1)
-        self._engine.submit(self._now, number + 1, spec, spec.name, self._plays[number][1])
+        self._engine.submit(self._clock.now, number + 1, spec, spec.name, self._plays[number][1])
 
     def _chores(self) -> bool:
         """Keep the records, and say whether the run is over."""
-        now, recorder, catalog = self._now, self._recorder, self._catalog
+        now, recorder, catalog = self._clock.now, self._recorder, self._catalog
         if recorder.backlog > MAX_BACKLOG:
             recorder.flush()
         if len(catalog.campaigns) + len(self._refusals) == len(self._plays):
@@ -265,7 +281,7 @@ class _World:
                 return True
         if now >= self._next_sample_s:
             self._sample()
-        if recorder.tally.reads > self._reads or self._plot:
+        if recorder.tally.reads > self._reads or self._clock.next_s < math.inf:
             self._reads, self._progress_s = recorder.tally.reads, now
         return now - self._progress_s > MIN_PATIENCE_S and self._hopeless()
 
@@ -277,11 +293,11 @@ class _World:
         )
 
     def _sample(self) -> None:
-        self._samples.append(self._observe(self._now))
+        self._samples.append(self._observe(self._clock.now))
         if len(self._samples) >= MAX_SAMPLES:
             del self._samples[1::2]
-            self._sample_every_s = 2 * self._now / MAX_SAMPLES
-        self._next_sample_s = self._now + self._sample_every_s
+            self._sample_every_s = 2 * self._clock.now / MAX_SAMPLES
+        self._next_sample_s = self._clock.now + self._sample_every_s
 
     def _hopeless(self) -> bool:
         """Nothing has come of a week, and no attempt that is running will succeed."""
@@ -301,6 +317,7 @@ class _World:
             self._tick_s,
             self._scenario.cap_bytes,
             endings,
+            self._retries.total(),
             recorder.tally,
             recorder.drive_time(self._last_commit_s),
         )

@@ -20,8 +20,8 @@ from carousel.errors import CarouselError
 from carousel.protocol.base import Message
 from carousel.protocol.commands import Outcome
 from carousel.protocol.worker import Assign, Verdicts
+from carousel.sim.clock import Clock
 from carousel.sim.trials.checks import Checker
-from carousel.sim.trials.clock import Clock
 from carousel.sim.trials.network import Network
 
 Answer = Outcome | CarouselError

@@ -18,7 +18,7 @@ from carousel.protocol.base import Message
 from carousel.protocol.storage import Barrier, Delete, Removed, SetShare, Staged
 from carousel.protocol.tape import TakeBack, TapeReport
 from carousel.protocol.worker import Cancel, Report, Verdicts
-from carousel.sim.trials.clock import Clock
+from carousel.sim.clock import Clock
 from carousel.sim.wire import Node, Wire
 
 M = TypeVar("M", bound=Message)

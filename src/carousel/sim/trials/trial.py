@@ -10,10 +10,10 @@ import msgspec
 
 from carousel.core.bulk import FileBatch
 from carousel.protocol.status import Status
+from carousel.sim.clock import Clock
 from carousel.sim.nodes import Nodes
 from carousel.sim.trials import sites
 from carousel.sim.trials.checks import Checker, Violation, require
-from carousel.sim.trials.clock import Clock
 from carousel.sim.trials.leaders import Council, Term
 from carousel.sim.trials.nemesis import FAULTS, Fault, Nemesis
 from carousel.sim.trials.network import Network
