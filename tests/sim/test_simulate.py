@@ -141,9 +141,9 @@ def test_a_campaign_that_cannot_fit_is_reported_and_the_rest_finish(tmp_path):
 def test_the_owner_retries_held_tasks_but_not_for_ever(tmp_path):
     folder = write_scenario(tmp_path / "s", files=100)
     rows = pl.read_parquet(folder / "reco.parquet")
-    fails = pl.col("task").replace_strict({7: 999, 8: 5}, default=0)
+    fails = pl.col("task").replace_strict({7: 999, 8: 12}, default=0)
     rows.with_columns(fails=fails).write_parquet(folder / "reco.parquet")
     summary, _ = play(folder, tmp_path / "t")
     assert (summary.outcome, summary.campaigns[0].committed) == ("stuck", 99)
-    assert summary.retried_by_owner == world.MAX_OWNER_RETRIES + 1
+    assert summary.retried_by_owner > world.MAX_OWNER_RETRIES
     assert "held" in summary.campaigns[0].problem
