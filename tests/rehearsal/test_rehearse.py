@@ -99,6 +99,13 @@ def test_faults_break_no_promise(play, faults):
     assert summary.elections
 
 
+def test_a_storage_node_may_return_with_files_that_were_deleted(play):
+    summary, verdict = play(["10:kill:s1:0", "60:resurrect:s1:0"], coordinators=1)
+    assert summary.violations == {}
+    # The leader may use such a file, since it is there, but a trace has no row for its return.
+    assert verdict["violations"].keys() <= {"task committed without its input on disk"}
+
+
 def test_a_delete_too_early_for_any_clock_to_show_is_caught(play):
     summary, _ = play(bug="early_delete", coordinators=1)
     assert list(summary.violations) == ["delete before the commits that allow it"]

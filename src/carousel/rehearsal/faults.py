@@ -32,12 +32,15 @@ NOTICE_S = 3.0  # for the leader to find what a node that is back has lost
 
 _NODE: dict[Kind, int] = {"kill": 3, "pause": 3, "restart": 1}
 _DISK: dict[Kind, int] = {"wipe": 2, "rollback": 2}
+# A trace gives each read one removal, so it cannot show a staged file that comes back from the
+# dead. A `rollback` leaves such files out, and the fault that keeps them is never drawn.
+_SCRIPTED_ONLY: dict[Kind, int] = {"resurrect": 0}
 _TROUBLES: Final = ("eviction", "lost_stage_reply", "busy", "lost_release_reply")
 # For each kind of target: its weight, and those of the faults that it can suffer.
 _MENU: dict[str, tuple[int, dict[Kind, int]]] = {
     "leader": (4, _NODE | _DISK | {"kill-etcd": 1, "pause-etcd": 1, "blackout": 1}),
     "coordinator": (2, _NODE | _DISK | {"kill-etcd": 1}),
-    "storage": (4, _NODE | _DISK),
+    "storage": (4, _NODE | _DISK | _SCRIPTED_ONLY),
     "farm": (3, _NODE),
     TAPE: (2, _NODE | {"drive-dies": 3, "bad-reads": 3, "site-trouble": 6}),
 }
@@ -161,10 +164,13 @@ class Faults:
     def _take_down(self, name: str, kind: Kind, seconds: float) -> None:
         (self._cluster.stop if kind == "restart" else self._cluster.kill)(name)
         disk, old = self._stage.site.data(name), self._old_disk(name)
-        if kind in _DISK:
+        if kind in _DISK | _SCRIPTED_ONLY:
             self._unrepaired[name] = time.time()
+            for path in old.glob("buffer/*") if kind == "rollback" else []:
+                if not (disk / path.relative_to(old)).exists():
+                    path.unlink()
             self._cluster.wipe(name)
-            if kind == "rollback" and old.exists():
+            if kind != "wipe" and old.exists():
                 old.rename(disk)
         elif disk.exists() and not old.exists() and name != TAPE and self._rolls_back:
             shutil.copytree(disk, old)
@@ -172,7 +178,9 @@ class Faults:
 
     @property
     def _rolls_back(self) -> bool:
-        return bool(self._random) or any(fault.kind == "rollback" for fault in self._script)
+        return bool(self._random) or any(
+            fault.kind in ("rollback", "resurrect") for fault in self._script
+        )
 
     def _old_disk(self, name: str) -> Path:
         """The node's disk as it was at an earlier kill or restart."""

@@ -41,9 +41,8 @@ class Account:
 
 def check(logs: Logs, accounts: Sequence[Account]) -> tuple[dict[str, str], float]:
     """The violations, and the seconds that the slowest removal took."""
-    released = logs.stays.filter(reason="released")
-    claims = pl.concat(_claims(released, account) for account in accounts)
-    lags = _lags(released, claims)
+    claims = pl.concat(_claims(logs.releases, account) for account in accounts)
+    lags = _lags(logs.stays.filter(reason="released"), claims)
     findings = [
         *_commits(logs, accounts),
         ("delete before the commits that allow it", claims.filter("needed")),

@@ -34,8 +34,9 @@ _STORAGE: dict[str, Schema] = {
 class Logs:
     attempts: pl.DataFrame  # attempt, campaign, task, pool, start, end, outcome
     verdicts: pl.DataFrame  # t, attempt, verdict
-    # copy, file, node, staged, removed, reason, sequence; the last four may be null
+    # copy, file, node, staged, removed, reason; the last three may be null
     stays: pl.DataFrame
+    releases: pl.DataFrame  # copy, file, sequence; again for a copy that an old disk brought back
 
 
 def read(journal: Path) -> Logs:
@@ -44,11 +45,13 @@ def read(journal: Path) -> Logs:
         tables = _tables(path, _WORKER)
         attempts.append(_attempts(tables, eventlog.name_of(path).removeprefix("worker-")))
         verdicts.append(tables["verdict"])
-    stays = [
-        _stays([_tables(path, _STORAGE) for path in paths], name.removeprefix("storage-"))
-        for name, paths in groupby(eventlog.files(journal, "storage-"), eventlog.name_of)
-    ]
-    return Logs(pl.concat(attempts), pl.concat(verdicts), pl.concat(stays))
+    stays: list[pl.DataFrame] = []
+    releases: list[pl.DataFrame] = []
+    for name, paths in groupby(eventlog.files(journal, "storage-"), eventlog.name_of):
+        runs = [_tables(path, _STORAGE) for path in paths]
+        stays.append(_stays(runs, name.removeprefix("storage-")))
+        releases += (run["removed"].filter(reason="released") for run in runs)
+    return Logs(*map(pl.concat, (attempts, verdicts, stays, releases)))
 
 
 def _tables(path: Path, schemas: Mapping[str, Schema]) -> dict[str, pl.DataFrame]:
@@ -85,7 +88,7 @@ def _attempts(tables: dict[str, pl.DataFrame], pool: str) -> pl.DataFrame:
 def _stays(runs: list[dict[str, pl.DataFrame]], node: str) -> pl.DataFrame:
     """A row for each copy that one node has held, and when it left the disk after it last came."""
     runs = [run for run in runs if len(run["start"])] or runs
-    removals = [run["removed"].select("copy", "t", "reason", "sequence") for run in runs]
+    removals = [run["removed"].select("copy", "t", "reason") for run in runs]
     for run, following in pairwise(runs):
         # Wiped, or unlinked just before a kill. The next start is the first proof that it is gone.
         vanished = (
@@ -94,9 +97,7 @@ def _stays(runs: list[dict[str, pl.DataFrame]], node: str) -> pl.DataFrame:
             .join(following["found"], on="copy", how="anti")
         )
         when = pl.lit(following["start"]["t"][0], pl.Float64)
-        removals.append(
-            vanished.select("copy", t=when, reason=pl.lit("lost"), sequence=pl.lit(0, pl.Int64))
-        )
+        removals.append(vanished.select("copy", t=when, reason=pl.lit("lost")))
     # If a node dies before it answers, the copy is sent again, and a wiped node takes it anew.
     arrivals = (
         pl.concat(run["begin"] for run in runs)
@@ -109,7 +110,7 @@ def _stays(runs: list[dict[str, pl.DataFrame]], node: str) -> pl.DataFrame:
         .filter(col("t") >= col("begun"))
         .sort("t")
         .unique("copy", keep="first")
-        .select("copy", "reason", "sequence", removed="t")
+        .select("copy", "reason", removed="t")
     )
     staged = pl.concat(run["staged"] for run in runs).group_by("copy").agg(staged=col("t").min())
     return (

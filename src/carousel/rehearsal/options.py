@@ -10,8 +10,8 @@ from msgspec import Meta
 from carousel.errors import BadInput
 
 Kind = Literal[
-    "kill", "pause", "restart", "wipe", "rollback", "kill-etcd", "pause-etcd", "blackout",
-    "drive-dies", "bad-reads", "site-trouble",
+    "kill", "pause", "restart", "wipe", "rollback", "resurrect", "kill-etcd", "pause-etcd",
+    "blackout", "drive-dies", "bad-reads", "site-trouble",
 ]  # fmt: skip
 Dialect = Literal["dcache", "eos", "storm"]
 
