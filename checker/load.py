@@ -29,6 +29,7 @@ SCRIPTS = [[], ["suspend", "resume"], ["cancel"], ["pause", "resume", "abandon"]
 # Longer than a failover, so that some attempts run right through each one.
 LONG_TASK_S = 6.0
 FETCH_GAP_S = 5
+RETRY_S = 0.5
 # The time that promise 4 allows; also the most that the last campaigns may stand still.
 SETTLE_S = 300
 
@@ -59,6 +60,7 @@ class Load:
                 answer, refused = msgspec.to_builtins(request()), False
             except Unavailable as error:
                 self._recorder.add("unanswered", asked=asked, **what, message=str(error))
+                time.sleep(RETRY_S)
                 continue
             except Conflict as error:
                 answer, refused = str(error), True
@@ -129,6 +131,7 @@ class Load:
             try:
                 status = self._client.status()
             except Unavailable:
+                time.sleep(RETRY_S)
                 continue
             busy = status.buffer.files + sum(c.outputs_degraded for c in status.campaigns)
             if not busy and all(owner.done() for owner in owners):
@@ -160,6 +163,8 @@ def run(recorder: Recorder, record: Path, cluster: Path, files: int, seed: int) 
         fetcher, owners = pool.submit(load.fetch_now_and_then), []
         numbers = itertools.count()
         while not (record / "stop").exists():
+            if any(owner.done() and owner.exception() for owner in owners):
+                break
             if sum(not owner.done() for owner in owners) < AT_ONCE:
                 owners.append(pool.submit(load.campaign, seed, next(numbers)))
             time.sleep(0.5)
