@@ -1,6 +1,6 @@
 """Which cartridge a drive gets next, and which reads may have room in the buffer now."""
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Set
 from enum import Enum, auto
 
 import numpy as np
@@ -133,6 +133,9 @@ class Admission:
                 visits.settle(copy, copy.visit)
             if self.itinerary and self._files.claims[copy.file]:
                 self.itinerary.give_back(copy.file, copy.size, media.cartridge(copy.file))
+        if not media.unreadable.keys().isdisjoint(media.cartridge(c.file) for c in buffer.lost):
+            media.recheck = True
+            self._context.wake(self._context.now)
         buffer.lost, buffer.unwanted = [], []
         self.reconsider()
 
@@ -237,9 +240,10 @@ class Admission:
                 break
             file, place = files[-1], places[-1]
             size = sizes[file]
-            needed = claims[file] and file not in buffer.by_file
-            if needed and (not some_held or self._lanes.wanted(file)):
-                if size > largest_bytes:  # it waits for a node to come back, and must stop no other
+            if claims[file] and file not in buffer.by_file:
+                if size > largest_bytes or (some_held and not self._lanes.wanted(file)):
+                    # It waits for a node to come back or for a retry. The certificate may rest on
+                    # it, so it stays in the plan.
                     del files[-1], places[-1]
                     continue
                 early = place >= 0 and joined_todo[place] and place != itinerary.cursor()
@@ -298,9 +302,9 @@ class Admission:
     def _open_visit(self, itinerary: Itinerary) -> Lack:
         busy = {visit.cartridge for visit in self._visits.open.values()} | self.closed
         lacks = set()
-        for cartridge in [cartridge for cartridge in itinerary.owed if cartridge not in busy]:
+        for cartridge, files in self._owed(itinerary, busy):
             visit = Visit(self._context.new_id(), cartridge, self._context.now)
-            visit.files = sorted(itinerary.owed[cartridge], key=self._media.position, reverse=True)
+            visit.files = sorted(files, key=self._media.position, reverse=True)
             visit.places = [-1] * len(visit.files)
             lacks.add(self._begin(itinerary, visit))
             if Lack.NOTHING in lacks:
@@ -314,10 +318,7 @@ class Admission:
         lack = self._search(itinerary, blocked, 0, busy)
         if lack is Lack.SLACK:
             step = itinerary.cursor_step()
-            shut = (
-                step < len(itinerary.unfinished) and itinerary.plan.cartridge[step] in self.closed
-            )
-            self.obstructed = shut or itinerary.cursor_waits_for(blocked)
+            self.obstructed = all(visit.step != step for visit in self._visits.open.values())
             if self._search(itinerary, blocked | JOINED, 0, busy) is Lack.NOTHING:
                 return Lack.NOTHING
         elif lack is Lack.ROOM and not self._visits.open:
@@ -325,6 +326,25 @@ class Admission:
             lack = self._search(itinerary, blocked, JOINED, busy)
             return lack if lack is Lack.NOTHING else Lack.ROOM
         return Lack.ROOM if lack is Lack.FILES and Lack.ROOM in lacks else lack
+
+    def _owed(self, itinerary: Itinerary, busy: Set[int]) -> list[tuple[int, list[int]]]:
+        """The files to read again, by cartridge. Where gaps matter, the largest are placed first:
+        they all had room together once, but a small one could now spoil a large one's node.
+        """
+        owed = [(c, list(files)) for c, files in itinerary.owed.items() if c not in busy]
+        if not self._buffer.packing:
+            return owed
+        closed, ordered = self.closed, self._buffer.by_file
+        sizes = [
+            size
+            for cartridge, files in itinerary.owed.items()
+            for file, size in files.items()
+            if cartridge not in closed and file not in ordered and self._lanes.wanted(file)
+        ]
+        least = max(
+            [size for size in sizes if size <= max(self._buffer.shares, default=0)], default=0
+        )
+        return [(c, [f for f in files if itinerary.owed[c][f] >= least]) for c, files in owed]
 
     def _urgent(self, itinerary: Itinerary) -> Iterator[int]:
         """The sets of campaigns that go ahead of the sweep, the highest priority first."""
@@ -339,9 +359,7 @@ class Admission:
                     if bits := itinerary.bits(levels[priority]):
                         yield bits
 
-    def _search(
-        self, itinerary: Itinerary, blocked: int, wanted: int, busy: set[int] | frozenset[int]
-    ) -> Lack:
+    def _search(self, itinerary: Itinerary, blocked: int, wanted: int, busy: Set[int]) -> Lack:
         """Begin a visit for the first step that has files to read, if there is room for it."""
         plan = itinerary.plan
         for step in itinerary.steps(blocked, wanted, self.drives):
@@ -362,6 +380,7 @@ class Admission:
                 lack = self._begin(itinerary, visit)
             if lack is not Lack.FILES:
                 return lack
+            itinerary.pass_over(step, blocked, wanted)
         return Lack.FILES
 
     def _lack_for_start(self, itinerary: Itinerary, step: int, places: Ints) -> Lack:

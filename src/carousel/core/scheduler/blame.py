@@ -132,13 +132,14 @@ class Blame:
             self.workforce.run_again(run, first=not breaker.tripped)
             return
         doubts = self.doubts.setdefault(lane.id, {}).setdefault(task, [])
-        first = not doubts and not lane.failures_at[task]
+        first, lane.suspect_at[task] = not lane.suspect_at[task], True
         doubts.append(Doubt(run.attempt, host, self._context.now, ended.cause))
-        breaker.strike(Strike(run.attempt, run.serial, host.name, first))
-        if breaker.convicts(lane.assigned, BREAKER_TASKS, min(lane.hosts, 2)):
+        if first:
+            breaker.strike(Strike(run.attempt, run.serial, host.name, first))
+        if first and breaker.convicts(lane.assigned, BREAKER_TASKS, min(lane.hosts, 2)):
             self._trip(lane, ended.seconds)
         else:
-            self._strike_host(run, first=first and lane.tries.get(task, 0) <= 1)
+            self._strike_host(run, first=first)
         if len(self.doubts.get(lane.id, {}).get(task, ())) + lane.failures_at[task] <= (
             lane.campaign.spec.retries
         ):
@@ -201,6 +202,7 @@ class Blame:
                 self._unpark(lane, task)
             if not left:
                 del doubts[task]
+                lane.suspect_at[task] = host is not None or lane.failures_at[task] > 0
 
     def _unpark(self, lane: Lane, task: int) -> None:
         if task in self._parked.get(lane.id, ()):

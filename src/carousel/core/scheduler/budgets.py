@@ -11,7 +11,8 @@ POOL_SHARE = 1 / 2
 # are under way go on until the second, so that a busy campaign does not cost mounts.
 SOFT_FACTOR = 1 / 2
 HARD_FACTOR = 4
-FLOOR_SHARE = 1 / 8  # of the pool, split evenly: so much is granted even when the pool is spent
+# When the pool is spent, the campaigns that are running split this much of the rest of the room.
+FLOOR_SHARE = 1 / 8
 CONGESTED_SHARE = 1 / 16  # of the pool: with more work than this waiting, slots set the pace
 CHURN_SHARE = 1 / 128  # of the pool: the budgets are worked out again after so much change
 
@@ -20,6 +21,7 @@ class Budgets:
     def __init__(self, lanes: Lanes) -> None:
         self._lanes = lanes
         self._pool_bytes = 0.0
+        self._draining: frozenset[int] = frozenset()  # to look at again when their queues run dry
         self.soft: frozenset[int] = frozenset()  # campaigns over each limit
         self.hard: frozenset[int] = frozenset()
         self.stalled: frozenset[int] = frozenset()  # over the hard limit, and not draining
@@ -32,21 +34,25 @@ class Budgets:
         if (
             lanes.churn_bytes <= CHURN_SHARE * pool_bytes
             and pool_bytes == self._pool_bytes
-            and self.soft <= lanes.waiting.keys()
+            and self._draining <= lanes.waiting.keys()
         ):
             return False
         lanes.churn_bytes, self._pool_bytes = 0, pool_bytes
         live = lanes.live.values()
-        left_bytes = pool_bytes - sum([lane.backlog_bytes + lane.held_bytes for lane in live])
-        floor_bytes = FLOOR_SHARE * pool_bytes / max(len(live), 1)
-        soft_bytes = max(SOFT_FACTOR * left_bytes, floor_bytes)
-        hard_bytes = max(HARD_FACTOR * left_bytes, floor_bytes)
+        pinned_bytes = sum([lane.backlog_bytes + lane.held_bytes for lane in live])
+        left_bytes = pool_bytes - pinned_bytes
+        running = max(sum([not lane.stalled for lane in live]), 1)
+        floor_bytes = FLOOR_SHARE * max(room_bytes - pinned_bytes, 0) / running
         soft, hard, flowing_bytes, self.idle_bytes = [], [], 0.0, 0.0
         for lane in live:
             backlog_bytes = lane.backlog_bytes
-            if backlog_bytes + lane.held_bytes > hard_bytes or len(lane.ready) >= MAX_READY:
+            least_bytes = -1 if lane.stalled else floor_bytes
+            if (
+                backlog_bytes + lane.held_bytes > max(HARD_FACTOR * left_bytes, least_bytes)
+                or len(lane.ready) >= MAX_READY
+            ):
                 hard.append(lane.id)
-            elif backlog_bytes > soft_bytes:
+            elif backlog_bytes > max(SOFT_FACTOR * left_bytes, least_bytes):
                 soft.append(lane.id)
             self.idle_bytes += lane.held_bytes
             if lane.stalled:
@@ -57,4 +63,5 @@ class Budgets:
         before = (self.soft, self.hard, self.stalled)
         self.stalled = frozenset(other for other in hard if lanes.live[other].stalled)
         self.soft, self.hard = frozenset(soft + hard), frozenset(hard)
+        self._draining = self.soft & lanes.waiting.keys()
         return (self.soft, self.hard, self.stalled) != before

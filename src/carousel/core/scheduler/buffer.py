@@ -154,9 +154,6 @@ class Buffer:
             self._delete(copy, "lost")
         return copy
 
-    def find(self, number: int) -> Copy | None:
-        return next((s.copies[number] for s in self.stores if number in s.copies), None)
-
     def staged(self, store: Store, rows: list[storage.Copy]) -> list[Copy]:
         """Return the copies that have arrived. Those that nobody claims are on their way out."""
         arrived, copies, claims = [], store.copies, self._files.claims.data

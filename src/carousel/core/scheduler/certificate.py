@@ -25,8 +25,8 @@ class Certificate:
         return int(self.need_bytes.max(initial=0))
 
 
-def certify(joins: Joins, order: Ints, shares: tuple[int, ...]) -> Certificate:
-    """`order` lists the joined files that are still to be read."""
+def certify(joins: Joins, order: Ints, splits: list[tuple[int, ...]]) -> Certificate:
+    """`order` lists the joined files still to be read. Needs are in terms of the first split."""
     place = np.full(len(joins.files), -1, np.int32)
     place[order] = np.arange(len(order), dtype=np.int32)
     until = joins.latest(np.maximum.reduceat(place[joins.inputs], joins.starts))
@@ -34,22 +34,26 @@ def certify(joins: Joins, order: Ints, shares: tuple[int, ...]) -> Certificate:
     since, until = np.maximum(place[kept], 0), until[kept]
     held_bytes = overlap(since, until, joins.size[kept], len(order))
     size = joins.size[order]
-    need_bytes = held_bytes + gap_bytes(size, shares)
-    doubtful = np.flatnonzero(need_bytes > sum(shares))
-    holds = True
-    if len(doubtful):
-        others = overlap(since, until, np.ones(len(kept), np.int64), len(order))[doubtful] - 1
-        largest = int(joins.size[kept].max())
-        holds = bool((others < _files_to_block(size[doubtful], largest, shares)).all())
+    holds, need_bytes = True, held_bytes
+    for shares in splits:
+        needed = held_bytes + gap_bytes(size, shares)
+        doubtful = np.flatnonzero(needed > sum(shares))
+        if len(doubtful):
+            files = overlap(since, until, np.ones(len(kept), np.int64), len(order))[doubtful]
+            largest = int(joins.size[kept].max())
+            holds &= bool((files <= _files_to_block(size[doubtful], largest, shares)).all())
+        need_bytes = np.maximum(need_bytes, needed + (sum(splits[0]) - sum(shares)))
     return Certificate(need_bytes, int(held_bytes.max(initial=0)), holds)
 
 
-def need_from_empty(joins: Joins, turn: Ints, shares: tuple[int, ...]) -> int:
+def need_from_empty(joins: Joins, turn: Ints, splits: list[tuple[int, ...]]) -> int:
     """The room in which these tasks can run one by one. Taking tasks away never raises it."""
     wanted = joins.wanted
     size = joins.size[wanted]
     held_bytes = overlap(joins.earliest(turn)[wanted], joins.latest(turn)[wanted], size, len(turn))
-    return int(held_bytes.max() + gap_bytes(size.max(keepdims=True), shares)[0])
+    largest, total_bytes = size.max(keepdims=True), sum(splits[0])
+    gaps = [gap_bytes(largest, shares)[0] + total_bytes - sum(shares) for shares in splits]
+    return int(held_bytes.max() + max(gaps))
 
 
 def gap_bytes(size: Ints, shares: tuple[int, ...]) -> NDArray[np.int64]:

@@ -22,8 +22,9 @@ class Want:
 
     campaign: int
     tasks: TaskBatch
-    open: Flags  # by task
+    open: Flags  # by task: it is to be planned for
     priority: int = 0
+    held: Flags | None = None  # of the open tasks, those that wait for their owner
     postponed: bool = False  # over its budget, so whatever touches it should come last
 
     @property
@@ -39,11 +40,17 @@ class Demand:
     position: Ints
     shares: tuple[int, ...]  # of the storage nodes, in bytes
     drives: int = 1
+    spare_shares: tuple[int, ...] = ()  # if nodes that are out of service may come back
     on_disk: Ints = field(default_factory=lambda: np.zeros(0, np.int32))  # or on the way
     closed: frozenset[int] = frozenset()  # cartridges that may not be mounted now
     # Campaigns that have no open task now, but had a part in the fixed orders in force.
     past: list[Want] = field(default_factory=list)
     lean: bool = False  # a campaign is waiting for room, so keep little ahead of its time
+
+    @property
+    def splits(self) -> list[tuple[int, ...]]:
+        """More nodes leave more gaps, so a certificate must hold for each of these."""
+        return [self.shares, self.spare_shares] if self.spare_shares else [self.shares]
 
     @property
     def bits(self) -> dict[int, int]:

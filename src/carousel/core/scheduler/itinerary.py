@@ -176,8 +176,8 @@ class Itinerary:
             self._common[step] = np.bitwise_and.reduce(gates)
             match = ~meets(gates, self.row(blocked))
             places = places[match & meets(gates, self.row(wanted)) if wanted else match]
-        if not len(places) and (search := self._searches.get((blocked, wanted))):
-            search[step] = 0
+        if not len(places):
+            self.pass_over(step, blocked, wanted)
         if not self._sorted:
             places = places[np.argsort(plan.demand.position[plan.files[places]])]
         return places
@@ -199,9 +199,13 @@ class Itinerary:
         its = meets(self.union, self.row(bits)) & (self.left_bytes() > 0)
         return set(np.flatnonzero(np.bincount(self.plan.cartridge[its])).tolist())
 
-    def cursor_waits_for(self, blocked: int) -> bool:
-        cursor = self.cursor()
-        return cursor < len(self.todo) and bool((self.plan.gates[cursor] & self.row(blocked)).any())
+    def pass_over(self, step: int, blocked: int, wanted: int) -> None:
+        """Leave the step out of this search, until `search_again`."""
+        if search := self._searches.get((blocked, wanted)):
+            search[step] = 0
+
+    def search_again(self) -> None:
+        self._searches.clear()
 
     def shared_steps(self, one: int, others: int) -> bool:
         """Whether the two sets of campaigns are still to meet on some step."""

@@ -23,7 +23,7 @@ class Joins:
     """
 
     def __init__(self, demand: Demand) -> None:
-        counts, inputs, self._open = _declared(demand)
+        counts, inputs, self._open, held = _declared(demand)
         used = np.zeros(len(demand.size), np.bool_)
         used[inputs] = True
         self.files = np.flatnonzero(used).astype(np.int32)
@@ -40,6 +40,7 @@ class Joins:
         self._family = connected_components(clusters, directed=False)[1][self._cluster]
 
         self.cluster: Ints = self._cluster[self._open]  # tasks linked by files that are not hot
+        self.held: Flags = held[self._open]
         self.inputs: Ints = inputs[self._open[task]]
         self.counts: Ints = counts[self._open]
         self.starts: Ints = np.cumsum(self.counts) - self.counts
@@ -86,8 +87,8 @@ def has_joins(demand: Demand) -> bool:
     )
 
 
-def _declared(demand: Demand) -> tuple[Ints, Ints, Flags]:
-    counts, inputs, is_open = [], [], []
+def _declared(demand: Demand) -> tuple[Ints, Ints, Flags, Flags]:
+    counts, inputs, is_open, held = [], [], [], []
     for want in sorted(demand.wants + demand.past, key=lambda want: want.campaign):
         if want.joined:
             count = np.diff(want.tasks.offsets)
@@ -95,7 +96,9 @@ def _declared(demand: Demand) -> tuple[Ints, Ints, Flags]:
             counts.append(count[several])
             inputs.append(want.tasks.inputs[np.repeat(several, count)])
             is_open.append(want.open[several])
-    return np.concatenate(counts), np.concatenate(inputs), np.concatenate(is_open)
+            held.append(np.zeros_like(is_open[-1]) if want.held is None else want.held[several])
+    join = np.concatenate
+    return join(counts), join(inputs), join(is_open), join(held)
 
 
 def _graph(one: Ints, other: Ints, count: int) -> Any:

@@ -9,7 +9,7 @@ import numpy as np
 
 from carousel.core.campaign import Campaign
 from carousel.core.context import Context
-from carousel.core.records import TaskState
+from carousel.core.records import TaskFlag, TaskState
 from carousel.core.scheduler.breaker import Breaker
 from carousel.core.scheduler.buffer import Buffer, Copy
 from carousel.core.scheduler.demand import Ints
@@ -20,6 +20,7 @@ from carousel.protocol.worker import Resources
 if TYPE_CHECKING:
     from carousel.core.scheduler.workforce import Run
 
+HELD_STATES = (TaskState.HELD, TaskState.UNREADABLE)
 WIDE_READERS = 64  # a file with more is handled with arrays rather than task by task
 # A file can make millions of tasks ready at once. They join the queue this many at a time, so
 # that other campaigns get their turn.
@@ -50,7 +51,10 @@ class Lane:
         self.overdue: set[int] = set()  # tasks that may have a second attempt beside the first
         self.held: set[int] = set()
         self.held_bytes = 0
-        self.assigned = 0
+        # Tasks that are known to fail say nothing about a release, so the breaker leaves them out.
+        self.suspect = np.zeros(campaign.tasks.count, np.bool_)
+        self.suspect_at = self.suspect.data
+        self.assigned = 0  # attempts of the others
         self.slots = 0  # on the workers that can take its tasks, those briefly away included
         self.hosts = 0
         self.breaker = Breaker()
@@ -89,8 +93,11 @@ class Lanes:
         for campaign in self._context.catalog.campaigns[len(self.all) :]:
             lane = Lane(campaign, self._context.settings.pools)
             if any(campaign.facts.counts[TaskState.HELD : TaskState.DEFERRED]):
-                held = np.isin(campaign.state, (TaskState.HELD, TaskState.UNREADABLE), kind="table")
+                held = np.isin(campaign.state, HELD_STATES, kind="table")
                 lane.held = set(np.flatnonzero(held).tolist())
+            if campaign.facts.failures and campaign.unfinished:
+                deferred = campaign.flags & np.uint8(TaskFlag.WAS_DEFERRED)
+                lane.suspect[np.flatnonzero(campaign.failures | deferred)] = True
             self.all.append(lane)
 
     def use(self, readers: Readers) -> None:

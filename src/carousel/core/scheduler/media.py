@@ -7,7 +7,6 @@ import numpy as np
 
 from carousel.core.context import Context
 from carousel.core.records import TaskState
-from carousel.core.scheduler.demand import Ints
 from carousel.core.scheduler.lanes import Lanes
 from carousel.protocol.tape import ReadFailure
 
@@ -21,10 +20,11 @@ class Media:
         self.detours: dict[int, tuple[int, int]] = {}  # file: where its second copy is
         self.unreadable: dict[int, str] = {}  # cartridge: why
         self.rerouted = False  # since the planner last looked
+        self.recheck = False  # more tasks may now depend on an unreadable cartridge
         self._notes: OrderedDict[int, tuple[int, int]] = OrderedDict()  # copy: file, cartridge
         self._file_faults: dict[int, int] = {}
         self._cartridge_faults: dict[int, int] = {}
-        self._dead: list[tuple[Ints, str]] = []  # files with no copy left to try, and why
+        self._dead: list[tuple[list[int], str]] = []  # files with no copy left to try, and why
 
     def cartridge(self, file: int) -> int:
         detour = self.detours.get(file)
@@ -50,7 +50,8 @@ class Media:
                 self._cartridge_faults.get(cartridge, 0) + 1
             )
             if faults >= MAX_MOUNTS:
-                self._give_up_cartridge(cartridge, why)
+                self.unreadable[cartridge] = why
+                self.recheck = self.rerouted = True
         elif failure.cause in ("media", "missing"):
             faults = self._file_faults[file] = self._file_faults.get(file, 0) + 1
             if faults >= MAX_MOUNTS or failure.cause == "missing":
@@ -65,31 +66,32 @@ class Media:
             known.clear()
 
     def hold_tasks(self, on_disk: Container[int]) -> None:
+        """Hold the open tasks that need a file which is neither on disk nor to be had."""
+        if self.recheck:
+            self.recheck = False
+            for cartridge, why in self.unreadable.items():
+                here = np.flatnonzero(self._files.cartridge == cartridge).tolist()
+                files = [file for file in here if file not in self.detours]
+                files += [file for file, place in self.detours.items() if place[0] == cartridge]
+                self._give_up(files, f"cartridge {self._name(cartridge)} is unreadable: {why}")
         while self._dead and self._lanes.readers:
             files, why = self._dead.pop()
-            files = np.array([file for file in files.tolist() if file not in on_disk], np.int32)
-            for lane, tasks in self._lanes.open_readers(files):
+            missing = np.array([file for file in files if file not in on_disk], np.int32)
+            for lane, tasks in self._lanes.open_readers(missing):
                 defer = lane.campaign.spec.out_of_retries == "defer"
                 state = TaskState.DEFERRED if defer else TaskState.UNREADABLE
                 self._context.set_tasks(lane.id, tasks, state, why)
-
-    def _give_up_cartridge(self, cartridge: int, why: str) -> None:
-        self.unreadable[cartridge] = why
-        here = np.flatnonzero(self._files.cartridge == cartridge).tolist()
-        files = [file for file in here if file not in self.detours]
-        files += [file for file, place in self.detours.items() if place[0] == cartridge]
-        self._give_up(files, f"cartridge {self._name(cartridge)} is unreadable: {why}")
+                self.rerouted = True
 
     def _give_up(self, files: list[int], why: str) -> None:
         dead = []
         for file in files:
             second = None if file in self.detours else self._files.second_copy(file)
             if second and second[0] not in self.unreadable and second[0] != self.cartridge(file):
-                self.detours[file] = second
+                self.detours[file], self.rerouted = second, True
             else:
                 dead.append(file)
-        self._dead.append((np.array(dead, np.int32), why))
-        self.rerouted = True
+        self._dead.append((dead, why))
 
     def _name(self, cartridge: int) -> str:
         return self._files.cartridge_names[cartridge]

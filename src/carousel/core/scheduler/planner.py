@@ -34,6 +34,7 @@ ROOMY_SHARE = 0.6
 # A fixed order that needs less of the buffer than this is good enough to fall back on.
 SMALL_SHARE = 1 / 8
 SURE_SHARE = 3 / 4
+MAX_RESTARTS = 8
 
 
 @dataclass(frozen=True, slots=True)
@@ -136,7 +137,7 @@ class Draft:
         visit_rank = ranks(np.lexsort((self.rank[lots.cartridge[leads]], lots.turn[leads])))
         visit = visit_rank[np.cumsum(leads) - 1][lots.of_file]
         position = self.demand.position[joins.files[joins.to_read]]
-        return certify(joins, joins.to_read[_in_order(visit, position)], self.demand.shares)
+        return certify(joins, joins.to_read[_in_order(visit, position)], self.demand.splits)
 
     @property
     def _postponed_tier(self) -> int:
@@ -204,7 +205,7 @@ class Draft:
         places = np.flatnonzero(self.joined[files])
         local = np.empty(len(self.joined), np.int32)
         local[self.joins.files] = np.arange(len(self.joins.files), dtype=np.int32)
-        proof = certify(self.joins, local[files[places]], self.demand.shares)
+        proof = certify(self.joins, local[files[places]], self.demand.splits)
         np.maximum.at(need_bytes, np.searchsorted(starts, places, "right") - 1, proof.need_bytes)
         return need_bytes, proof
 
@@ -221,7 +222,7 @@ def shortfall(demand: Demand) -> int | None:
     if not has_joins(demand):
         return None
     joins, total_bytes = Joins(demand), sum(demand.shares)
-    if need_from_empty(joins, next(joins.fixed_orders()), demand.shares) <= total_bytes:
+    if need_from_empty(joins, next(joins.fixed_orders()), demand.splits) <= total_bytes:
         return None
     draft = Draft(demand)
     proofs = [draft.base(joins, order) for order in _exact_orders(draft, joins)]
@@ -239,7 +240,7 @@ def least_buffer_bytes(demand: Demand) -> int:
         return least_bytes
     joins = draft.joins
     wanted_bytes = int(joins.size[joins.wanted].sum())
-    pinned = [need_from_empty(joins, turn, (wanted_bytes,)) for turn in joins.fixed_orders()]
+    pinned = [need_from_empty(joins, turn, [(wanted_bytes,)]) for turn in joins.fixed_orders()]
     pinned.append(draft.base(joins, _sweep_order(draft, joins)).pinned_bytes)
     return max(least_bytes, min(pinned))
 
@@ -259,7 +260,7 @@ def _orders(draft: Draft, joins: Joins) -> Iterator[Order]:
     demand, total_bytes = draft.demand, sum(draft.demand.shares)
     fixed: list[tuple[int, Ints]] = []
     for turn in joins.fixed_orders():
-        fixed.append((need_from_empty(joins, turn, demand.shares), turn))
+        fixed.append((need_from_empty(joins, turn, demand.splits), turn))
         if fixed[-1][0] <= SMALL_SHARE * total_bytes:
             break
     fixed.sort(key=lambda pair: pair[0])
@@ -278,6 +279,17 @@ def _orders(draft: Draft, joins: Joins) -> Iterator[Order]:
         yield Order(turn, len(turn), total_bytes)
     yield from _exact_orders(draft, joins)
     yield sweep
+    yield from _last_resorts(draft, joins, fixed[0][1])
+
+
+def _last_resorts(draft: Draft, joins: Joins, turn: Ints) -> Iterator[Order]:
+    """For a buffer that lost copies, or retried tasks, have left out of step with the fixed order:
+    go on from where there are files on disk, and come back for the earlier tasks.
+    """
+    begun = np.unique(turn[joins.task[(joins.on_disk & ~joins.hot)[joins.inputs]]])
+    for start in begun[:: -(-len(begun) // MAX_RESTARTS) or 1].tolist():
+        wrapped = (turn - start) % len(turn)
+        yield Order(wrapped, len(joins.to_read), sum(draft.demand.shares), by_size=True)
 
 
 def _exact_orders(draft: Draft, joins: Joins) -> Iterator[Order]:
@@ -320,6 +332,7 @@ def _tiers(demand: Demand, joins: Joins, task_masks: Masks) -> Ints:
         level = demand.mask(want for want in demand.wants if want.priority == priority)
         tier[meets(task_masks, level)] = number
     blocked = meets(task_masks, demand.mask(want for want in demand.wants if want.postponed))
+    blocked |= joins.held
     if demand.closed:
         shut = np.isin(joins.cartridge, list(demand.closed)) & ~joins.on_disk
         blocked |= np.logical_or.reduceat(shut[joins.inputs], joins.starts)

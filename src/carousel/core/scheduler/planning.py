@@ -7,13 +7,14 @@ import numpy as np
 
 from carousel.core import records as r
 from carousel.core.bulk import TaskBatch
+from carousel.core.campaign import LAST_CLAIMING
 from carousel.core.context import Context
 from carousel.core.records import Phase, TaskState
-from carousel.core.scheduler.admission import Admission
+from carousel.core.scheduler.admission import Admission, Lack
 from carousel.core.scheduler.buffer import Buffer, under_limit
 from carousel.core.scheduler.demand import Demand, Ints, Want
 from carousel.core.scheduler.itinerary import Itinerary
-from carousel.core.scheduler.lanes import Lane, Lanes
+from carousel.core.scheduler.lanes import HELD_STATES, Lane, Lanes
 from carousel.core.scheduler.media import Media
 from carousel.core.scheduler.planner import Plan, Planner
 from carousel.core.scheduler.proposals import Applicants, Proposal, propose, refusal
@@ -46,11 +47,15 @@ class Planning:
         self._storage_known = False
         self._retry_below: int | None = None  # open tasks
         self._drain_to_bytes = 0
+        self._planned_obstacles: object = None
         context.barrier(self._storage_is_known)
 
     def replan(self, *, incomplete: bool = False) -> None:
         self._stale = True
         self._incomplete |= incomplete
+        if self._admission.itinerary:
+            self._admission.itinerary.search_again()
+            self._admission.reconsider()
 
     def advance(self) -> None:
         if self.busy:
@@ -63,13 +68,10 @@ class Planning:
             self._stale = True
         if admission.frozen and (self._buffer.used_bytes <= self._drain_to_bytes or self._quiet()):
             self._stale = True
-        if admission.obstructed and admission.itinerary:
+        self._stale |= self._incomplete and self._at_a_stop()
+        if admission.obstructed:
             admission.obstructed = False
-            demand = admission.itinerary.plan.demand
-            postponed = {want.campaign for want in demand.wants if want.postponed}
-            self._stale |= (
-                not (admission.budgets.soft <= postponed) or admission.closed != demand.closed
-            )
+            self._stale |= self._obstacles() != self._planned_obstacles
         if not self._stale:
             return
         batches = {lane.id: lane.campaign.tasks for lane in lanes.all if _may_read(lane)}
@@ -95,8 +97,7 @@ class Planning:
         self, spec: CampaignSpec, tasks: TaskBatch, then: Callable[[CarouselError | None], None]
     ) -> None:
         files, want = self._catalog.files, Want(0, tasks, np.ones(tasks.count, np.bool_))
-        limit = self._catalog.site.buffer_limit_bytes
-        options = {under_limit(self._nominal_shares(draining), limit) for draining in (True, False)}
+        options = {self._nominal_shares(draining=draining) for draining in (True, False)}
         demands = [
             Demand([want], files.size, files.cartridge, files.position, shares, self._drives())
             for shares in sorted(options)
@@ -106,7 +107,7 @@ class Planning:
 
     def review_buffer_limit(self, buffer_bytes: int) -> None:
         itinerary = self._admission.itinerary
-        shares = under_limit(self._nominal_shares(draining=False), buffer_bytes)
+        shares = self._nominal_shares(draining=False, limit_bytes=buffer_bytes)
         if itinerary is None or not itinerary.todo.any():
             return
         plan = itinerary.plan
@@ -127,11 +128,12 @@ class Planning:
                 f"than {size(buffer_bytes)}: suspend one of those with several inputs a task first"
             )
 
-    def _nominal_shares(self, draining: bool) -> list[int]:
+    def _nominal_shares(self, *, draining: bool, limit_bytes: int | None = None) -> tuple[int, ...]:
         """What the nodes hold when all are here, with or without those that are draining."""
-        settings = self._context.settings
-        shares = targets(settings, self._catalog, with_draining=draining)
-        return list(shares.values()) or [settings.cap_bytes]
+        settings, site = self._context.settings, self._catalog.site
+        shares = targets(settings, self._catalog, with_draining=draining).values()
+        limit_bytes = site.buffer_limit_bytes if limit_bytes is None else limit_bytes
+        return under_limit(list(filter(None, shares)) or [settings.cap_bytes], limit_bytes)
 
     def _storage_is_known(self) -> None:
         self._storage_known = True
@@ -150,6 +152,16 @@ class Planning:
         )
         return not (moving or self._visits.reading or self._buffer.deleting)
 
+    def _obstacles(self) -> object:
+        """What a new plan would put last."""
+        held = sum([len(lane.held) for lane in self._lanes.live.values()])
+        return self._admission.budgets.soft, self._admission.closed, held
+
+    def _at_a_stop(self) -> bool:
+        """Whether the plan in force has no more to give, and not for want of drives or slots."""
+        admission = self._admission
+        return admission.lack is not Lack.NOTHING and not admission.budgets.soft and self._quiet()
+
     def _indexed(self, readers: Readers) -> None:
         self.busy = False
         self._lanes.use(readers)
@@ -160,13 +172,16 @@ class Planning:
 
     def _start(self) -> None:
         lanes, admission, files = self._lanes, self._admission, self._catalog.files
-        active = sorted((lane for lane in lanes.live.values() if lane.open_tasks), key=_seniority)
+        active = sorted(
+            (lane for lane in lanes.live.values() if lane.open_tasks or lane.held), key=_seniority
+        )
         waiting = [lane for lane in lanes.all if self._waits(lane)]
         waiting.sort(key=lambda lane: -lane.campaign.facts.priority)
         cartridge, position = files.cartridge, files.position
         if detours := self._media.detours:
             cartridge, position = cartridge.copy(), position.copy()
             cartridge[list(detours)], position[list(detours)] = zip(*detours.values(), strict=True)
+        spare = self._nominal_shares(draining=True)
         demand = Demand(
             wants=[self._want(lane) for lane in active],
             size=files.size,
@@ -174,21 +189,22 @@ class Planning:
             position=position,
             shares=self._buffer.shares,
             drives=self._drives(),
+            spare_shares=() if sorted(spare) == sorted(self._buffer.shares) else spare,
             on_disk=self._buffer.files(),
             closed=admission.closed,
             past=[self._past(lane) for lane in self._cast() if lane not in active],
         )
         joiners = [self._want(lane, deferred=lane.live) for lane in waiting]
-        then = partial(self._planned, self._incomplete, self._quiet())
+        self._planned_obstacles = self._obstacles()
+        then = partial(self._planned, self._incomplete, self._quiet(), self._at_a_stop())
         self.busy, self._stale, self._incomplete, self._retry_below = True, False, False, None
         unfinished = [
             Want(lane.id, lane.campaign.tasks, lane.campaign.state <= TaskState.DEFERRED)
             for lane in (dict.fromkeys([*lanes.live.values(), *waiting]) if waiting else ())
             if lane.campaign.unfinished
         ]
+        full_shares = self._nominal_shares(draining=False)
         applicants = Applicants(joiners, unfinished, set(lanes.live))
-        limit = self._catalog.site.buffer_limit_bytes
-        full_shares = under_limit(self._nominal_shares(draining=False), limit)
         self._context.run(partial(propose, self._planner, demand, applicants, full_shares), then)
 
     def _cast(self) -> list[Lane]:
@@ -209,23 +225,32 @@ class Planning:
 
     def _want(self, lane: Lane, *, deferred: bool = False) -> Want:
         campaign = lane.campaign
-        is_open = campaign.state == TaskState.OPEN
-        if deferred:
-            is_open |= campaign.state == TaskState.DEFERRED
-        postponed = lane.id in self._admission.budgets.soft
-        return Want(lane.id, campaign.tasks, is_open, campaign.facts.priority, postponed)
+        is_open = campaign.state <= (TaskState.DEFERRED if deferred else LAST_CLAIMING)
+        return Want(
+            campaign=lane.id,
+            tasks=campaign.tasks,
+            open=is_open,
+            priority=campaign.facts.priority,
+            held=np.isin(campaign.state, HELD_STATES, kind="table") if lane.held else None,
+            postponed=lane.id in self._admission.budgets.soft,
+        )
 
-    def _planned(self, incomplete: bool, was_quiet: bool, proposal: Proposal) -> None:
+    def _planned(
+        self, incomplete: bool, was_quiet: bool, at_a_stop: bool, proposal: Proposal
+    ) -> None:
         self.busy = False
         admission, lanes, itinerary = self._admission, self._lanes, proposal.itinerary
         plan, old = itinerary.plan, admission.itinerary
         safe = self._catch_up(itinerary)
-        if safe or old is None or incomplete or _is_closer(itinerary, old):
+        # An unproven plan could lead to a dead end, so the old one goes on while it can.
+        if safe or old is None or (incomplete and at_a_stop) or _is_closer(itinerary, old):
             admission.follow(itinerary)
+        else:
+            self._incomplete |= incomplete
         overtaken = plan.certified and not safe
         if safe and proposal.joiners and itinerary.proven(self._buffer.shares):
             self._let_in(proposal.joiners, plan)
-        if any(self._waits(lane) for lane in lanes.all):
+        if not safe or any(self._waits(lane) for lane in lanes.all):
             self._retry_below = int(self._open_tasks() * (1 - RETRY_SHARE)) + 1
             self._retry_below = min(self._retry_below, self._open_tasks())
         # Admission stops while the buffer drains, or while a plan that was overtaken is made again.

@@ -41,13 +41,16 @@ MAX_TASKS_BY_NAME = 10_000  # a change to more is quicker to follow by going thr
 
 
 class Scheduler:
-    def __init__(self, context: Context, planner: Planner = make_plan) -> None:
+    def __init__(
+        self, context: Context, planner: Planner = make_plan, admitter: type[Admission] = Admission
+    ) -> None:
+        """`planner` and `admitter` are where bench/alternatives puts the designs that lost."""
         self._context = context
         self.buffer = buffer = Buffer(context)
         self.lanes = lanes = Lanes(context, buffer)
         self.media = media = Media(context, lanes)
         self.visits = visits = Visits(context, buffer, media)
-        self.admission = admission = Admission(context, buffer, lanes, visits, media)
+        self.admission = admission = admitter(context, buffer, lanes, visits, media)
         self.planning = Planning(context, (buffer, lanes, visits, media, admission), planner)
         self.turns = Turns(context, (buffer, lanes, visits, admission), self.planning)
         self.blame = Blame(context, lanes)
@@ -231,7 +234,7 @@ class Scheduler:
         if record.phase == Phase.ACTIVE:
             self.lanes.start(lane)
             self.lanes.scan([lane])
-            lane.breaker.probe_at = record.at
+            lane.breaker.probe_at, self.media.recheck = record.at, True
         else:
             self.lanes.stop(lane)
             self.blame.forget(lane, None)
@@ -265,6 +268,7 @@ class Scheduler:
         lane, tasks = self.lanes.all[record.campaign], r.unpack(record.tasks)
         lane.missing.clear()
         self.blame.reset(lane)
+        lane.suspect[tasks] = True
         self.media.forget()
         self.workforce.changed = True
         self.lanes.offer(lane, tasks)

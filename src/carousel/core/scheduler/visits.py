@@ -1,6 +1,8 @@
 """The library as the leader sees it: its drives, and the visits and reads ordered from it."""
 
+from collections.abc import Callable
 from functools import partial
+from itertools import chain
 
 from carousel.core.context import Context
 from carousel.core.interface import Peer
@@ -204,8 +206,9 @@ class Visits:
                 self.hungry[number] = visit
 
     def _failed(self, failure: ReadFailure) -> None:
-        copy = self._buffer.find(failure.copy)
-        visit = copy.visit if copy else None
+        visits = chain(self.open.values(), self._draining.values())
+        visit = next((visit for visit in visits if failure.copy in visit.pending), None)
+        copy = visit.pending[failure.copy] if visit else None
         if copy and copy.state is ORDERED:
             self._buffer.give_up(copy)
             if failure.cause == "node":
@@ -235,7 +238,7 @@ class Visits:
         self._draining.pop(visit.id, None)
         self.open[visit.id], visit.ended = visit, False
 
-    def _later(self, then: "partial[None]", visit: Visit) -> None:
+    def _later(self, then: Callable[[], None], visit: Visit) -> None:
         """Long enough for the visit's last reads to reach their nodes, however slow the copy."""
         context, timing = self._context, self.timing
         pause_s = STRAY_SHARE * context.settings.storage_grace_s

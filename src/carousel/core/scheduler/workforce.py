@@ -86,7 +86,7 @@ class Run:
         self.started = NOT_STARTED
         self.in_slot = True
         self.serial, self.host_serial = lane.assigned, worker.host.assigned
-        lane.assigned += 1
+        lane.assigned += not lane.suspect_at[task]
         worker.host.assigned += 1
         worker.runs[attempt] = self
         worker.load += 1

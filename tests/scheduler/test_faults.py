@@ -1,0 +1,126 @@
+"""Leaders, storage nodes and tapes that fail. tests/sim mixes all these at random."""
+
+from collections import Counter
+
+import pytest
+
+from carousel.protocol.tape import ReadFailure
+from tests.scheduler.rig import Site, each, groups, inventory, tidy
+
+
+def spoil_reads(site, file, times):
+    tape = site.nodes.tape
+    for _ in range(times):
+        site.until(lambda: any(read.file == file for read in tape.reading.values()))
+        drive, read = next(pair for pair in tape.reading.items() if pair[1].file == file)
+        failure = ReadFailure(read.copy, "media", "the checksum is wrong")
+        tape.drives.fail(site.now, tape.drives.visit_in(drive), failure)
+
+
+@pytest.mark.parametrize("width", [1, 3])
+def test_failovers_recall_no_file_again_repeat_no_attempt_and_cost_no_mount(width):
+    site = Site(tidy(300, 30), shares=(40, 40, 40))
+    site.submit("all", groups(range(300), width), seconds=50)
+    for _ in range(12):
+        site.wait(113)
+        site.fail_over()
+    site.finish()
+    assert set(site.reads.values()) == {1}
+    assert set(Counter(run.attempt.task for run in site.runs).values()) == {1}
+    assert len(site.mounts) == 10
+
+
+def test_a_new_leader_finishes_in_the_least_buffer_that_was_accepted():
+    site = Site(inventory([file % 7 for file in range(120)]), shares=(9,))
+    site.submit("fours", groups(range(120), 4))
+    site.submit("sixes", groups(range(120), 6))
+    while any(campaign.unfinished for campaign in site.catalog.campaigns):
+        assert site.now < 50_000
+        site.wait(77)
+        site.fail_over()
+
+
+def test_a_storage_node_that_restarts_costs_no_read():
+    site = Site(tidy(200))
+    site.submit("all", each(range(200)), seconds=100)
+    site.wait(400)
+    node = site.nodes.storage["s1"]
+    kept = {copy.file for copy in node.staged.values()}
+    node.kill(site.now)
+    site.wait(20)
+    node.restart(site.now)
+    site.dial()
+    site.finish()
+    assert kept and all(site.reads[file] == 1 for file in kept)
+
+
+@pytest.mark.parametrize("width", [1, 4])
+def test_the_files_of_a_lost_node_are_read_again_and_its_old_copies_go_when_it_returns(width):
+    site = Site(tidy(200), pools={"grid": (1, 2)})
+    site.submit("all", groups(range(200), width), seconds=30 * width)
+    site.wait(400)
+    node = site.nodes.storage["s1"]
+    assert len(node.staged) > 2
+    node.kill(site.now)
+    site.finish("all")
+    assert max(site.reads.values()) == 2
+    node.restart(site.now)
+    site.dial()
+    site.finish()
+
+
+def test_a_library_that_forgets_its_queue_is_asked_again():
+    site = Site(tidy(200))
+    site.submit("all", groups(range(200), 2))
+    site.wait(305)
+    site.nodes.tape.kill(site.now)
+    site.wait(50)
+    assert site.status("all").why.limit in ("drives", "none")
+    site.nodes.tape.restart(site.now)
+    site.dial()
+    site.finish()
+    assert set(site.reads.values()) == {1} and site.status().buffer.staged_bytes == 0
+
+
+def test_a_bad_read_is_tried_on_another_mount():
+    site = Site(tidy(40))
+    site.submit("all", each(range(40)))
+    spoil_reads(site, 5, times=2)
+    site.finish()
+    assert Counter(cartridge for cartridge, *_ in site.mounts) == {"T0": 3, "T1": 1}
+
+
+def test_a_file_that_cannot_be_read_holds_only_its_tasks_and_they_stage_no_more():
+    site = Site(tidy(100))
+    site.submit("all", groups(range(100), 20))
+    spoil_reads(site, 21, times=3)
+    site.until(lambda: site.status("all").state == "held")
+    status = site.status("all")
+    assert (status.committed, status.unreadable, status.why.limit) == (4, 1, "cartridge")
+    assert not site.reads.keys() & set(range(30, 40))
+    site.tell("all", "retry")
+    site.finish()
+
+
+def test_an_unreadable_cartridge_gives_way_to_second_copies_where_there_are_some():
+    seconds = ["SPARE" if file < 10 else None for file in range(60)]
+    site = Site(inventory([file // 20 for file in range(60)], seconds=seconds))
+    site.nodes.tape.drives.unreadable.add("T0")
+    site.submit("all", each(range(60)))
+    site.until(lambda: site.status("all").state == "held")
+    assert site.reads.keys() == {*range(10), *range(20, 60)}
+    assert site.status("all").unreadable == 10 and "T0" in site.status().tape.held_cartridges
+    site.nodes.tape.drives.unreadable.clear()
+    site.tell("all", "retry")
+    site.finish()
+
+
+def test_a_full_output_area_stops_dispatch_and_uses_no_retry():
+    site = Site(tidy(100))
+    site.submit("all", each(range(100)), retries=0)
+    for name in ("s1", "s2"):
+        site.nodes.storage[name].set_full(True)
+    site.wait(1_000)
+    assert not site.runs and site.status("all").why.limit == "outputs"
+    site.nodes.storage["s1"].set_full(False)
+    site.finish()
