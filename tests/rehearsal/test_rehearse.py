@@ -38,8 +38,14 @@ from_s = 2_000
 to_s = 3_000
 """
 PAUSED_LEADER = ["30:pause:leader:7"]
-# Two coordinators return with the disks of the blackout, and the only current one is late.
-OLD_MAJORITY = ["10:blackout:leader:0", "70:kill:c3:6", "70:rollback:c1:1", "70:rollback:c2:1"]
+# c3 is down while the others commit. Then c2 returns empty beside it, and the current c1 is late.
+OLD_MAJORITY = ["20:kill:c3:1000", "60:kill:c1:7", "60:wipe:c2:1", "60:undo:c3:1"]
+
+
+@pytest.fixture(autouse=True)
+def _one_blas_thread(monkeypatch):
+    """On a large machine, starting NumPy's threads costs each node over a second of CPU."""
+    monkeypatch.setenv("OPENBLAS_NUM_THREADS", "1")
 
 
 @pytest.fixture

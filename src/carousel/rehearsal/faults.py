@@ -30,7 +30,7 @@ MOST_AT_ONCE = 3
 LAST_PERCENT = 97  # the rest of the run shows that a healed cluster finishes
 NOTICE_S = 3.0  # for the leader to find what a node that is back has lost
 
-_NODE: dict[Kind, int] = {"kill": 3, "pause": 3, "restart": 1}
+_NODE: dict[Kind, int] = {"kill": 3, "pause": 3, "restart": 1, "undo": 0}
 _DISK: dict[Kind, int] = {"wipe": 2, "rollback": 2}
 # A trace gives each read one removal, so it cannot show a staged file that comes back from the
 # dead. A `rollback` leaves such files out, and the fault that keeps them is never drawn.
@@ -90,7 +90,8 @@ class Faults:
         """`status` is the latest that any leader gave, and may be old."""
         self.heal(time.monotonic())
         while self._script and self._script[0].percent <= percent:
-            if _resolve(self._script[0].target, status) in self._hit:
+            fault = self._script[0]
+            if fault.kind != "undo" and _resolve(fault.target, status) in self._hit:
                 break
             self._inflict(self._script.pop(0), status)
         if self._random and 0 < percent < LAST_PERCENT and time.monotonic() >= self._next_at:
@@ -148,6 +149,9 @@ class Faults:
             case "pause":
                 cluster.pause(name)
                 self._later(fault.seconds, name, lambda: cluster.resume(name))
+            case "undo":
+                at = time.monotonic() + fault.seconds
+                self._undos = sorted((at, *u[1:]) if u[2] == name else u for u in self._undos)
             case "pause-etcd":
                 self._signal_children(name, signal.SIGSTOP)
                 self._later(fault.seconds, name, lambda: cluster.resume(name))

@@ -11,7 +11,7 @@ from carousel.errors import BadInput
 
 Kind = Literal[
     "kill", "pause", "restart", "wipe", "rollback", "resurrect", "kill-etcd", "pause-etcd",
-    "blackout", "drive-dies", "bad-reads", "site-trouble",
+    "blackout", "drive-dies", "bad-reads", "site-trouble", "undo",
 ]  # fmt: skip
 Dialect = Literal["dcache", "eos", "storm"]
 
