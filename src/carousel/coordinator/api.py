@@ -16,12 +16,14 @@ from carousel.coordinator.watch import Watch
 from carousel.core.campaign import Campaign
 from carousel.errors import BadInput
 from carousel.net import http, hub, wire
+from carousel.net.relay import Relay
 from carousel.protocol.api import InventoryRequest, Submission, Upload
 from carousel.protocol.commands import AnyCommand
 from carousel.protocol.status import CoordinatorStatus
 from carousel.web import metrics, page
 
 OPERATORS: tuple[Role, ...] = ("operator",)
+WORKERS: tuple[Role, ...] = ("worker",)
 NODES: tuple[Role, ...] = ("node",)
 READERS: tuple[Role, ...] = ("operator", "viewer")
 OPERATOR_REQUESTS_PER_S = 200
@@ -36,6 +38,7 @@ class Host(Protocol):
     site: Site
     log: Log
     watch: Watch
+    relay: Relay
     session: aiohttp.ClientSession
     desk: Desk | None  # while it leads
 
@@ -46,6 +49,8 @@ def roles_for(request: web.Request) -> Collection[Role]:
     path = request.path
     if path == wire.PATH:
         return hub.LINK_ROLES
+    if path == wire.RELAY_PATH:
+        return WORKERS
     if path == BACKUP_PATH or path.startswith("/v1/uploads"):
         return OPERATORS
     if path.startswith("/v1/consensus/"):
@@ -84,6 +89,7 @@ class Api:
         }
         return [
             web.get(wire.PATH, self._link),
+            web.get(wire.RELAY_PATH, self._host.relay.handle),
             web.get("/v1/member", self._member),
             web.get("/metrics", self._metrics),
             *page.routes(),

@@ -25,12 +25,12 @@ from carousel.core.engine import Engine
 from carousel.core.interface import Job, Peer, Ready, Settings
 from carousel.core.scheduler import Scheduler
 from carousel.errors import CarouselError, Unavailable
-from carousel.net.hub import Hub
+from carousel.net.relay import RelayingHub
 from carousel.protocol.base import Message
 from carousel.protocol.commands import Outcome
 from carousel.protocol.storage import Delete
 from carousel.protocol.tape import Recall
-from carousel.protocol.worker import Assign, Verdicts
+from carousel.protocol.worker import Assign
 
 T = TypeVar("T")
 Arguments = TypeVarTuple("Arguments")
@@ -72,7 +72,7 @@ class Leader:
         self._loop = asyncio.get_running_loop()
         self.replica, self.catalog, self.term = replica, replica.catalog, term
         self.engine = Engine(replica.catalog, settings, term.epoch, self.now(), Scheduler)
-        self.hub = Hub(site, term.epoch, self._hear, self._hear)
+        self.hub = RelayingHub(site, term.epoch, self._hear, self._hear)
         self._inbox: deque[tuple[Peer, list[Message] | None]] = deque()  # None: the peer has gone
         self._checkpoints = Checkpoints(replica, term, offload, self._seal)
         self._threads = ThreadPoolExecutor(JOB_THREADS, "core-job")
@@ -120,7 +120,8 @@ class Leader:
     ) -> Outcome:
         """Make a request of the core, and wait for its durable answer."""
         request = next(self._requests)
-        reply = self._replies[request] = self._loop.create_future()
+        reply: asyncio.Future[Outcome] = self._loop.create_future()
+        self._replies[request] = reply
         self.feed(call, request, *arguments)
         return await self._unless_ended(reply)
 
@@ -132,7 +133,8 @@ class Leader:
         await self._unless_ended(done)
 
     async def _unless_ended(self, future: asyncio.Future[T]) -> T:
-        await asyncio.wait([future, self.ended], return_when=asyncio.FIRST_COMPLETED)
+        either: list[asyncio.Future[Any]] = [future, self.ended]
+        await asyncio.wait(either, return_when=asyncio.FIRST_COMPLETED)
         if not future.done():
             raise Unavailable("the leader changed before it could answer; it is safe to ask again")
         return future.result()
@@ -207,7 +209,6 @@ class Leader:
         waiting.batch.records.extend(ready.records)  # type: ignore[arg-type]
         # Even an answer that changed nothing takes an append: a deposed leader's may be stale.
         waiting.then.extend(partial(self._reply, *reply) for reply in ready.replies)
-        _pair_with_verdicts(ready)
         if waiting.holds_eager or in_flight.holds_eager:
             (waiting if waiting.holds_eager else in_flight).sends.extend(ready.eager)
         else:
@@ -265,13 +266,3 @@ class Leader:
             self._send(pending.sends)
             for then in pending.then:
                 then()
-
-
-def _pair_with_verdicts(ready: Ready) -> None:
-    """Let a worker's next attempts wait for its verdicts: one frame costs half as much as two."""
-    judged = {peer for peer, message in ready.sends if type(message) is Verdicts}
-    if judged:
-        eager, ready.eager, paired = ready.eager, [], []
-        for send in eager:
-            (paired if send[0] in judged and type(send[1]) is Assign else ready.eager).append(send)
-        ready.sends[:0] = paired

@@ -23,6 +23,7 @@ from carousel.coordinator.replica import Replica
 from carousel.coordinator.uploads import Uploads
 from carousel.coordinator.watch import Watch
 from carousel.net import http
+from carousel.net.relay import Relay
 from carousel.protocol.status import CoordinatorStatus
 
 log = logging.getLogger(__name__)
@@ -42,6 +43,7 @@ class Coordinator:
         self.site, self.session, self._name = site, session, name
         self.log = open_log(site, name, data)
         self.watch = Watch(site, name, session)
+        self.relay = Relay(site, site.url(site.coordinator(name)))
         self.desk: Desk | None = None
         self._uploads, self._offload = Uploads(data / "uploads"), Offload()
         self._replica = Replica(self.log.blobs)
@@ -57,9 +59,8 @@ class Coordinator:
 
     async def take_part(self) -> None:
         while True:
-            await self._lead(
-                await _beside(self._replica.follow(self.log), self.watch.copy_history())
-            )
+            chores = self.watch.copy_history(), self.relay.run()
+            await self._lead(await _beside(self._replica.follow(self.log), *chores))
             self._replica = Replica(self.log.blobs)
             gc.collect()  # the old catalog goes before the new one is read
 

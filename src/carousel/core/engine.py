@@ -169,6 +169,12 @@ class Engine(Generic[S]):
         self.scheduler.receive(peer, report)
 
     def _worker_hello(self, peer: Peer, hello: worker.WorkerHello) -> None:
+        # By way of a relay, an old hello can come last. The worker then has to say hello again.
+        earlier = self._judge.peer_of(hello.worker)
+        if earlier is not None:
+            self._drop(min(earlier, peer))
+            if earlier > peer:
+                return
         self._greet(peer)
         self._judge.hello(peer, hello)
         self.scheduler.receive(peer, hello)

@@ -25,7 +25,7 @@ HEARTBEAT_TICKS = 2
 
 _ANY = wire.decoder(wire.protocol_messages())
 _AFTER_HELLO = {hello: wire.decoder(kinds) for hello, (_, kinds) in wire.SPEAKERS.items()}
-_peers = itertools.count(1)  # shared by all hubs, so that no later term reuses a number
+new_peer = itertools.count(1).__next__  # shared by all hubs, so that no later term reuses a number
 
 
 def not_leader(site: Site, leader: str | None, why: str | None = None) -> web.Response:
@@ -44,6 +44,7 @@ class _Connection:
     outbox: wire.Outbox
     silent_ticks: int = 0
     greeted: bool = False
+    insists: bool = False  # on not being relayed
 
 
 class Hub:
@@ -58,7 +59,7 @@ class Hub:
         received: Callable[[Peer, list[Message]], None],
         gone: Callable[[Peer], None],
     ) -> None:
-        self._welcome = msgspec.json.encode(wire.Welcome(protocol.VERSION, site.cluster.id, epoch))
+        self._cluster, self._epoch = site.cluster.id, epoch
         self._lease_ticks = site.cluster.timers.link_lease_s / wire.TICK_S
         self._received, self._gone = received, gone
         self._connections: dict[Peer, _Connection] = {}
@@ -73,9 +74,10 @@ class Hub:
             raise Unavailable(f"the leader has its limit of {MAX_PEERS} connections")
         socket = web.WebSocketResponse(max_msg_size=wire.MAX_FRAME_BYTES, compress=False)
         if not socket.can_prepare(request) or request.transport is None:
-            return web.Response(body=self._welcome, content_type="application/json")
+            return web.Response(body=self._welcome(), content_type="application/json")
         self._ticker = self._ticker or asyncio.create_task(self._tick())
-        peer, connection = next(_peers), _Connection(request.transport, wire.Outbox(socket))
+        peer, connection = new_peer(), _Connection(request.transport, wire.Outbox(socket))
+        connection.insists = wire.DIRECT in request.query
         self._connections[peer] = connection
         try:
             opened = await self._carry(request, socket, peer, connection)
@@ -98,13 +100,27 @@ class Hub:
             connection.outbox.close()
             connection.transport.abort()
 
-    async def close(self) -> None:
+    def end(self) -> None:
         self._closed = True
         for peer in list(self._connections):
             self.drop(peer)
         if self._ticker:
             self._ticker.cancel()
+
+    async def close(self) -> None:
+        self.end()
+        if self._ticker:
             await asyncio.wait([self._ticker])
+
+    def _welcome(self, via: str | None = None) -> bytes:
+        return msgspec.json.encode(wire.Welcome(protocol.VERSION, self._cluster, self._epoch, via))
+
+    def _via(self, request: web.Request) -> str | None:
+        """Where this caller should go instead."""
+        return None
+
+    def _on_tick(self) -> None:
+        pass
 
     async def _carry(
         self,
@@ -115,7 +131,7 @@ class Hub:
     ) -> bool:
         try:
             await socket.prepare(request)
-            await socket.send_frame(self._welcome, WSMsgType.TEXT)
+            await socket.send_frame(self._welcome(self._via(request)), WSMsgType.TEXT)
         except OSError:
             return False
         writer = asyncio.create_task(connection.outbox.run())
@@ -156,6 +172,7 @@ class Hub:
     async def _tick(self) -> None:
         while True:
             await asyncio.sleep(wire.TICK_S)
+            self._on_tick()
             for peer, connection in list(self._connections.items()):
                 connection.outbox.tick(HEARTBEAT_TICKS)
                 connection.silent_ticks += 1

@@ -41,13 +41,16 @@ class LeaderLink:
         hello: Callable[[], Message],
         receive: Callable[[Message], None],
         epoch_file: Path | None = None,
+        lost: Callable[[], None] = lambda: None,
     ) -> None:
         self._site, self._role = site, role
-        self._hello, self._receive = hello, receive
+        self._hello, self._receive, self._lost = hello, receive, lost
         self._epoch_file = epoch_file
         self._lease_ticks = site.cluster.timers.link_lease_s / wire.TICK_S
         self._outbox: wire.Outbox | None = None
         self._silent_ticks = 0
+        self._relayed = False
+        self.heartbeat_ticks = self._lease_ticks / HEARTBEATS_PER_LEASE
         self.epoch = 0
         self.connection = 0  # rises just before each call of `hello`
 
@@ -77,25 +80,38 @@ class LeaderLink:
                 url = await self._carry(socket, search, url) if socket else None
                 await asyncio.sleep(jittered(RECONNECT_PAUSE_S))
 
-    async def _open(self, session: aiohttp.ClientSession, url: str) -> Socket | None:
+    async def _open(self, session: aiohttp.ClientSession, leader: str) -> Socket | None:
+        """A busy leader sends a worker on to a follower. If that fails, the worker insists."""
+        socket, via = await self._dial(session, leader + wire.PATH)
+        if via:
+            socket, _ = await self._dial(session, via + wire.RELAY_PATH)
+        self._relayed = bool(via and socket)
+        if via and not socket:
+            socket, _ = await self._dial(session, f"{leader}{wire.PATH}?{wire.DIRECT}")
+        return socket
+
+    async def _dial(
+        self, session: aiohttp.ClientSession, url: str
+    ) -> tuple[Socket | None, str | None]:
         socket = None
         try:
             async with asyncio.timeout(OPEN_TIMEOUT_S):
-                socket = await session.ws_connect(
-                    url + wire.PATH, max_msg_size=wire.MAX_FRAME_BYTES
-                )
+                socket = await session.ws_connect(url, max_msg_size=wire.MAX_FRAME_BYTES)
                 frame = await socket.receive()
-            welcome = frame.data if frame.type is WSMsgType.TEXT else ""
-            epoch = read_welcome(self._site, url, welcome, self.epoch)
+            text = frame.data if frame.type is WSMsgType.TEXT else ""
+            welcome = read_welcome(self._site, url, text, self.epoch)
         except (*http.UNREACHABLE, CarouselError) as error:
             log.info("cannot open a link", extra={"url": url, "cause": str(error) or "timed out"})
             if socket:
                 await _close(socket)
-            return None
-        if epoch > self.epoch and self._epoch_file:
-            await asyncio.to_thread(files.write_atomic, self._epoch_file, b"%d\n" % epoch)
-        self.epoch = epoch
-        return socket
+            return None, None
+        if welcome.epoch > self.epoch and self._epoch_file:
+            await asyncio.to_thread(files.write_atomic, self._epoch_file, b"%d\n" % welcome.epoch)
+        self.epoch = welcome.epoch
+        if welcome.via:
+            await _close(socket)
+            return None, welcome.via
+        return socket, None
 
     async def _carry(self, socket: Socket, search: Search, url: str) -> str | None:
         """Until the connection ends. Returns the URL of a later leader, if that is why."""
@@ -123,7 +139,8 @@ class LeaderLink:
     def _disconnect(self) -> None:
         if self._outbox:
             self._outbox.close()
-        self._outbox = None
+            self._outbox = None
+            self._lost()
 
     async def _read(self, socket: Socket) -> None:
         async for frame in socket:
@@ -142,7 +159,8 @@ class LeaderLink:
 
     async def _watch(self, outbox: wire.Outbox, search: Search, url: str) -> str | None:
         """A silent leader keeps its connection until another shows a later epoch, so that one
-        which merely stalls is not met by every node's hello when it wakes.
+        which merely stalls is not met by every node's hello when it wakes. A silent relay is left
+        for any leader that answers.
         """
         successor: asyncio.Task[str] | None = None
         try:
@@ -151,11 +169,12 @@ class LeaderLink:
                     await asyncio.sleep(wire.TICK_S)
                 elif (await asyncio.wait([successor], timeout=wire.TICK_S))[0]:
                     return successor.result()
-                outbox.tick(self._lease_ticks / HEARTBEATS_PER_LEASE)
+                outbox.tick(self.heartbeat_ticks)
                 self._silent_ticks += 1
                 suspect = self._silent_ticks > SUSPECT_TICKS
                 if suspect and successor is None:
-                    successor = asyncio.create_task(search.leader(self.epoch + 1, besides=url))
+                    later = (self.epoch, None) if self._relayed else (self.epoch + 1, url)
+                    successor = asyncio.create_task(search.leader(*later))
                 elif successor and not suspect:
                     successor.cancel()
                     successor = None

@@ -27,8 +27,8 @@ def jittered(seconds: float) -> float:
     return seconds * random.uniform(0.5, 1.5)
 
 
-def read_welcome(site: Site, url: str, data: bytes | str, least_epoch: int) -> int:
-    """The epoch of a leader that may be obeyed."""
+def read_welcome(site: Site, url: str, data: bytes | str, least_epoch: int) -> wire.Welcome:
+    """Raises unless the leader may be obeyed."""
     try:
         welcome = msgspec.json.decode(data, type=wire.Welcome)
     except msgspec.DecodeError:
@@ -42,7 +42,7 @@ def read_welcome(site: Site, url: str, data: bytes | str, least_epoch: int) -> i
         raise Forbidden(f"{url} belongs to cluster {welcome.cluster}, not {site.cluster.id}")
     if welcome.epoch < least_epoch:
         raise Unavailable(f"{url} leads epoch {welcome.epoch}, and we need {least_epoch} or later")
-    return welcome.epoch
+    return welcome
 
 
 class Search:

@@ -16,12 +16,14 @@ import msgspec
 from aiohttp import ClientWebSocketResponse, web
 
 from carousel.config import Role
-from carousel.protocol import storage, tape, worker
+from carousel.protocol import relay, storage, tape, worker
 from carousel.protocol.base import Message
 
 log = logging.getLogger(__name__)
 
 PATH = "/v1/link"
+RELAY_PATH = "/v1/relay"  # the same, on a follower, for a worker that the leader sent there
+DIRECT = "direct"  # in the query of a worker that could not use its relay
 LEADER_HEADER = "Carousel-Leader"  # on a 503: the URL of the coordinator thought to lead
 
 MAX_FRAME_BYTES = 64 * 2**20  # a storage node's hello takes about 25 bytes a copy
@@ -34,6 +36,7 @@ TICK_S = 0.25
 # For each hello: the token it needs, and what may follow it.
 SPEAKERS: dict[type[Message], tuple[Role, tuple[type[Message], ...]]] = {
     worker.WorkerHello: ("worker", (worker.Report,)),
+    relay.RelayHello: ("node", (relay.FromWorkers,)),
     tape.TapeHello: ("node", (tape.TapeReport,)),
     storage.StorageHello: (
         "node",
@@ -59,6 +62,7 @@ class Welcome(msgspec.Struct):
     protocol: int
     cluster: str
     epoch: int
+    via: str | None = None  # the follower at which to open this link instead
 
 
 def decoder(kinds: Iterable[type[Message]]) -> msgspec.msgpack.Decoder[list[Message]]:

@@ -1,0 +1,187 @@
+"""Followers carry workers' links for a leader that has many.
+
+A frame costs the leader more than the commit in it. A follower pays that cost instead, and passes
+on the messages of hundreds of workers in one frame.
+"""
+
+import asyncio
+import logging
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from typing import Any, cast
+
+from aiohttp import web
+
+from carousel.config import Site
+from carousel.core.interface import Peer
+from carousel.errors import Forbidden, Unavailable, VersionMismatch
+from carousel.net import http, wire
+from carousel.net.hub import Hub, new_peer
+from carousel.net.link import LeaderLink
+from carousel.protocol.base import Message
+from carousel.protocol.relay import FromWorkers, RelayHello, ToWorkers
+from carousel.protocol.worker import WorkerHello
+
+log = logging.getLogger(__name__)
+
+REFUSED_PAUSE_S = 10
+DIRECT_WORKERS = 32  # a small cluster is spared the second hop
+MOVED_PER_TICK = 20  # of workers that came before any relay did
+FRESH_TICKS = 4  # a relay that has been silent for longer is given no more workers
+GATHER_S = 0.002  # for which a follower collects workers' messages into one frame
+
+
+class Relay:
+    """The follower's end."""
+
+    def __init__(self, site: Site, url: str) -> None:
+        self._site, self._url = site, url
+        self._link = LeaderLink(site, "node", self._hello, self._receive, lost=self._lost)
+        self._hub: Hub | None = None
+        self._unsent: FromWorkers | None = None
+
+    async def run(self) -> None:
+        self._link.heartbeat_ticks = FRESH_TICKS / 2
+        while True:
+            try:
+                await self._link.run()
+            except (Forbidden, VersionMismatch) as refusal:  # as in the middle of an upgrade
+                log.warning("cannot relay", extra={"cause": str(refusal)})
+                await asyncio.sleep(REFUSED_PAUSE_S)
+
+    async def handle(self, request: web.Request) -> web.StreamResponse:
+        if self._hub is None:
+            raise Unavailable("this coordinator has no link to a leader")
+        return await self._hub.handle(request)
+
+    def _hello(self) -> RelayHello:
+        self._hub = Hub(self._site, self._link.epoch, self._heard, lambda p: self._heard(p, []))
+        return RelayHello(self._url)
+
+    def _lost(self) -> None:
+        if self._hub:
+            self._hub.end()
+        self._hub = self._unsent = None
+
+    def _heard(self, peer: Peer, messages: list[Any]) -> None:
+        if self._unsent is None:
+            self._unsent = FromWorkers()
+            asyncio.get_running_loop().call_later(GATHER_S, self._flush)
+        self._unsent.batches.append((peer, messages))
+
+    def _flush(self) -> None:
+        unsent, self._unsent = self._unsent, None
+        if unsent:
+            self._link.send(unsent)
+
+    def _receive(self, orders: Message) -> None:
+        if self._hub and isinstance(orders, ToWorkers):
+            for peer, message in orders.messages:
+                self._hub.send(peer, cast(Message, message))  # it is encoded already
+            for peer in orders.drops:
+                self._hub.drop(peer)
+
+
+@dataclass(slots=True, eq=False)
+class _Follower:
+    peer: Peer
+    url: str
+    peers: dict[int, Peer] = field(default_factory=dict)  # by the follower's numbers
+    offered: int = 0  # workers sent its way in this tick
+    unsent: ToWorkers | None = None
+
+
+class RelayingHub(Hub):
+    """The leader's end. To its callbacks, a relayed worker is a peer like any other."""
+
+    def __init__(
+        self,
+        site: Site,
+        epoch: int,
+        received: Callable[[Peer, list[Message]], None],
+        gone: Callable[[Peer], None],
+    ) -> None:
+        super().__init__(site, epoch, self._sort, self._left)
+        self._deliver, self._report_gone = received, gone
+        self._followers: dict[Peer, _Follower] = {}
+        self._relayed: dict[Peer, tuple[_Follower, int]] = {}
+        self._direct: dict[Peer, None] = {}  # workers
+
+    def send(self, peer: Peer, message: Message) -> None:
+        if route := self._relayed.get(peer):
+            follower, number = route
+            # The follower reads it as Raw, and so never decodes it.
+            (follower.unsent or self._begin(follower)).messages.append((number, cast(Any, message)))
+        else:
+            super().send(peer, message)
+
+    def drop(self, peer: Peer) -> None:
+        if route := self._relayed.pop(peer, None):
+            follower, number = route
+            (follower.unsent or self._begin(follower)).drops.append(number)
+        else:
+            super().drop(peer)
+
+    def _via(self, request: web.Request) -> str | None:
+        if request[http.ROLE] != "worker" or wire.DIRECT in request.query:
+            return None
+        fresh = self._fresh_followers()
+        if not fresh or len(self._direct) < DIRECT_WORKERS:
+            return None
+        follower = min(fresh, key=lambda follower: len(follower.peers) + follower.offered)
+        follower.offered += 1
+        return follower.url
+
+    def _on_tick(self) -> None:
+        for follower in self._followers.values():
+            follower.offered = 0
+        if len(self._direct) > 2 * DIRECT_WORKERS and self._fresh_followers():
+            here = (peer for peer in self._direct if peer in self._connections)
+            for peer in [p for p in here if not self._connections[p].insists][:MOVED_PER_TICK]:
+                self.drop(peer)
+
+    def _fresh_followers(self) -> list[_Follower]:
+        links = ((self._connections.get(peer), each) for peer, each in self._followers.items())
+        return [each for link, each in links if link and link.silent_ticks <= FRESH_TICKS]
+
+    def _begin(self, follower: _Follower) -> ToWorkers:
+        follower.unsent = ToWorkers()
+        asyncio.get_running_loop().call_soon(self._flush, follower)
+        return follower.unsent
+
+    def _flush(self, follower: _Follower) -> None:
+        unsent, follower.unsent = follower.unsent, None
+        if unsent:
+            super().send(follower.peer, unsent)
+
+    def _sort(self, peer: Peer, messages: list[Message]) -> None:
+        first = messages[0]
+        if isinstance(first, RelayHello):
+            self._followers[peer] = _Follower(peer, first.url)
+        elif isinstance(first, WorkerHello):
+            self._direct[peer] = None
+        if peer not in self._followers:
+            self._deliver(peer, messages)
+            return
+        for message in messages:
+            if isinstance(message, FromWorkers):
+                self._unpack(self._followers[peer], message)
+
+    def _unpack(self, follower: _Follower, relayed: FromWorkers) -> None:
+        for number, messages in relayed.batches:
+            peer = follower.peers.get(number)
+            if peer is None:
+                peer = follower.peers[number] = new_peer()
+                self._relayed[peer] = follower, number
+            if not messages:
+                self._relayed.pop(follower.peers.pop(number), None)
+                self._report_gone(peer)
+            elif peer in self._relayed:
+                self._deliver(peer, cast(Any, messages))
+
+    def _left(self, peer: Peer) -> None:
+        self._direct.pop(peer, None)
+        follower = self._followers.pop(peer, None)
+        for gone in follower.peers.values() if follower else (peer,):
+            self._relayed.pop(gone, None)
+            self._report_gone(gone)

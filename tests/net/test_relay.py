@@ -1,0 +1,94 @@
+"""Workers' links by way of a follower."""
+
+from contextlib import AsyncExitStack, asynccontextmanager
+
+import pytest
+
+from carousel.net import http, relay, wire
+from carousel.net.hub import LINK_ROLES
+from carousel.net.link import LeaderLink
+from carousel.protocol.worker import Report, Resources, Verdicts, WorkerHello
+from tests.support import sites
+from tests.support.sites import fake_leader, make_site, running, until
+
+
+@pytest.fixture
+def site(tmp_path, monkeypatch):
+    monkeypatch.setattr(sites, "Hub", relay.RelayingHub)
+    monkeypatch.setattr(relay, "DIRECT_WORKERS", 1)
+    return make_site(tmp_path, coordinators=3)
+
+
+class Worker:
+    def __init__(self, site, name):
+        self.heard = []
+        hello = WorkerHello(name, name, "default", 1, Resources(), [])
+        self.link = LeaderLink(site, "worker", lambda: hello, self.heard.append)
+
+
+@asynccontextmanager
+async def follower(site, url=None):
+    node = site.coordinator("c2")
+    carrier = relay.Relay(site, url or site.url(node))
+    app = http.application(site, lambda _: LINK_ROLES)
+    app.router.add_get(wire.RELAY_PATH, carrier.handle)
+    async with http.serve(app, site, node), running(carrier.run()):
+        yield carrier
+
+
+@asynccontextmanager
+async def workers(site, count):
+    team = [Worker(site, f"w{number}") for number in range(count)]
+    async with AsyncExitStack() as stack:
+        for worker in team:
+            await stack.enter_async_context(running(worker.link.run()))
+        yield team
+
+
+def relayed(leader):
+    return list(leader.hub._relayed)
+
+
+async def test_messages_keep_their_order_and_their_peer_both_ways(site):
+    async with fake_leader(site) as leader, workers(site, 6) as team, follower(site):
+        await until(lambda: len(leader.peers) == 6 and len(relayed(leader)) >= 4)
+        await until(lambda: all(worker.link.connected for worker in team))
+        peer_of = {hello.worker: peer for peer, hello in leader.peers.items()}
+        for step in range(50):
+            for number, worker in enumerate(team):
+                worker.link.send(Report([number, step]))
+                leader.hub.send(peer_of[f"w{number}"], Verdicts([number, step]))
+        await until(lambda: len(leader.of(Report)) == sum(len(w.heard) for w in team) == 300)
+        for number, worker in enumerate(team):
+            sent = [[number, step] for step in range(50)]
+            heard = [m for peer, m in leader.heard if peer == peer_of[f"w{number}"]]
+            assert [report.started for report in heard[1:]] == sent
+            assert [verdicts.accepted for verdicts in worker.heard] == sent
+
+
+async def test_a_dropped_worker_is_gone_once_and_comes_back_as_a_new_peer(site):
+    async with fake_leader(site) as leader, follower(site), workers(site, 4):
+        dropped = (await until(lambda: relayed(leader)))[0]
+        leader.hub.drop(dropped)
+        await until(lambda: dropped not in leader.peers and len(leader.peers) == 4)
+
+
+async def test_workers_outlive_their_relay_and_their_leader(site):
+    async with workers(site, 4) as team:
+        async with fake_leader(site) as leader:
+            async with follower(site):
+                await until(lambda: relayed(leader))
+            await until(lambda: not relayed(leader) and len(leader.peers) == 4)
+        async with follower(site):
+            for epoch, name in ((2, "c1"), (3, "c3")):
+                async with fake_leader(site, epoch, name) as leader:
+                    await until(lambda: relayed(leader) and len(leader.peers) == 4)
+                    await until(lambda e=epoch: all(w.link.epoch == e for w in team))
+
+
+async def test_a_worker_that_cannot_reach_its_relay_stays_with_the_leader(site):
+    nowhere = site.url(site.coordinator("c3"))
+    async with fake_leader(site) as leader, follower(site, nowhere), workers(site, 5):
+        links = leader.hub._connections
+        await until(lambda: len(leader.peers) == 5 and sum(c.insists for c in links.values()) >= 3)
+        assert not relayed(leader)
