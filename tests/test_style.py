@@ -39,7 +39,7 @@ def source_of(name: str) -> Path | None:
 
 def test_no_module_or_function_is_too_long():
     too_long = []
-    for path, tree in modules("src", "tests", "bench", "examples").items():
+    for path, tree in modules("src", "tests", "bench", "checker", "examples").items():
         if len(path.read_text().splitlines()) > MAX_MODULE_LINES:
             too_long.append(str(path.relative_to(ROOT)))
         too_long += [

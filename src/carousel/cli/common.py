@@ -1,5 +1,6 @@
 """Options, exit codes and printing that all commands share."""
 
+import os
 import sys
 from collections.abc import Iterable, Sequence
 from enum import IntEnum
@@ -69,9 +70,18 @@ def exit_code(error: errors.CarouselError) -> Exit:
     return Exit.FAILED
 
 
+def spare_blas_threads() -> None:
+    """NumPy would start a spinning thread for each core, and we multiply no matrices.
+
+    Not for a process that leads to payloads, which would inherit the setting.
+    """
+    os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
+
+
 def connect(cluster: Path) -> "Client":
     from carousel.client import Client
 
+    spare_blas_threads()
     return Client(cluster)
 
 

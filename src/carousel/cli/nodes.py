@@ -14,6 +14,7 @@ def coordinator(
     name: NameArgument, data: DataOption = None, cluster: ClusterOption = DEFAULT_CLUSTER
 ) -> None:
     """Run a coordinator, with its etcd member."""
+    common.spare_blas_threads()
     from carousel.config import Site
     from carousel.coordinator import node
     from carousel.net import process
