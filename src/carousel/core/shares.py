@@ -11,8 +11,8 @@ def targets(settings: Settings, catalog: Catalog, *, with_draining: bool = False
     """
     most = dict(settings.storage_nodes)
     for node in catalog.site.nodes:
-        out = node.standing == "destroyed" or (node.draining and not with_draining)
-        most[node.name] = 0 if out else node.most_bytes
+        out = node.standing == "destroyed" or node.draining
+        most[node.name] = 0 if out and not with_draining else node.most_bytes
     even = _in_proportion(most, settings.cap_bytes)
     if not even or catalog.files.largest_bytes <= max(even.values()):
         return even
