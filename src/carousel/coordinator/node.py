@@ -34,7 +34,9 @@ T = TypeVar("T")
 # for a planning thread to hand it back.
 SWITCH_INTERVAL_S = 0.0002
 # The window holds a few objects for each of up to 200,000 attempts, and they form no cycles.
-GC_THRESHOLDS = (50_000, 20, 100)
+# So only young objects are searched as a matter of course: a full search stalls for up to a second.
+GC_THRESHOLDS = (10_000, 2**30, 2**30)
+FULL_GC_S = 3_600
 RESIGN_TIMEOUT_S = 2
 
 
@@ -92,6 +94,12 @@ async def _beside(main: Coroutine[Any, Any, T], *chores: Coroutine[Any, Any, Non
             await asyncio.wait([task])
 
 
+async def _collect_garbage() -> None:
+    while True:
+        await asyncio.sleep(FULL_GC_S)
+        gc.collect()
+
+
 async def run(site: Site, name: str, data: Path) -> None:
     sys.setswitchinterval(SWITCH_INTERVAL_S)
     gc.set_threshold(*GC_THRESHOLDS)
@@ -105,6 +113,5 @@ async def _serve(site: Site, name: str, data: Path) -> None:
         app = http.application(site, api.roles_for)
         app.add_routes([*api.Api(coordinator).routes(), *coordinator.log.routes()])
         async with http.serve(app, site, site.coordinator(name)):
-            await _beside(
-                coordinator.take_part(), coordinator.watch.poll_others(), coordinator.log.run()
-            )
+            chores = coordinator.watch.poll_others(), _collect_garbage(), coordinator.log.run()
+            await _beside(coordinator.take_part(), *chores)
