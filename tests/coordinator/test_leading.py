@@ -14,7 +14,7 @@ from carousel.coordinator import checkpoints, node, offload
 from carousel.core.records import Committed
 from carousel.inputs import inventory, selection
 from carousel.protocol.commands import CampaignSpec
-from tests.support.sites import make_site, running, until
+from tests.support.sites import PATIENCE_S, make_site, running, until
 
 FILES = 3_000
 
@@ -61,12 +61,15 @@ async def test_every_commit_outlives_checkpoints_and_restarts(
     tmp_path, monkeypatch, thread_limit_rows
 ):
     monkeypatch.setattr(checkpoints, "MAX_TAIL_BYTES", 20_000)
+    monkeypatch.setattr(checkpoints, "MAX_TAIL_ENTRIES", 100)
     monkeypatch.setattr(offload, "THREAD_LIMIT_ROWS", thread_limit_rows)
     async with playing(tmp_path) as (rig, client):
         async with rig.coordinator():
             await rig.submit(client)
             await until(lambda: len(rig.acknowledged()) > FILES / 3)
-            await until(lambda: not list(rig.site.data("c1").glob(f"consensus/live/{0:020}")))
+            async with asyncio.timeout(PATIENCE_S):
+                while (rig.site.data("c1") / "consensus" / "live" / f"{0:020}").exists():
+                    await client.status()  # it appends, and only an append starts a checkpoint
         async with rig.coordinator():
             await until(lambda: len(rig.acknowledged()) == FILES)
             before = await client.manifest("reco"), await client.detail("reco")
