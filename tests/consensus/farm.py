@@ -44,6 +44,7 @@ class Farm:
                     stdout=asyncio.subprocess.PIPE,
                     stderr=log,
                     limit=2**26,
+                    start_new_session=True,  # or a pause can earn the whole group a SIGHUP
                 )
             self._tasks.add(asyncio.create_task(self._listen(name, process)))
 

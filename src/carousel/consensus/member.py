@@ -99,6 +99,8 @@ class Process:
             await asyncio.sleep(EXIT_POLL_S)
             if self._child and log.exists() and log.stat().st_size > MAX_LOG_BYTES:
                 os.truncate(log, 0)
+        if self._child.returncode < 0:
+            raise Unavailable(f"a new etcd member: signal {-self._child.returncode} ended the last")
         tail = log.read_bytes()[-LOG_TAIL_BYTES:].decode(errors="replace") if log.exists() else ""
         raise Unavailable(f"etcd, which exited with {self._child.returncode} ({log}: {tail})")
 

@@ -1,0 +1,64 @@
+# Consensus: etcd for the log, and little else
+
+## The problem
+
+Nothing may be acknowledged, and nothing deleted, before a majority of coordinators has fsynced the
+commit. A leader change must take under 5 s, in a Python process whose event loop can stall for a
+second or two.
+
+## What to build on
+
+Measured or read before any code was written:
+
+| option | finding |
+| --- | --- |
+| PySyncObj 0.3.17 | no fsync at all for 100 acknowledged writes, under strace |
+| raftify, rraft-py | no Linux wheels, and last released in 2024 and 2023 |
+| etcd over gRPC | 1 kB: 1.6 to 1.8 ms; 512 kB: 7 to 11 ms. But that client has no TLS and no learner calls, and the others did not resume a watch or were at 0.x |
+| etcd over its JSON gateway | 1 kB: 1.5 to 1.9 ms; 512 kB: 26 to 31 ms. Needs only aiohttp |
+
+We chose the gateway. It costs about 55 ms a megabyte with TLS, so bulk data goes in files beside
+the log. `GOGC=400` and `GOMAXPROCS=4`, alone or together, moved neither latency nor etcd's CPU
+outside the noise (4.2 to 5.3 ms at 1 kB), and were dropped.
+
+The gateway had one surprise. With a client certificate that has a common name, etcd 3.4 logged a
+warning for every request. Sending no `Accept` header stopped it.
+
+## No leases
+
+An etcd lease of 2 s gave takeovers of 2.2 to 2.5 s, and of 3.1 to 3.5 s when etcd's own leader died
+too, since a new etcd leader renews every lease. And 2 s would not survive a stall of 2 s. So the
+leader rewrites a key five times a second, and a follower that has seen no change for 3 s swaps
+itself in, if the key is still unchanged. Since that is safe at any time, a follower also asks a
+silent leader directly, and takes over at once from one that refuses the connection: a `kill -9`
+costs 0.6 s, and a stalled loop costs nothing.
+
+A heartbeat counts only if the one before was seen to land. Otherwise a leader that can send but not
+hear would keep its term alive for 3 s before the others even began to count.
+
+The first version took 3.6 to 4.7 s when the leader's machine was cut off. We first blamed the
+test's proxy, which did block for 47 ms on each connection; with that fixed it still took up to 4.5 s.
+The cause was that a dead leader's last write often shows only after etcd's own election, and the
+followers took it for a sign of life. They now date a change from the read that first went
+unanswered, and grant a second of working quorum in any case. The same faults then took 3.03 to
+3.13 s.
+
+## No watches
+
+etcd 3.4 has known bugs that lose watch events, and a watch needs code for compaction and for
+reconnecting. A follower only has to be warm, so it polls: one linearizable read every 50 ms gives
+the leader, the head and the next entries. Each entry names the digest of the one before it, so a gap
+or a fork cannot pass. We did not build the version with watches.
+
+## Bulk files without a race
+
+A follower cannot know what the leader has published and not yet named. Rather than tell it, the
+leader offers each file again at the moment that a record names it, with that record's sequence
+number, and the follower keeps the file until a checkpoint has passed that number. If it has
+already dropped the file, it is sent again.
+
+## Witnesses' cost
+
+The mark follows the etcd commit, and cannot overlap it: a mark for an entry that never committed
+would shut the gate for good. It added 2.7 ms to a 1 kB append (2.3 to 5.0 ms), in a benchmark where
+all three witnesses share the leader's process. [start-gate.md](start-gate.md) says what it buys.
