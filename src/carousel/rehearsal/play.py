@@ -130,7 +130,7 @@ class Play:
         longest_s = max(part.longest_s for part in self._stage.parts) * max(slowest, 1)
         patience_s = self._options.patience_s + longest_s / self.origin.time_scale
         progress, moved_at, faulty_at = None, time.monotonic(), 0.0
-        while not (self._finished() and self.status.at > faulty_at):
+        while any(self._unfinished()) or self.status.at <= faulty_at:
             self._pause()
             faults.step(self.status, self.percent)
             show(self)
@@ -141,19 +141,28 @@ class Play:
             if latest != progress or any(self._excuses(self.origin.scenario_s(now))):
                 progress, moved_at = latest, now
             if now - moved_at > patience_s:
-                whys = "; ".join(f"{c.name}: {c.why.message}" for c in status.campaigns)
-                raise Stuck(f"no progress for {patience_s:.0f} s, at {self.percent:.2f}%. {whys}")
+                raise Stuck(
+                    f"no progress for {patience_s:.0f} s. The last status, from"
+                    f" {time.time() - status.at:.0f} s ago: {'; '.join(self._unfinished())}"
+                )
 
     def _excuses(self, now_s: float) -> Iterator[bool]:
         yield from (now_s < campaign.start_s for campaign in self._scenario.campaigns)
         yield from (event.from_s <= now_s < event.to_s for event in self._scenario.events)
 
-    def _finished(self) -> bool:
-        status = self.status
-        return (
-            self.percent >= 100
-            and not (status.buffer.files or status.buffer.arriving_bytes)
-            and not any(campaign.outputs_degraded for campaign in status.campaigns)
-            and all(node.state == "up" and not node.buffer_bytes for node in status.storage)
-            and all(node.role in ("leader", "follower") for node in status.coordinators)
-        )
+    def _unfinished(self) -> Iterator[str]:
+        status, buffer = self.status, self.status.buffer
+        if self.percent < 100:
+            yield f"{self.percent:.2f}% has committed"
+            yield from (f"{c.name}: {c.why.message}" for c in status.campaigns)
+        if buffer.files or buffer.arriving_bytes:
+            yield f"the buffer has {buffer.files} files, and {buffer.arriving_bytes} bytes to come"
+        for campaign in status.campaigns:
+            if campaign.outputs_degraded:
+                yield f"{campaign.outputs_degraded} outputs of {campaign.name} have one copy"
+        for node in status.storage:
+            if node.state != "up" or node.buffer_bytes:
+                yield f"{node.name} is {node.state}, with {node.buffer_bytes} bytes staged"
+        for member in status.coordinators:
+            if member.role not in ("leader", "follower"):
+                yield f"{member.name} is {member.role} ({member.detail})"
