@@ -2,6 +2,7 @@
 
 import argparse
 import asyncio
+import socket
 import sys
 from pathlib import Path
 
@@ -9,6 +10,9 @@ from checker import archive, watch
 from checker.history import FAULTS, History
 from checker.judge import judge
 from checker.record import Recorder, read
+
+# What a new network namespace may have.
+IDLE_LINKS = ("lo", "sit", "tunl", "ip6tnl", "gre", "erspan")
 
 
 def parse() -> argparse.Namespace:
@@ -34,6 +38,7 @@ def parse() -> argparse.Namespace:
     command("end", "note that the node's fault has ended", node=str)
     command("judge", "check the record against the promises")
     command("local", "all of it on this machine, with a few faults", folder=Path)
+    command("lab", "as root under unshare: one part of all faults", folder=Path, part=str, seed=int)
     return parser.parse_args()
 
 
@@ -72,6 +77,15 @@ def main() -> int:
             from checker import local
 
             local.run(recorder, args.record, args.folder.resolve())
+            return report(args.record)
+        case "lab":
+            from checker import lab
+
+            if [name for _, name in socket.if_nameindex() if not name.startswith(IDLE_LINKS)]:
+                raise SystemExit("run this under `unshare --net --mount`: it changes the firewall")
+            if args.part not in lab.PARTS:
+                raise SystemExit(f"the parts are {', '.join(lab.PARTS)}")
+            lab.run(recorder, args.record, args.folder.resolve(), args.part, args.seed)
             return report(args.record)
     return 0
 

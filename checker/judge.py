@@ -288,9 +288,19 @@ def books(h: History) -> Found:
                 yield f"{campaign}/{row['task']} ends {row['state']}"
 
 
+def losses_are_told(h: History) -> Found:
+    for loss in h.rows["loss"]:
+        for row in loss["rows"]:
+            fetched = loss["got"].get(row["task"])
+            if fetched != (None if row["output"] == "lost" else row["sha256"]):
+                yield f"{row['task']} is called {row['output']}, and a fetch gave {fetched}"
+        if not loss["alarms"] or not loss["failed"]:
+            yield "two disks were lost, with no alarm or no failed fetch"
+
+
 CHECKS = [
     complete, claims, one_winner, right_outputs, readable, never_backwards, decisions_hold, cap,
-    removal, tapes, resumes, no_repeats, stops_without_majority, catches_up, books,
+    removal, tapes, resumes, no_repeats, stops_without_majority, catches_up, books, losses_are_told,
 ]  # fmt: skip
 
 
@@ -308,7 +318,7 @@ def figures(h: History) -> Found:
         epochs = {row["epoch"] for row in h.between("status", fault.start - 1, fault.end + 1)}
         after_s = next((r["at"] for r in rises(h) if r["at"] > fault.end), math.inf) - fault.end
         yield (
-            f"{fault.start:.1f} {fault.fault:11} {fault.node:4} {fault.how:14} "
+            f"{fault.start:.1f} {fault.fault:11} {fault.node:4} {fault.how:16} "
             f"for {fault.end - fault.start:5.1f} s; longest without a commit "
             f"{silence_s(h, fault):4.1f} s; next commit {after_s:4.1f} s after; "
             f"epochs {sorted(epochs)}"

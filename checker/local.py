@@ -32,9 +32,26 @@ def until(condition: Callable[[], bool], what: str) -> None:
         time.sleep(0.1)
 
 
+@contextmanager
+def checker(record: Path, *words: object) -> Iterator[subprocess.Popen]:
+    command = [sys.executable, "-m", "checker", "--record", record, *map(str, words)]
+    with subprocess.Popen(command, cwd=Path(__file__).parent.parent) as process:
+        try:
+            yield process
+        finally:
+            process.terminate()
+
+
+@contextmanager
+def noted(recorder: Recorder, fault: str, node: str, how: str) -> Iterator[None]:
+    recorder.add("begin", fault=fault, node=node, how=how)
+    yield
+    recorder.add("end", node=node)
+
+
 class Site:
-    def __init__(self, recorder: Recorder, record: Path, folder: Path) -> None:
-        self.recorder, self.record, self.cluster = recorder, record, folder / "cluster"
+    def __init__(self, recorder: Recorder, folder: Path) -> None:
+        self.recorder, self.cluster = recorder, folder / "cluster"
 
     def carousel(self, *words: object) -> None:
         program = Path(sys.executable).with_name("carousel")
@@ -42,27 +59,12 @@ class Site:
             [program, *map(str, words), "--cluster", self.cluster], check=True, stdout=sys.stderr
         )
 
-    @contextmanager
-    def checker(self, *words: object) -> Iterator[subprocess.Popen]:
-        command = [sys.executable, "-m", "checker", "--record", self.record, *map(str, words)]
-        with subprocess.Popen(command, cwd=Path(__file__).parent.parent) as process:
-            try:
-                yield process
-            finally:
-                process.terminate()
-
     def kill(self, node: str) -> None:
         pid = int((self.cluster / "run" / f"{node}.pid").read_text().split()[0])
         handle = os.pidfd_open(pid)
         os.kill(pid, signal.SIGKILL)
         select.select([handle], [], [])
         os.close(handle)
-
-    @contextmanager
-    def fault(self, fault: str, node: str, how: str) -> Iterator[None]:
-        self.recorder.add("begin", fault=fault, node=node, how=how)
-        yield
-        self.recorder.add("end", node=node)
 
 
 def strike(site: Site, client: Client) -> None:
@@ -75,26 +77,26 @@ def strike(site: Site, client: Client) -> None:
 
     progress()
     leader = next(c.name for c in client.status().coordinators if c.role == "leader")
-    with site.fault("coordinator", leader, "wipe"):
+    with noted(site.recorder, "coordinator", leader, "wipe"):
         site.kill(leader)
         shutil.rmtree(site.cluster / "data" / leader)
         progress()
         site.carousel("up")
-    with site.fault("storage", "s1", "wipe"):
+    with noted(site.recorder, "storage", "s1", "wipe"):
         site.kill("s1")
         shutil.rmtree(site.cluster / "data" / "s1")
         site.carousel("up")
     progress()
     for node in COORDINATORS[:2]:
         site.kill(node)
-    with site.fault("majority", "all", "kill"):
+    with noted(site.recorder, "majority", "all", "kill"):
         time.sleep(NO_MAJORITY_S)
     site.carousel("up")
     progress()
 
 
 def run(recorder: Recorder, record: Path, folder: Path) -> None:
-    site = Site(recorder, record, folder)
+    site = Site(recorder, folder)
     raw = archive.write(folder, FILES)
     site.carousel(
         "init", "--port=0", "--coordinators=3", "--cap=1500kB", "--time-scale=2000", "--slots=24"
@@ -107,10 +109,10 @@ def run(recorder: Recorder, record: Path, folder: Path) -> None:
         site.carousel("inventory", "add", site.cluster / f"{archive.DATASET}.csv")
         for node in STORAGE:
             stack.enter_context(
-                site.checker("watch", node, site.cluster / "data" / node / "buffer")
+                checker(record, "watch", node, site.cluster / "data" / node / "buffer")
             )
-        stack.enter_context(site.checker("poll", site.cluster))
-        load = stack.enter_context(site.checker("load", site.cluster, FILES, 1))
+        stack.enter_context(checker(record, "poll", site.cluster))
+        load = stack.enter_context(checker(record, "load", site.cluster, FILES, 1))
         strike(site, stack.enter_context(Client(site.cluster, patience_s=PATIENCE_S)))
         (record / "stop").touch()
         load.wait()

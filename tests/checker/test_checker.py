@@ -166,7 +166,13 @@ def a_node_not_watched(rows):
     rows[:] = [row for row in rows if row["kind"] != "buffer" or row["node"] != "s2"]
 
 
+def a_lost_output_called_present(rows):
+    row = {"task": "t1", "sha256": "00", "output": "present"}
+    rows.append({"kind": "loss", "at": 0, "rows": [row], "got": {}, "failed": 1, "alarms": ["!"]})
+
+
 DOCTORED = {
+    "losses_are_told": [a_lost_output_called_present],
     "claims": [an_early_delete],
     "one_winner": [a_second_winner, a_lost_commit, a_commit_that_blinks],
     "right_outputs": [an_output_of_other_inputs, a_failed_winner],

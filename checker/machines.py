@@ -1,0 +1,182 @@
+"""Stand-ins for machines, for root in a private network and mount namespace.
+
+Each has a loopback address, a group id that marks its packets, and an ext4 image of its own. So
+packets can be dropped in silence, a disk can fill, and a power cut loses what was not fsynced.
+"""
+
+import fcntl
+import os
+import shutil
+import signal
+import struct
+import subprocess
+import sys
+import time
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager, suppress
+from pathlib import Path
+
+from checker.local import until
+
+FIRST_GROUP = 61_000
+DISK_BYTES = 3 * 2**30
+SLOTS = 16
+EXT4_IOC_SHUTDOWN, WITHOUT_FLUSHING = 0x8004587D, 2
+WATCHER_START_S = 1
+KINDS = {"c": "coordinator", "s": "storage", "w": "worker", "t": "tape"}
+CAROUSEL = shutil.which("carousel", path=f"{os.environ['PATH']}:{Path(sys.executable).parent}")
+
+
+def call(*words: object, **options: object) -> None:
+    subprocess.run(list(map(str, words)), check=True, stdout=sys.stderr, **options)
+
+
+class Machine:
+    def __init__(self, name: str, number: int, folder: Path, record: Path) -> None:
+        self.name, self.number, self.kind = name, number, KINDS[name[0]]
+        self.address = f"127.0.0.{10 + number}"
+        self.home, self._record = folder / name, record
+        self.cluster, self.disk = self.home / "cluster", self.home / "disk"
+        self.data = self.disk / "data"
+        self._image = self.home / "disk.img"
+        self._node: subprocess.Popen | None = None
+        self._watcher: subprocess.Popen | None = None
+        self._pilots: list[subprocess.Popen] = []
+
+    def install(self, origin: Path) -> None:
+        self.disk.mkdir(parents=True)
+        call("mkfs.ext4", "-q", "-m0", self._image, DISK_BYTES // 1024)
+        self._mount()
+        part = "worker" if self.kind == "worker" else self.name
+        call(CAROUSEL, "bundle", part, "--to", self.cluster, "--cluster", origin)
+        if self.kind == "coordinator":
+            shutil.move(self.cluster / "data" / self.name, self.data)
+        elif self.kind == "tape":
+            shutil.copytree(origin / "tape", self.cluster / "tape")
+        call("sync", "--file-system", self.disk)
+
+    def _mount(self) -> None:
+        # A long commit interval leaves as much as possible for a power cut to lose.
+        call("mount", "-o", "loop,commit=300", self._image, self.disk)
+
+    def _spawn(self, words: list, log: str, env: dict[str, str]) -> subprocess.Popen:
+        with (self.home / log).open("a") as file:
+            return subprocess.Popen(
+                list(map(str, words)),
+                stdout=file,
+                stderr=file,
+                group=FIRST_GROUP + self.number,
+                env=os.environ | env,
+            )
+
+    @property
+    def running(self) -> bool:
+        return self._node is not None and self._node.poll() is None
+
+    def start(self, **env: str) -> None:
+        if self.kind == "storage" and not self._watcher:
+            watch = ["--record", self._record, "watch", self.name, self.data / "buffer"]
+            self._watcher = self._spawn([sys.executable, "-m", "checker", *watch], "watch.log", {})
+            time.sleep(WATCHER_START_S)
+        if self.running:
+            return
+        self.data.mkdir(exist_ok=True)
+        if self.kind == "worker":
+            words = ["--name", self.name, "--slots", SLOTS, "--scratch", self.data]
+        else:
+            words = ["--data", self.data, *([] if self.kind == "tape" else [self.name])]
+        command = [CAROUSEL, self.kind, *words, "--cluster", self.cluster]
+        self._node = self._spawn(command, "node.log", env)
+
+    def add_pilots(self, count: int) -> None:
+        for number in range(count):
+            words = ["--name", f"pilot{number}", "--slots=1", "--scratch", self.data]
+            command = [CAROUSEL, "worker", *words, "--cluster", self.cluster]
+            self._pilots.append(self._spawn(command, "pilots.log", {}))
+
+    def stop(self, how: signal.Signals = signal.SIGKILL) -> None:
+        if self._node:
+            self._node.send_signal(how)
+            self._node.wait()
+
+    def halt(self) -> None:
+        self.stop()
+        for process in filter(None, [self._watcher, *self._pilots]):
+            process.kill()
+            process.wait()
+        self._watcher, self._pilots = None, []
+
+    @contextmanager
+    def signalled(self, how: signal.Signals, node: bool, etcd: bool) -> Iterator[None]:
+        """Signals the node, its etcd or both, and wakes them afterwards."""
+        pids = [self._node.pid] if node else []
+        if etcd and self.kind == "coordinator":
+            for children in Path(f"/proc/{self._node.pid}/task").glob("*/children"):
+                pids += map(int, children.read_text().split())
+        handles = [os.pidfd_open(pid) for pid in pids]
+        for handle in handles:
+            signal.pidfd_send_signal(handle, how)
+        try:
+            yield
+        finally:
+            for handle in handles:
+                with suppress(ProcessLookupError):
+                    signal.pidfd_send_signal(handle, signal.SIGCONT)
+                os.close(handle)
+
+    def lose_unsynced(self) -> None:
+        handle = os.open(self.disk, os.O_RDONLY)
+        fcntl.ioctl(handle, EXT4_IOC_SHUTDOWN, struct.pack("I", WITHOUT_FLUSHING))
+        os.close(handle)
+
+    def remount(self) -> None:
+        umount = ["umount", str(self.disk)]
+        until(lambda: not subprocess.run(umount, capture_output=True).returncode, "an idle disk")
+        self._mount()
+
+    def save(self, label: str) -> None:
+        shutil.rmtree(self.home / label, ignore_errors=True)
+        call("cp", "-a", "--sparse=always", self.data, self.home / label)
+
+    def replace_disk(self, label: str | None) -> None:
+        """With what was saved under the label, or with nothing."""
+        shutil.rmtree(self.data)
+        if label:
+            call("cp", "-a", self.home / label, self.data)
+
+    @contextmanager
+    def full_disk(self) -> Iterator[None]:
+        filler = self.disk / "filler"
+        # It fails, and keeps all that it could get.
+        subprocess.run(["fallocate", "-l", str(DISK_BYTES), filler], capture_output=True)
+        yield
+        filler.unlink()
+
+
+class Network:
+    def __init__(self, machines: Iterable[Machine]) -> None:
+        call("ip", "link", "set", "lo", "up")
+        marks = [f"meta skgid {FIRST_GROUP + m.number} ct mark set {m.number}" for m in machines]
+        self._nft(
+            "add table ip lab",
+            "add chain ip lab marks { type filter hook output priority 0; }",
+            "add chain ip lab cuts { type filter hook input priority 0; }",
+            *(f"add rule ip lab marks ct state new {mark}" for mark in marks),
+        )
+
+    def _nft(self, *lines: str) -> None:
+        call("nft", "-f", "-", input="\n".join([*lines, ""]), text=True)
+
+    @contextmanager
+    def dropping(
+        self, links: Iterable[tuple[Machine, Machine]], ports: str = "1-65535"
+    ) -> Iterator[None]:
+        """Loses each packet from the first of a pair to the second, whichever of them dialled."""
+        self._nft(*(
+            f"add rule ip lab cuts ct mark {dialler.number} ct original ip daddr {server.address} "
+            f"ct direction {way} meta l4proto tcp ct original proto-dst {{ {ports} }} drop"
+            for one, other in links
+            for dialler, server, way in ((one, other, "original"), (other, one, "reply"))
+        ))  # fmt: skip
+        yield
+        self._nft("flush chain ip lab cuts")
