@@ -1,6 +1,7 @@
 """`carousel plan`: its facts are exact, and its times are near those of a simulation."""
 
 from dataclasses import replace as with_fields
+from random import Random
 
 import pytest
 from msgspec.structs import replace
@@ -22,6 +23,7 @@ OFFLINE = ("--inventory", "tape.csv", "--drives", 2, "--drive-speed", "100MB")
 def shell(tmp_path):
     """Forty files of 10 GB on four cartridges, each of which is one dataset."""
     rows = [f"/f{n},T{n // 10},{n % 10 * 10 * GB},{10 * GB},d{n // 10}" for n in range(40)]
+    Random(1).shuffle(rows)
     (tmp_path / "tape.csv").write_text("\n".join(["file,cartridge,position,size,dataset", *rows]))
     return Shell(tmp_path)
 
@@ -39,6 +41,11 @@ def test_it_counts_bytes_overlap_and_the_cost_to_others(shell):
     (neighbour,) = answer["neighbours"]
     assert (neighbour["name"], neighbour["shared_bytes"]) == ("old", 100 * GB)
     assert neighbour["finish_s"] == pytest.approx(1_090)
+
+
+def test_each_cartridge_is_read_in_order_of_position(shell):
+    answer = shell.json("plan", shell.campaign("c", ["true"], {"datasets": ["d0"]}), *OFFLINE)
+    assert answer["finish_s"] == pytest.approx(1_090)
 
 
 def test_few_slots_set_the_pace_and_a_missed_deadline_fails(shell):

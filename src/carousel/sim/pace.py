@@ -10,6 +10,7 @@ from dataclasses import dataclass
 from heapq import heapreplace
 
 import numpy as np
+import polars as pl
 from numpy.typing import NDArray
 
 from carousel.core.scheduler.demand import Ints, Want, run_starts
@@ -88,6 +89,10 @@ def _staged_s(plan: Plan, timing: Timing) -> Floats:
         return staged_s
     first = run_starts(demand.cartridge[files])
     last = np.r_[first[1:], len(files)] - 1
+    visit = np.repeat(np.arange(len(first), dtype=np.int32), last + 1 - first)
+    # A plan may leave the order within a mount to the time of the mount.
+    reads = pl.DataFrame({"visit": visit, "position": demand.position[files], "file": files})
+    files = reads.sort("visit", "position")["file"].to_numpy()
     position, size = demand.position[files], demand.size[files]
     gap = position - np.roll(position + size, 1)
     gap[first] = position[first]
@@ -99,7 +104,7 @@ def _staged_s(plan: Plan, timing: Timing) -> Floats:
     free_s = [0.0] * demand.drives
     lengths_s = (elapsed_s[last] - before_s + leave_s).tolist()
     start_s = np.array([heapreplace(free_s, free_s[0] + length_s) for length_s in lengths_s])
-    staged_s[files] = elapsed_s + np.repeat(start_s - before_s, last + 1 - first)
+    staged_s[files] = elapsed_s + (start_s - before_s)[visit]
     return staged_s
 
 
