@@ -59,7 +59,7 @@ took 167,259 states for it. Choosing what is on a disk only when it is read, and
 generation as it opens, brought that to 375, and let us reach two new generations, and five
 coordinators.
 
-It found no fault in the rules. It does find a lost entry, in seven to nine steps, when any one of
+It found no fault in the rules. It does find a lost entry, in six to eight steps, when any one of
 four parts is left out: the gate, the seal, the doubt, or the leader's confirmation. It trusts etcd
 within a generation, and treats the survey and the seal as one step.
 
