@@ -141,3 +141,11 @@ def test_a_hundred_campaigns_each_have_a_bit_of_their_own():
     plan = make_plan(asked)
     for file, gate in zip(plan.files.tolist(), plan.gates, strict=True):
         assert int.from_bytes(gate.tobytes(), "little") == asked.bits[file]
+
+
+def test_a_large_joined_campaign_keeps_its_sweep_when_it_comes_after_a_small_one():
+    rng = Random(4)
+    table = inventory(striped(4_000, 4, 25))
+    small = [task for task in groups(range(4_000), 5) if rng.random() < 0.25]
+    plan = make_plan(demand(table, [small, groups(range(4_000), 8)], [400], drives=2))
+    assert len(plan.cartridge) <= 200

@@ -49,7 +49,7 @@ class Admission:
         self.itinerary: Itinerary | None = None
         self.frozen = False  # so that the buffer drains for a campaign that waits
         self.lack = Lack.NOTHING  # why a drive is without a visit
-        self.obstructed = False  # the certificate's next file waits, and so must all the others
+        self.obstructed = False  # the plan's order waits for stalled work, and another might not
         self.over_budget_since: dict[int, float] = {}
         self._trimmed = False  # the open visits have no files that the budgets forbid
         self._bound = False  # the open visits have their files from this itinerary
@@ -294,6 +294,8 @@ class Admission:
             self.lack is Lack.NOTHING and len(visits.feeding) < drives and len(visits.open) < most
         ):
             self.lack = self._open_visit(itinerary)
+        if self.lack is Lack.ROOM and self.budgets.idle_bytes and itinerary.need_bytes:
+            self.obstructed = True
         visits.changed = self._examined >= MAX_STEPS_EXAMINED
         if visits.changed:
             self.lack = Lack.NOTHING

@@ -45,6 +45,7 @@ class Demand:
     closed: frozenset[int] = frozenset()  # cartridges that may not be mounted now
     # Campaigns that have no open task now, but had a part in the fixed orders in force.
     past: list[Want] = field(default_factory=list)
+    idle_bytes: int = 0  # on disk for tasks that are held or stalled, and so not about to go
     lean: bool = False  # a campaign is waiting for room, so keep little ahead of its time
 
     @property

@@ -11,7 +11,8 @@ from carousel.core.scheduler.certificate import overlap
 from carousel.core.scheduler.demand import Flags, Ints, sums
 
 FIRST_SHARE = 1 / 4  # of the possible merges, tried in one round
-LAST_SHARE = 1 / 64
+LAST_SHARE = 1 / 16
+MAX_ROUNDS = 80
 
 
 class Lots:
@@ -33,32 +34,54 @@ class Lots:
         """Which lots lead a visit, if none is merged."""
         return np.ones(len(self.size), np.bool_)
 
-    def merged(self, room_bytes: int, visit_bytes: int) -> Flags:
-        """Which lots lead a visit, with at most `room_bytes` early at any time."""
+    def peaks(self, need_bytes: Ints) -> Ints:
+        """From the need at each read with no lot merged, the most needed from each turn on."""
+        reads = np.bincount(self._slot[self.of_file])
+        by_turn = np.maximum.reduceat(need_bytes, np.cumsum(reads) - reads)
+        return np.maximum.accumulate(by_turn[::-1])[::-1]
+
+    def merged(self, room_bytes: Ints, visit_bytes: Ints) -> Flags:
+        """Which lots lead a visit. The limits are by turn: on what is early, and on one visit."""
         leads, share = self.apart(), FIRST_SHARE
-        while share >= LAST_SHARE:
-            chosen = self._cheapest(np.flatnonzero(leads), share, visit_bytes)
+        full = room_bytes <= 0
+        for _ in range(MAX_ROUNDS):
+            chosen, earlier = self._cheapest(np.flatnonzero(leads), share, full, visit_bytes)
             if not len(chosen):
                 break
             leads[chosen] = False
-            if self._early_bytes(leads) > room_bytes:
-                leads[chosen] = True
-                share /= 2
+            over = self._early_bytes(leads) > room_bytes
+            if over.any():
+                leads[chosen[self._spans(over, earlier, chosen)]] = True
+                if share > LAST_SHARE:
+                    share /= 2
+                else:
+                    full, share = full | over, FIRST_SHARE
         return leads
 
-    def _cheapest(self, first: Ints, share: float, visit_bytes: int) -> Ints:
+    def _cheapest(
+        self, first: Ints, share: float, full: Flags, visit_bytes: Ints
+    ) -> tuple[Ints, Ints]:
+        """The visits to merge, and those that they would join, by their first lots."""
         size = np.add.reduceat(self.size, first)
+        earlier, later = first[:-1], first[1:]
         cost = size[1:] * np.diff(self._clock[first]).astype(np.float64)
-        allowed = (np.diff(self._side[first]) == 0) & (size[1:] + size[:-1] <= visit_bytes)
+        allowed = np.diff(self._side[first]) == 0
+        allowed &= size[1:] + size[:-1] <= visit_bytes[self._slot[earlier]]
+        allowed &= ~self._spans(full, earlier, later)
         if not allowed.any():
-            return first[:0]
+            return first[:0], first[:0]
         cheap = allowed & (cost <= np.quantile(cost[allowed], share))
         # A merge changes the cost of its neighbours, so take every other one of a run.
         place = np.arange(len(cheap))
         cheap &= (place - np.maximum.accumulate(np.where(cheap, -1, place))) % 2 == 1
-        chosen: Ints = first[1:][cheap]
-        return chosen
+        return later[cheap], earlier[cheap]
 
-    def _early_bytes(self, leads: Flags) -> int:
+    def _spans(self, turns: Flags, earlier: Ints, later: Ints) -> Flags:
+        """For each pair of lots, whether one of `turns` lies from the one to the other."""
+        before = np.r_[0, np.cumsum(turns)]
+        spans: Flags = before[self._slot[later] + 1] > before[self._slot[earlier]]
+        return spans
+
+    def _early_bytes(self, leads: Flags) -> Ints:
         read_at = self._slot[leads][np.cumsum(leads) - 1][~leads]
-        return int(overlap(read_at, self._slot[~leads], self.size[~leads], self._slots).max())
+        return overlap(read_at, self._slot[~leads], self.size[~leads], self._slots)

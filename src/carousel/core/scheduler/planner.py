@@ -29,8 +29,10 @@ from carousel.core.scheduler.sweep import cartridge_ranks, sweep_turns
 # for the drives to work side by side, and for running tasks.
 EARLY_SHARE = 0.4
 LEAN_EARLY_SHARE = 0.05
+# A visit may be this many times a drive's part of that rest: most are only partway at any time.
+VISIT_FACTOR = 1.5
 # An order that needs more of its room than this would leave most drives waiting for one.
-ROOMY_SHARE = 0.6
+MEAN_SHARE, PEAK_SHARE = 0.6, 0.9
 # A fixed order that needs less of the buffer than this is good enough to fall back on.
 SMALL_SHARE = 1 / 8
 SURE_SHARE = 3 / 4
@@ -70,8 +72,8 @@ class Order:
     turn: Ints
     span: int  # turns run from 0 to this, and then again for each lower tier
     room_bytes: int
-    need_share: float = 1
     tiered: bool = False
+    frugal: bool = False  # no other order will leave more room, so it need only fit
     by_size: bool = False  # read each task's largest files first, whatever that costs in mounts
 
 
@@ -103,21 +105,19 @@ class Draft:
         if not joins or not len(joins.to_read):
             nothing = np.zeros(0, np.int32)
             return self._assemble(nothing, nothing, nothing, len(self.rank), total_bytes)
-        best: tuple[tuple[bool, int], Order, Lots] | None = None
+        best: tuple[Certificate, Order, Lots] | None = None
         for order in orders(self, joins):
             lots = self.lots(joins, order)
             base = self.certificate(joins, lots, lots.apart())
-            fits = base.holds and (
-                order.room_bytes == total_bytes
-                or base.peak_bytes <= order.need_share * order.room_bytes
-            )
-            if fits:
-                return self._with_merges(joins, order, lots, order.room_bytes - base.peak_bytes)
-            if best is None or (not base.holds, base.peak_bytes) < best[0]:
-                best = ((not base.holds, base.peak_bytes), order, lots)
+            if base.holds and (order.room_bytes == total_bytes or self._has_room(order, base)):
+                return self._with_merges(joins, base, order, lots)
+            if order.room_bytes == total_bytes and (
+                not best or base.peak_bytes < best[0].peak_bytes
+            ):
+                best = (base, order, lots)
         if best is None:
-            raise ValueError("there must be an order to try")
-        return self._with_merges(joins, best[1], best[2], 0)
+            raise ValueError("there must be an order that may use the whole buffer")
+        return self._with_merges(joins, *best)
 
     def lots(self, joins: Joins, order: Order) -> Lots:
         turn, to_read = order.turn.astype(np.int64), joins.to_read
@@ -143,12 +143,19 @@ class Draft:
     def _postponed_tier(self) -> int:
         return len({want.priority for want in self.demand.wants})
 
-    def _with_merges(self, joins: Joins, order: Order, lots: Lots, spare_bytes: int) -> Plan:
+    def _has_room(self, order: Order, base: Certificate) -> bool:
+        room_bytes = order.room_bytes - self.demand.idle_bytes
+        if order.frugal:
+            return base.peak_bytes <= room_bytes
+        mean_bytes = float(base.need_bytes.mean())
+        return base.peak_bytes <= PEAK_SHARE * room_bytes and mean_bytes <= MEAN_SHARE * room_bytes
+
+    def _with_merges(self, joins: Joins, base: Certificate, order: Order, lots: Lots) -> Plan:
+        spare_bytes = order.room_bytes - self.demand.idle_bytes - lots.peaks(base.need_bytes)
         share = LEAN_EARLY_SHARE if self.demand.lean else EARLY_SHARE
-        early_bytes = int(share * spare_bytes)
-        # Every drive must be able to be partway through a visit of this size at once.
-        visit_bytes = 3 * (spare_bytes - early_bytes) // (2 * self.demand.drives)
-        leads = lots.merged(early_bytes, visit_bytes) if early_bytes > 0 else lots.apart()
+        early_bytes = np.maximum(share * spare_bytes, 0).astype(np.int64)
+        visit_bytes = (VISIT_FACTOR * (spare_bytes - early_bytes)).astype(np.int64) // self.demand.drives
+        leads = lots.merged(early_bytes, visit_bytes)
         visit = (np.cumsum(leads, dtype=np.int32) - np.int32(1))[lots.of_file]
         turn = lots.turn[leads] - (self._postponed_tier - 1) * order.span * order.tiered
         return self._assemble(visit, lots.cartridge[leads], turn, order.span, order.room_bytes)
@@ -270,10 +277,10 @@ def _orders(draft: Draft, joins: Joins) -> Iterator[Order]:
     room_bytes = total_bytes - max(reserve_bytes, 1)
     sweep = _sweep_order(draft, joins)
     if room_bytes > 0:
-        roomy = replace(sweep, room_bytes=room_bytes, need_share=ROOMY_SHARE)
+        roomy = replace(sweep, room_bytes=room_bytes)
         yield replace(roomy, tiered=True)
         if draft.tier.min() < draft.tier.max():
-            yield Order(fixed[0][1], len(sweep.turn), room_bytes, tiered=True)
+            yield Order(fixed[0][1], len(sweep.turn), room_bytes, tiered=True, frugal=True)
             yield roomy
     for _, turn in fixed:
         yield Order(turn, len(turn), total_bytes)

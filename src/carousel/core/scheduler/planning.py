@@ -28,6 +28,8 @@ from carousel.units import size
 CAST = "campaigns in the fixed orders"
 LATER_SWEEP = "a later sweep has begun"
 RETRY_SHARE = 1 / 50  # a campaign that must wait is tried again after so much of the open work
+CROWDED_RETRY_SHARE = 1 / 8
+IDLE_STEPS = 16  # what stalled work pins counts as changed in so many steps of the buffer
 
 
 class Planning:
@@ -153,9 +155,11 @@ class Planning:
         return not (moving or self._visits.reading or self._buffer.deleting)
 
     def _obstacles(self) -> object:
-        """What a new plan would put last."""
+        """What a new plan would put last, or work around."""
         held = sum([len(lane.held) for lane in self._lanes.live.values()])
-        return self._admission.budgets.soft, self._admission.closed, held
+        budgets = self._admission.budgets
+        idle = IDLE_STEPS * budgets.idle_bytes // max(self._buffer.room_bytes, 1)
+        return budgets.soft, self._admission.closed, held, idle
 
     def _at_a_stop(self) -> bool:
         """Whether the plan in force has no more to give, and not for want of drives or slots."""
@@ -192,6 +196,7 @@ class Planning:
             spare_shares=() if sorted(spare) == sorted(self._buffer.shares) else spare,
             on_disk=self._buffer.files(),
             closed=admission.closed,
+            idle_bytes=int(admission.budgets.idle_bytes),
             past=[self._past(lane) for lane in self._cast() if lane not in active],
         )
         joiners = [self._want(lane, deferred=lane.live) for lane in waiting]
@@ -250,14 +255,21 @@ class Planning:
         overtaken = plan.certified and not safe
         if safe and proposal.joiners and itinerary.proven(self._buffer.shares):
             self._let_in(proposal.joiners, plan)
+        # Files that are pinned now may be all that rules out a better order, and they will go.
+        pinned_bytes = itinerary.joined_bytes(plan.demand.on_disk)
         if not safe or any(self._waits(lane) for lane in lanes.all):
-            self._retry_below = int(self._open_tasks() * (1 - RETRY_SHARE)) + 1
-            self._retry_below = min(self._retry_below, self._open_tasks())
+            self._retry_after(RETRY_SHARE)
+        elif 2 * pinned_bytes > plan.room_bytes == sum(plan.demand.shares):
+            self._retry_after(CROWDED_RETRY_SHARE)
         # Admission stops while the buffer drains, or while a plan that was overtaken is made again.
         admission.frozen = overtaken or (proposal.drain and not was_quiet)
         self._drain_to_bytes = self._buffer.used_bytes // 2
         self._stale |= overtaken
         admission.reconsider()
+
+    def _retry_after(self, share: float) -> None:
+        open_tasks = self._open_tasks()
+        self._retry_below = open_tasks - int(share * open_tasks)
 
     def _let_in(self, joiners: list[int], plan: Plan) -> None:
         context, wants = self._context, plan.demand.wants

@@ -11,6 +11,9 @@ GOLDEN = (5**0.5 - 1) / 2
 # With joins, a cartridge is in a campaign's sweep if it has this much of the keenest one's
 # bytes there. A few strays left behind do not make it due.
 BULK_SHARE = 1 / 4
+# Among joined cartridges a later lap is only a handicap, in parts of a cartridge's ties. Made a
+# rule, it would tear apart the cartridges that hold one task's inputs.
+LAP_PENALTY = 1 / 2
 # A cluster of tasks moves as one if each drive could have this many of them in the buffer.
 CLUSTERS_PER_DRIVE = 4
 
@@ -29,7 +32,7 @@ def cartridge_ranks(
     # Neighbours in an inventory hold like data. Mixing them evens out the load on the pools.
     order = np.lexsort((np.arange(count) * GOLDEN % 1, lap))
     if joins:
-        order = _by_adjacency(joins, -2.0 * lap - ranks(order) * (1e-6 / count))
+        order = _by_adjacency(joins, -LAP_PENALTY * lap / (lap + 1) - ranks(order) * (1e-6 / count))
     return ranks(order)
 
 
