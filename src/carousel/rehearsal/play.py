@@ -43,6 +43,7 @@ class Play:
         self._over = threading.Event()
         self._threads: list[Future[None]] = []
         self.status = cluster.wait_ready()
+        self._asked_at = time.monotonic()  # for `status`
         self.origin = Origin.after(0, options.time_scale)
         self.retried = 0
 
@@ -122,28 +123,30 @@ class Play:
     def _watch(self) -> None:
         with Client(self._stage.site, patience_s=0) as client:
             while not self._over.wait(STATUS_EVERY_S):
+                asked_at = time.monotonic()
                 with contextlib.suppress(Unavailable):
                     self.status = client.status()
+                    self._asked_at = asked_at
 
     def _follow(self, faults: Faults, show: Callable[["Play"], None]) -> None:
         slowest = max((event.factor or 1 for event in self._scenario.events), default=1)
         longest_s = max(part.longest_s for part in self._stage.parts) * max(slowest, 1)
         patience_s = self._options.patience_s + longest_s / self.origin.time_scale
         progress, moved_at, faulty_at = None, time.monotonic(), 0.0
-        while any(self._unfinished()) or self.status.at <= faulty_at:
+        while self._asked_at <= faulty_at or any(self._unfinished()):
             self._pause()
             faults.step(self.status, self.percent)
             show(self)
             now, status = time.monotonic(), self.status
             if not faults.healed:
-                faulty_at = time.time() + STATUS_EVERY_S
+                faulty_at = now + STATUS_EVERY_S
             latest = (self.percent, status.tape.read_files, status.buffer.files)
             if latest != progress or any(self._excuses(self.origin.scenario_s(now))):
                 progress, moved_at = latest, now
             if now - moved_at > patience_s:
                 raise Stuck(
                     f"no progress for {patience_s:.0f} s. The last status, from"
-                    f" {time.time() - status.at:.0f} s ago: {'; '.join(self._unfinished())}"
+                    f" {now - self._asked_at:.0f} s ago: {'; '.join(self._unfinished())}"
                 )
 
     def _excuses(self, now_s: float) -> Iterator[bool]:
