@@ -12,7 +12,7 @@ from carousel.core.scheduler.demand import Demand
 from carousel.inputs import inventory
 from carousel.sim import forecast, scenario, world
 from carousel.sim.trials.trial import Trial
-from tests.support.clusters import Shell
+from tests.support.clusters import GZIP, Shell, write_files
 from tests.support.workloads import workload
 
 GB = 10**9
@@ -111,3 +111,21 @@ def test_a_running_cluster_is_asked_only_for_what_is_left():
     assert 0 < answer.shared_bytes == claimed_bytes < answer.input_bytes == sum(trial.site.sizes)
     assert answer.refusal is None
     assert answer.finish_s > 0
+
+
+def test_a_live_cluster_answers_and_nothing_is_submitted(tmp_path):
+    carousel = Shell(tmp_path)
+    total_bytes = sum(map(len, write_files(tmp_path / "raw", 20, 10_000).values()))
+    carousel("init", "--port", 0, "--coordinators", 1, "--time-scale", 2_000)
+    carousel("library", "ingest", "raw")
+    first, second = (carousel.campaign(n, GZIP, {"datasets": ["raw"]}) for n in ("a", "b"))
+    with carousel.cluster():
+        carousel("inventory", "add", "cluster/raw.csv")
+        carousel("limit", "--drives", 0)
+        carousel("submit", first)
+        answer = carousel.json("plan", second)
+        assert answer["input_bytes"] == answer["shared_bytes"] == total_bytes
+        assert [neighbour["name"] for neighbour in answer["neighbours"]] == ["a"]
+        assert any("drive" in text for text in answer["assumptions"])
+        assert "running already" in carousel("plan", first, status=2)
+        assert [c["name"] for c in carousel.json("status")["campaigns"]] == ["a"]

@@ -10,6 +10,7 @@ from carousel.core.campaign import Campaign
 from carousel.core.engine import Engine
 from carousel.core.records import Phase, TaskState
 from carousel.core.scheduler import Scheduler
+from carousel.core.scheduler.buffer import under_limit
 from carousel.core.scheduler.demand import Demand, Flags, Want
 from carousel.core.scheduler.planner import least_buffer_bytes, make_plan
 from carousel.core.scheduler.proposals import refusal
@@ -30,6 +31,7 @@ class Picture:
     demand: Demand  # with no wants: they come from `running`
     file_name: Callable[[int], str]
     running: dict[str, Load] = field(default_factory=dict)
+    no_drives: bool = False  # all are down or lent out, and `demand` counts them all
 
     def with_campaign(self, spec: CampaignSpec, tasks: TaskBatch) -> "Picture":
         if spec.name in self.running:
@@ -48,27 +50,28 @@ def of_cluster(engine: Engine[Scheduler]) -> Picture:
     """Call this on the leader's loop, and `forecast` beside it."""
     context, scheduler = engine.context, engine.scheduler
     catalog, status, timing = context.catalog, scheduler.status(), scheduler.timing
-    drives = sum(drive.state != "down" for drive in status.tape.drives)
-    drives = min(drives, drives if status.tape.drive_limit is None else status.tape.drive_limit)
+    drives = scheduler.drives or len(status.tape.drives)
     shares = [node.target_bytes for node in context.nodes if node.target_bytes]
     if timing is None or not drives or not shares:
         raise Unavailable(
-            "the cluster has no drive or no storage node to use now, so nothing would finish: "
+            "the tape service and a storage node must have joined before a cluster can forecast: "
             "see `carousel status`, or plan against a file with --inventory"
         )
-    limit_bytes = min(catalog.site.buffer_limit_bytes or sum(shares), sum(shares))
-    limited = tuple(share * limit_bytes // sum(shares) for share in shares)
     slots = dict.fromkeys(context.settings.pools, 0) | {p.name: p.slots for p in status.pools}
     on_disk = scheduler.staged(np.arange(len(catalog.files), dtype=np.int32))
-    files = catalog.files
-    demand = Demand([], files.size, files.cartridge, files.position, limited, drives, on_disk)
+    files, limited = catalog.files, under_limit(shares, catalog.site.buffer_limit_bytes)
+    demand = Demand(
+        [], files.size, files.cartridge, files.position, limited, drives, on_disk=on_disk
+    )
     running = {
         campaign.name: _load(campaign, slots)
         for campaign in catalog.campaigns
         if campaign.facts.counts[TaskState.OPEN]
         and campaign.facts.phase not in (Phase.SUSPENDED, Phase.CANCELLED)
     }
-    return Picture(context.now, timing, slots, demand, files.names.__getitem__, running)
+    return Picture(
+        context.now, timing, slots, demand, files.names.__getitem__, running, not scheduler.drives
+    )
 
 
 def _load(campaign: Campaign, slots: Mapping[str, int]) -> Load:
@@ -146,6 +149,8 @@ def _assumptions(picture: Picture, name: str, new: Pace | None, certified: bool)
         found.append(f'tasks take no time, since {name} gives no estimate = "1 h" or the like')
     elif not sum(picture.slots[pool] for pool in load.pools):
         found.append("there will be slots enough, since none is known")
+    if picture.no_drives:
+        found.append("every drive comes back now, though all are down or lent out")
     if new and not certified:
         found.append("it starts now, though it would be queued until others have made room")
     if new and new.cramped:
