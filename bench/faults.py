@@ -15,6 +15,8 @@ from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import msgspec
+
 BENCH = Path(__file__).parent
 WORKLOADS = ["helix", "joined", "stalled", "tight", "aside"]
 SIZE = ["--files", "20000", "--cartridges", "300"]
@@ -25,11 +27,21 @@ def run(*words: object) -> subprocess.CompletedProcess[str]:
     return subprocess.run([sys.executable, *map(str, words)], capture_output=True, text=True)
 
 
+def split_nodes(path: Path) -> None:
+    """The same slots in so many workers that followers carry most of their links."""
+    spec = msgspec.toml.decode(path.read_bytes())
+    for pool in spec["pool"]:
+        pool["nodes"], pool["slots_per_node"] = pool["nodes"] * pool["slots_per_node"] // 4, 4
+    path.write_bytes(msgspec.toml.encode(spec))
+
+
 def rehearse(seed: int, work: Path, more: list[str]) -> tuple[bool, dict]:
     workload, folder = WORKLOADS[seed % len(WORKLOADS)], work / f"seed{seed}"
     scenario, trace = folder / "scenario", folder / "trace"
     shutil.rmtree(folder, ignore_errors=True)
     run(BENCH / "workloads.py", workload, scenario, *SIZE, "--seed", seed).check_returncode()
+    if seed % 2:
+        split_nodes(scenario / "scenario.toml")
     options = ["--time-scale", TIME_SCALE, "--trace", trace, "--keep", folder / "kept", "--json"]
     done = run("-m", "carousel", "rehearse", scenario, *options, "--faults", seed, *more)
     (folder / "rehearse.log").write_text(done.stderr + done.stdout)
