@@ -200,8 +200,7 @@ async def small(site: Site, names: list[str], options, pool) -> dict:
         cuts = statistics.quantiles([s for times, _ in done for s in times], n=100)
         figures = {"tasks_per_s": sum(rate for _, rate in done)}
         figures |= {"p50_ms": cuts[49] * 1e3, "p99_ms": cuts[98] * 1e3} | cost(pids, cpu_s, began)
-    packed = sum((site.data(name) / "outputs/outputs.sqlite").stat().st_size for name in names)
-    return figures | {"bytes_an_output_copy": packed / (2 * total)}
+    return figures
 
 
 def main() -> None:
