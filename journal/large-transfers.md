@@ -58,7 +58,7 @@ copy and then asks for its bytes.
 - A connection, a thread and a handshake for each file over 64 KiB. Files of a few hundred KB pay most
   for that, and have not been measured.
 - With TLS, intake is still under 1 GB/s when serving is not held back. The runs that would have shown
-  the split at 1 and 1.5, and several nodes together, met a load average over 100, and show nothing
+  the split at 1 and 1.5, and several nodes together, met load averages of 40 to 130, and show nothing
   but the cost of a byte.
 
 ## Staging does not wait for the disk

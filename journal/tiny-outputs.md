@@ -17,7 +17,7 @@ The machine was shared with other work, so each comparison gives its load averag
 | batches on one WebSocket, rows with a shared fsync (`bench/bytes.py small`) | 40 to 70 | 2,993 | 16 ms |
 | the same, on a quiet machine | 4 | 2,999 | 1.9 ms |
 
-The first two rows differ in layout as well as transport. Nothing waits on a timer to fill a batch:
+These runs came before the change described last. The first two rows differ in layout as well as transport. Nothing waits on a timer to fill a batch:
 a frame is what one turn of the loop produced, and a commit is what arrived during the last fsync.
 
 ## Layout
