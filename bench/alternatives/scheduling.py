@@ -108,3 +108,9 @@ def no_duplicates(context):
     scheduler = Scheduler(context)
     scheduler.dispatcher.duplicate_stragglers = lambda lane, least_s: lane.times.fit()
     return scheduler
+
+
+def no_lockstep(context):
+    """Ordering: the adjacency sweep, however small the buffer."""
+    planner.LOCKSTEP_CARTRIDGES = 0
+    return Scheduler(context)

@@ -191,3 +191,12 @@ def test_cancelling_takes_back_reads_and_leaves_the_other_campaigns_their_files(
     site.finish()
     assert set(site.reads.values()) == {1}
     assert sum(file % 4 > 0 for file in site.read_order[before:]) <= 2
+
+
+def test_striped_cartridges_larger_than_the_buffer_are_read_side_by_side():
+    cartridges = [file // 400 * 2 + file % 2 for file in range(1_600)]
+    site = Site(inventory(cartridges), shares=(50, 50, 50), drives=4)
+    site.submit("all", groups(range(1_600), 4))
+    site.finish()
+    assert len(site.mounts) <= 12
+    assert site.ends["all"] < 1.05 * 1_600 * READ_S / 4

@@ -2,6 +2,7 @@
 
 from collections.abc import Iterator, Set
 from enum import Enum, auto
+from itertools import islice, takewhile
 
 import numpy as np
 
@@ -22,7 +23,8 @@ UNMOUNTED_SHARE = 1 / 4  # of that, for a visit that waits for a drive
 # A visit keeps a few reads on order in any case, and a new one needs room for a fair start, as
 # long as all drives together take no more than this much of the buffer for it.
 START_SHARE = 1 / 4
-PACKING_SHARE = 1 / 4  # of the buffer: if gaps on the nodes could waste more, they are packed
+PACKING_SHARE = 1 / 16  # of the buffer: if gaps on the nodes could waste more, they are packed
+SEQUEL_SHARE = 3 / 4  # of the plan's spare room: a cartridge stays in for a step that near
 FEW_READS = 3
 FEW_MOUNTS = 2
 MAX_READS_AHEAD = 4_096  # of one visit
@@ -218,12 +220,38 @@ class Admission:
 
     def _top_up(self, itinerary: Itinerary, visit: Visit) -> Lack:
         reads, lack = self._admit(itinerary, visit)
-        if visit.step >= 0:
+        while visit.step >= 0:
             itinerary.touch(visit.step)
+            if visit.files or not (reads or visit.pending or visit.mounted):
+                break
+            if not self._go_on(itinerary, visit):
+                break
+            more, lack = self._admit(itinerary, visit)
+            reads += more
         if reads or (not visit.files and visit.id in self._visits.feeding):
             self._visits.order(visit, reads)
         self._stuck_for_room |= lack is Lack.ROOM and visit.id in self._visits.feeding
         return lack
+
+    def _go_on(self, itinerary: Itinerary, visit: Visit) -> bool:
+        """Give a visit its cartridge's next step, if it is near and the drive can be spared."""
+        plan, visits = itinerary.plan, self._visits
+        step = itinerary.sequel(visit.step, SEQUEL_SHARE * (plan.room_bytes - itinerary.need_bytes))
+        if step is None:
+            return False
+        blocked = itinerary.bits(self.budgets.soft)
+        busy = {other.cartridge for other in visits.open.values()} | self.closed | {visit.cartridge}
+        earlier = takewhile(step.__gt__, itinerary.steps(blocked, 0, 0))
+        rivals = {
+            int(plan.cartridge[other])
+            for other in islice(earlier, MAX_STEPS_EXAMINED)
+            if plan.cartridge[other] not in busy and itinerary.is_left(other)
+        }
+        if len(rivals) > self.drives - len(visits.feeding.keys() | {visit.id}):
+            return False
+        visit.step = step
+        self._load(itinerary, visit, itinerary.places(step, blocked, 0, self._files.claims))
+        return bool(visit.files)
 
     def _admit(self, itinerary: Itinerary, visit: Visit) -> tuple[list[Read], Lack]:
         """Set room aside for the visit's next files."""
@@ -294,8 +322,8 @@ class Admission:
             self.lack is Lack.NOTHING and len(visits.feeding) < drives and len(visits.open) < most
         ):
             self.lack = self._open_visit(itinerary)
-        if self.lack is Lack.ROOM and self.budgets.idle_bytes and itinerary.need_bytes:
-            self.obstructed = True
+        if self.lack is Lack.ROOM and itinerary.plan.pinned_bytes:
+            self.obstructed |= bool(self.budgets.idle_bytes or itinerary.owed_bytes)
         visits.changed = self._examined >= MAX_STEPS_EXAMINED
         if visits.changed:
             self.lack = Lack.NOTHING

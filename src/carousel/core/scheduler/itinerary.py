@@ -35,6 +35,11 @@ class Itinerary:
         self.unfinished: Flags = np.ones(len(firsts), np.bool_)  # by step; may be true too long
         self.union: Masks = np.bitwise_or.reduceat(plan.gates, firsts)  # of the gates of a step
         self._common: Masks = np.bitwise_and.reduceat(plan.gates, firsts)
+        by_cartridge = np.argsort(plan.cartridge, kind="stable")
+        same = np.diff(plan.cartridge[by_cartridge]) == 0
+        self._next_step = np.full(len(firsts), -1)  # on the same cartridge
+        self._next_step[by_cartridge[:-1][same]] = by_cartridge[1:][same]
+        self._before_bytes = np.r_[0, np.cumsum(plan.step_bytes)]
         self._left_bytes = plan.step_bytes.copy()
         self._touched: set[int] = set()
         self._searches: dict[tuple[int, int], bytearray] = {}  # the steps that may have a match
@@ -188,6 +193,10 @@ class Itinerary:
         for step in self._touched:
             part = slice(plan.starts[step], plan.starts[step + 1])
             self._left_bytes[step] = plan.demand.size[plan.files[part][self.todo[part]]].sum()
+            if not self.todo[part].any():
+                self.unfinished[step] = False
+                for search in self._searches.values():
+                    search[step] = 0
         self._touched.clear()
         return self._left_bytes
 
@@ -198,6 +207,15 @@ class Itinerary:
     def cartridges_for(self, bits: int) -> set[int]:
         its = meets(self.union, self.row(bits)) & (self.left_bytes() > 0)
         return set(np.flatnonzero(np.bincount(self.plan.cartridge[its])).tolist())
+
+    def sequel(self, step: int, within_bytes: float) -> int | None:
+        """The next step on the same cartridge, if little of the plan lies between the two."""
+        later = int(self._next_step[step])
+        near = later >= 0 and self._before_bytes[later] - self._before_bytes[step] <= within_bytes
+        return later if near else None
+
+    def is_left(self, step: int) -> bool:
+        return bool(self.left_bytes()[step])
 
     def pass_over(self, step: int, blocked: int, wanted: int) -> None:
         """Leave the step out of this search, until `search_again`."""

@@ -139,6 +139,7 @@ class Lanes:
                 k = bisect_right(bases, number) - 1
                 lane, task = indexed[k], number - bases[k]
                 if not lane.live or lane.campaign.state_at[task] or lane.queued_at[task]:
+                    lane.missing.pop(task, None)  # a count that skips a file would be too high
                     continue
                 size = copy.size if lane.single else self._count_down(lane, task)
                 if size >= 0:

@@ -40,10 +40,11 @@ class Lots:
         by_turn = np.maximum.reduceat(need_bytes, np.cumsum(reads) - reads)
         return np.maximum.accumulate(by_turn[::-1])[::-1]
 
-    def merged(self, room_bytes: Ints, visit_bytes: Ints) -> Flags:
+    def merged(self, room_bytes: Ints, visit_bytes: Ints, chained_turns: int) -> Flags:
         """Which lots lead a visit. The limits are by turn: on what is early, and on one visit."""
         leads, share = self.apart(), FIRST_SHARE
         full = room_bytes <= 0
+        self._loose = np.r_[True, np.diff(self.turn) > chained_turns]
         for _ in range(MAX_ROUNDS):
             chosen, earlier = self._cheapest(np.flatnonzero(leads), share, full, visit_bytes)
             if not len(chosen):
@@ -65,7 +66,7 @@ class Lots:
         size = np.add.reduceat(self.size, first)
         earlier, later = first[:-1], first[1:]
         cost = size[1:] * np.diff(self._clock[first]).astype(np.float64)
-        allowed = np.diff(self._side[first]) == 0
+        allowed = (np.diff(self._side[first]) == 0) & self._loose[later]
         allowed &= size[1:] + size[:-1] <= visit_bytes[self._slot[earlier]]
         allowed &= ~self._spans(full, earlier, later)
         if not allowed.any():

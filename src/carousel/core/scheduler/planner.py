@@ -22,6 +22,7 @@ from carousel.core.scheduler.demand import (
     sums,
 )
 from carousel.core.scheduler.joins import Joins, has_joins
+from carousel.core.scheduler.lockstep import lockstep_turns
 from carousel.core.scheduler.lots import Lots
 from carousel.core.scheduler.sweep import cartridge_ranks, sweep_turns
 
@@ -36,6 +37,11 @@ MEAN_SHARE, PEAK_SHARE = 0.6, 0.9
 # A fixed order that needs less of the buffer than this is good enough to fall back on.
 SMALL_SHARE = 1 / 8
 SURE_SHARE = 3 / 4
+# With less spare room than this many cartridges a drive, they are read in lockstep, in strides
+# that take this share of it.
+LOCKSTEP_CARTRIDGES = 0.8
+STRIDE_SHARE = 1 / 5
+CHAINED_TURNS = 2
 MAX_RESTARTS = 8
 
 
@@ -73,6 +79,8 @@ class Order:
     span: int  # turns run from 0 to this, and then again for each lower tier
     room_bytes: int
     tiered: bool = False
+    # A visit's lots within this many turns are read in one mount anyway, one after the other.
+    chained_turns: int = 0
     frugal: bool = False  # no other order will leave more room, so it need only fit
     by_size: bool = False  # read each task's largest files first, whatever that costs in mounts
 
@@ -154,8 +162,10 @@ class Draft:
         spare_bytes = order.room_bytes - self.demand.idle_bytes - lots.peaks(base.need_bytes)
         share = LEAN_EARLY_SHARE if self.demand.lean else EARLY_SHARE
         early_bytes = np.maximum(share * spare_bytes, 0).astype(np.int64)
-        visit_bytes = (VISIT_FACTOR * (spare_bytes - early_bytes)).astype(np.int64) // self.demand.drives
-        leads = lots.merged(early_bytes, visit_bytes)
+        visit_bytes = (VISIT_FACTOR * (spare_bytes - early_bytes)).astype(
+            np.int64
+        ) // self.demand.drives
+        leads = lots.merged(early_bytes, visit_bytes, order.chained_turns)
         visit = (np.cumsum(leads, dtype=np.int32) - np.int32(1))[lots.of_file]
         turn = lots.turn[leads] - (self._postponed_tier - 1) * order.span * order.tiered
         return self._assemble(visit, lots.cartridge[leads], turn, order.span, order.room_bytes)
@@ -277,6 +287,7 @@ def _orders(draft: Draft, joins: Joins) -> Iterator[Order]:
     room_bytes = total_bytes - max(reserve_bytes, 1)
     sweep = _sweep_order(draft, joins)
     if room_bytes > 0:
+        yield from _lockstep_orders(draft, joins, room_bytes)
         roomy = replace(sweep, room_bytes=room_bytes)
         yield replace(roomy, tiered=True)
         if draft.tier.min() < draft.tier.max():
@@ -287,6 +298,18 @@ def _orders(draft: Draft, joins: Joins) -> Iterator[Order]:
     yield from _exact_orders(draft, joins)
     yield sweep
     yield from _last_resorts(draft, joins, fixed[0][1])
+
+
+def _lockstep_orders(draft: Draft, joins: Joins, room_bytes: int) -> Iterator[Order]:
+    """Unless there is room for each drive to take a whole cartridge."""
+    demand, to_read = draft.demand, joins.to_read
+    volume = sums(joins.cartridge[to_read], joins.size[to_read], len(draft.rank)).astype(float)
+    typical_bytes = volume @ volume / max(volume.sum(), 1)
+    spare_bytes = room_bytes - demand.idle_bytes - joins.size[joins.hot & joins.wanted].sum()
+    if 0 < spare_bytes < LOCKSTEP_CARTRIDGES * demand.drives * typical_bytes:
+        stride_bytes = int(STRIDE_SHARE * spare_bytes / demand.drives)
+        turn, span = lockstep_turns(demand, joins, draft.rank, stride_bytes)
+        yield Order(turn, span, room_bytes, tiered=True, chained_turns=CHAINED_TURNS)
 
 
 def _last_resorts(draft: Draft, joins: Joins, turn: Ints) -> Iterator[Order]:

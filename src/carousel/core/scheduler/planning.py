@@ -159,7 +159,8 @@ class Planning:
         held = sum([len(lane.held) for lane in self._lanes.live.values()])
         budgets = self._admission.budgets
         idle = IDLE_STEPS * budgets.idle_bytes // max(self._buffer.room_bytes, 1)
-        return budgets.soft, self._admission.closed, held, idle
+        owed = bool(self._admission.itinerary and self._admission.itinerary.owed_bytes)
+        return budgets.soft, self._admission.closed, held, idle, owed
 
     def _at_a_stop(self) -> bool:
         """Whether the plan in force has no more to give, and not for want of drives or slots."""

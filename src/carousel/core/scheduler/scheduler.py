@@ -91,6 +91,7 @@ class Scheduler:
         self.visits.gone(peer)
         if peer in self._context.node_at:
             self.buffer.away(self._store(peer))
+            self.visits.divert_from(self._store(peer))
 
     def dismissed(self, results: list[worker.Result]) -> None:
         self.workforce.dismissed(results)

@@ -37,7 +37,11 @@ def cartridge_ranks(
 
 
 def sweep_turns(demand: Demand, joins: Joins, rank: Ints) -> Ints:
-    """Place each task at the median cartridge of its inputs, so that a stray does not drag it."""
+    return medians(demand, joins, np.where(joins.on_disk, 0, rank[joins.cartridge] + 1))
+
+
+def medians(demand: Demand, joins: Joins, place: Ints) -> Ints:
+    """Put each task at the median place of its inputs, so that a stray does not drag it."""
     cold = ~joins.hot[joins.inputs]
     inputs, task = joins.inputs[cold], joins.task[cold]
     clusters = int(joins.cluster.max()) + 1
@@ -45,8 +49,7 @@ def sweep_turns(demand: Demand, joins: Joins, rank: Ints) -> Ints:
     small = volume <= sum(demand.shares) // (CLUSTERS_PER_DRIVE * demand.drives)
     alone = clusters + np.arange(len(joins.cluster))
     group = np.where(small[joins.cluster], joins.cluster, alone)
-    span = len(rank) + 1
-    place = np.where(joins.on_disk, 0, rank[joins.cartridge] + 1)
+    span = int(place.max()) + 1
     keys = group[task] * span + place[inputs]
     keys.sort()
     counts = np.bincount(group[task], minlength=alone[-1] + 1)

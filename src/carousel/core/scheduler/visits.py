@@ -6,7 +6,7 @@ from itertools import chain
 
 from carousel.core.context import Context
 from carousel.core.interface import Peer
-from carousel.core.scheduler.buffer import DELETING, ORDERED, Buffer, Copy
+from carousel.core.scheduler.buffer import DELETING, ORDERED, Buffer, Copy, Store
 from carousel.core.scheduler.media import Media
 from carousel.protocol.tape import (
     Drive,
@@ -146,6 +146,11 @@ class Visits:
     def withdraw(self, visit: Visit) -> None:
         self._take_back += visit.pending
         self.close(visit)
+
+    def divert_from(self, store: Store) -> None:
+        """A drive would wait at the first read for a node that is out of reach."""
+        for visit in self.open.values():
+            self._take_back += [copy.id for copy in visit.pending.values() if copy.store is store]
 
     def take_back(self, copy: Copy) -> None:
         self._take_back.append(copy.id)
