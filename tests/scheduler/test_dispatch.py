@@ -227,3 +227,14 @@ def test_the_figures_follow_the_run():
     assert status.campaigns[0].why.limit == "drives"
     site.finish()
     assert abs(status.campaigns[0].forecast_at - site.ends["all"]) < 0.05 * site.ends["all"]
+
+
+def test_the_last_straggler_of_a_campaign_does_not_queue_for_its_duplicate():
+    rng = Random(5)
+    site = Site(tidy(1), pools={"grid": (20, 200)})
+    seconds = [100 * rng.lognormvariate(0, 0.5) for _ in range(12_000)]
+    seconds[-1] = 100
+    site.submit("all", each([0] * 12_000), seconds, straggle={11_999: 50})
+    site.finish()
+    first, second = (run for run in site.runs if run.attempt.task == 11_999)
+    assert second.start_s - first.start_s < 600

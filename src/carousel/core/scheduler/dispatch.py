@@ -18,6 +18,7 @@ MAX_ASSIGNED_PER_STEP = 1_000
 MAX_RETRIES_EXAMINED = 8  # for one that need not avoid the worker at hand
 DUPLICATE_SHARE = 1 / 50  # of a campaign's running tasks may have a second attempt
 TAIL_DUPLICATE_SHARE = 1 / 4  # or so many, when nothing else is left to start
+TAIL_DUPLICATES = 16  # and then at least so many
 
 
 class Dispatcher:
@@ -71,9 +72,11 @@ class Dispatcher:
             if run.in_slot and run.started != NOT_STARTED
             if (lateness := (now - run.started) / times.overdue_s(run.input_bytes)) > 1
         ]
-        share = TAIL_DUPLICATE_SHARE if lane.open_tasks <= len(lane.runs) else DUPLICATE_SHARE
+        most = math.ceil(DUPLICATE_SHARE * len(lane.runs))
+        if times.ending:
+            most = max(int(TAIL_DUPLICATE_SHARE * len(lane.runs)), TAIL_DUPLICATES)
         twins = sum(len(lane.runs[t]) > 1 or lane.queued_at[t] for t in lane.overdue)
-        room = max(math.ceil(share * len(lane.runs)) - twins, 0)
+        room = max(most - twins, 0)
         if len(overdue) > room:
             times.fit(eagerly=True)  # more likely, the pace has changed
         for _, task, run in sorted(overdue, key=lambda entry: entry[:2], reverse=True)[:room]:

@@ -72,7 +72,7 @@ class Itinerary:
         return int(self.plan.need_bytes[self.cursor_step()])
 
     def slack_bytes(self, shares: tuple[int, ...]) -> int:
-        shrunk_bytes = sum(self.plan.demand.shares) - sum(shares)
+        shrunk_bytes = max(sum(self.plan.demand.shares) - sum(shares), 0)
         return self.plan.room_bytes - shrunk_bytes - self.need_bytes - self.early_bytes
 
     def proven(self, shares: tuple[int, ...]) -> bool:

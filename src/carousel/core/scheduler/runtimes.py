@@ -21,6 +21,9 @@ class RunTimes:
     def __init__(self, estimate_s: float | None) -> None:
         self.samples: deque[tuple[int, float]] = deque(maxlen=SAMPLES)  # input bytes, seconds
         self.unseen = 0  # samples added since the last fit
+        # Every task has started. Those that finish from now on are the slow ones, and a fit to
+        # them would excuse a straggler just when it costs most.
+        self.ending = False
         self.typical_s = estimate_s
         self.least_overdue_s = math.inf
         self._scale = math.inf
@@ -31,6 +34,8 @@ class RunTimes:
 
     def fit(self, *, eagerly: bool = False) -> None:
         if self.unseen < (1 if eagerly or len(self.samples) < SAMPLES else REFIT_AFTER):
+            return
+        if self.ending and len(self.samples) == SAMPLES and self._scale < math.inf:
             return
         self.unseen = 0
         input_bytes, seconds = np.array(self.samples).T
