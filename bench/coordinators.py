@@ -9,11 +9,16 @@ the manifest. Prints one JSON object.
 
 import argparse
 import json
+import re
 import secrets
 import subprocess
 import sys
 import tempfile
+import threading
 import time
+from collections import Counter
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 import numpy as np
@@ -21,7 +26,8 @@ import polars as pl
 
 from carousel.client import Client
 from carousel.inputs import selection
-from carousel.protocol.commands import CampaignSpec
+from carousel.protocol.commands import CampaignSpec, ChangeCampaign
+from carousel.protocol.forecast import Forecast
 from carousel.site import init
 from carousel.site.local import LocalCluster
 
@@ -47,6 +53,7 @@ class Run:
         self.coordinators = [node.name for node in self.site.cluster.coordinator]
         self.figures: dict[str, object] = {"seed": args.seed}
         self.spans: dict[str, tuple[float, float]] = {}  # in which commits' waits are measured
+        self.peaks_gb: dict[str, Counter[str]] = {}
         self.workers: list[str] = []
 
     def generate(self) -> None:
@@ -68,11 +75,11 @@ class Run:
         self.play("library", "tape")
         self.cluster.start(*self.coordinators)
         self.cluster.wait_ready()
-        began = time.time()
-        self.client.add_inventory(self.scenario / "inventory.parquet")
-        self.figures["inventory_add_s"] = round(time.time() - began, 1)
-        for name in ("reco", "calib", "skim"):
-            self.submit(name, name)
+        with self.span("inventory"):
+            self.client.add_inventory(self.scenario / "inventory.parquet")
+        with self.span("first_submissions"):
+            for name in ("reco", "calib", "skim"):
+                self.submit(name, name)
         weights = np.random.default_rng(args.seed).lognormal(0, 1, args.connections)
         slots = np.maximum(1, np.round(weights / weights.sum() * args.slots)).astype(int)
         for part in np.array_split(np.arange(args.connections), args.processes):
@@ -81,10 +88,25 @@ class Run:
             self.play(self.workers[-1], "workers", *options, "--slots", *slots[part])
 
     def submit(self, name: str, tasks: str) -> None:
-        began = time.time()
         table = selection.from_task_table(self.scenario / f"{tasks}.parquet")
         self.client.submit((CampaignSpec(name=name, command=["true"]), table))
-        self.figures[f"submit_{name}_s"] = round(time.time() - began, 1)
+
+    @contextmanager
+    def span(self, name: str) -> Iterator[None]:
+        """Time what is done inside, and watch the memory of the leader and its bulk processes."""
+        pid, over = self.cluster.pid(self.leader()), threading.Event()
+        self.peaks_gb[name] = Counter()
+
+        def watch() -> None:
+            while not over.wait(0.1):
+                with suppress(OSError):  # a process has just ended
+                    self.peaks_gb[name] |= _memory_gb(pid)
+
+        threading.Thread(target=watch, daemon=True).start()
+        began = time.time()
+        yield
+        self.spans[name] = began, time.time()
+        over.set()
 
     def leader(self) -> str:
         return next(c.name for c in self.client.status().coordinators if c.role == "leader")
@@ -100,8 +122,8 @@ class Run:
         pid, began = self.cluster.pid(self.leader()), time.time()
         print(f"the leader is process {pid}", file=sys.stderr, flush=True)
         used_s = _cpu_s(pid)
-        self.hold(self.args.seconds)
-        self.spans["steady"] = began, time.time()
+        with self.span("steady"):
+            self.hold(self.args.seconds)
         self.figures["leader_cores"] = round((_cpu_s(pid) - used_s) / (time.time() - began), 2)
         times = []
         for _ in range(10):
@@ -110,25 +132,33 @@ class Run:
             times.append(time.time() - began)
         self.figures["status_ms"] = {"median": _ms(np.median(times)), "max": _ms(max(times))}
         self.figures["slots_busy"] = status.pools[0].busy
-        self.note_memory("memory_gb")
+        self.figures["open_tasks"] = sum(campaign.open for campaign in status.campaigns)
 
-    def note_memory(self, key: str) -> None:
-        lines = Path(f"/proc/{self.cluster.pid(self.leader())}/status").read_text().splitlines()
-        kb = {line.split(":")[0]: int(line.split()[1]) for line in lines if line.endswith(" kB")}
-        self.figures[key] = {
-            "open_tasks": sum(campaign.open for campaign in self.client.status().campaigns),
-            "own": round(kb["RssAnon"] * 1024e-9, 2),
-            "mapped": round(kb["RssFile"] * 1024e-9, 2),
-            "peak_of_both": round(kb["VmHWM"] * 1024e-9, 2),
-        }
+    def try_commands(self) -> None:
+        client, tasks = self.client, self.scenario / "reco.parquet"
+        last = pl.scan_parquet(tasks).last().collect().row(0, named=True)
+        with self.span("plan"):
+            spec = CampaignSpec(name="planned", command=["true"])
+            client.plan(spec, selection.from_task_table(tasks), Forecast)
+        with self.span("task_story"):
+            client.task_story("reco", last["task"])
+        with self.span("file_story"):
+            client.file_story(last["file"])
+        with self.span("cancel_dry_run"):
+            client.command(ChangeCampaign(campaign="reco", verb="cancel", dry_run=True))
+            self.hold(1)
+        with self.span("manifest"):
+            client.save_manifest("reco", self.scenario / "manifest.parquet")
+        with self.span("audit"):
+            self.figures["audit_problems"] = client.audit().problems
 
     def submit_more(self) -> None:
-        began = time.time()
         for number in range(self.args.more):
-            self.submit(f"again{number}", "reco")
-        self.hold(5)
-        self.spans["submitting"] = began, time.time()
-        self.note_memory("memory_gb_after_submitting")
+            with self.span(f"submit_{number + 1}"):
+                self.submit(f"again{number}", "reco")
+        with self.span("after_submitting"):
+            self.hold(15)
+        self.figures["open_tasks_then"] = sum(c.open for c in self.client.status().campaigns)
 
     def fail_over(self) -> None:
         name = self.leader()
@@ -150,7 +180,10 @@ class Run:
         for name, (began, ended) in self.spans.items():
             span = heard.filter(pl.col("at").is_between(began * 1e6, ended * 1e6))
             edges = np.r_[began, np.sort(span["at"].to_numpy()) / 1e6, ended]
-            self.figures[name] = {
+            self.figures[name] = {"s": round(ended - began, 1), **self.peaks_gb.get(name, {})}
+            if span.is_empty():
+                continue
+            self.figures[name] |= {
                 "commits_per_s": round(len(span) / (ended - began)),
                 "p50_ms": _ms(span["wait"].median() / 1e6),
                 "p99_ms": _ms(span["wait"].quantile(0.99) / 1e6),
@@ -158,8 +191,8 @@ class Run:
             }
         wrong = heard.height - heard.n_unique(["campaign", "task_id"])
         for number, campaign in enumerate(self.client.status().campaigns):
-            books = pl.DataFrame(self.client.manifest(campaign.name, inputs=False))
-            books = books.select(pl.col("task_id").cast(pl.Int64), "attempt")
+            books = self.client.manifest(campaign.name, inputs=False).select(["task_id", "attempt"])
+            books = pl.DataFrame(books).cast(pl.Int64)
             ours = heard.filter(campaign=number)
             wrong += ours.join(books, on=["task_id", "attempt"], how="anti").height
         self.figures |= {"commits_checked": heard.height, "wrong": wrong}
@@ -168,6 +201,19 @@ class Run:
 def _cpu_s(pid: int) -> float:
     fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
     return (int(fields[11]) + int(fields[12])) / 100
+
+
+def _memory_gb(pid: int) -> Counter[str]:
+    """Mapped pages are files' own, which the kernel can drop."""
+
+    def gb(process: object, field: str) -> float:
+        found = re.search(rf"{field}:\s+(\d+)", Path(f"/proc/{process}/status").read_text())
+        return round(int(found[1]) * 1024e-9, 2) if found else 0
+
+    children = Path(f"/proc/{pid}/task/{pid}/children").read_text().split()
+    bulk = [x for x in children if b"spawn_main" in Path(f"/proc/{x}/cmdline").read_bytes()]
+    bulk_gb = round(sum(gb(child, "RssAnon") for child in bulk), 2)
+    return Counter(own_gb=gb(pid, "RssAnon"), mapped_gb=gb(pid, "RssFile"), bulk_gb=bulk_gb)
 
 
 def _ms(seconds: float) -> float:
@@ -184,6 +230,7 @@ def main() -> None:
     parser.add_argument("--warm-up", type=float, default=30)
     parser.add_argument("--seconds", type=float, default=45)
     parser.add_argument("--processes", type=int, default=4, help="that play workers")
+    parser.add_argument("--commands", action="store_true", help="plan, story and so on under load")
     parser.add_argument("--more", type=int, default=0, help="full passes to submit under load")
     parser.add_argument("--failover", action="store_true", help="kill the leader, then restart it")
     parser.add_argument("--tls", action="store_true")
@@ -196,6 +243,8 @@ def main() -> None:
             run.generate()
             run.start()
             run.steady()
+            if args.commands:
+                run.try_commands()
             if args.more:
                 run.submit_more()
             if args.failover:

@@ -72,6 +72,9 @@ class Node:
                 self.link.send(s.BarrierPassed(message.token, self.held_bytes))
             case s.CheckOutputs():
                 self.link.send(s.OutputsChecked(message.token, []))
+            case s.ListCopies():
+                copies = list(self.copies.values())
+                self.link.send(s.CopyListing(message.token, copies, self.held_bytes, [], []))
             case s.ListOutputs():
                 self.link.send(s.OutputListing(message.token, [], [], []))
 

@@ -1,9 +1,11 @@
 """How records are laid in the log. A batch takes effect whole or not at all, whatever its size."""
 
+from typing import Any
+
 import msgspec
 
 from carousel.consensus.interface import MAX_ENTRY_BYTES, Entry
-from carousel.core.records import AnyRecord, blobs_of
+from carousel.core.records import AnyRecord, Committed, Record, blobs_of
 from carousel.errors import VersionMismatch
 
 FORMAT = 1
@@ -27,6 +29,11 @@ class Batch(msgspec.Struct, array_like=True):
 
 encode = msgspec.msgpack.Encoder().encode
 decode = msgspec.msgpack.Decoder(Batch).decode
+
+
+def compact(record: Record) -> Any:
+    """For a batch that is only to be encoded: commits are cheapest to encode, and to free, now."""
+    return msgspec.Raw(encode(record)) if type(record) is Committed else record
 
 
 def to_entries(batch: Batch, data: bytes, after: int) -> list[Entry]:

@@ -206,7 +206,7 @@ class Leader:
         waiting, in_flight = self._next, self._in_flight
         for record in ready.records:
             waiting.holds_eager |= isinstance(record, r.FilesAdded | r.Settled)
-        waiting.batch.records.extend(ready.records)  # type: ignore[arg-type]
+        waiting.batch.records.extend(map(batches.compact, ready.records))
         # Even an answer that changed nothing takes an append: a deposed leader's may be stale.
         waiting.then.extend(partial(self._reply, *reply) for reply in ready.replies)
         if waiting.holds_eager or in_flight.holds_eager:

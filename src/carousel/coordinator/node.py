@@ -15,7 +15,7 @@ from carousel import files
 from carousel.config import Site
 from carousel.consensus.interface import Lost, Term
 from carousel.consensus.open import open_log
-from carousel.coordinator import api, delivery
+from carousel.coordinator import api, delivery, memory
 from carousel.coordinator.desk import Desk
 from carousel.coordinator.leader import Leader
 from carousel.coordinator.offload import Offload
@@ -33,10 +33,6 @@ T = TypeVar("T")
 # The loop gives up the interpreter lock at every socket call, and by default would then wait 5 ms
 # for a planning thread to hand it back.
 SWITCH_INTERVAL_S = 0.0002
-# The window holds a few objects for each of up to 200,000 attempts, and they form no cycles.
-# So only young objects are searched as a matter of course: a full search stalls for up to a second.
-GC_THRESHOLDS = (10_000, 2**30, 2**30)
-FULL_GC_S = 3_600
 RESIGN_TIMEOUT_S = 2
 
 
@@ -71,7 +67,8 @@ class Coordinator:
         try:
             leader = Leader(self.site, self._replica, term, self._offload)
             self.desk = Desk(self.site, leader, self._offload, self._uploads)
-            await _beside(leader.run(), self.watch.record_history(leader), delivery.run(self.desk))
+            chores = self.watch.record_history(leader), delivery.run(self.desk)
+            await _beside(leader.run(), *chores, memory.keep_pages_huge())
         finally:
             self.desk = None
             log.info("no longer leading", extra={"epoch": term.epoch})
@@ -94,15 +91,8 @@ async def _beside(main: Coroutine[Any, Any, T], *chores: Coroutine[Any, Any, Non
             await asyncio.wait([task])
 
 
-async def _collect_garbage() -> None:
-    while True:
-        await asyncio.sleep(FULL_GC_S)
-        gc.collect()
-
-
 async def run(site: Site, name: str, data: Path) -> None:
     sys.setswitchinterval(SWITCH_INTERVAL_S)
-    gc.set_threshold(*GC_THRESHOLDS)
     with files.locked(data):
         await _serve(site, name, data)
 
@@ -113,5 +103,5 @@ async def _serve(site: Site, name: str, data: Path) -> None:
         app = http.application(site, api.roles_for)
         app.add_routes([*api.Api(coordinator).routes(), *coordinator.log.routes()])
         async with http.serve(app, site, site.coordinator(name)):
-            chores = coordinator.watch.poll_others(), _collect_garbage(), coordinator.log.run()
-            await _beside(coordinator.take_part(), *chores)
+            chores = coordinator.watch.poll_others(), memory.collect_garbage()
+            await _beside(coordinator.take_part(), *chores, coordinator.log.run())

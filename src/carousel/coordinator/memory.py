@@ -1,0 +1,59 @@
+"""A busy leader spends more time reaching its objects than working on them.
+
+Its window holds a few for each attempt and each copy, and every one has left the processor's caches
+by the time that it is next needed.
+"""
+
+import asyncio
+import ctypes
+import gc
+import re
+import sys
+from pathlib import Path
+
+# Those objects form no cycles, so a search for cycles waits until this many more have been made
+# than freed. In a steady state only real garbage adds up to that.
+GC_THRESHOLDS = (2_000_000, 2**30, 2**30)
+FULL_GC_S = 3_600
+
+COLLAPSE_S = 2
+MIN_COLLAPSE_KB = 8 * 1024
+MIN_RESIDENT_SHARE = 3 / 4  # a huge page takes memory for its holes too
+_MADV_COLLAPSE = 25  # Linux 6.1. An older kernel refuses it, and the leader is slower
+_ANONYMOUS = re.compile(
+    rb"\n(\w+)-(\w+) rw-p \w+ 00:00 0 +(?:\[heap\])?\n.*?\nRss: +(\d+).*?\nAnonHugePages: +(\d+)",
+    re.DOTALL,
+)
+
+
+async def collect_garbage() -> None:
+    gc.set_threshold(*GC_THRESHOLDS)
+    while True:
+        await asyncio.sleep(FULL_GC_S)
+        gc.collect()
+
+
+async def keep_pages_huge() -> None:
+    """Python takes its memory in pieces too small for the kernel to give it huge pages unasked."""
+    while True:
+        await asyncio.sleep(COLLAPSE_S)
+        if sys.platform == "linux":
+            await asyncio.to_thread(_collapse)
+
+
+def dense_ranges(smaps: bytes) -> list[tuple[int, int]]:
+    """The address and length of each anonymous mapping that is mostly in use, in small pages."""
+    ranges = []
+    for start, end, resident_kb, huge_kb in _ANONYMOUS.findall(smaps):
+        length = int(end, 16) - int(start, 16)
+        dense = int(resident_kb) * 1024 >= MIN_RESIDENT_SHARE * length
+        if dense and int(resident_kb) - int(huge_kb) >= MIN_COLLAPSE_KB:
+            ranges.append((int(start, 16), length))
+    return ranges
+
+
+def _collapse() -> None:
+    """The advice changes no content, so it is harmless even if a mapping has changed since."""
+    madvise = ctypes.CDLL(None).madvise
+    for address, length in dense_ranges(Path("/proc/self/smaps").read_bytes()):
+        madvise(ctypes.c_void_p(address), ctypes.c_size_t(length), _MADV_COLLAPSE)
