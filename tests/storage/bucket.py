@@ -1,5 +1,6 @@
 """As much of S3 as delivery uses, on loopback."""
 
+import asyncio
 import contextlib
 import hashlib
 from collections.abc import AsyncIterator
@@ -15,7 +16,9 @@ class Bucket:
         self.port = free_port()
         self.objects: dict[str, bytes] = {}
         self.garbles = False
-        self._parts: dict[str, dict[int, bytes]] = {}
+        self.slow_upload = asyncio.Event()  # while it is clear, the first multipart upload waits
+        self.slow_upload.set()
+        self.uploads: list[dict[int, bytes]] = []
 
     @property
     def environment(self) -> dict[str, str]:
@@ -50,12 +53,15 @@ class Bucket:
         key, query, body = request.match_info["key"], request.query, await request.read()
         headers = {"ETag": hashlib.sha1(body).hexdigest()}
         if "uploads" in query:
-            self._parts[key] = {}
-            return web.Response(text="<Result><UploadId>1</UploadId></Result>")
+            self.uploads.append({})
+            number = len(self.uploads) - 1
+            return web.Response(text=f"<Result><UploadId>{number}</UploadId></Result>")
         if "partNumber" in query:
-            self._parts[key][int(query["partNumber"])] = body
+            self.uploads[int(query["uploadId"])][int(query["partNumber"])] = body
         elif request.method == "POST":
-            self.objects[key] = b"".join(part for _, part in sorted(self._parts.pop(key).items()))
+            if not (number := int(query["uploadId"])):
+                await self.slow_upload.wait()
+            self.objects[key] = b"".join(part for _, part in sorted(self.uploads[number].items()))
             return web.Response(text="<Result><ETag>1</ETag></Result>")
         elif request.method == "PUT":
             if key in self.objects and "If-None-Match" in request.headers:

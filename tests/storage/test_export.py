@@ -1,6 +1,8 @@
 """A storage node's half of delivery, and the paths that it writes."""
 
+import asyncio
 import random
+import threading
 from pathlib import Path
 
 import pytest
@@ -11,10 +13,10 @@ from carousel.errors import BadInput
 from carousel.protocol import storage as m
 from carousel.protocol.commands import Destination
 from carousel.storage import destination
-from carousel.storage.export import PART_BYTES
+from carousel.storage.export import PART_BYTES, Folder
 from tests.storage.bucket import Bucket
 from tests.storage.rig import rig_of, spoil_output
-from tests.support.sites import make_site
+from tests.support.sites import make_site, until
 
 SMALL = random.Random(1).randbytes(1_000)
 LARGE = random.Random(2).randbytes(2 * PART_BYTES + 17)
@@ -70,6 +72,43 @@ async def test_a_bucket_gets_each_file_once_it_is_up(rig, bucket):
     assert bucket.objects == {f"run/{path}": data for path, data in (ONE | TWO).items()}
 
 
+@pytest.mark.parametrize("rival", [SMALL, LARGE[1:]], ids=["small", "large"])
+async def test_of_two_uploads_to_one_name_only_one_is_delivered(rig, bucket, rival):
+    first, second = await parcel(rig, 1, {"x": LARGE}), await parcel(rig, 2, {"x": rival})
+    bucket.slow_upload.clear()
+    async with bucket.up():
+        slow = asyncio.create_task(deliver(rig, "s3://results", first))
+        await until(lambda: bucket.uploads)
+        answer = await deliver(rig, "s3://results", second)
+        bucket.slow_upload.set()
+        assert ((await slow).delivered, answer.delivered) == ([1], [])
+    assert [attempt for attempt, _ in answer.refused] == [2]
+    assert bucket.objects.keys() == {"x"} and bucket.objects["x"] == LARGE
+
+
+async def test_a_refused_output_takes_no_file_from_one_that_was_delivered(
+    rig, tmp_path, monkeypatch
+):
+    root, add, overtaken = tmp_path / "out", Folder.add, threading.Event()
+
+    def slow_add(self, path, size, *rest):
+        if size == 1:
+            overtaken.wait()
+        return add(self, path, size, *rest)
+
+    monkeypatch.setattr(Folder, "add", slow_add)
+    one, two = ({"common": SMALL, "result": result} for result in (b"1", b"22"))
+    slow = asyncio.create_task(deliver(rig, root, await parcel(rig, 1, one)))
+    try:
+        await until((root / "common").exists)
+        assert (await deliver(rig, root, await parcel(rig, 2, two))).delivered == [2]
+    finally:
+        overtaken.set()
+    refused = (await slow).refused
+    assert tree(root) == two
+    assert refused == [(1, "result is there already, with other content")]
+
+
 async def test_what_does_not_read_back_is_not_delivered(rig, bucket):
     bucket.garbles = True
     async with bucket.up():
@@ -85,7 +124,7 @@ async def test_nothing_at_the_destination_is_overwritten(rig, tmp_path, path):
     clashing = await parcel(rig, 1, {"first": SMALL, path: SMALL})
     answer = await deliver(rig, root, clashing, await parcel(rig, 2, {"fine": SMALL}))
     assert answer.delivered == [2] and [attempt for attempt, _ in answer.refused] == [1]
-    assert tree(root) == {"theirs": b"precious", "fine": SMALL}
+    assert tree(root) == {"theirs": b"precious", "first": SMALL, "fine": SMALL}
     assert not (tmp_path / "outside").exists()
 
 

@@ -9,6 +9,7 @@ import threading
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from datetime import timedelta
+from functools import partial
 from io import FileIO
 from pathlib import Path
 from typing import Protocol
@@ -29,14 +30,10 @@ MAX_PARTS = 9_000
 _PATH_ERRORS = (errno.EEXIST, errno.ENOTDIR, errno.EISDIR, errno.ENAMETOOLONG, errno.EILSEQ)
 
 
-class _Garbled(Unavailable):
-    """The destination took a file, and gives back something else."""
-
-
 class Place(Protocol):
     """Its calls block. They raise Unavailable or an OSError while the destination is down."""
 
-    def add(self, path: str, size: int, pieces: Iterator[bytes], tag: str) -> bool:
+    def add(self, path: str, size: int, pieces: Iterator[bytes], attempt: int, node: str) -> bool:
         """Write a file whole and durably. False, and nothing changed, if there is one already."""
 
     def read(self, path: str) -> Iterator[bytes]: ...
@@ -54,7 +51,7 @@ class Folder:
             raise Unavailable(f"{root} is no longer there")
         self._root = root
 
-    def add(self, path: str, size: int, pieces: Iterator[bytes], tag: str) -> bool:
+    def add(self, path: str, size: int, pieces: Iterator[bytes], attempt: int, node: str) -> bool:
         target = self._root / path
         try:
             folder = self._root
@@ -62,7 +59,7 @@ class Folder:
                 folder /= name
                 folder.mkdir(exist_ok=True)
                 files.sync(folder.parent)
-            added = not target.exists() and _create(target, pieces, tag)
+            added = not target.exists() and _create(target, pieces, f"{attempt}-{node}")
             files.sync(target)
             files.sync(target.parent)
         except OSError as error:
@@ -110,22 +107,40 @@ class Bucket:
                 url, retry_config={"max_retries": 2, "retry_timeout": timedelta(seconds=10)}
             )
 
-    def add(self, path: str, size: int, pieces: Iterator[bytes], tag: str) -> bool:
+    def add(self, path: str, size: int, pieces: Iterator[bytes], attempt: int, node: str) -> bool:
+        """A multipart upload replaces whatever it finds, so each name is reserved first.
+
+        After an outage the reservation stays for the same attempt, whose upload may yet land.
+        """
+        reservation = f".carousel-{hashlib.sha256(path.encode()).hexdigest()}.reserved"
+        mine = b"%d" % attempt
+        with _outages():
+            reserved = self._create(reservation, mine)
+            if not reserved and bytes(self._store.get(reservation).bytes()) != mine:
+                raise Conflict(f"another output is being written to {path}, says {reservation}")
+            added = self._upload(path, size, pieces)
+            with contextlib.suppress(FileNotFoundError):
+                self._store.delete(reservation)
+        return added
+
+    def _upload(self, path: str, size: int, pieces: Iterator[bytes]) -> bool:
+        with contextlib.suppress(FileNotFoundError):
+            self._store.head(path)
+            return False
+        if size <= PART_BYTES:
+            return self._create(path, b"".join(pieces))
+        part_bytes = max(PART_BYTES, size // MAX_PARTS)
+        self._store.put(path, pieces, chunk_size=part_bytes, max_concurrency=2)
+        return True
+
+    def _create(self, path: str, data: bytes) -> bool:
         from obstore.exceptions import AlreadyExistsError
 
-        with _outages():
-            with contextlib.suppress(FileNotFoundError):
-                self._store.head(path)
-                return False
-            if size > PART_BYTES:
-                part_bytes = max(PART_BYTES, size // MAX_PARTS)
-                self._store.put(path, pieces, chunk_size=part_bytes, max_concurrency=2)
-                return True
-            try:
-                self._store.put(path, b"".join(pieces), mode="create")
-            except AlreadyExistsError:
-                return False
-            return True
+        try:
+            self._store.put(path, data, mode="create")
+        except AlreadyExistsError:
+            return False
+        return True
 
     def read(self, path: str) -> Iterator[bytes]:
         """In ranges, since the library's time limit is for a whole request."""
@@ -202,36 +217,28 @@ class Exporter:
         return self._buckets[url]
 
     def _send(self, place: Place, parcel: Parcel, output: Output) -> None:
+        """A file that is right stays even if a later one is refused: another output with the same
+        name and content may have been delivered on the strength of it.
+        """
         if output.sha256 != parcel.sha256:
             raise Corrupt(f"the output of attempt {output.attempt} is not the one committed")
-        added: list[str] = []
-        try:
-            if self._write(place, parcel, output, added):
-                return
-            if found := [path for path, _ in parcel.files if path not in added]:
-                raise Conflict(f"{found[0]} is there already, with other content")
-            raise _Garbled(f"{added[0]} did not read back as it was written")
-        except (Conflict, _Garbled):
-            for path in added:
-                place.remove(path)
-            raise
-
-    def _write(self, place: Place, parcel: Parcel, output: Output, added: list[str]) -> bool:
-        """Add the files that are not there, and say whether all then read back as the output."""
-        digest, start = hashlib.sha256(), 0
+        whole, start, added = hashlib.sha256(), 0, []
         for path, size in parcel.files:
             destination.check_path(path)
-            pieces = self._pieces(output, start, start + size)
-            if place.add(path, size, pieces, f"{output.attempt}-{self._node}"):
-                added.append(path)
+            pieces = partial(self._pieces, output, start, start + size)
             start += size
-            read_bytes = 0
-            for piece in place.read(path):
-                digest.update(piece)
-                read_bytes += len(piece)
-            if read_bytes != size:
-                return False
-        return digest.digest() == parcel.sha256
+            if place.add(path, size, pieces(), output.attempt, self._node):
+                added.append(path)
+            if _sha256(place.read(path), whole.update) == _sha256(pieces()):
+                continue
+            if path not in added:
+                raise Conflict(f"{path} is there already, with other content")
+            place.remove(path)
+            raise Unavailable(f"{path} did not read back as it was written")
+        if whole.digest() != parcel.sha256:
+            for path in added:
+                place.remove(path)
+            raise Unavailable(f"the output of attempt {output.attempt} changed while it was sent")
 
     def _pieces(self, output: Output, start: int, end: int) -> Iterator[bytes]:
         if output.data is not None:
@@ -242,3 +249,11 @@ class Exporter:
                 if self._stopping.is_set():
                     raise Unavailable("the storage node is stopping")
                 yield os.pread(file.fileno(), min(CHUNK_BYTES, end - offset), offset)
+
+
+def _sha256(pieces: Iterator[bytes], *sinks: streams.Sink) -> bytes:
+    digest = hashlib.sha256()
+    for piece in pieces:
+        for sink in (digest.update, *sinks):
+            sink(piece)
+    return digest.digest()
