@@ -90,3 +90,11 @@ def test_pages_of_successive_snapshots_restore_the_catalog(seed):
     assert [c.facts for c in copy.campaigns] == [c.facts for c in history.catalog.campaigns]
     assert copy.files.claims.tolist() == claims_by_hand(history.catalog)
     assert copy.files.names[FILES - 1] == f"/raw/{FILES - 1}"
+
+
+def test_copies_from_before_a_restore_are_void_also_on_a_node_that_the_backup_lacks():
+    catalog = Catalog()
+    catalog.apply(r.NodeJoined(0, "s1", 1, "url/s1", 600))
+    catalog.apply(r.RestoredFromBackup(0, 1_000))
+    catalog.apply(r.NodeJoined(0, "s2", 1, "url/s2", 600))
+    assert [node.copy_floor for node in catalog.site.nodes] == [1_000, 1_000]

@@ -160,6 +160,14 @@ async def test_a_killed_warden_is_replaced(bench):
     assert await bench.run("echo", ">", "x") == {"x": b"\n"}
 
 
+async def test_a_file_id_that_a_restore_gave_to_another_file_is_no_cache_hit(bench):
+    old = bench.storage.stage(b"dark", "/calib/dark", shared=True)
+    new = bench.storage.stage(b"flat", "/calib/flat", shared=True)
+    new.file = old.file
+    for wanted, content in [(old, b"dark"), (new, b"flat"), (old, b"dark")]:
+        assert await bench.run("cat", "{input}", ">", "x", inputs=[wanted]) == {"x": content}
+
+
 async def test_a_shared_input_is_fetched_once_and_cannot_be_spoilt(bench):
     hot = bench.storage.stage(b"dark", shared=True)
     spoil = ("sh", "-c", "cat {input}; echo spoilt > {input}", ">", "x")

@@ -264,7 +264,8 @@ class Catalog:
     def _node_joined(self, record: r.NodeJoined) -> None:
         if record.name not in self.node_ids:
             self.node_ids[record.name] = len(self.site.nodes)
-            self.site.nodes.append(Node(len(self.site.nodes), record.name))
+            floor = self.site.restored_floor  # it may have joined in the part that a backup lacks
+            self.site.nodes.append(Node(len(self.site.nodes), record.name, copy_floor=floor))
         node = self.site.nodes[self.node_ids[record.name]]
         node.incarnation, node.url = record.incarnation, record.url
         node.most_bytes, node.standing = record.most_bytes, "good"

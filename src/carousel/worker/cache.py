@@ -10,6 +10,7 @@ from typing import Generic, TypeVar
 from carousel.protocol.worker import Input
 
 T = TypeVar("T")
+_Key = tuple[int, str]  # the id and the name of a file
 
 
 @dataclass(slots=True)
@@ -21,13 +22,13 @@ class _Entry(Generic[T]):
 
 
 class Cache(Generic[T]):
-    """The least recently used go first, never while in use. A file's bytes never change, so its
-    id is the key, and a copy that is staged again is still a hit.
+    """The least recently used go first, never while in use. A file's bytes never change, so a copy
+    that is staged again is still a hit. Its id is not enough, since a restore may hand it out anew.
     """
 
     def __init__(self, limit_bytes: int, evict: Callable[[T], None]) -> None:
         self._limit_bytes, self._evict = limit_bytes, evict
-        self._entries: OrderedDict[int, _Entry[T]] = OrderedDict()
+        self._entries: OrderedDict[_Key, _Entry[T]] = OrderedDict()
         self.size_bytes = 0
 
     @asynccontextmanager
@@ -35,14 +36,15 @@ class Cache(Generic[T]):
         self, wanted: Input, load: Callable[[], Awaitable[T]]
     ) -> AsyncIterator[T | None]:
         """Yields None for a file that is not shared or has no room: fetch that one yourself."""
-        entry = self._entries.get(wanted.file)
+        file = wanted.file, wanted.path
+        entry = self._entries.get(file)
         if entry is None:
             if not wanted.shared or not self._make_room(wanted.size):
                 yield None
                 return
-            entry = self._entries[wanted.file] = _Entry(wanted.size)
+            entry = self._entries[file] = _Entry(wanted.size)
             self.size_bytes += wanted.size
-        self._entries.move_to_end(wanted.file)
+        self._entries.move_to_end(file)
         entry.users += 1
         try:
             # If the first user fails or is cancelled, the next one loads the file.
@@ -53,7 +55,7 @@ class Cache(Generic[T]):
         finally:
             entry.users -= 1
             if entry.value is None and not entry.users:
-                self._drop(wanted.file)
+                self._drop(file)
 
     def _make_room(self, size: int) -> bool:
         excess, victims = self.size_bytes + size - self._limit_bytes, []
@@ -69,7 +71,7 @@ class Cache(Generic[T]):
             self._drop(file)
         return True
 
-    def _drop(self, file: int) -> None:
+    def _drop(self, file: _Key) -> None:
         entry = self._entries.pop(file)
         self.size_bytes -= entry.size
         if entry.value is not None:

@@ -106,7 +106,7 @@ class CommandRunner:
     async def _fetch(self, wanted: Input, path: Path, storage: StorageClient) -> None:
         async def load() -> Path:
             await storage.fetch_to(wanted, path, INPUT_PATIENCE_S)
-            return path.rename(self._root / f"cached-{wanted.file}")
+            return path.rename(self._root / f"cached-{wanted.copy}")
 
         async with self._cache.hold(wanted, load) as cached:
             # A site's cleaner may have removed a file that was not read for days.
