@@ -12,6 +12,7 @@ import pytest
 
 from carousel import eventlog
 from carousel.config import LibraryConfig, RestConfig
+from carousel.errors import BadInput, Forbidden
 from carousel.protocol.tape import Read, Recall, TakeBack, TapeHello, TapeReport
 from carousel.site.ports import free_port
 from carousel.tape import conditions, logs
@@ -102,6 +103,73 @@ async def test_413_and_429_only_slow_it_down(tmp_path):
     async with connected(tmp_path, "dcache", quirks=quirks) as rig, rig.tape():
         inject(rig, conditions.SiteTrouble(5, "busy"))
         await rig.check_bytes(rig.recall(1, "T0") + rig.recall(2, "T1"))
+    assert_clean(rig)
+
+
+async def test_an_older_dcache_answers_too_many_files_with_403(tmp_path):
+    async with connected(tmp_path, "dcache") as rig, rig.tape():
+        stage = rig.remote.stage
+
+        def two_at_most(files):
+            if len(files) > 2:
+                raise Forbidden("HTTP 403 Forbidden")
+            return stage(files)
+
+        rig.remote.stage = two_at_most
+        await rig.check_bytes(rig.recall(1, "T0"))
+    assert_clean(rig)
+
+
+async def test_requests_are_whole_again_once_a_403_proves_to_be_about_rights(tmp_path):
+    async with connected(tmp_path, "dcache") as rig, rig.tape():
+        stage, sizes, allowed = rig.remote.stage, [], False
+
+        def guarded(files):
+            if not allowed:
+                raise Forbidden("the token has no right to stage")
+            sizes.append(len(files))
+            return stage(files)
+
+        rig.remote.stage = guarded
+        reads = rig.recall(1, "T0")
+        await until(lambda: states(rig) == {"down"})
+        allowed = True
+        await rig.check_bytes(reads)
+    assert sizes == [1, len(SIZES) - 1]
+
+
+async def test_a_site_that_refuses_every_stage_is_not_asked_again_at_once(tmp_path):
+    """dCache answers 400 while its bulk service is down."""
+    async with connected(tmp_path, "dcache", [SMALL], poll_s=500) as rig, rig.tape():
+        asked_s = []
+
+        def refuse(files):
+            asked_s.append(time.monotonic())
+            raise BadInput("no route to the bulk service")
+
+        rig.remote.stage = refuse
+        assert await rig.outcomes(rig.recall(1, "T0")) == ["drive"]
+    poll_s = 500 / COSTS["time_scale"]
+    assert asked_s[-1] - asked_s[0] > 0.9 * poll_s * (gateway.MAX_TRIES - 1)
+
+
+async def test_a_lost_file_does_not_condemn_its_cartridge(tmp_path):
+    async with connected(tmp_path, "dcache", [SMALL]) as rig, rig.tape():
+        inject(rig, conditions.Unreadable("T0", time.time() + 3_600))
+        rig.remote.locate = lambda path: schema.ArchiveInfo(path, "LOST")
+        assert await rig.outcomes(rig.recall(1, "T0")) == ["missing"]
+
+
+@pytest.mark.parametrize(
+    ("locality", "error"), [("UNAVAILABLE", None), ("DISK", "it could not be written to tape")]
+)
+async def test_trouble_with_a_disk_server_gives_up_neither_file_nor_cartridge(
+    tmp_path, locality, error
+):
+    async with connected(tmp_path, "dcache", [SMALL]) as rig, rig.tape():
+        rig.remote.download = lambda path: False
+        rig.remote.locate = lambda path: schema.ArchiveInfo(path, locality, error)
+        assert await rig.outcomes(rig.recall(1, "T0")) == ["drive"]
     assert_clean(rig)
 
 

@@ -38,6 +38,7 @@ LONGEST_PAUSE_POLLS = 5
 LONGEST_RETRY_AFTER_S = 3_600
 WARN_EVERY_S = 30
 _DENIED = (401, 403)
+_TOO_MANY_FILES = (403, 413)  # an older dCache answers with the first
 _SCHEMES = {"https": "https", "davs": "https", "http": "http", "dav": "http"}
 _ADLER32 = re.compile(r"(?:^|,)\s*adler32=([0-9a-f]{1,8})\s*(?:,|$)", re.IGNORECASE)
 
@@ -109,10 +110,11 @@ class SiteClient:
         activity = self._config.activity
         metadata = {self.site_name: {"activity": activity}} if activity else None
         body = schema.Stage([schema.StageFile(path, lifetime, metadata) for path in paths])
+        url, final = self.base / "stage", _TOO_MANY_FILES if len(paths) > 1 else ()
         try:
-            accepted = await self._call("POST", self.base / "stage", body, schema.Accepted, False)
+            accepted = await self._call("POST", url, body, schema.Accepted, False, final)
         except Refused as refusal:
-            if refusal.status == TooLarge.http_status and len(paths) > 1:
+            if refusal.status in final:
                 raise TooLarge(str(refusal)) from None
             raise
         if not accepted.request_id.strip("."):
@@ -181,13 +183,14 @@ class SiteClient:
         body: schema.Body | None,
         kind: type[T],
         repeatable: bool = True,
+        final: Sequence[int] = (),
     ) -> T:
-        """If `kind` is `Body`, no answer is expected, and any is ignored."""
+        """If `kind` is `Body`, any answer is ignored. A status in `final` is never waited out."""
         poll_s = self._config.poll_s / self._config.time_scale
         pause_s = poll_s / 8
         while True:
             try:
-                data = await self._try(method, url, body)
+                data = await self._try(method, url, body, final)
                 return _decode(b"{}" if kind is schema.Body else data, kind, url)
             except ReplyLost as lost:
                 if not repeatable:
@@ -210,7 +213,9 @@ class SiteClient:
             self.down = down
             self.changed.set()
 
-    async def _try(self, method: str, url: URL, body: schema.Body | None) -> bytes:
+    async def _try(
+        self, method: str, url: URL, body: schema.Body | None, final: Sequence[int] = ()
+    ) -> bytes:
         try:
             headers, context = self._credentials.headers(), self._credentials.context()
         except BadInput as error:  # perhaps in the middle of being renewed
@@ -234,7 +239,12 @@ class SiteClient:
             self._set_down(False)
         if response.status < 300:
             return data
-        raise _failure(response, f"{method} {url} answered {response.status} {_why(data)}")
+        detail = f"{method} {url} answered {response.status} {_why(data)}"
+        raise (
+            Refused(response.status, detail)
+            if response.status in final
+            else _failure(response, detail)
+        )
 
 
 class Probe(msgspec.Struct):

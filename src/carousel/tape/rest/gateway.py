@@ -175,6 +175,8 @@ class Gateway:
     async def _report_outages(self) -> None:
         while await self._client.changed.wait():
             self._client.changed.clear()
+            if self._client.down:  # a 403 that shrank the requests was not about their size
+                self._request_files = self._config.request_files
             self._send(TapeReport(drives=self._describe_all()))
 
     async def _serve(self, visit: _Visit, drive: int) -> None:
@@ -250,6 +252,9 @@ class Gateway:
         except (Refused, ReplyLost) as error:
             # The site may be down. This call waits for it, so that an outage uses up no tries.
             await self._client.locate(batch[0].path)
+            if isinstance(error, Refused):  # dCache answers 400 while its bulk service is down
+                with contextlib.suppress(TimeoutError):
+                    await asyncio.wait_for(self._stopping.wait(), self._poll_s)
             for job in reversed(batch):
                 await self._stage_again(job, str(error))
         else:
@@ -357,7 +362,7 @@ class Gateway:
                 info = await self._client.locate(job.path)
                 if info.locality == "TAPE":
                     return False
-                if tries == MAX_TRIES or info.error:
+                if tries == MAX_TRIES or info.is_missing:
                     await self._diagnose(job, "drive", str(error))
                     break
             await asyncio.sleep(self._poll_s)
@@ -368,9 +373,9 @@ class Gateway:
 
     async def _diagnose(self, job: _Job, cause: _Cause, detail: str) -> None:
         info = await self._client.locate(job.path)
-        if info.error:
-            self._fail(job, "missing", f"{job.path}: {info.error}")
-        elif info.locality in ("LOST", "UNAVAILABLE"):
+        if info.is_missing:
+            self._fail(job, "missing", f"{job.path}: {info.error or info.locality}")
+        elif info.locality == "UNAVAILABLE" and cause == "media":  # else it may be a disk server
             self._fail(job, "cartridge", f"{job.path} is {info.locality}: {detail}")
         else:
             self._fail(job, cause, f"{job.path}: {detail}")

@@ -68,6 +68,11 @@ class ArchiveInfo(Body):
     locality: str | None = None
     error: str | None = None
 
+    @property
+    def is_missing(self) -> bool:
+        """Beside a locality, an error is only about writing the file to tape."""
+        return self.locality == "LOST" or bool(self.error and not self.locality)
+
 
 class Problem(Body):
     """RFC 7807."""
