@@ -27,6 +27,7 @@ class Watch:
 
     def status(self, leader: Leader) -> Status:
         engine = leader.engine
+        engine.context.now = leader.now()  # an idle core has not been told the time
         status = engine.scheduler.status()
         for row in status.campaigns:
             campaign = leader.catalog.campaign_ids[row.name]
@@ -66,8 +67,8 @@ class Watch:
         )
         await asyncio.sleep(POLL_S)  # for the nodes to find this leader
         while True:
+            leader.engine.context.now = leader.now()
             sample = leader.engine.scheduler.sample()
-            sample.at = leader.now()
             sample.read_bytes += read_bytes
             sample.mounts += mounts
             self.history.append(sample)
