@@ -21,7 +21,7 @@ from carousel.protocol import storage as m
 from carousel.protocol.base import first_id
 from carousel.protocol.commands import CampaignSpec, ChangeCampaign, ChangeNode
 from carousel.protocol.worker import Report, Resources, Result, WorkerHello
-from carousel.storage.shelf import Layout, Shelf
+from carousel.storage.shelf import PAGE_BYTES, Layout, Shelf
 from carousel.storage.wire import SMALL_BYTES
 from tests.core.harness import Obliging, inventory, task_table
 from tests.storage.rig import Nodes, spoil_output
@@ -163,6 +163,24 @@ async def test_a_wiped_node_is_noticed_and_its_outputs_are_copied_back(cluster):
     await cluster.healthy(range(TASKS))
 
 
+@pytest.mark.parametrize("intact_bytes", [0, 4 * PAGE_BYTES], ids=["header", "rows"])
+async def test_a_damaged_database_is_set_aside_and_its_outputs_are_copied_back(
+    cluster, intact_bytes
+):
+    await cluster.commit(range(TASKS))
+    await cluster.take_away("s1")
+    data, incarnation = cluster.site.data("s1"), cluster.live("s1").facts.incarnation
+    database = Layout(data / "outputs").database
+    good = database.read_bytes()
+    database.write_bytes(damaged := good[:intact_bytes].ljust(len(good), b"?"))
+    cluster.launch("s1")
+    await until((data / "outputs.damaged").exists)
+    await until(lambda: cluster.live("s1").facts.incarnation != incarnation)
+    await until(lambda: sum(len(cluster.on_disk(name)) for name in cluster.names) == 2 * TASKS)
+    await cluster.healthy(range(TASKS))
+    assert Layout(data / "outputs.damaged").database.read_bytes() == damaged
+
+
 async def test_a_rolled_back_disk_loses_only_what_it_lacks(cluster, tmp_path):
     await cluster.commit(range(20))
     await cluster.take_away("s1")
@@ -221,6 +239,28 @@ async def test_a_drain_keeps_the_last_copy_until_another_is_proved(cluster):
     cluster.command(ChangeNode(node="s1", verb="drain"))
     await until(lambda: not cluster.on_disk("s1"))
     await cluster.healthy(range(11))
+
+
+async def test_a_draining_node_keeps_its_spares_while_their_holders_are_in_doubt(cluster):
+    await cluster.commit(range(5))
+    await cluster.write_off("s1")
+    await cluster.healthy(range(5))
+    cluster.command(ChangeNode(node="s1", verb="drain"))
+    await cluster.take_away("s2", "s3", "s4")
+    for name in ("s2", "s3", "s4"):
+        cluster.wipe(name)
+    heard, receive = [], cluster.engine.receive
+    cluster.engine.receive = lambda *args: (heard.extend(map(type, args[2])), receive(*args))
+    await cluster.start("s1")
+
+    def listed() -> bool:
+        cluster.now += 0.01  # the clock waits for the nodes that are away
+        return m.OutputListing in heard
+
+    await until(listed)
+    await cluster.start("s2", "s3", "s4")
+    await until(lambda: not cluster.on_disk("s1"))
+    await cluster.healthy(range(5))
 
 
 async def test_a_drain_with_nowhere_to_go_removes_nothing_and_says_so(cluster):

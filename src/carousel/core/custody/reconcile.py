@@ -4,7 +4,7 @@ No page depends on another, and a node is only ever asked about outputs that had
 the question, so outputs may be stored and committed throughout.
 """
 
-from collections.abc import Callable, Generator
+from collections.abc import Generator
 from dataclasses import dataclass
 from functools import partial
 from typing import Any
@@ -39,12 +39,15 @@ class _Pass:
     check: bool = False  # these two are wanted, and have not begun
     listing: bool = False
     urgent: bool = False
+    checking: bool = False
 
 
 class Reconciler:
     def __init__(self, context: Context, needs: Needs, repair: Repair) -> None:
         self._context, self._needs, self._repair = context, needs, repair
         self._passes: dict[Peer, _Pass] = {}
+        self._checked: set[Peer] = set()  # has been asked for all that it should have
+        self._postponed: dict[Peer, None] = {}  # has spares that wait for their holders' checks
 
     @property
     def busy(self) -> bool:
@@ -62,6 +65,8 @@ class Reconciler:
 
     def gone(self, peer: Peer) -> None:
         self._passes.pop(peer, None)
+        self._checked.discard(peer)
+        self._postponed.pop(peer, None)
 
     def answered(self, peer: Peer, answer: OutputsChecked | OutputListing) -> None:
         current = self._passes.get(peer)
@@ -90,10 +95,14 @@ class Reconciler:
     def _steps(self, peer: Peer, current: _Pass) -> Steps:
         while current.listing:
             if current.check:
-                current.check = False
+                current.check, current.checking = False, True
                 yield from self._find_missing(current.node)
+                self._checked.add(peer)
+                while self._postponed:
+                    self.start(self._postponed.popitem()[0], check=False)
+                current.checking = False
             current.listing, current.urgent = current.check, False
-            yield from self._find_extra(current.node, partial(self._context.send, peer))
+            yield from self._find_extra(current.node, peer)
 
     def _find_missing(self, node: LiveNode) -> Steps:
         context, mine = self._context, node.facts.id
@@ -105,10 +114,18 @@ class Reconciler:
                     self._needs.strike(campaign, tasks[np.isin(attempts, answer.missing)], mine)
             yield None
 
-    def _find_extra(self, node: LiveNode, send: Callable[[CollectOutputs], None]) -> Steps:
+    def _holders_in_doubt(self) -> bool:
+        """A node that is away or unchecked may have lost what a draining node still holds."""
+        nodes = self._context.nodes
+        away = any(node.peer is None and node.facts.standing == "good" for node in nodes)
+        return away or any(other.check or other.checking for other in self._passes.values())
+
+    def _find_extra(self, node: LiveNode, peer: Peer) -> Steps:
         context, after_attempt = self._context, -1
         while True:
             page = yield ListOutputs(context.new_id(), after_attempt, PAGE_OUTPUTS)
+            while node.facts.draining and self._holders_in_doubt():
+                yield None
             columns = page.campaigns, page.tasks, page.attempts
             for found in verdicts.by_campaign(context.catalog, *columns):
                 campaign, floor = found.campaign, context.catalog.site.restored_floor
@@ -117,11 +134,17 @@ class Reconciler:
                 spares = winners[(campaign.holders[winners] != node.facts.id).all(axis=1)]
                 needs = self._needs.of(campaign, spares)
                 if node.facts.draining:
-                    unwanted += keys_of(campaign, spares[needs <= Need.MOVE])
+                    needless = spares[needs <= Need.MOVE]
+                    # Until a holder is checked, the catalog may count a copy that it has lost.
+                    checked = [n.facts.id for n in context.nodes if n.peer in self._checked]
+                    sure = np.isin(campaign.holders[needless], checked).all(axis=1)
+                    unwanted += keys_of(campaign, needless[sure])
+                    if not sure.all():
+                        self._postponed[peer] = None
                 if len(wanted := spares[needs >= Need.COPY]):
                     self._repair.adopt(node, campaign, wanted)
                 if unwanted:
-                    send(CollectOutputs(unwanted))
+                    context.send(peer, CollectOutputs(unwanted))
             if len(page.attempts) < PAGE_OUTPUTS:
                 return
             after_attempt = page.attempts[-1]
