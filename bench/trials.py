@@ -29,8 +29,6 @@ def attempt(args: argparse.Namespace, seed: int) -> tuple[Counter, str, str]:
     try:
         return Trial(seed, args.traits, args.faults).run(), "", ""
     except Exception as error:
-        if args.count == 1:
-            raise
         where = traceback.extract_tb(error.__traceback__)[-1]
         crash = f"{type(error).__name__} in {where.name} ({where.filename}:{where.lineno})"
         kind = error.rule if isinstance(error, Violation) else crash
@@ -47,6 +45,9 @@ def main() -> int:
     parser.add_argument("--faults", nargs="*", choices=FAULTS, help="default: drawn for each seed")
     parser.add_argument("--jobs", type=int, default=min(6, os.cpu_count() or 1))
     args = parser.parse_args()
+    if args.count == 1:
+        print(dict(Trial(args.first, args.traits, args.faults).run()))
+        return 0
     seeds, began = range(args.first, args.first + args.count), time.monotonic()
     seen, failures = Counter(), defaultdict(dict)
     os.environ["OPENBLAS_NUM_THREADS"] = "1"
