@@ -238,3 +238,13 @@ def test_the_last_straggler_of_a_campaign_does_not_queue_for_its_duplicate():
     site.finish()
     first, second = (run for run in site.runs if run.attempt.task == 11_999)
     assert second.start_s - first.start_s < 600
+
+
+def test_each_deferral_by_the_owner_earns_another_sweep():
+    site = Site(tidy(20))
+    site.submit("all", each(range(20)), fails={3: 2}, retries=0)
+    for _ in range(2):
+        site.until(lambda: site.status("all").held == 1 and site.status("all").state == "held")
+        site.tell("all", "defer")
+    site.finish()
+    assert site.reads[3] == 3

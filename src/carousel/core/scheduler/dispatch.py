@@ -73,7 +73,7 @@ class Dispatcher:
             if (lateness := (now - run.started) / times.overdue_s(run.input_bytes)) > 1
         ]
         most = math.ceil(DUPLICATE_SHARE * len(lane.runs))
-        if times.ending:
+        if lane.open_tasks <= len(lane.runs):
             most = max(int(TAIL_DUPLICATE_SHARE * len(lane.runs)), TAIL_DUPLICATES)
         twins = sum(len(lane.runs[t]) > 1 or lane.queued_at[t] for t in lane.overdue)
         room = max(most - twins, 0)

@@ -12,6 +12,8 @@ REFIT_AFTER = 1_024  # new samples, once there are enough
 OVERDUE_DEVIATIONS = 3
 OVERDUE_FACTOR = 2
 LEAST_OVERDUE_FACTOR = 1.5  # times the typical task, however small its own input
+EBB_SHARE = 0.8
+EBB_RUNS = 16  # after so many run times, fewer running tasks are the new normal
 DEVIATION_PER_MAD = 1.4826
 
 
@@ -21,9 +23,8 @@ class RunTimes:
     def __init__(self, estimate_s: float | None) -> None:
         self.samples: deque[tuple[int, float]] = deque(maxlen=SAMPLES)  # input bytes, seconds
         self.unseen = 0  # samples added since the last fit
-        # Every task has started. Those that finish from now on are the slow ones, and a fit to
-        # them would excuse a straggler just when it costs most.
-        self.ending = False
+        self._ebbing = False
+        self._tide = (-math.inf, 0)  # when the number running was last steady, and that number
         self.typical_s = estimate_s
         self.least_overdue_s = math.inf
         self._scale = math.inf
@@ -32,10 +33,20 @@ class RunTimes:
     def overdue_s(self, input_bytes: int) -> float:
         return max(self._scale * math.pow(input_bytes + 1, self._power), self.least_overdue_s)
 
+    def observe(self, now: float, running: int) -> None:
+        """While fewer and fewer tasks run, those that finish are the slow ones. A fit to them would
+        excuse a straggler at the end of a campaign, just when it costs most.
+        """
+        since, before = self._tide
+        recent = now - since < EBB_RUNS * (self.typical_s or 0)
+        self._ebbing = running < EBB_SHARE * before and recent
+        if not self._ebbing and (running >= before or not recent):
+            self._tide = (now, running)
+
     def fit(self, *, eagerly: bool = False) -> None:
         if self.unseen < (1 if eagerly or len(self.samples) < SAMPLES else REFIT_AFTER):
             return
-        if self.ending and len(self.samples) == SAMPLES and self._scale < math.inf:
+        if self._ebbing and len(self.samples) == SAMPLES and self._scale < math.inf:
             return
         self.unseen = 0
         input_bytes, seconds = np.array(self.samples).T

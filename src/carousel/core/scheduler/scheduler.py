@@ -317,7 +317,7 @@ class Scheduler:
         self.dispatcher.rebalance()
         self.blame.review(tape_idle=not self.visits.reading)
         for lane in list(self.lanes.live.values()):
-            lane.times.ending = lane.open_tasks <= len(lane.runs)
+            lane.times.observe(self._context.now, len(lane.runs))
             if (lane.runs or lane.times.unseen) and not self._inherited:
                 self.dispatcher.duplicate_stragglers(lane, least_s)
             if lane.held:
