@@ -46,8 +46,6 @@ class Reconciler:
     def __init__(self, context: Context, needs: Needs, repair: Repair) -> None:
         self._context, self._needs, self._repair = context, needs, repair
         self._passes: dict[Peer, _Pass] = {}
-        self._checked: set[Peer] = set()  # has been asked for all that it should have
-        self._postponed: dict[Peer, None] = {}  # has spares that wait for their holders' checks
 
     @property
     def busy(self) -> bool:
@@ -65,8 +63,6 @@ class Reconciler:
 
     def gone(self, peer: Peer) -> None:
         self._passes.pop(peer, None)
-        self._checked.discard(peer)
-        self._postponed.pop(peer, None)
 
     def answered(self, peer: Peer, answer: OutputsChecked | OutputListing) -> None:
         current = self._passes.get(peer)
@@ -97,9 +93,6 @@ class Reconciler:
             if current.check:
                 current.check, current.checking = False, True
                 yield from self._find_missing(current.node)
-                self._checked.add(peer)
-                while self._postponed:
-                    self.start(self._postponed.popitem()[0], check=False)
                 current.checking = False
             current.listing, current.urgent = current.check, False
             yield from self._find_extra(current.node, peer)
@@ -134,13 +127,7 @@ class Reconciler:
                 spares = winners[(campaign.holders[winners] != node.facts.id).all(axis=1)]
                 needs = self._needs.of(campaign, spares)
                 if node.facts.draining:
-                    needless = spares[needs <= Need.MOVE]
-                    # Until a holder is checked, the catalog may count a copy that it has lost.
-                    checked = [n.facts.id for n in context.nodes if n.peer in self._checked]
-                    sure = np.isin(campaign.holders[needless], checked).all(axis=1)
-                    unwanted += keys_of(campaign, needless[sure])
-                    if not sure.all():
-                        self._postponed[peer] = None
+                    unwanted += keys_of(campaign, spares[needs <= Need.MOVE])
                 if len(wanted := spares[needs >= Need.COPY]):
                     self._repair.adopt(node, campaign, wanted)
                 if unwanted:
