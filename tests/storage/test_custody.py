@@ -178,7 +178,8 @@ async def test_a_damaged_database_is_set_aside_and_its_outputs_are_copied_back(
     await until(lambda: cluster.live("s1").facts.incarnation != incarnation)
     await until(lambda: sum(len(cluster.on_disk(name)) for name in cluster.names) == 2 * TASKS)
     await cluster.healthy(range(TASKS))
-    assert Layout(data / "outputs.damaged").database.read_bytes() == damaged
+    kept = Layout(data / "outputs.damaged").database.read_bytes()
+    assert kept[PAGE_BYTES:] == damaged[PAGE_BYTES:]  # opening it counts a change in the header
 
 
 async def test_a_rolled_back_disk_loses_only_what_it_lacks(cluster, tmp_path):

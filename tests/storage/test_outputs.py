@@ -227,10 +227,11 @@ async def test_a_crash_on_either_side_of_a_large_outputs_row_is_settled_at_the_s
     assert await rig.listing("s1") == [KEY.attempt] and not any(pending.iterdir())
 
 
-async def test_a_damaged_database_stops_the_node_and_is_left_as_it_is(rig):
+async def test_a_second_damaged_database_stops_the_node_and_is_left_as_it_is(rig):
     await rig.stop("s1")
+    (rig.site.data("s1") / "outputs.damaged").mkdir()
     layout(rig).database.write_bytes(LARGE)
-    with pytest.raises(Unavailable, match="aside"):
+    with pytest.raises(Unavailable, match="check the disk"):
         await node.run(rig.site, "s1", rig.site.data("s1"))
     assert layout(rig).database.read_bytes() == LARGE
 

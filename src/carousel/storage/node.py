@@ -13,7 +13,7 @@ from typing import Any
 from carousel import files
 from carousel.config import Site
 from carousel.consensus import witness
-from carousel.errors import CarouselError, Corrupt, NotFound
+from carousel.errors import CarouselError, Corrupt, NotFound, Unavailable
 from carousel.eventlog import EventLog
 from carousel.net import http
 from carousel.net.link import LeaderLink
@@ -23,7 +23,7 @@ from carousel.storage import door, server, streams
 from carousel.storage.buffer import Buffer
 from carousel.storage.client import StorageClient
 from carousel.storage.export import Exporter
-from carousel.storage.outputs import Outputs
+from carousel.storage.outputs import Damaged, Outputs
 from carousel.storage.wire import SMALL_BYTES
 
 log = logging.getLogger(__name__)
@@ -41,8 +41,24 @@ async def run(site: Site, name: str, data: Path, journal: Path | None = None) ->
     site.storage(name)
     with files.locked(data):
         files.check_format(data, "storage", FORMAT, f"{site.cluster.id}/{name}")
-        with contextlib.closing(EventLog(journal, f"storage-{name}")) as events:
-            await StorageNode(site, name, data, events).run()
+        while True:
+            try:
+                with contextlib.closing(EventLog(journal, f"storage-{name}")) as events:
+                    await StorageNode(site, name, data, events).run()
+            except Damaged as damage:
+                _set_outputs_aside(data, damage)
+
+
+def _set_outputs_aside(data: Path, damage: Damaged) -> None:
+    """The leader then copies them back from the other nodes. Nothing is deleted."""
+    aside = data / "outputs.damaged"
+    if aside.exists():
+        raise Unavailable(
+            f"{damage}, and not for the first time: check the disk, move {aside} away, and "
+            "start the node again"
+        )
+    files.move(data / "outputs", aside)
+    log.error("starting over with no outputs", extra={"cause": str(damage), "kept": aside})
 
 
 class StorageNode:

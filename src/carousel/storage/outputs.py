@@ -1,6 +1,7 @@
 """The output area: write-once, checked, fsynced before any receipt, and within its own limit."""
 
 import asyncio
+import contextlib
 import hashlib
 import logging
 import shutil
@@ -49,6 +50,10 @@ SCRUB_BYTES_PER_S = 50e6
 SCRUB_REST_S = 600.0  # before each pass
 
 
+class Damaged(Exception):
+    """The database can no longer be trusted, so the node has to start over."""
+
+
 class Outputs:
     def __init__(self, folder: Path, limit_bytes: int, send: Callable[[Message], None]) -> None:
         self.layout = Layout(folder)
@@ -60,17 +65,20 @@ class Outputs:
         self._full = self._disk_full = False
         self._small = Batcher[Output](lambda rows: self.write(lambda shelf: shelf.add_small(rows)))
         self._lost: deque[OutputKey] = deque(maxlen=MAX_LOSSES_KEPT)
-        self._broken: asyncio.Future[CarouselError] = self._loop.create_future()
+        self._broken: asyncio.Future[Damaged] = self._loop.create_future()
         # One thread writes, in order. Another reads, so that no listing holds up a receipt.
         self._write_thread = ThreadPoolExecutor(1, "write")
         self._read_thread = ThreadPoolExecutor(1, "read")
         try:
-            self._writer = Shelf(self.layout)
-            self._writer.recover()
-            self._reader = Shelf(self.layout)
-            self.used_bytes = self._writer.used_bytes()
+            with contextlib.ExitStack() as on_failure:
+                self._writer = on_failure.enter_context(contextlib.closing(Shelf(self.layout)))
+                self._writer.recover()
+                self.used_bytes = self._writer.used_bytes()
+                self._reader = Shelf(self.layout)
+                on_failure.pop_all()
         except sqlite3.DatabaseError as error:
-            raise self._failure(error) from None
+            failure = self._failure(error)
+            raise self._broken.result() if self._broken.done() else failure from None
 
     async def close(self) -> None:
         await self._small.idle()
@@ -308,13 +316,10 @@ class Outputs:
             return NoRoom("the storage node's disk is full")
         if code not in (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB):
             return Unavailable(f"{self.layout.database}: {error}")
-        damage = Unavailable(
-            f"{self.layout.database} is damaged ({error}): move {self.layout.folder} aside and "
-            "start the node again, and its outputs will be copied back from the other nodes"
-        )
+        damage = f"{self.layout.database} is damaged ({error})"
         if not self._broken.done():
-            self._broken.set_result(damage)
-        return damage
+            self._broken.set_result(Damaged(damage))
+        return Unavailable(damage)
 
 
 def _absent(key: OutputKey) -> NotFound:
