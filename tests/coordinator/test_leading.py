@@ -9,8 +9,9 @@ import pytest
 
 from bench.load import players
 from carousel.client import AsyncClient
+from carousel.consensus import blobs, term
 from carousel.consensus.term import BaseTerm
-from carousel.coordinator import checkpoints, node, offload
+from carousel.coordinator import checkpoints, ledger, node, offload
 from carousel.core.records import Committed
 from carousel.inputs import inventory, selection
 from carousel.protocol.commands import CampaignSpec
@@ -81,6 +82,30 @@ async def test_every_commit_outlives_checkpoints_and_restarts(
     assert manifest["inputs"][7].as_py() == ["/raw/7"]
     assert manifest["sha256"][7].as_py() in story.history[-1].what
     assert len(rig.team.acknowledged) == 5 * FILES
+
+
+async def test_an_old_cluster_names_no_more_blobs_than_a_checkpoint_may(tmp_path, monkeypatch):
+    monkeypatch.setattr(checkpoints, "MAX_TAIL_ENTRIES", 1)
+    monkeypatch.setattr(ledger, "MAX_SMALL_SEGMENTS", 2)
+    monkeypatch.setattr(term, "MAX_NAMED_BLOBS", 8)
+    monkeypatch.setattr(blobs, "READ_GRACE_S", 0)
+    sealed, seal = set(), ledger.Ledger.seal
+
+    def counted(book, segment):
+        sealed.add(segment.commits)
+        seal(book, segment)
+
+    monkeypatch.setattr(ledger.Ledger, "seal", counted)
+    async with playing(tmp_path) as (rig, client):
+        rig.team.task_s = 0.1
+        async with rig.coordinator():
+            await rig.submit(client)
+            await until(lambda: len(rig.acknowledged()) == FILES)
+        monkeypatch.setattr(checkpoints, "MAX_TAIL_ENTRIES", FILES)
+        async with rig.coordinator():
+            manifest = pl.DataFrame(await client.manifest("reco"))
+    assert len(sealed) > term.MAX_NAMED_BLOBS
+    assert manifest.select("task_id", "attempt").rows() == sorted(rig.acknowledged().items())
 
 
 async def test_no_verdict_and_no_delete_goes_out_before_the_commit_is_durable(

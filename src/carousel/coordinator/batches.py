@@ -20,6 +20,7 @@ class Segment(msgspec.Struct, array_like=True):
     commits: str
     failures: str
     rows: int
+    replaces: list[int] = []  # earlier segments, by their `through`, whose rows it has too
 
 
 class Batch(msgspec.Struct, array_like=True):

@@ -96,9 +96,9 @@ class Checkpoints:
         log.info("checkpoint", extra={"sequence": cut.sequence, "s": time.monotonic() - began})
 
     async def _segment(self, through: int) -> Segment:
-        blobs, book = self._replica.blobs, self._replica.ledger
-        tail = [batch for batch in book.tail if batch[0] <= through]
+        blobs = self._replica.blobs
+        pages, replaces = self._replica.ledger.next_segment(through)
         commits, failures = blobs.scratch(), blobs.scratch()
-        cost = ledger.tail_cost_rows(book.tail_bytes)
-        rows = await self._offload.run(cost, ledger.write_segment, tail, commits, failures)
-        return Segment(through, await blobs.publish(commits), await blobs.publish(failures), rows)
+        rows = await self._offload.run(pages.rows, ledger.write_segment, pages, commits, failures)
+        names = await blobs.publish(commits), await blobs.publish(failures)
+        return Segment(through, *names, rows, replaces)

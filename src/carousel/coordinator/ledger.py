@@ -13,6 +13,9 @@ from carousel.core import records as r
 
 # Decoding a row of the tail in Python costs about as much as this many rows of columnar work.
 _TAIL_ROWS_PER_BYTE = 0.2
+# A slow cluster seals dozens of small segments a day, and a checkpoint can name only so many blobs.
+SMALL_SEGMENT_ROWS = 100_000
+MAX_SMALL_SEGMENTS = 32
 
 _COMMON = {
     "campaign": pl.Int32(),
@@ -65,28 +68,35 @@ class Ledger:
     def seal(self, segment: Segment) -> None:
         if self.segments and self.segments[-1].through >= segment.through:
             return  # it came with a checkpoint, ahead of its own entry
-        self.segments.append(segment)
+        kept = [old for old in self.segments if old.through not in segment.replaces]
+        self.segments = [*kept, segment]
         self.tail = [batch for batch in self.tail if batch[0] > segment.through]
         self.tail_bytes = sum(len(data) for _, data in self.tail)
 
     def pages(self) -> Pages:
+        return self._pages(self.segments, self.tail.copy())
+
+    def next_segment(self, through: int) -> tuple[Pages, list[int]]:
+        """What it will hold, and the segments that it will replace."""
+        small = [segment for segment in self.segments if segment.rows < SMALL_SEGMENT_ROWS]
+        merged = small if len(small) >= MAX_SMALL_SEGMENTS else []
+        tail = [batch for batch in self.tail if batch[0] <= through]
+        return self._pages(merged, tail), [segment.through for segment in merged]
+
+    def _pages(self, segments: list[Segment], tail: Tail) -> Pages:
         path = self._blobs.path
         return Pages(
-            [(path(segment.commits), path(segment.failures)) for segment in self.segments],
-            self.tail.copy(),
-            sum(segment.rows for segment in self.segments) + tail_cost_rows(self.tail_bytes),
+            [(path(segment.commits), path(segment.failures)) for segment in segments],
+            tail,
+            sum(segment.rows for segment in segments) + int(self.tail_bytes * _TAIL_ROWS_PER_BYTE),
         )
 
 
-def tail_cost_rows(tail_bytes: int) -> int:
-    return int(tail_bytes * _TAIL_ROWS_PER_BYTE)
-
-
-def write_segment(tail: Tail, commits_path: Path, failures_path: Path) -> int:
+def write_segment(pages: Pages, commits_path: Path, failures_path: Path) -> int:
     """Sorted, so that a search for one task can skip most of the file."""
-    commits = _commits(tail).sort("campaign", "task_id")
+    commits = pages.commits().sort("campaign", "task_id").collect()
     commits.write_parquet(commits_path, row_group_size=50_000)
-    _failures(tail).write_parquet(failures_path)
+    pages.failures().collect().write_parquet(failures_path)
     return commits.height
 
 
