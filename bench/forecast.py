@@ -16,11 +16,12 @@ from pathlib import Path
 from msgspec.structs import replace
 from schedule import generate
 
+from carousel.core import forecast
 from carousel.core.bulk import FileBatch, TaskBatch
 from carousel.core.scheduler import Scheduler
 from carousel.core.scheduler.demand import Demand
 from carousel.inputs import inventory
-from carousel.sim import forecast, scenario, world
+from carousel.sim import scenario, world
 
 WORKLOADS = [
     "helix",

@@ -22,11 +22,10 @@ from pathlib import Path
 import uvloop
 from aiohttp import web
 
-from carousel import files
+from carousel import files, streams
 from carousel.config import ROLES, Site
 from carousel.net import http
 from carousel.site import init
-from carousel.storage import streams
 
 PIECE = bytes(4_000_000)
 PIECES = 500

@@ -14,10 +14,10 @@ import pytest
 from carousel.config import Site
 from carousel.consensus import witness
 from carousel.consensus.binary import find_etcd
-from carousel.consensus.calls import first
 from carousel.consensus.interface import BACKUP_PATH, Checkpoint, Entry, Lost, Restored, Term
 from carousel.consensus.open import bootstrap, open_log
 from carousel.net import http
+from carousel.waits import first
 from tests.support.sites import make_site, until
 
 needs_etcd = pytest.mark.skipif(find_etcd() is None, reason="etcd is not installed")

@@ -6,11 +6,12 @@ from random import Random
 import pytest
 from msgspec.structs import replace
 
+from carousel.core import forecast
 from carousel.core.bulk import FileBatch, TaskBatch
 from carousel.core.scheduler import Scheduler
 from carousel.core.scheduler.demand import Demand
 from carousel.inputs import inventory
-from carousel.sim import forecast, scenario, world
+from carousel.sim import scenario, world
 from carousel.sim.trials.trial import Trial
 from tests.support.clusters import GZIP, Shell, write_files
 from tests.support.workloads import workload

@@ -8,7 +8,7 @@ import threading
 import msgspec
 import pytest
 
-from carousel import protocol
+from carousel import protocol, streams
 from carousel.errors import (
     Conflict,
     Corrupt,
@@ -21,8 +21,9 @@ from carousel.errors import (
 from carousel.net import security
 from carousel.protocol import storage as m
 from carousel.protocol.base import NO_CHECKSUM
-from carousel.storage import buffer, node, pipe, server, streams, wire
-from carousel.storage.wire import CHUNK_BYTES, SMALL_BYTES
+from carousel.storage import buffer, node, pipe, server, wire
+from carousel.storage.wire import SMALL_BYTES
+from carousel.streams import CHUNK_BYTES
 from tests.storage.rig import flip, input_of, read_of, rig_of
 from tests.support.sites import make_site, until
 

@@ -10,9 +10,9 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from carousel.errors import BadInput
+from carousel.protocol import destination
 from carousel.protocol import storage as m
 from carousel.protocol.commands import Destination
-from carousel.storage import destination
 from carousel.storage.export import PART_BYTES, Folder
 from tests.storage.bucket import Bucket
 from tests.storage.rig import rig_of, spoil_output

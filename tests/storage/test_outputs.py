@@ -12,7 +12,8 @@ from carousel.protocol import storage as m
 from carousel.protocol.storage import OutputKey
 from carousel.storage import channel, node, outputs
 from carousel.storage.shelf import ROW_BYTES, Layout, Shelf
-from carousel.storage.wire import CHUNK_BYTES, SMALL_BYTES
+from carousel.storage.wire import SMALL_BYTES
+from carousel.streams import CHUNK_BYTES
 from tests.storage.rig import rig_of, spoil_output
 from tests.support.sites import make_site, until
 

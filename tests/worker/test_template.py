@@ -5,7 +5,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from carousel.errors import BadInput
-from carousel.worker.template import Template, Values
+from carousel.protocol.template import Template, Values
 
 
 def fill(command, required=(), task="7", name="/raw/run1/a.fits"):

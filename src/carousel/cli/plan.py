@@ -96,9 +96,9 @@ def _from_files(
     from msgspec.structs import replace
 
     from carousel.core.bulk import FileBatch, TaskBatch, Texts
+    from carousel.core.forecast import Picture, forecast
     from carousel.core.scheduler.demand import Demand
     from carousel.inputs import campaign, inventory, resolve
-    from carousel.sim.forecast import Picture, forecast
     from carousel.tape.machine import timing_of
 
     read = [campaign.read(toml) for toml in campaigns]

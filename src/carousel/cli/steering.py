@@ -132,7 +132,7 @@ def amend(
 
 
 def _checked(command: list[str] | None) -> list[str] | None:
-    from carousel.worker import template
+    from carousel.protocol import template
 
     if command:
         template.check(command, [])

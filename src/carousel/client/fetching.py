@@ -13,11 +13,11 @@ from carousel import files
 from carousel.client.answers import Fetched
 from carousel.config import Role, Site
 from carousel.errors import BadInput, CarouselError, Conflict, Forbidden, NotFound
+from carousel.protocol.destination import PLACEHOLDERS, render
 from carousel.protocol.status import NodeStatus
 from carousel.protocol.storage import Address, Directory, OutputKey
 from carousel.storage.client import StorageClient
-from carousel.storage.destination import PLACEHOLDERS, render
-from carousel.storage.streams import sha256_of
+from carousel.streams import sha256_of
 
 Row = dict[str, Any]  # of the manifest
 

@@ -23,7 +23,8 @@ from carousel.consensus.history import History, piece_together
 from carousel.consensus.interface import BACKUP_PATH
 from carousel.errors import BadInput, Conflict, Corrupt, NotFound, Unavailable, VersionMismatch
 from carousel.net import http
-from carousel.storage.streams import consume, in_thread
+from carousel.streams import consume
+from carousel.waits import in_thread
 
 MANIFEST = "manifest.json"
 LOG = "log"

@@ -13,7 +13,8 @@ from pathlib import Path
 from carousel import files
 from carousel.consensus.interface import Checkpoint
 from carousel.errors import BadInput, Corrupt
-from carousel.storage.streams import consume, in_thread, sha256_of
+from carousel.streams import consume, sha256_of
+from carousel.waits import in_thread
 
 log = logging.getLogger(__name__)
 

@@ -1,15 +1,15 @@
-"""Small calls between nodes, racing one wait against another, and a thread for fsyncs."""
+"""Small calls between nodes, and a thread for fsyncs."""
 
 import asyncio
-from collections.abc import Awaitable, Callable, Coroutine
+from collections.abc import Awaitable, Callable
 from concurrent.futures import ThreadPoolExecutor
-from typing import Any, TypeVar
+from typing import TypeVar
 
 import msgspec
 from aiohttp import web
 
 from carousel.errors import BadInput
-from carousel.storage.streams import finish
+from carousel.waits import finish
 
 T = TypeVar("T")
 
@@ -35,16 +35,3 @@ def procedure(path: str, kind: type[T], handle: Callable[[T], Awaitable[object]]
         return web.Response(body=msgspec.msgpack.encode(await handle(body)))
 
     return web.post(path, serve)
-
-
-async def first(*works: Coroutine[Any, Any, T]) -> T:
-    """The outcome of whichever ends first. The rest are cancelled, and have ended on return."""
-    tasks = [asyncio.create_task(work) for work in works]
-    try:
-        await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
-        winner = next(task for task in tasks if task.done())
-    finally:
-        for task in tasks:
-            task.cancel()
-        await asyncio.gather(*tasks, return_exceptions=True)
-    return winner.result()

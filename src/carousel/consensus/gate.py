@@ -34,7 +34,7 @@ from carousel.consensus.peers import (
 from carousel.consensus.rules import Disk
 from carousel.consensus.spread import ReplicatedBlobs
 from carousel.errors import Conflict, Unavailable
-from carousel.storage.streams import in_thread
+from carousel.waits import in_thread
 
 log = logging.getLogger(__name__)
 

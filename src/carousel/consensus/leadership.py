@@ -13,7 +13,6 @@ from typing import TypeVar
 
 from msgspec.structs import replace
 
-from carousel.consensus.calls import first
 from carousel.consensus.frames import Base, Head
 from carousel.consensus.interface import MAX_ENTRY_BYTES, ROUTES_PREFIX, Entry
 from carousel.consensus.marks import Marks, Sealed
@@ -22,6 +21,7 @@ from carousel.consensus.spread import ReplicatedBlobs
 from carousel.consensus.store import Claim, Store, View
 from carousel.consensus.term import BaseTerm
 from carousel.errors import Unavailable
+from carousel.waits import first
 
 log = logging.getLogger(__name__)
 T = TypeVar("T")

@@ -19,7 +19,7 @@ from carousel.consensus.history import History
 from carousel.consensus.interface import Checkpoint, Entry, Restored, Term
 from carousel.consensus.term import BaseTerm
 from carousel.errors import Corrupt, NotFound, Unavailable
-from carousel.storage.streams import in_thread
+from carousel.waits import in_thread
 
 
 class LocalLog:

@@ -9,7 +9,6 @@ from contextlib import suppress
 import aiohttp
 
 from carousel.consensus import member
-from carousel.consensus.calls import first
 from carousel.consensus.folder import Folder
 from carousel.consensus.gate import Gate, Ticket
 from carousel.consensus.gateway import TIMEOUT_S, Gateway, Members, connect
@@ -20,6 +19,7 @@ from carousel.consensus.spread import ReplicatedBlobs
 from carousel.consensus.store import CLOSED, OPEN, Store, View
 from carousel.errors import Unavailable
 from carousel.net import security
+from carousel.waits import first
 
 log = logging.getLogger(__name__)
 

@@ -17,7 +17,7 @@ from carousel.consensus.history import History
 from carousel.consensus.interface import Restored
 from carousel.consensus.peers import Peers, poll
 from carousel.errors import Conflict, Corrupt
-from carousel.storage.streams import in_thread
+from carousel.waits import in_thread
 
 # If witnesses cannot say how far epochs went, skip this many, and one more for each minute of the
 # backup's age. The clock also tells two restores of one backup apart.

@@ -15,7 +15,7 @@ from carousel.consensus.interface import ROUTES_PREFIX
 from carousel.consensus.peers import Peers, poll
 from carousel.errors import CarouselError, NotFound, Unavailable
 from carousel.net import http
-from carousel.storage.streams import read_files
+from carousel.streams import read_files
 
 HOLD_PATH = ROUTES_PREFIX + "hold"
 BLOB_PATH = ROUTES_PREFIX + "blobs/"

@@ -7,10 +7,10 @@ from msgspec.structs import replace
 
 from carousel.consensus import frames
 from carousel.consensus.blobs import BlobStore
-from carousel.consensus.calls import first
 from carousel.consensus.frames import Base, Head
 from carousel.consensus.interface import MAX_ENTRY_BYTES, Checkpoint, Entry, Lost
 from carousel.errors import TooLarge, Unavailable
+from carousel.waits import first
 
 MAX_NAMED_BLOBS = 20_000  # with MAX_ENTRY_BYTES, what fits in one request to etcd
 

@@ -8,15 +8,14 @@ import numpy as np
 
 from carousel.coordinator import preparation, tables
 from carousel.coordinator.desk import Desk
+from carousel.core import forecast
 from carousel.core.bulk import FileBatch, TaskBatch
 from carousel.core.records import TaskState
 from carousel.errors import BadInput, Conflict
+from carousel.protocol import destination, template
 from carousel.protocol.api import InventoryRequest, Submission, Submitted
 from carousel.protocol.commands import ChangeTasks, Command, Outcome, Redo
 from carousel.protocol.forecast import Forecast
-from carousel.sim import forecast
-from carousel.storage import destination
-from carousel.worker import template
 
 B = TypeVar("B", FileBatch, TaskBatch)
 

@@ -25,8 +25,8 @@ from carousel.core.context import LiveNode
 from carousel.core.custody.needs import Tasks, pages
 from carousel.errors import Unavailable
 from carousel.protocol.commands import Destination
+from carousel.protocol.destination import render
 from carousel.protocol.storage import DeliverOutputs, OutputKey, OutputsDelivered, Parcel
-from carousel.storage.destination import render
 
 log = logging.getLogger(__name__)
 

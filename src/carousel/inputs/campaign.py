@@ -16,9 +16,8 @@ from carousel.inputs import listings, selection, values
 from carousel.inputs.document import Document, Keys
 from carousel.inputs.selection import FilesPerTask, Rules
 from carousel.inputs.source import Source, shown
+from carousel.protocol import destination, template
 from carousel.protocol.commands import CampaignSpec, Destination, Strict
-from carousel.storage import destination
-from carousel.worker import template
 
 Names = Annotated[list[str], msgspec.Meta(min_length=1)]
 

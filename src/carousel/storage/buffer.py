@@ -20,12 +20,12 @@ from io import FileIO
 from pathlib import Path
 from typing import Literal
 
-from carousel import files
+from carousel import files, streams, waits
 from carousel.errors import CarouselError, Conflict, Corrupt, NoRoom, NotFound, Unavailable
 from carousel.eventlog import EventLog
 from carousel.protocol.base import NO_CHECKSUM, Message
 from carousel.protocol.storage import Copy, CopyListing, Removed, Staged
-from carousel.storage import disk, streams
+from carousel.storage import disk
 from carousel.storage.batcher import Batcher, Done
 from carousel.storage.wire import SMALL_BYTES
 
@@ -110,7 +110,7 @@ class Buffer:
                 # Not ours to remove, but it is on the disk that the cap is about.
                 log.warning("%s is not a staged copy, and counts against the share", item.path)
                 self.used_bytes += _tree_bytes(Path(item.path))
-        verdicts = await streams.in_thread(lambda: list(self._syncers.map(self._whole, found)))
+        verdicts = await waits.in_thread(lambda: list(self._syncers.map(self._whole, found)))
         for entry, whole in zip(found, verdicts, strict=True):
             if whole and entry.copy not in self._entries:
                 entry.state, entry.batched = "staged", entry.size <= SMALL_BYTES
@@ -145,7 +145,7 @@ class Buffer:
 
     async def survey(self, token: int) -> CopyListing:
         """Copies come and go during the scan, so only what is odd in a second look counts."""
-        sizes = await streams.in_thread(lambda: _sizes(self._folder))
+        sizes = await waits.in_thread(lambda: _sizes(self._folder))
         found = CopyListing(token, [], [], [], 0)
         for entry in list(self._entries.values()):
             scanned_bytes = sizes.pop(entry.name, None)

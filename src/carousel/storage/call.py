@@ -10,9 +10,9 @@ from urllib.parse import urlsplit
 
 import msgspec
 
-from carousel import protocol
+from carousel import protocol, streams
 from carousel.errors import Unavailable, from_code
-from carousel.storage import streams, wire
+from carousel.storage import wire
 from carousel.storage.pipe import Pipe
 
 GATHER_BYTES = 1 << 20  # a source's small chunks go to the thread together

@@ -23,6 +23,7 @@ from typing import Self, TypeVar
 
 import msgspec
 
+from carousel import streams, waits
 from carousel.config import Role, Site
 from carousel.errors import (
     CarouselError,
@@ -37,7 +38,7 @@ from carousel.net import http, security
 from carousel.protocol.storage import Address, Directory, OutputKey
 from carousel.protocol.tape import Read
 from carousel.protocol.worker import Input, OutputFile, Receipt
-from carousel.storage import streams, wire
+from carousel.storage import wire
 from carousel.storage.call import Call
 from carousel.storage.channel import Channel
 from carousel.storage.wire import SMALL_BYTES
@@ -189,7 +190,7 @@ class StorageClient:
         self, key: OutputKey, folder: Path, names: Sequence[str], earlier: Sequence[Receipt] = ()
     ) -> Stored:
         """As `store`, for files under `folder`. Raises Corrupt if they change meanwhile."""
-        sha256, files, data = await streams.in_thread(lambda: _survey(folder, names))
+        sha256, files, data = await waits.in_thread(lambda: _survey(folder, names))
         size = sum(file.size for file in files)
         body = data if size <= SMALL_BYTES else [folder / name for name in names]
         return Stored(size, sha256, files, await self._store(key, size, sha256, body, earlier))
@@ -205,8 +206,10 @@ class StorageClient:
         else:
             call, _ = await self._call(node, wire.GetOutput(key))
             with contextlib.closing(call):
-                for start in range(0, reply.size, wire.CHUNK_BYTES):
-                    yield await call.read(min(wire.CHUNK_BYTES, reply.size - start), digest.update)
+                for start in range(0, reply.size, streams.CHUNK_BYTES):
+                    yield await call.read(
+                        min(streams.CHUNK_BYTES, reply.size - start), digest.update
+                    )
         if digest.digest() != (sha256 or reply.sha256):
             with contextlib.suppress(CarouselError):  # so that the node drops it, if it is bad
                 await self._check(node, wire.CheckOutput(key, reply.sha256))

@@ -14,13 +14,13 @@ from io import FileIO
 from pathlib import Path
 from typing import Protocol
 
-from carousel import files
+from carousel import files, streams
 from carousel.errors import CarouselError, Conflict, Corrupt, NotFound, Unavailable
+from carousel.protocol import destination
 from carousel.protocol.storage import DeliverOutputs, OutputsDelivered, Parcel
-from carousel.storage import destination, streams
 from carousel.storage.outputs import Outputs
 from carousel.storage.shelf import Output
-from carousel.storage.wire import CHUNK_BYTES
+from carousel.streams import CHUNK_BYTES
 
 PARCELS_AT_ONCE = 4  # of one order
 PART_BYTES = 8 << 20  # of a multipart upload, or more if it would take too many

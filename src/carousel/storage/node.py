@@ -10,7 +10,7 @@ from functools import partial
 from pathlib import Path
 from typing import Any
 
-from carousel import files
+from carousel import files, streams
 from carousel.config import Site
 from carousel.consensus import witness
 from carousel.errors import CarouselError, Corrupt, NotFound, Unavailable
@@ -19,7 +19,7 @@ from carousel.net import http
 from carousel.net.link import LeaderLink
 from carousel.protocol import storage as m
 from carousel.protocol.base import Message
-from carousel.storage import door, server, streams
+from carousel.storage import door, server
 from carousel.storage.buffer import Buffer
 from carousel.storage.client import StorageClient
 from carousel.storage.export import Exporter

@@ -16,7 +16,7 @@ from io import FileIO
 from pathlib import Path
 from typing import TypeVar
 
-from carousel import files
+from carousel import files, streams, waits
 from carousel.errors import (
     BadInput,
     CarouselError,
@@ -28,7 +28,7 @@ from carousel.errors import (
 )
 from carousel.protocol.base import Message
 from carousel.protocol.storage import OutputKey, OutputsLost, OutputSpace
-from carousel.storage import disk, streams
+from carousel.storage import disk
 from carousel.storage.batcher import Batcher, Done
 from carousel.storage.shelf import ROW_BYTES, Layout, Output, Shelf
 from carousel.storage.wire import SMALL_BYTES
@@ -151,9 +151,9 @@ class Outputs:
                 got = await source(streams.writer(file, digest.update))
             if got != size or digest.digest() != sha256:
                 raise _corrupt(key)
-            await streams.in_thread(lambda: files.sync(draft))
+            await waits.in_thread(lambda: files.sync(draft))
             output = Output(key.attempt, key.campaign, key.task, size, sha256, None)
-            await streams.finish(self.write(lambda shelf: shelf.add_large(output, draft)))
+            await waits.finish(self.write(lambda shelf: shelf.add_large(output, draft)))
         except OSError as error:
             raise disk.failure(error) from None
         finally:

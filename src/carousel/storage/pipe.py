@@ -19,7 +19,7 @@ import msgspec
 
 from carousel.errors import BadInput, Corrupt, Unavailable
 from carousel.storage import disk, wire
-from carousel.storage.streams import Sink
+from carousel.streams import Sink
 
 T = TypeVar("T")
 

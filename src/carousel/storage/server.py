@@ -13,7 +13,7 @@ import aiohttp
 import msgspec
 from aiohttp import web
 
-from carousel import protocol
+from carousel import protocol, streams
 from carousel.config import Role, Site
 from carousel.errors import (
     BadInput,
@@ -25,7 +25,7 @@ from carousel.errors import (
 )
 from carousel.net import http, security
 from carousel.protocol.storage import OutputKey
-from carousel.storage import disk, streams, wire
+from carousel.storage import disk, wire
 from carousel.storage.buffer import Buffer
 from carousel.storage.channel import Outbox
 from carousel.storage.outputs import Outputs

@@ -17,10 +17,10 @@ from typing import Any, NamedTuple
 
 import msgspec
 
-from carousel import files
+from carousel import files, streams
 from carousel.errors import CarouselError, Conflict
 from carousel.protocol.storage import OutputKey
-from carousel.storage import disk, streams
+from carousel.storage import disk
 
 ROW_BYTES = 64  # what an output takes on disk beside its own bytes
 FOLDERS = 256

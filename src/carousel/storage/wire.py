@@ -14,7 +14,6 @@ SMALL_BYTES = 64 * 1024  # up to this, a copy or an output travels inside a batc
 FRAME_BYTES = 1024 * 1024  # a batch is sent once it holds this much
 MAX_FRAME_BYTES = 4 * FRAME_BYTES
 ITEM_BYTES = 256  # what a request or a reply weighs in a batch, beside its data
-CHUNK_BYTES = 4 * 1024 * 1024  # what the event loop hands to a thread at a time
 
 BATCH_PATH = "/v1/transfers"
 STREAM_MARK = b"\0"  # neither HTTP nor TLS begins with it

@@ -12,10 +12,9 @@ from urllib.parse import quote
 
 import msgspec
 
-from carousel import files
+from carousel import files, streams
 from carousel.config import LibraryConfig
 from carousel.errors import BadInput, Conflict
-from carousel.storage import streams
 from carousel.tape import cartridge
 
 FULL_CARTRIDGE_BYTES = 6_666_666_666_667

@@ -12,15 +12,15 @@ from pathlib import Path
 import msgspec
 
 from carousel.errors import BadInput
+from carousel.protocol.template import Invocation, Template, Values
 from carousel.protocol.worker import Input
 from carousel.storage.client import StorageClient
-from carousel.storage.streams import in_thread
+from carousel.waits import in_thread
 from carousel.worker.cache import Cache
 from carousel.worker.collect import collect
 from carousel.worker.inputs import fetch_each
 from carousel.worker.job import INPUT_PATIENCE_S, Job, NoResult, Output
 from carousel.worker.processes import Answer, Order, Processes
-from carousel.worker.template import Invocation, Template, Values
 from carousel.worker.warden import remove_tree
 
 # The command could not start for want of something on this machine, whatever the task.

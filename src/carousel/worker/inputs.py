@@ -4,7 +4,7 @@ import asyncio
 from collections.abc import Awaitable, Callable
 
 from carousel.errors import CarouselError
-from carousel.storage.streams import finish
+from carousel.waits import finish
 from carousel.worker.job import NoResult
 
 PARALLEL_FETCHES = 16

@@ -9,7 +9,7 @@ from pathlib import Path
 
 import msgspec
 
-from carousel.storage.streams import finish
+from carousel.waits import finish
 from carousel.worker import warden
 
 ANSWER_LIMIT_BYTES = 1 << 16

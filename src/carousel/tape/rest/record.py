@@ -16,8 +16,8 @@ from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import Literal, NamedTuple
 
+from carousel import waits
 from carousel.errors import Corrupt
-from carousel.storage import streams
 
 FILE_NAME = "pins.sqlite"
 MAX_DOUBTS = 100_000  # older ones are dropped at a start; their pins have long expired
@@ -87,7 +87,7 @@ class Record:
         async with self._writing:
             changes, self._changes = self._changes, {}
             if changes:
-                await streams.in_thread(lambda: self._write(changes))
+                await waits.in_thread(lambda: self._write(changes))
 
     def _write(self, changes: dict[int, Pin | None]) -> None:
         with _explained(self._path), self._database as database:

@@ -8,14 +8,14 @@ import uuid
 from collections.abc import AsyncIterable, AsyncIterator, Awaitable, Callable, Iterator, Sequence
 from io import FileIO
 from pathlib import Path
-from typing import TypeVar
 
 from zlib_ng import zlib_ng
 
 from carousel.errors import Corrupt
-from carousel.storage.wire import CHUNK_BYTES, SMALL_BYTES
+from carousel.waits import finish, in_thread
 
-T = TypeVar("T")
+CHUNK_BYTES = 4 * 1024 * 1024  # what the event loop hands to a thread at a time
+TINY_BYTES = 64 * 1024  # not worth a thread, or a chunk
 
 Sink = Callable[[bytes | memoryview], object]  # it runs in a thread, and may not keep a view
 Source = Callable[[Sink], Awaitable[int]]  # passes all its bytes to a sink, and says how many
@@ -29,19 +29,6 @@ class Adler32:
 
     def update(self, data: bytes | memoryview, /) -> None:
         self.value = zlib_ng.adler32(data, self.value)
-
-
-async def finish(future: "asyncio.Future[T]") -> T:
-    """Outlast a thread even if cancelled, since the caller is about to close what it works on."""
-    try:
-        return await asyncio.shield(future)
-    finally:
-        if not future.done():
-            await asyncio.wait([future])
-
-
-async def in_thread(work: Callable[[], T]) -> T:
-    return await finish(asyncio.get_running_loop().run_in_executor(None, work))
 
 
 async def consume(chunks: AsyncIterable[bytes], *sinks: Callable[[bytes], object]) -> int:
@@ -94,7 +81,7 @@ def pieces_of(source: Path | str | int) -> Iterator[bytes]:
     """A descriptor is closed at the end."""
     with FileIO(source) as file:
         # Asking for a whole chunk would allocate one, for every tiny file.
-        piece_bytes = min(CHUNK_BYTES, max(SMALL_BYTES, os.fstat(file.fileno()).st_size))
+        piece_bytes = min(CHUNK_BYTES, max(TINY_BYTES, os.fstat(file.fileno()).st_size))
         while piece := file.read(piece_bytes):
             yield piece
 
@@ -154,7 +141,7 @@ async def split(chunks: AsyncIterator[bytes], files: Sequence[tuple[Path, int]])
         for partial, (_, size_bytes) in zip(partials, files, strict=True):
             partial.parent.mkdir(parents=True, exist_ok=True)
             with partial.open("xb") as file:
-                if size_bytes <= SMALL_BYTES:
+                if size_bytes <= TINY_BYTES:
                     file.writelines([piece async for piece in cutter.take(size_bytes)])
                 else:
                     await consume(cutter.take(size_bytes), file.write)

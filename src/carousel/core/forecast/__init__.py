@@ -8,6 +8,7 @@ import numpy as np
 from carousel.core.bulk import TaskBatch
 from carousel.core.campaign import Campaign
 from carousel.core.engine import Engine
+from carousel.core.forecast.pace import Load, Pace, open_inputs, pace
 from carousel.core.records import Phase, TaskState
 from carousel.core.scheduler import Scheduler
 from carousel.core.scheduler.buffer import under_limit
@@ -18,7 +19,6 @@ from carousel.errors import BadInput, Conflict, Unavailable
 from carousel.protocol.commands import CampaignSpec
 from carousel.protocol.forecast import Forecast, Neighbour
 from carousel.protocol.tape import Timing
-from carousel.sim.pace import Load, Pace, open_inputs, pace
 
 
 @dataclass(frozen=True, slots=True)

@@ -1,0 +1,33 @@
+"""Waits that leave nothing running behind them when they are cancelled."""
+
+import asyncio
+from collections.abc import Callable, Coroutine
+from typing import Any, TypeVar
+
+T = TypeVar("T")
+
+
+async def finish(future: "asyncio.Future[T]") -> T:
+    """Outlast a thread even if cancelled, since the caller is about to close what it works on."""
+    try:
+        return await asyncio.shield(future)
+    finally:
+        if not future.done():
+            await asyncio.wait([future])
+
+
+async def in_thread(work: Callable[[], T]) -> T:
+    return await finish(asyncio.get_running_loop().run_in_executor(None, work))
+
+
+async def first(*works: Coroutine[Any, Any, T]) -> T:
+    """The outcome of whichever ends first. The rest are cancelled, and have ended on return."""
+    tasks = [asyncio.create_task(work) for work in works]
+    try:
+        await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+        winner = next(task for task in tasks if task.done())
+    finally:
+        for task in tasks:
+            task.cancel()
+        await asyncio.gather(*tasks, return_exceptions=True)
+    return winner.result()
