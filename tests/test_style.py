@@ -15,6 +15,12 @@ IMPURE = {
     "secrets", "selectors", "shutil", "signal", "socket", "ssl", "subprocess", "tempfile",
     "threading", "time", "urllib", "uuid", "uvloop",
 }  # fmt: skip
+# Each imports only from those before it. docs/architecture.md lists them in this order.
+LAYERS = [
+    "errors", "units", "files", "waits", "streams", "eventlog", "protocol", "core", "inputs",
+    "config", "net", "web", "consensus", "coordinator", "storage", "tape", "worker", "client",
+    "site", "sim", "rehearsal", "demo", "cli", "__main__",
+]  # fmt: skip
 
 
 def modules(*folders: str) -> dict[Path, ast.Module]:
@@ -62,6 +68,19 @@ def test_nothing_that_the_core_imports_does_io_or_reads_a_clock():
             impure += [f"{path.relative_to(ROOT)} imports {name}" for name in names & IMPURE]
             waiting += filter(None, map(source_of, names))
     assert impure == []
+
+
+def test_no_package_imports_from_a_later_layer():
+    upwards = []
+    for path, tree in modules("src/carousel").items():
+        mine = path.relative_to(SOURCE).with_suffix("").parts[1]
+        used = {name.split(".")[1] for name in imported(tree) if name.startswith("carousel.")}
+        upwards += [
+            f"{path.relative_to(ROOT)} imports {name}"
+            for name in used - {"__version__"}
+            if LAYERS.index(name) > LAYERS.index(mine)
+        ]
+    assert upwards == []
 
 
 def test_no_invariant_rests_on_assert():

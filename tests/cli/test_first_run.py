@@ -14,7 +14,7 @@ from pathlib import Path
 import pytest
 
 from carousel.consensus.binary import find_etcd
-from carousel.site import ports
+from carousel.net import ports
 from carousel.site.local import LocalCluster
 from tests.support.clusters import GZIP, Shell, write_files
 from tests.support.sites import eventually

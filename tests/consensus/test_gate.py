@@ -6,7 +6,8 @@ import pytest
 from msgspec.structs import replace
 
 from carousel.consensus import membership, rules
-from carousel.site import credentials, init, ports
+from carousel.net import ports
+from carousel.site import credentials, init
 from tests.consensus.rig import Rig, needs_etcd, rig, started
 
 pytestmark = needs_etcd

@@ -14,8 +14,7 @@ from carousel.config import Site
 from carousel.consensus import backup
 from carousel.consensus.interface import BACKUP_PATH, Restored
 from carousel.errors import BadInput, Conflict, Corrupt, Forbidden, VersionMismatch
-from carousel.net import http
-from carousel.site import ports
+from carousel.net import http, ports
 from tests.consensus.rig import Rig, needs_etcd, started
 from tests.support.sites import make_site
 

@@ -8,7 +8,8 @@ import polars as pl
 import pytest
 from msgspec.structs import replace
 
-from carousel.site import credentials, init, ports
+from carousel.net import ports
+from carousel.site import credentials, init
 from tests.formats.record import FILES, MOST_BYTES
 from tests.support.clusters import Shell, write_files
 

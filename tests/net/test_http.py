@@ -8,8 +8,7 @@ from aiohttp import web
 
 from carousel import errors
 from carousel.config import Listener
-from carousel.net import http, security
-from carousel.site import ports
+from carousel.net import http, ports, security
 from tests.support.sites import make_site
 
 

@@ -13,10 +13,10 @@ from carousel.errors import Forbidden, VersionMismatch
 from carousel.net import http, security, wire
 from carousel.net.hub import LINK_ROLES, not_leader
 from carousel.net.link import LeaderLink
+from carousel.net.ports import free_port
 from carousel.protocol.storage import Barrier, BarrierPassed, Copy, Delete, Removed, StorageHello
 from carousel.protocol.worker import Report, Resources, WorkerHello
 from carousel.site import init
-from carousel.site.ports import free_port
 from tests.support.sites import fake_leader, make_site, running, until
 
 

@@ -8,7 +8,7 @@ from xml.etree import ElementTree
 
 from aiohttp import web
 
-from carousel.site.ports import free_port
+from carousel.net.ports import free_port
 
 
 class Bucket:

@@ -9,7 +9,7 @@ import pytest
 from carousel.config import LibraryConfig, RestConfig
 from carousel.errors import BadInput, Forbidden, Unavailable
 from carousel.eventlog import EventLog
-from carousel.site.ports import free_port
+from carousel.net.ports import free_port
 from carousel.tape.rest import client, schema, server
 from carousel.tape.rest.dialects import DIALECTS
 from carousel.tape.rest.site import TapeSite

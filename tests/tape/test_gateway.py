@@ -13,8 +13,8 @@ import pytest
 from carousel import eventlog
 from carousel.config import LibraryConfig, RestConfig
 from carousel.errors import BadInput, Forbidden
+from carousel.net.ports import free_port
 from carousel.protocol.tape import Read, Recall, TakeBack, TapeHello, TapeReport
-from carousel.site.ports import free_port
 from carousel.tape import conditions, logs
 from carousel.tape.rest import gateway, movers, record, rehearsal, schema, server
 from carousel.tape.rest.dialects import DIALECTS

@@ -11,7 +11,7 @@ import pytest
 
 from carousel.config import LibraryConfig
 from carousel.eventlog import EventLog
-from carousel.site.ports import free_port
+from carousel.net.ports import free_port
 from carousel.tape import synthetic
 from carousel.tape.rest import server
 from carousel.tape.rest.dialects import DIALECTS

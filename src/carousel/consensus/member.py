@@ -14,8 +14,7 @@ from carousel.consensus import tether
 from carousel.consensus.binary import find_etcd
 from carousel.consensus.folder import Folder
 from carousel.errors import NotFound, Unavailable, VersionMismatch
-from carousel.net import http, security
-from carousel.site import ports
+from carousel.net import http, ports, security
 
 VERSIONS = ("3.4", "3.5", "3.6")
 MAX_LOG_BYTES = 10 * 2**20

@@ -13,12 +13,13 @@ from numpy.typing import NDArray
 
 from carousel.config import LibraryConfig, Site, Timers
 from carousel.inputs import inventory as inventories
+from carousel.net import ports
 from carousel.protocol.commands import CampaignSpec
 from carousel.rehearsal import standin
 from carousel.rehearsal.options import Options
 from carousel.rehearsal.script import BEHAVIOUR, Folders, Script
 from carousel.sim.scenario import Campaign, Scenario, Work
-from carousel.site import init, ports
+from carousel.site import init
 from carousel.tape import synthetic
 from carousel.tape.rest import rehearsal as tape_site
 

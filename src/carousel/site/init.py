@@ -22,7 +22,8 @@ from carousel.config import (
 )
 from carousel.consensus.open import bootstrap
 from carousel.errors import BadInput, Conflict
-from carousel.site import credentials, ports
+from carousel.net import ports
+from carousel.site import credentials
 
 FIRST_PORT = 7_400
 MAX_WITNESSES = 5

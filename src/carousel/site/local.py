@@ -15,9 +15,8 @@ from carousel import files
 from carousel.client import Client
 from carousel.config import TAPE, Site
 from carousel.errors import CarouselError, Conflict, NotFound, Unavailable
-from carousel.net import http, process
+from carousel.net import http, ports, process
 from carousel.protocol.status import Status
-from carousel.site import ports
 
 READY_TIMEOUT_S = 120
 STOP_TIMEOUT_S = 20  # then SIGKILL
