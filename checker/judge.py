@@ -294,8 +294,9 @@ def losses_are_told(h: History) -> Found:
             fetched = loss["got"].get(row["task"])
             if fetched != (None if row["output"] == "lost" else row["sha256"]):
                 yield f"{row['task']} is called {row['output']}, and a fetch gave {fetched}"
-        if not loss["alarms"] or not loss["failed"]:
-            yield "two disks were lost, with no alarm or no failed fetch"
+        lost = any(row["output"] == "lost" for row in loss["rows"])
+        if lost and not (loss["alarms"] and loss["problems"]):
+            yield f"{loss['campaign']} has lost outputs, with no alarm or no word from the fetch"
 
 
 CHECKS = [

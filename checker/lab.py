@@ -1,8 +1,6 @@
 """Every kind of fault on every kind of node, on stand-ins for machines, over TLS."""
 
-import hashlib
 import signal
-import tempfile
 import time
 import tomllib
 from collections.abc import Callable, Iterator
@@ -12,6 +10,7 @@ from pathlib import Path
 from carousel.client import Client
 from carousel.errors import Unavailable
 from checker import archive
+from checker.load import fetch
 from checker.local import LAST_SAMPLE_S, checker, noted, until
 from checker.machines import CAROUSEL, Machine, Network, call
 from checker.record import Recorder
@@ -248,15 +247,11 @@ def lose_two_disks(lab: Lab) -> None:
     until(lambda: any(c.outputs_lost for c in lab.client.status().campaigns), "an output's loss")
     lab.client.audit()
     until(lab.whole, "the other outputs to be repaired")
-    name = lab.client.status().campaigns[0].name
-    with tempfile.TemporaryDirectory() as folder:
-        failed = lab.client.fetch(name, Path(folder)).failed
-        got = {
-            p.parent.name: hashlib.sha256(p.read_bytes()).hexdigest()
-            for p in Path(folder).glob("*/out")
-        }
-    rows = lab.client.manifest(name).select(["task", "sha256", "output"]).to_pylist()
-    lab.recorder.add("loss", rows=rows, got=got, failed=failed, alarms=lab.client.status().alarms)
+    status = lab.client.status()
+    for name in (campaign.name for campaign in status.campaigns):
+        rows = lab.client.manifest(name).select(["task", "sha256", "output"]).to_pylist()
+        fetched = fetch(lab.client, name)
+        lab.recorder.add("loss", campaign=name, rows=rows, alarms=status.alarms, **fetched)
 
 
 PARTS = {part.__name__: part for part in (crashes, partitions, crowd, storage, others, outages)}

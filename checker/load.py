@@ -16,7 +16,7 @@ from pathlib import Path
 import msgspec
 
 from carousel.client import Client
-from carousel.errors import Conflict, Unavailable
+from carousel.errors import CarouselError, Conflict, Unavailable
 from carousel.protocol.commands import ChangeCampaign, ChangeTasks
 from checker import archive
 from checker.poll import winners
@@ -45,6 +45,14 @@ def draw_tasks(draw: random.Random, shape: str, files: int) -> dict[str, list[in
     return {f"t{n}": [n] for n in numbers[:: 25 if shape == "long" else 1]}
 
 
+def fetch(client: Client, campaign: str) -> dict:
+    with tempfile.TemporaryDirectory() as folder:
+        problems = client.fetch(campaign, Path(folder)).problems
+        paths = Path(folder).glob("*/out")
+        got = {path.parent.name: hashlib.sha256(path.read_bytes()).hexdigest() for path in paths}
+    return {"got": got, "problems": problems[:3]}
+
+
 class Load:
     def __init__(self, recorder: Recorder, client: Client, record: Path, files: int) -> None:
         self._recorder, self._client, self._record, self._files = recorder, client, record, files
@@ -64,6 +72,10 @@ class Load:
                 continue
             except Conflict as error:
                 answer, refused = str(error), True
+            except CarouselError as error:
+                self._recorder.add("error", message=f"{what}: {error!r}")
+                time.sleep(RETRY_S)
+                continue
             self._recorder.add("request", asked=asked, **what, answer=answer, refused=refused)
             return
 
@@ -104,20 +116,15 @@ class Load:
             try:
                 self._client.wait([name], timeout_s=5)
                 return
-            except TimeoutError:
-                continue
+            except (TimeoutError, Unavailable):
+                time.sleep(RETRY_S)
 
     def fetch(self, name: str, final: bool) -> None:
         call = {"asked": self._recorder.now(), "campaign": name, "final": final}
-        with tempfile.TemporaryDirectory() as folder:
-            try:
-                fetched = self._client.fetch(name, Path(folder))
-            except Unavailable as error:
-                self._recorder.add("unanswered", **call, verb="fetch", message=str(error))
-                return
-            paths = Path(folder).glob("*/out")
-            got = {p.parent.name: hashlib.sha256(p.read_bytes()).hexdigest() for p in paths}
-        self._recorder.add("fetch", **call, got=got, problems=fetched.problems[:3])
+        try:
+            self._recorder.add("fetch", **call, **fetch(self._client, name))
+        except Unavailable as error:
+            self._recorder.add("unanswered", **call, verb="fetch", message=str(error))
 
     def fetch_now_and_then(self) -> None:
         while not self.ending.wait(FETCH_GAP_S):

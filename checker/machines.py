@@ -143,6 +143,7 @@ class Machine:
         shutil.rmtree(self.data)
         if label:
             call("cp", "-a", self.home / label, self.data)
+        call("sync", "--file-system", self.disk)
 
     @contextmanager
     def full_disk(self) -> Iterator[None]:

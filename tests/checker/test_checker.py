@@ -168,7 +168,7 @@ def a_node_not_watched(rows):
 
 def a_lost_output_called_present(rows):
     row = {"task": "t1", "sha256": "00", "output": "present"}
-    rows.append({"kind": "loss", "at": 0, "rows": [row], "got": {}, "failed": 1, "alarms": ["!"]})
+    rows.append({"kind": "loss", "at": 0, "rows": [row], "got": {}, "alarms": []})
 
 
 DOCTORED = {
