@@ -116,7 +116,7 @@ def replace_coordinator(
 ) -> None:
     """Give a coordinator a new address, in cluster.toml and in new certificates."""
     from carousel.config import FILE_NAME, Site
-    from carousel.consensus.relocate import relocate
+    from carousel.site.relocate import relocate
 
     site = Site(cluster)
     node = relocate(site, name, host, port)
