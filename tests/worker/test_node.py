@@ -19,6 +19,7 @@ from carousel.protocol.worker import (
     WorkerHello,
 )
 from carousel.storage.client import Stored
+from carousel.worker import node
 from carousel.worker.job import NoResult, Output
 from carousel.worker.node import Offer, Worker
 from carousel.worker.pilot import serve
@@ -212,3 +213,15 @@ async def test_it_leaves_when_idle_even_with_no_leader(site):
     worker = make_worker(site, Puppet())
     await serve(worker, idle_timeout_s=0.05)
     assert worker.draining
+
+
+async def test_results_within_the_gap_after_a_report_share_the_next(site, monkeypatch):
+    monkeypatch.setattr(node, "report_gap_s", lambda run_s: 3_600)
+    async with working(site, 1, 2) as (leader, puppet, worker, _):
+        await until(lambda: told(leader, "started") == [1, 2])
+        for number in (1, 2):
+            puppet.finish(number)
+            await until(lambda number=number: number in worker._kept)
+        await worker.flush()
+        await until(lambda: told(leader, "results"))
+    assert [len(report.results) for report in leader.of(Report) if report.results] == [2]

@@ -36,6 +36,7 @@ from carousel.protocol.worker import (
     Result,
     Verdicts,
     WorkerHello,
+    report_gap_s,
 )
 from carousel.storage.client import StorageClient
 from carousel.worker.job import Job, NoResult, Output, Runner
@@ -99,6 +100,7 @@ class Worker:
         self._used = (0, 0, 0)  # as in Resources
         self._most_kept = max(KEPT_RESULTS_AT_LEAST, KEPT_RESULTS_PER_SLOT * offer.slots)
         self._report: Report | None = None
+        self._report_gap_s = self._reported_at = 0.0
         self._closed = False
         self._tasks: set[asyncio.Task[Any]] = set()
         self._bug: asyncio.Future[None] = asyncio.get_running_loop().create_future()
@@ -271,6 +273,7 @@ class Worker:
             self._end(job.attempt, seconds, why)
         else:
             self._run_s[job.attempt.campaign] = seconds
+            self._report_gap_s = report_gap_s(seconds)
             kept = self._kept[number] = _Kept(job, seconds, task.result())
             self._next_report().results.append(_result(kept))
         self._fill()
@@ -320,7 +323,8 @@ class Worker:
     def _next_report(self) -> Report:
         if self._report is None:
             self._report = Report()
-            asyncio.get_running_loop().call_soon(self._send_report)
+            wait_s = self._reported_at + self._report_gap_s - time.monotonic()
+            asyncio.get_running_loop().call_later(max(wait_s, 0), self._send_report)
         return self._report
 
     def _send_report(self) -> None:
@@ -331,6 +335,7 @@ class Worker:
             self._events.flush()
             report.draining = self.draining
             self._link.send(report)
+            self._reported_at = time.monotonic()
         else:
             self._untold += report.ended
 
