@@ -9,6 +9,7 @@ from pathlib import Path
 import polars as pl
 import pytest
 
+from carousel import eventlog
 from carousel.errors import BadInput
 from carousel.rehearsal.options import Fault, Options
 from carousel.rehearsal.run import rehearse
@@ -40,6 +41,7 @@ to_s = 3_000
 PAUSED_LEADER = ["30:pause:leader:7"]
 # c3 is down while the others commit. Then c2 returns empty beside it, and the current c1 is late.
 OLD_MAJORITY = ["20:kill:c3:1000", "60:kill:c1:7", "60:wipe:c2:1", "60:undo:c3:1"]
+OLD_DISK = ["5:kill:c2:0", *(fault.replace("wipe", "rollback") for fault in OLD_MAJORITY)]
 
 
 @pytest.fixture(autouse=True)
@@ -94,9 +96,10 @@ def test_the_command_plays_every_kind_of_event(tmp_path):
     [
         PAUSED_LEADER,
         OLD_MAJORITY,
+        OLD_DISK,
         ["20:wipe:s1:1", "30:kill:farm0:1", "40:kill:tape:0", "60:wipe:leader:1"],
     ],
-    ids=["paused leader", "old majority", "each kind of node"],
+    ids=["paused leader", "old majority", "old disk", "each kind of node"],
 )
 def test_faults_break_no_promise(play, faults):
     summary, verdict = play(faults)
@@ -105,9 +108,17 @@ def test_faults_break_no_promise(play, faults):
     assert summary.elections
 
 
-def test_a_storage_node_may_return_with_files_that_were_deleted(play):
+def test_a_storage_node_may_return_with_files_that_were_deleted(play, tmp_path):
     summary, verdict = play(["10:kill:s1:0", "60:resurrect:s1:0"], coordinators=1)
     assert summary.violations == {}
+    journal = tmp_path / "kept" / "journal"
+    removed, back = set(), set()
+    for kind, _, copy, *_ in eventlog.read(journal, "storage-s1"):
+        if kind == "removed":
+            removed.add(copy)
+        elif kind == "found" and copy in removed:
+            back.add(copy)
+    assert back and not list((tmp_path / "kept").glob("cluster/data/s1/buffer/*"))
     # The leader may use such a file, since it is there, but a trace has no row for its return.
     assert verdict["violations"].keys() <= {"task committed without its input on disk"}
 

@@ -145,5 +145,5 @@ def test_the_owner_retries_held_tasks_but_not_for_ever(tmp_path):
     rows.with_columns(fails=fails).write_parquet(folder / "reco.parquet")
     summary, _ = play(folder, tmp_path / "t")
     assert (summary.outcome, summary.campaigns[0].committed) == ("stuck", 99)
-    assert summary.retried_by_owner > world.MAX_OWNER_RETRIES
+    assert 1 <= summary.retried_by_owner - world.MAX_OWNER_RETRIES <= 3  # 12 failures, 4 a round
     assert "held" in summary.campaigns[0].problem
