@@ -28,7 +28,6 @@ class LiveNode:
     facts: Node
     peer: Peer | None = None
     last_peer: Peer = -1
-    away_since: float = 0.0  # while `peer` is None
     granted_bytes: int = 0  # the share that the node is known to have in force
     usable_bytes: int = 0  # what may be placed on it: 0 while it is away or draining
     target_bytes: int = 0  # the share that it is heading for, whether or not it is here

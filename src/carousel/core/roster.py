@@ -124,7 +124,6 @@ class Roster:
 
     def _start_grace(self, node: LiveNode) -> None:
         context = self._context
-        node.away_since = context.now
         context.at(
             context.now + context.settings.storage_grace_s,
             partial(self._grace_over, node, node.last_peer),
