@@ -11,6 +11,7 @@ from carousel.config import LibraryConfig, Site
 from carousel.site import bundle, init
 from carousel.tape import synthetic
 
+BUNDLES = Path("bundles")
 TRUE_BYTES, FILE_BYTES = 2 * 10**9, 500
 CARTRIDGE_FILES = 3_333
 CAP_FILES = 100_000
@@ -20,33 +21,37 @@ FIRST_STORAGE_NODES = 3  # the witnesses; the others may be started at any time
 ROOMY_BYTES = 10**12  # a node's own limit, which `transfer` needs
 
 
+def _listening(site: Site) -> Site:
+    def reachable(nodes):
+        return [node if node.on_loopback else replace(node, listen="0.0.0.0") for node in nodes]
+
+    members, nodes = reachable(site.cluster.coordinator), reachable(site.cluster.storage)
+    return init.save(site.folder, replace(site.cluster, coordinator=members, storage=nodes))
+
+
 def found(coordinators: list[str], storage: list[str], first_port: int) -> None:
     site = init.create(
         CLUSTER,
         cap_bytes=CAP_FILES * FILE_BYTES,
         coordinators=coordinators,
-        storage=storage,
+        storage=storage[:FIRST_STORAGE_NODES],
         pools=["command", "stand-in"],
         buffer_bytes=ROOMY_BYTES,
         tape=LIBRARY,
         tls=True,
         first_port=first_port,
     )
-
-    def reachable(nodes):
-        return [node if node.on_loopback else replace(node, listen="0.0.0.0") for node in nodes]
-
-    cluster = replace(
-        site.cluster,
-        coordinator=reachable(site.cluster.coordinator),
-        storage=reachable(site.cluster.storage),
-        witnesses=site.cluster.witnesses[:FIRST_STORAGE_NODES],
-    )
-    site = init.save(CLUSTER, cluster)
-    parts = {node.name: [node.name] for node in cluster.listeners}
+    site = _listening(site)
+    # Before the other storage nodes are added, so that none has a share until it starts.
+    for node in site.cluster.coordinator:
+        bundle.bundle(site, [node.name], BUNDLES / node.name)
+    for number, host in enumerate(storage[FIRST_STORAGE_NODES:], FIRST_STORAGE_NODES + 1):
+        init.add_storage(Site(CLUSTER), f"s{number}", host)
+    site = _listening(Site(CLUSTER))
+    parts = {node.name: [node.name] for node in site.cluster.storage}
     parts |= {"client": ["tape", "operator"], "worker": ["worker"], "mover": ["tape", "worker"]}
     for name, members in parts.items():
-        bundle.bundle(site, members, Path("bundles") / name)
+        bundle.bundle(site, members, BUNDLES / name)
 
 
 def archive(files: int) -> None:
