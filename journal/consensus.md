@@ -62,3 +62,10 @@ already dropped the file, it is sent again.
 The mark follows the etcd commit, and cannot overlap it: a mark for an entry that never committed
 would shut the gate for good. It added 2.7 ms to a 1 kB append (2.3 to 5.0 ms), in a benchmark where
 all three witnesses share the leader's process. [start-gate.md](start-gate.md) says what it buys.
+
+## An older etcd's gateway
+
+Before 3.4.17 the JSON gateway passes on replies of 4 MiB at most. On 3.4.16, a follower that met eight
+entries of 1 MB after small ones asked for the same 8 MB again and again, and never caught up. Refusing
+those versions was the alternative, but a reply that is too slow has the same effect on any version. So
+a read that fails is now tried with a quarter as many entries.

@@ -47,3 +47,8 @@ every storage node.
   In rehearsals the site now reads such a file again (`--reread`), which can only cost time.
 - A file that a poll did not list was at first staged again at once, which would pin it twice and record
   nothing if the site was only slow to list it. It now gets ten polls, and then a row in the record.
+- The gateway was written from notes on the reference document. Reading the document itself, and dCache's
+  `BulkService`, showed five misreadings. `LOST` is about one file, and three of them had condemned a
+  cartridge. `UNAVAILABLE` may be a disk server's reboot. An `error` beside a locality is only about
+  archiving. Some dCache releases answer too many files with 403, which was waited out for ever as a bad
+  token, and an outage of the bulk service with 400, which was asked again with no pause.

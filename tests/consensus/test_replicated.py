@@ -49,6 +49,28 @@ async def test_a_deposed_leader_cannot_append(tmp_path: Path, monkeypatch, fence
         assert (await store.view()).head.sequence == sequence + (not fenced)
 
 
+async def test_large_entries_are_read_in_replies_of_4_mib(tmp_path: Path, monkeypatch) -> None:
+    """Before 3.4.17, etcd's gateway passes on no more than that."""
+    real = Gateway.txn
+
+    async def limited(*arguments, **options):
+        reply = await real(*arguments, **options)
+        if sum(len(pair.value) for pair in reply.pairs) > 4 * 2**20:
+            raise Unavailable("received message larger than max")
+        return reply
+
+    monkeypatch.setattr(Gateway, "txn", limited)
+    async with started(tmp_path) as cluster:
+        leader = await cluster.write(6)
+        await cluster.kill(laggard := followers(cluster, leader)[0])
+        for number in range(8):
+            await leader.append(b"%d" % number * MAX_ENTRY_BYTES)
+        cluster.start(laggard)
+        await cluster.settled()
+        history = await leader.log.membership.store.history()
+        assert len(history.links) == len(leader.catalog)
+
+
 async def test_a_lost_reply_appends_once(tmp_path: Path, monkeypatch) -> None:
     real, sent = Gateway.txn, []
 

@@ -81,7 +81,14 @@ class Store:
         )
 
     async def open_view(self, after: int = 0, count: int = 0) -> View:
-        view = await self.view(after, count)
+        try:
+            view = await self.view(after, count)
+        except Unavailable:
+            if count <= 1:
+                raise
+            # Large entries may follow small ones, and make a reply too slow or, before etcd
+            # 3.4.17, too large: its gateway then passes on 4 MiB at most.
+            return await self.open_view(after, count // 4 or 1)
         if view.state != OPEN:
             raise Unavailable(f"generation {self.generation.number} is not open")
         return view
