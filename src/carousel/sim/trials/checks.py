@@ -173,6 +173,9 @@ class Checker(Observer):
                     self.books.accounts[record.campaign], r.unpack(record.tasks).tolist()
                 )
         self.books.apply(record)
+        for copy, stay in self._stays.items():  # its delete is decided, though not yet sent
+            if not stay.node.peer and not self.books.claimed(stay.copy.file):
+                self._condemned.add(copy)
         total_bytes = self.books.shares.total()
         require(
             total_bytes <= self._site.scenario.cap_bytes, "over the cap", f"{self.books.shares}"
