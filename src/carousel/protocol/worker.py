@@ -1,10 +1,14 @@
 """Between the leader and a worker."""
 
-from typing import Literal
+from typing import Annotated, Literal
 
 import msgspec
 
 from carousel.protocol.base import Message, Row
+
+# These go into the log as they come, where one that no column can hold would stay for good.
+_Number = Annotated[int, msgspec.Meta(ge=0, le=2**63 - 1)]
+_Seconds = Annotated[float, msgspec.Meta(ge=0, le=1e12)]
 
 
 class Resources(msgspec.Struct, array_like=True, frozen=True):
@@ -71,19 +75,19 @@ class Receipt(Row):
 
 class OutputFile(Row):
     name: str  # relative to the output folder
-    size: int
+    size: _Number
     sha256: bytes = b""  # left empty for an only file, whose checksum is the output's
 
 
 class Result(Row):
     """An output is its files' bytes, one after another. Its slot is free already."""
 
-    attempt: int
+    attempt: _Number
     campaign: int
     task: int
     revision: int
-    seconds: float  # for which it held its slot
-    size: int
+    seconds: _Seconds  # for which it held its slot
+    size: _Number
     sha256: bytes
     files: list[OutputFile]
     receipts: list[Receipt]
@@ -94,11 +98,11 @@ class Ended(Row):
     not be fetched. `worker`: this machine is at fault. `returned`: handed back by a leaving worker.
     """
 
-    attempt: int
+    attempt: _Number
     campaign: int
     task: int
     revision: int
-    seconds: float
+    seconds: _Seconds
     outcome: Literal["failed", "cancelled", "input", "worker", "returned"]
     cause: str = ""  # short, and alike for like failures: "exit 3", "time limit"
     log_tail: str = ""
