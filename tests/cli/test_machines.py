@@ -1,9 +1,13 @@
 """Nodes that come and go under the command line, and a cluster run from bundles."""
 
+from urllib.request import Request, urlopen
+
 import pytest
 
 from carousel.client import Client
 from carousel.consensus.binary import find_etcd
+from carousel.errors import Unavailable
+from carousel.net import security
 from carousel.protocol.commands import Limit
 from carousel.site.local import CAROUSEL, LocalCluster
 from tests.support.clusters import GZIP, Shell, write_files
@@ -43,6 +47,24 @@ def test_the_client_rides_out_a_killed_and_a_paused_leader(tmp_path):
         client.command(Limit(drives=2))
         assert leader(client) != second and client.status().tape.drive_limit == 2
         run_campaign(carousel)
+
+
+@needs_etcd
+def test_without_its_witnesses_the_leader_says_so_and_wait_outlasts_it(tmp_path):
+    carousel = archive(tmp_path)
+    with carousel.cluster() as local, Client(carousel.site, patience_s=0) as client:
+        run_campaign(carousel)
+        assert "one of the `witnesses`" in carousel("node", "drain", "s1", "--dry-run")
+        url = carousel.site.url(carousel.site.coordinator(leader(client)))
+        local.stop("s1", "s2")
+        for call in (lambda: client.command(Limit(drives=1)), client.status):
+            with pytest.raises(Unavailable, match="nothing commits: start s1, s2"):
+                call()
+        token = {"Authorization": f"Bearer {security.token(carousel.site, 'viewer')}"}
+        with urlopen(Request(f"{url}/metrics", headers=token)) as metrics:
+            assert b"carousel_coordinator_leading 0" in metrics.read()
+        (ended,) = client.wait(["all"], watch=lambda news: local.start("s2"))
+        assert ended.state == "done"
 
 
 def test_a_storage_node_is_added_and_another_drained(tmp_path):

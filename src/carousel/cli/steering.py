@@ -44,6 +44,10 @@ TASK_VERBS: dict[Literal["retry", "abandon", "defer"], str] = {
     "abandon": "Give tasks up, and withdraw their claims.",
     "defer": "Withdraw tasks' claims now, and run them in a later sweep.",
 }
+STILL_A_WITNESS = (
+    ". It is still one of the `witnesses`, half of which must be up for anything to commit. If it"
+    " goes for good, name another in cluster.toml and restart all the coordinators together"
+)
 WITHDRAWING = ("suspend", "cancel", "abandon", "defer")
 
 
@@ -62,6 +66,9 @@ def _send(cluster: Path, command: AnyCommand, as_json: bool, ask: bool = False) 
                 f"If you go ahead: {effect.message.removeprefix('dry run: ')}.", yes=False
             )
         outcome = client.command(command)
+        leaving = isinstance(command, commands.ChangeNode) and command.verb != "undrain"
+        if leaving and getattr(command, "node", None) in client.site.cluster.witnesses:
+            outcome.message += STILL_A_WITNESS
     common.emit(outcome, as_json, outcome.message)
 
 

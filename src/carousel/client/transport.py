@@ -3,7 +3,7 @@
 import asyncio
 import logging
 import time
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Collection
 from typing import Any, TypeVar
 
 import aiohttp
@@ -32,6 +32,10 @@ class _Down(Unavailable):
     """No coordinator is even listening."""
 
 
+class _NoLeader(Unavailable):
+    answering: Collection[str] = ()  # the URLs of those that say themselves that they do not lead
+
+
 class Transport:
     def __init__(self, site: Site, role: Role, patience_s: float) -> None:
         self._session = http.session(site, role)
@@ -42,6 +46,10 @@ class Transport:
 
     async def close(self) -> None:
         await self._session.close()
+
+    def never_up(self, error: CarouselError) -> bool:
+        """Whether the cluster is simply not running, rather than in trouble."""
+        return isinstance(error, _Down) and not self._has_answered
 
     async def with_leader(self, attempt: Attempt[T]) -> T:
         """Try again through a failover, until there has been no leader for `patience_s`."""
@@ -55,8 +63,7 @@ class Transport:
                 self._leader = None
                 since = since or time.monotonic()
                 waited_s = time.monotonic() - since
-                never_up = isinstance(error, _Down) and not self._has_answered
-                if never_up or waited_s >= self._patience_s:
+                if self.never_up(error) or waited_s >= self._patience_s:
                     raise
                 if waited_s > QUIET_S and not warned:
                     warned = True
@@ -106,7 +113,7 @@ class Transport:
         finally:
             for task in asked:
                 task.cancel()
-        raise _no_leader(answers)
+        raise _no_leader(answers, self._members)
 
     async def _watched(self, attempt: Attempt[T], url: str) -> T:
         """A paused or cut-off leader never answers, and never closes the connection either."""
@@ -131,11 +138,14 @@ class Transport:
                     return Unavailable(f"{url} no longer leads")
                 seen_at = time.monotonic()
             except CarouselError as error:
-                if time.monotonic() - seen_at > self._patience_s:
+                stood_down = isinstance(error, _NoLeader) and url in error.answering
+                if stood_down or time.monotonic() - seen_at > self._patience_s:
                     return error
 
 
-def _no_leader(answers: dict[str, CoordinatorStatus | CarouselError]) -> CarouselError:
+def _no_leader(
+    answers: dict[str, CoordinatorStatus | CarouselError], urls: dict[str, str]
+) -> CarouselError:
     failures = [answer for answer in answers.values() if isinstance(answer, CarouselError)]
     if len(failures) == len(answers):
         for failure in failures:
@@ -146,7 +156,9 @@ def _no_leader(answers: dict[str, CoordinatorStatus | CarouselError]) -> Carouse
     lines = [
         f"{name}: {answer}"
         if isinstance(answer, CarouselError)
-        else f"{name}: waits for {answer.detail or 'an election'}"
+        else f"{name}: waits for {answer.detail or 'a leader'}"
         for name, answer in sorted(answers.items())
     ]
-    return Unavailable("no coordinator leads\n  " + "\n  ".join(lines))
+    error = _NoLeader("no coordinator leads\n  " + "\n  ".join(lines))
+    error.answering = [urls[a.name] for a in answers.values() if isinstance(a, CoordinatorStatus)]
+    return error

@@ -43,6 +43,7 @@ class ReplicatedTerm(BaseTerm):
         self.store = store
         self.begun = False
         self.ended_at = 0.0
+        self.stuck = False  # an entry has waited a whole lease for the witnesses
         self._seen, self._claim, self._peers, self._spread = seen, claim, peers, blobs
         self._lease_s = peers.site.cluster.timers.leader_lease_s
         self._marks = Marks(peers, self.head, self._confirm)
@@ -171,6 +172,7 @@ class ReplicatedTerm(BaseTerm):
             await asyncio.sleep(BEAT_S)
             stalled = head is self.head and not self._marks.enough.is_set()
             head, stalled_beats = self.head, stalled_beats + 1 if stalled else 0
+            self.stuck = stalled_beats * BEAT_S >= self._lease_s
             if stalled_beats * BEAT_S < self._lease_s / 2:
                 rivals = 0
                 continue

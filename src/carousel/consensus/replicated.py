@@ -99,6 +99,8 @@ class ReplicatedLog:
         gate, term = self.membership.gate, self.membership.term
         if term and not term.over and term.won:
             lacking = ", ".join(term.lacking)
+            if term.stuck and lacking:
+                return f"its witnesses, without which nothing commits: start {lacking}"
             return None if term.begun else f"witnesses to mark its term ({lacking} have not)"
         return self._behind if gate.standing.phase == Phase.SERVING else gate.obstacle
 

@@ -14,7 +14,7 @@ from carousel.coordinator import audit, changes, inquiries, tables
 from carousel.coordinator.desk import Desk
 from carousel.coordinator.watch import Watch
 from carousel.core.campaign import Campaign
-from carousel.errors import BadInput
+from carousel.errors import BadInput, Unavailable
 from carousel.net import http, hub, wire
 from carousel.net.relay import Relay
 from carousel.protocol.api import InventoryRequest, Submission, Upload
@@ -104,6 +104,8 @@ class Api:
             desk = self._host.desk
             if desk is None:
                 return await self._elsewhere(request)
+            if (me := self._host.member()).detail:  # every answer would wait for a commit
+                raise Unavailable(f"{me.name} waits for {me.detail}")
             if request.method == "POST":
                 self._changes.take()
             answer = await handler(desk, request)
@@ -144,8 +146,9 @@ class Api:
 
     async def _metrics(self, request: web.Request) -> web.Response:
         host = self._host
-        status = host.watch.status(host.desk.leader) if host.desk else None
-        body = metrics.render(status, host.member())
+        me = host.member()
+        status = host.watch.status(host.desk.leader) if host.desk and not me.detail else None
+        body = metrics.render(status, me)
         return web.Response(body=body, headers={"Content-Type": metrics.CONTENT_TYPE})
 
     async def _status(self, desk: Desk, request: web.Request) -> object:

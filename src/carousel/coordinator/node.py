@@ -50,7 +50,7 @@ class Coordinator:
         waiting = self.log.waiting_for()
         return CoordinatorStatus(
             name=self._name,
-            role="leader" if self.desk else "waiting" if waiting else "follower",
+            role="waiting" if waiting else "leader" if self.desk else "follower",
             sequence=self._replica.sequence,
             detail=waiting or "",
         )
