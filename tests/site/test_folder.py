@@ -45,6 +45,13 @@ def test_renewing_changes_just_the_files_that_it_lists(site, name):
     )
 
 
+def test_certificates_hold_on_a_machine_whose_clock_is_years_behind(site):
+    certificates = [
+        x509.load_pem_x509_certificate(p.read_bytes()) for p in site.secrets.rglob("*.pem")
+    ]
+    assert {certificate.not_valid_before_utc.year for certificate in certificates} == {1970}
+
+
 def test_a_second_init_changes_nothing(site):
     before = contents(site.folder)
     with pytest.raises(Conflict):

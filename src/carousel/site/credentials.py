@@ -18,7 +18,8 @@ from carousel.net.security import TlsFiles
 
 TOKEN_BYTES = 32
 LIFETIME = timedelta(days=3_650)
-CLOCK_SKEW = timedelta(days=1)
+# A start date protects nothing here, and would lock out a machine whose clock is behind.
+VALID_FROM = datetime(1970, 1, 1, tzinfo=UTC)
 OWNER_ONLY_FOLDER = 0o700
 
 
@@ -106,14 +107,13 @@ def _sign(authority: TlsFiles, paths: TlsFiles, node: Listener) -> None:
 
 
 def _draft(name: str, key: ec.EllipticCurvePrivateKey) -> x509.CertificateBuilder:
-    now = datetime.now(UTC)
     return (
         x509.CertificateBuilder()
         .subject_name(_subject(name))
         .public_key(key.public_key())
         .serial_number(x509.random_serial_number())
-        .not_valid_before(now - CLOCK_SKEW)
-        .not_valid_after(now + LIFETIME)
+        .not_valid_before(VALID_FROM)
+        .not_valid_after(datetime.now(UTC) + LIFETIME)
         .add_extension(x509.SubjectKeyIdentifier.from_public_key(key.public_key()), critical=False)
     )
 
