@@ -49,7 +49,7 @@ def test_bad_input_is_named_and_changes_nothing(carousel):
     assert "list.txt, line 2: '/raw/gone' is not in" in refusal("a", {"list": "list.txt"})
     assert (carousel.folder / "a.unknown.txt").read_text() == "/raw/gone\n/raw/lost\n"
     said = refusal("b", {"datasets": ["big"]})
-    assert "b.toml" in said and "2 MB" in said
+    assert "b.toml" in said and "(/big/huge) reads 2 MB" in said
     said = refusal("c", prioritty=1)
     assert f"c.toml, line {line_of('c', 'prioritty')}: unknown key 'prioritty'" in said
     said = refusal("d", pools=["gpu"])
@@ -57,6 +57,40 @@ def test_bad_input_is_named_and_changes_nothing(carousel):
     assert "not valid text" in carousel("pause", "\udcff", status=2)
     assert carousel.json("why", "nobody", status=2)["code"] == "not_found"
     assert [campaign.name for campaign in carousel.client.status().campaigns] == before
+
+
+def test_a_conflict_with_the_inventory_names_its_line(carousel):
+    head = "file,cartridge,position,size\n/new/a,NEW,0,5\n\n"
+    for row, cause in (("/raw/f001.dat,NEW,9,1", "not change"), ("/it's,TC0001,0,1", "overlaps")):
+        (carousel.folder / "more.csv").write_text(head + row)
+        said = carousel("inventory", "add", "more.csv", status=2)
+        assert "more.csv, line 4: " in said and cause in said
+
+
+def test_wait_ends_when_every_task_keeps_failing(carousel):
+    carousel("submit", carousel.campaign("broken", ["false"], EVERYTHING))
+    try:
+        (ended,) = carousel.client.wait(["broken"], breaker_patience_s=0.5)
+        assert (ended.state, ended.why.limit) == ("running", "breaker")
+    finally:
+        carousel("cancel", "broken", "--yes")
+
+
+def test_status_explains_a_campaign_that_no_worker_can_take(carousel):
+    carousel("submit", carousel.campaign("greedy", COPY, TEN, memory="900 TB"))
+    try:
+        assert "greedy: no worker" in carousel("status")
+    finally:
+        carousel("cancel", "greedy", "--yes")
+
+
+def test_tasks_are_found_by_name_whether_few_or_many(carousel):
+    carousel("submit", carousel.campaign("named", COPY, EVERYTHING), "--wait")
+    for names in ([39, 0], range(5, 35)):
+        (carousel.folder / "names.txt").write_text("\n".join(map(str, names)))
+        redo = ("redo", "named", "--name", "again", "--from-file", "names.txt", "--dry-run")
+        assert carousel.json(*redo)["tasks"] == len(names)
+        assert "no task named '40'" in carousel(*redo, "--task", 40, status=2)
 
 
 def test_submit_and_fetch_are_safe_to_repeat(carousel):

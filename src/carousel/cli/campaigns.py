@@ -72,7 +72,7 @@ def _report_sample(client: "Client", name: str, as_json: bool) -> None:
     from carousel.protocol.commands import ChangeCampaign
 
     with Bars() as bars:
-        (trial,) = client.wait([name], watch=bars.campaigns, give_up_on_breaker=True)
+        (trial,) = client.wait([name], watch=bars.campaigns, breaker_patience_s=0)
     failures = [group for group in client.failures(name) if group.by == "cause"]
     if trial.committed < trial.tasks:
         # A trial must not keep files in the buffer until somebody remembers it.
@@ -97,8 +97,8 @@ def wait(
 ) -> None:
     """Wait for campaigns to end, through any failover.
 
-    Exits with 0 if every task has its output, 3 if only held tasks are left, 6 after the timeout,
-    and 7 if tasks were given up or outputs lost.
+    Exits with 0 if every task has its output, 3 if only held tasks are left or every task has been
+    failing for 30 s, 6 after the timeout, and 7 if tasks were given up or outputs lost.
     """
     timeout_s = None if timeout is None else units.parse_duration(timeout)
     with common.connect(cluster) as client:
@@ -121,7 +121,8 @@ def _wait(client: "Client", names: list[str], timeout_s: float | None, as_json: 
         with Bars() as bars:
             endings = set(map(ending, client.wait(names, timeout_s, watch)))
         code = Exit.INCOMPLETE if "incomplete" in endings else Exit.OK
-        code = Exit.HELD if "held" in endings else code
+        # None is for one whose tasks all keep failing.
+        code = Exit.HELD if endings & {"held", None} else code
     except TimeoutError:
         common.warn("The time ran out; the campaigns go on.")
         code = Exit.TIMED_OUT
@@ -167,8 +168,9 @@ def outputs(
             lines.append(f"The manifest is in {manifest}.")
         if remainder:
             count = client.save_remainder(campaign, remainder)
+            left = units.count(count, "task")
             answer |= {"remainder": remainder, "remainder_tasks": count}
-            lines.append(f"{remainder} has the {count:,} tasks left: name it as [inputs] tasks.")
+            lines.append(f"{remainder} has {left} left: name it as [inputs] tasks.")
         if fetch:
             answer["fetched"] = _fetch(client, campaign, fetch, path, overwrite, books.output_bytes)
             lines.append(views.fetched(answer["fetched"], fetch))

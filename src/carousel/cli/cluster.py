@@ -214,14 +214,16 @@ def renew(
     as_json: JsonOption = False,
 ) -> None:
     """Replace a role's token, or a node's certificates. It takes effect as nodes restart."""
-    from carousel.config import Site
+    from carousel.config import ROLES, Site
     from carousel.site import credentials
 
     site = Site(cluster)
     common.confirm(f"The secret of {name} will be replaced, in this folder only.", yes)
     paths = credentials.renew(site, name)
+    whom = "the coordinators and storage nodes, which refuse the new token until then"
+    whom = whom if name in ROLES else name
     text = "\n  ".join(
-        ["Copy these to the machines that have them, and restart those:", *map(str, paths)]
+        [f"Copy these to the machines that have them, and restart {whom}:", *map(str, paths)]
     )
     common.emit({"files": paths}, as_json, text)
 

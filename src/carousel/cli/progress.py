@@ -78,9 +78,10 @@ class Bars:
 
     def _tell_if_lasting(self, campaign: CampaignStatus) -> None:
         limit, due = self._obstacles.get(campaign.name, ("", math.inf))
-        if campaign.why.limit != limit:
-            self._obstacles[campaign.name] = (campaign.why.limit, time.monotonic() + LASTING_S)
-        elif limit not in views.ORDINARY_LIMITS and time.monotonic() >= due:
+        now = campaign.why.limit if views.needs_attention(campaign) else ""
+        if now != limit:
+            self._obstacles[campaign.name] = (now, time.monotonic() + LASTING_S)
+        elif limit and time.monotonic() >= due:
             self._obstacles[campaign.name] = (limit, math.inf)
             self.tell(views.why(campaign))
 

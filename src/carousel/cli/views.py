@@ -27,8 +27,8 @@ def status(now: Status, everything: bool) -> str:
     parts = [
         "\n".join(f"ALARM: {alarm}" for alarm in now.alarms),
         _campaigns(shown) if shown else "No campaign has been submitted.",
-        f"{len(hidden)} earlier campaigns have ended: --all shows them." * bool(hidden),
-        "\n".join(why(c) for c in shown if c.why.limit not in ORDINARY_LIMITS),
+        f"--all shows {count(len(hidden), 'earlier campaign')} too." * bool(hidden),
+        "\n".join(why(c) for c in shown if needs_attention(c)),
         "\n".join([_buffer(now), _tape(now), *_pools(now), *_health(now)]),
         _drives(now.tape, now.at),
         _queue(now.tape, now.at, None if everything else QUEUE_ROWS),
@@ -37,17 +37,24 @@ def status(now: Status, everything: bool) -> str:
     return "\n\n".join(filter(None, parts))
 
 
+def needs_attention(campaign: CampaignStatus) -> bool:
+    """Something always limits a campaign. It matters if odd, or if it stops it and has a cure."""
+    stopped = not campaign.running and bool(campaign.why.commands)
+    return stopped or campaign.why.limit not in ORDINARY_LIMITS
+
+
 def _campaigns(campaigns: Sequence[CampaignStatus]) -> str:
-    header = ["CAMPAIGN", "STATE", ">COMMITTED", ">TASKS", ">%", ">RUNNING", ">HELD", ">TASKS/S"]
+    header = ["CAMPAIGN", "STATE", ">COMMITTED", ">TASKS", ">%", ">READY", ">RUNNING", ">HELD"]
     rows = [
         [
             *(c.name, c.state, c.committed, c.tasks, 100 * c.committed // max(c.tasks, 1)),
-            *(c.running, c.held + c.unreadable, f"{c.tasks_per_s:,.1f}", size(c.buffer_bytes)),
+            *(c.ready, c.running, (c.held + c.unreadable) * (c.state != "cancelled")),
+            *(f"{c.tasks_per_s:,.1f}", size(c.buffer_bytes)),
             *("" if c.why.limit == "none" else c.why.limit, _finish(c)),
         ]
         for c in campaigns
     ]
-    return table([*header, ">BUFFER", "LIMIT", "FINISH"], rows)
+    return table([*header, ">TASKS/S", ">BUFFER", "LIMIT", "FINISH"], rows)
 
 
 def _finish(campaign: CampaignStatus) -> str:
@@ -74,13 +81,16 @@ def _buffer(now: Status) -> str:
 def _tape(now: Status) -> str:
     tape = now.tape
     facts = [] if tape.connected else ["THE TAPE SERVICE IS NOT CONNECTED"]
-    facts.append(f"{size(tape.bytes_per_s)}/s, {size(tape.bytes_to_read)} to read")
+    rate = f"{size(tape.bytes_per_s)}/s"
+    if most := len(tape.drives) * tape.drive_bytes_per_s:
+        rate += f" ({tape.bytes_per_s / most:.0%} of all drives streaming)"
+    facts.append(f"{rate}, {size(tape.bytes_to_read)} to read")
     if tape.mounts:
         facts.append(
             f"{size(tape.read_bytes / tape.mounts)} a mount over {count(tape.mounts, 'mount')}"
         )
     if tape.drive_limit is not None:
-        facts.append(f"limited to {tape.drive_limit} drives")
+        facts.append(f"limited to {count(tape.drive_limit, 'drive')}")
     facts += [
         f"{name} is held ({why})".removesuffix(" ()") for name, why in tape.held_cartridges.items()
     ]
@@ -140,7 +150,7 @@ def _nodes(now: Status) -> str:
             *map(size, (n.buffer_bytes, n.share_bytes, n.output_bytes, n.output_limit_bytes)),
             n.url,
         ]
-        for n in now.storage
+        for n in sorted(now.storage, key=lambda node: (len(node.name), node.name))
     ]
     return table(header, rows)
 
@@ -176,6 +186,10 @@ def ending(now: CampaignStatus) -> str:
     for state in ("held", "unreadable", "deferred", "abandoned", "superseded", "outputs_lost"):
         if tasks := getattr(now, state):
             text += f", {tasks:,} {state.replace('_', ' ')}"
+    if now.skipped:
+        text += f"; {count(now.skipped, 'unknown input')} skipped"
+    if now.state not in ("done", "cancelled"):
+        text += f"\n  {now.why.message}"
     return "\n  ".join([text, *now.why.commands])
 
 
@@ -237,7 +251,9 @@ def fetched(result: "Fetched", folder: Path) -> str:
     text = f"{folder} has {count(result.files, 'file')}, {size(result.bytes)}, all verified"
     text += f" ({result.already_there:,} were there already)." if result.already_there else "."
     if result.failed:
-        text += "\n  ".join([f"\nNOT FETCHED: {count(result.failed, 'output')}.", *result.problems])
+        dropped = f"{result.dropped:,} delivered to the destination, and dropped from the nodes"
+        causes = [dropped] * bool(result.dropped) + result.problems
+        text += "\n  ".join([f"\nNOT FETCHED: {count(result.failed, 'output')}.", *causes])
     return text
 
 

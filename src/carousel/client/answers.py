@@ -37,7 +37,8 @@ class Fetched(msgspec.Struct, kw_only=True):
     bytes: int = 0
     already_there: int = 0  # of the files: found with the right checksum, and left alone
     failed: int = 0  # outputs
-    problems: list[str] = []  # the first few
+    dropped: int = 0  # of those: only the campaign's destination has them now
+    problems: list[str] = []  # the first few of the others
 
 
 def ending(campaign: CampaignStatus) -> Ending | None:

@@ -3,8 +3,10 @@
 import asyncio
 import difflib
 import tempfile
-from collections.abc import AsyncIterator, Callable, Sequence
+import time
+from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from contextlib import asynccontextmanager
+from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Self, TypeVar
 from urllib.parse import quote
@@ -28,6 +30,7 @@ if TYPE_CHECKING:
 T = TypeVar("T")
 
 PATIENCE_S = 30
+BREAKER_PATIENCE_S = 30  # a probe may yet show that the cause has passed
 FIRST_POLL_S = 0.1
 LAST_POLL_S = 1.0
 DEFAULT_PATH = "{task}/{file}"
@@ -95,12 +98,17 @@ class AsyncClient:
         self, inventory: "Path | pa.Table", paths: Path | None = None
     ) -> Outcome:
         """A file or a folder as `inventory add` takes, or a table of `inputs.inventory.SCHEMA`."""
-        from carousel.inputs.inventory import read
+        from carousel.inputs.inventory import locate, read
 
         table = read(inventory, paths) if isinstance(inventory, Path) else inventory
-        return await self._with_upload(
-            table, "/v1/inventory", Outcome, lambda upload: api.InventoryRequest(upload=upload)
-        )
+        try:
+            return await self._with_upload(
+                table, "/v1/inventory", Outcome, lambda upload: api.InventoryRequest(upload=upload)
+            )
+        except Conflict as refusal:
+            if isinstance(inventory, Path):
+                raise locate(inventory, paths, refusal) from None
+            raise
 
     async def submit(
         self,
@@ -163,39 +171,50 @@ class AsyncClient:
         campaigns: Sequence[str] = (),
         timeout_s: float | None = None,
         watch: Callable[[list[CampaignStatus] | Unavailable], object] = lambda _: None,
-        give_up_on_breaker: bool = False,
+        breaker_patience_s: float = BREAKER_PATIENCE_S,
     ) -> list[CampaignStatus]:
         """Until each campaign has ended, with its outputs delivered, or only its owner can help.
 
-        With no names, it waits for all that are unfinished now. It outlasts any outage, and raises
-        TimeoutError after `timeout_s`. `watch` is told of progress, and of outages.
+        That includes one whose every task has been failing for `breaker_patience_s`. With no names,
+        it waits for all that are unfinished now. It outlasts any outage of a cluster that is
+        running, and raises TimeoutError after `timeout_s`. `watch` is told of progress and outages.
         """
-        status = await self.status()
-        names = campaigns or _unfinished(status)
-        latest = [named(status, name) for name in names]
-        delivering = {name for name in names if (await self.detail(name)).spec.destination}
-        pause_s = FIRST_POLL_S
+        failing_since: dict[str, float] = {}
+
+        async def patiently(ask: Callable[[], Awaitable[T]]) -> T:
+            while True:
+                try:
+                    return await ask()
+                except Unavailable as outage:
+                    if self._transport.never_up(outage):
+                        raise
+                    watch(outage)
+                await asyncio.sleep(LAST_POLL_S)
 
         def settled(campaign: CampaignStatus) -> bool:
+            if campaign.why.limit == "breaker":
+                since = failing_since.setdefault(campaign.name, time.monotonic())
+                return time.monotonic() - since >= breaker_patience_s
+            failing_since.pop(campaign.name, None)
             owed = campaign.committed - campaign.outputs_lost - campaign.delivered
             if campaign.name in delivering and campaign.state != "cancelled" and owed > 0:
                 return False
-            broken = give_up_on_breaker and campaign.why.limit == "breaker"
-            return broken or answers.ending(campaign) is not None
+            return answers.ending(campaign) is not None
 
-        watch(latest)
         async with asyncio.timeout(timeout_s):
-            while not all(map(settled, latest)):
+            status = await patiently(self.status)
+            names = campaigns or _unfinished(status)
+            details = [await patiently(partial(self.detail, named(status, n).name)) for n in names]
+            delivering = {detail.spec.name for detail in details if detail.spec.destination}
+            pause_s = FIRST_POLL_S
+            while True:
+                latest = [named(status, name) for name in names]
+                watch(latest)
+                if not [campaign for campaign in latest if not settled(campaign)]:
+                    return latest
                 await asyncio.sleep(pause_s)
                 pause_s = min(1.05 * pause_s, LAST_POLL_S)
-                try:
-                    status = await self.status()
-                except Unavailable as outage:
-                    watch(outage)
-                else:
-                    latest = [named(status, name) for name in names]
-                    watch(latest)
-        return latest
+                status = await patiently(self.status)
 
     async def books(self, campaign: str) -> answers.Books:
         return answers.books(await self.campaign(campaign))

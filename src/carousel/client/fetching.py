@@ -12,7 +12,7 @@ import pyarrow.parquet as pq
 from carousel import files
 from carousel.client.answers import Fetched
 from carousel.config import Role, Site
-from carousel.errors import BadInput, CarouselError, Conflict, Forbidden, NotFound
+from carousel.errors import BadInput, CarouselError, Conflict, Forbidden
 from carousel.protocol.destination import PLACEHOLDERS, render
 from carousel.protocol.status import NodeStatus
 from carousel.protocol.storage import Address, Directory, OutputKey
@@ -110,7 +110,9 @@ class Fetch:
                 raise Conflict(f"{path} exists with other content: move it, or pass --overwrite")
         if there < len(paths):
             if row["output"] == "dropped":
-                raise NotFound("its output was delivered, and dropped from the storage nodes")
+                self._result.failed += 1
+                self._result.dropped += 1
+                return
             await storage.save_output(
                 OutputKey(self._campaign_id, row["task_id"], row["attempt"]),
                 nodes,

@@ -38,13 +38,16 @@ class Desk:
 
     async def task_ids(self, campaign: Campaign, names: list[str]) -> NDArray[np.int32]:
         paths = [self.blobs.path(campaign.facts.declared.blob)]
-        return await self.offload.run(
-            campaign.tasks.count, preparation.find, paths, "task", names, campaign.name
-        )
+        return await self._find(paths, campaign.tasks.count, "task", names, campaign.name)
 
     async def file_id(self, name: str) -> int:
         paths = self.inventory_paths(moves=False)
-        rows = await self.offload.run(
-            len(self.catalog.files), preparation.find, paths, "file", [name], "the inventory"
-        )
+        rows = await self._find(paths, len(self.catalog.files), "file", [name], "the inventory")
         return int(rows[0])
+
+    async def _find(
+        self, paths: list[Path], rows: int, column: str, names: list[str], where: str
+    ) -> NDArray[np.int32]:
+        # A scan allocates little and holds no interpreter lock, so it needs no process of its own.
+        work = 0 if len(names) <= preparation.MAX_SCANNED_NAMES else rows
+        return await self.offload.run(work, preparation.find, paths, column, names, where)

@@ -5,6 +5,7 @@ from pathlib import Path
 import numpy as np
 import polars as pl
 import pyarrow as pa
+import pyarrow.compute as pc
 import pyarrow.parquet as pq
 from numpy.typing import NDArray
 
@@ -13,6 +14,8 @@ from carousel.coordinator.ledger import Pages
 from carousel.errors import NotFound
 from carousel.inputs import inventory, lookup, resolve, sample
 from carousel.protocol.api import Submission
+
+MAX_SCANNED_NAMES = 10  # each takes a pass over the column; more are found by their hashes
 
 
 def compare_inventory(known: list[Path], upload: Path, added: Path, moved: Path) -> None:
@@ -45,11 +48,19 @@ def resolve_tasks(
 def find(paths: list[Path], column: str, names: list[str], where: str) -> NDArray[np.int32]:
     """The rows that have these names."""
     chunks = [chunk for path in paths for chunk in tables.read(path)[column].chunks]
-    known = pl.Series(pa.chunked_array(chunks, pa.large_string()))
-    rows = lookup.rows_of(pl.Series(names, dtype=pl.String), known)
+    known = pa.chunked_array(chunks, pa.large_string())
+    if len(names) <= MAX_SCANNED_NAMES:
+        rows = np.array([pc.index(known, name).as_py() for name in names], np.int32)
+    else:
+        rows = lookup.rows_of(pl.Series(names, dtype=pl.String), pl.Series(known))
     if lookup.ABSENT in rows:
         raise NotFound(f"{where} has no {column} named {names[int(rows.argmin())]!r}")
     return rows
+
+
+def file_name(paths: list[Path], file: int) -> str:
+    name: str = pa.concat_tables(map(tables.read, paths))["file"][file].as_py()
+    return name
 
 
 def tasks_of_revision(pages: Pages, campaign: int, revision: int) -> NDArray[np.int32]:

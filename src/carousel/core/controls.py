@@ -17,7 +17,7 @@ from carousel.core.records import Phase, TaskState
 from carousel.errors import BadInput, Conflict, NotFound
 from carousel.protocol import commands as c
 from carousel.protocol.commands import Outcome
-from carousel.units import size
+from carousel.units import count, size
 
 Tasks = NDArray[np.int32]
 
@@ -81,9 +81,9 @@ class Controls:
             files = np.unique(batch.inputs)
             cartridges = len(np.unique(self._catalog.files.cartridge[files]))
             message = (
-                f"{redo.name} would supersede {len(tasks):,} outputs of {parent.name}, and read "
-                f"{size(int(self._catalog.files.size[files].sum()))} in {len(files):,} "
-                f"files from {cartridges:,} cartridges"
+                f"{redo.name} would supersede {count(len(tasks), 'output')} of {parent.name}, and "
+                f"read {size(int(self._catalog.files.size[files].sum()))} in "
+                f"{count(len(files), 'file')} from {count(cartridges, 'cartridge')}"
             )
             self._answer(request, Outcome(changed=True, message=message, tasks=len(tasks)))
             return
@@ -125,7 +125,7 @@ class Controls:
             freed = staged[files.claims[staged] == ending]
             outcome.freed_files, outcome.freed_bytes = len(freed), int(files.size[freed].sum())
             outcome.message += (
-                f"; this frees {size(outcome.freed_bytes)} in {len(freed):,} staged files"
+                f"; this frees {size(outcome.freed_bytes)} in {count(len(freed), 'staged file')}"
             )
         if dry_run:
             outcome.message = f"dry run: {outcome.message}"
@@ -166,12 +166,15 @@ class Controls:
         else:
             tasks = np.unique(named[np.isin(campaign.state[named], by_name)])
         if not len(tasks):
-            return _Change(f"{campaign.name} has no such task to {verb}", [])
+            states = " or ".join(s.name.lower() for s in (by_default if named is None else by_name))
+            which = f"no task of {campaign.name}" if named is None else "none of these tasks"
+            return _Change(f"{which} is {states}", [])
         context = self._context
         record = r.TasksChanged(
             context.now, campaign.id, r.pack(tasks), state, context.next_id, "by the owner"
         )
-        what = f"{len(tasks):,} tasks of {campaign.name} are {state.name.lower()}"
+        are = "is" if len(tasks) == 1 else "are"
+        what = f"{count(len(tasks), 'task')} of {campaign.name} {are} {state.name.lower()}"
         if state == TaskState.OPEN:
             return _Change(f"{what} again", [record], len(tasks))
         withdrawn = campaign.claimed_inputs(tasks if campaign.active else tasks[:0])

@@ -8,7 +8,7 @@ import pyarrow as pa
 from carousel.errors import BadInput, Conflict, TooLarge
 from carousel.inputs import cta, layout, values
 from carousel.inputs.lookup import ABSENT, repeated, rows_of
-from carousel.inputs.source import Row, Source, shown
+from carousel.inputs.source import Row, Source, quoted, shown
 from carousel.inputs.tables import FILE_NAMES, Columns, read_table
 from carousel.protocol.base import NO_CHECKSUM
 
@@ -48,12 +48,7 @@ COLUMNS = Columns(
 
 def read(path: Path, paths: Path | None = None) -> pa.Table:
     """Read a table, or CTA's listing (or a folder of them) with `paths`, its table of paths."""
-    if path.is_dir() or path.suffix.lower() == ".json":
-        source, cells = cta.read(path, paths)
-    elif paths is not None:
-        raise BadInput(f"{path}: a list of paths goes only with CTA's listing (*.json)")
-    else:
-        source, cells = read_table(path, COLUMNS)
+    source, cells = _cells(path, paths)
     ordinal = "position" not in cells.columns
     if ordinal and "order" not in cells.columns:
         raise BadInput(
@@ -73,6 +68,24 @@ def read(path: Path, paths: Path | None = None) -> pa.Table:
         copies = copies.with_columns(layout.offsets_from_order(copies))
     table = _to_arrow(layout.one_row_a_file(copies))
     return table.replace_schema_metadata(_ESTIMATED) if ordinal else table
+
+
+def _cells(path: Path, paths: Path | None) -> tuple[Source, pl.DataFrame]:
+    if path.is_dir() or path.suffix.lower() == ".json":
+        return cta.read(path, paths)
+    if paths is not None:
+        raise BadInput(f"{path}: a list of paths goes only with CTA's listing (*.json)")
+    return read_table(path, COLUMNS)
+
+
+def locate(path: Path, paths: Path | None, refusal: Conflict) -> Conflict:
+    """`compare` sees no lines, but its refusals quote the files at fault: find the first listed."""
+    source, cells = _cells(path, paths)
+    for name in quoted(str(refusal)):
+        found = cells.filter(pl.col("file").cast(pl.String) == name)
+        if found.height:
+            return Conflict(f"{source.place(found['line'][0])}: {refusal}")
+    return Conflict(f"{path}: {refusal}")
 
 
 def _copies(source: Source, cells: pl.DataFrame, place: str) -> pl.DataFrame:

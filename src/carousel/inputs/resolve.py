@@ -71,7 +71,9 @@ def describe_unknown(unknown: pa.Table, advise: bool = True) -> str:
         text += " (its accents are separate characters, as macOS writes them)"
     if others:
         examples = ", ".join(f"{shown(row['name'])} (line {row['line']})" for row in others)
-        text += f", nor are {unknown.num_rows - 1:,} more, such as {examples}"
+        if unknown.num_rows - 1 > len(others):
+            examples = f"{unknown.num_rows - 1:,} more, such as {examples}"
+        text += f", nor {'is' if unknown.num_rows == 2 else 'are'} {examples}"
     return text + ". Correct the inputs, or submit with --skip-unknown" * advise
 
 

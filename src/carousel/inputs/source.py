@@ -1,5 +1,7 @@
 """Where a row came from, so that every refusal names the file, the line and the cause."""
 
+import ast
+import re
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
@@ -11,6 +13,7 @@ import polars as pl
 from carousel.errors import BadInput
 
 MAX_SHOWN_CHARACTERS = 200
+_QUOTED = re.compile(r"""(?<!\w)(?:'(?:[^'\\]|\\.)*'|"(?:[^"\\]|\\.)*")""")
 
 Row = dict[str, Any]
 
@@ -46,6 +49,11 @@ def shown(value: object) -> str:
     """A user's value, quoted, escaped and cut short for a message."""
     text = str(value)
     return repr(text[:MAX_SHOWN_CHARACTERS]) + ("..." if len(text) > MAX_SHOWN_CHARACTERS else "")
+
+
+def quoted(message: str) -> list[str]:
+    """The values that `shown` put into a message."""
+    return [ast.literal_eval(text) for text in _QUOTED.findall(message)]
 
 
 @contextmanager

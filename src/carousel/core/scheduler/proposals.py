@@ -73,9 +73,13 @@ def refusal(name: str, demand: Demand, file_name: Callable[[int], str]) -> Carou
     task_bytes = np.add.reduceat(sizes, tasks.offsets[:-1]) if want.joined else sizes
     task = int(task_bytes.argmax())
     if task_bytes[task] > total_bytes:
+        files = tasks.inputs[tasks.offsets[task] : tasks.offsets[task + 1]]
+        what, cure = file_name(int(files[demand.size[files].argmax()])), "leave it out"
+        if len(files) > 1:
+            what, cure = f"{what} and {len(files) - 1:,} more", "give it fewer inputs"
         return TooLarge(
-            f"task {tasks.names[task]} of {name} reads {size(task_bytes[task])}, and the whole "
-            f"buffer is {size(total_bytes)}: give it fewer inputs, or raise the cap"
+            f"task {tasks.names[task]} of {name} ({what}) reads {size(task_bytes[task])}, and the "
+            f"whole buffer is {size(total_bytes)}: {cure}, or raise the cap"
         )
     if sizes.max() > max(demand.shares):
         return TooLarge(
