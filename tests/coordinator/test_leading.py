@@ -1,6 +1,7 @@
 """A real coordinator on the local log, with the other nodes played by the load generators."""
 
 import asyncio
+import errno
 from contextlib import AsyncExitStack, asynccontextmanager
 
 import numpy as np
@@ -11,7 +12,7 @@ from bench.load import players
 from carousel.client import AsyncClient
 from carousel.consensus import blobs, term
 from carousel.consensus.term import BaseTerm
-from carousel.coordinator import checkpoints, ledger, node, offload
+from carousel.coordinator import checkpoints, ledger, node, offload, tables
 from carousel.core.records import Committed
 from carousel.inputs import inventory, selection
 from carousel.protocol.commands import CampaignSpec
@@ -130,3 +131,19 @@ async def test_no_verdict_and_no_delete_goes_out_before_the_commit_is_durable(
         await submitting
         await until(lambda: len(rig.acknowledged()) == FILES)
         await until(lambda: not any(each.copies for each in nodes))
+
+
+async def test_a_client_waits_out_a_leader_whose_disk_is_full(tmp_path, monkeypatch):
+    write, refusals = tables.write, []
+
+    def full_at_first(*arguments):
+        if len(refusals) < 2:
+            refusals.append(arguments)
+            raise OSError(errno.ENOSPC, "No space left on device")
+        write(*arguments)
+
+    monkeypatch.setattr(tables, "write", full_at_first)
+    async with playing(tmp_path) as (rig, client), rig.coordinator():
+        await rig.submit(client)
+        assert (await client.status()).files == FILES
+    assert len(refusals) == 2

@@ -108,7 +108,11 @@ class Api:
                 raise Unavailable(f"{me.name} waits for {me.detail}")
             if request.method == "POST":
                 self._changes.take()
-            answer = await handler(desk, request)
+            try:
+                answer = await handler(desk, request)
+            except OSError as error:  # a full or failing disk, which soon costs it the lead too
+                cause = error.strerror or error
+                raise Unavailable(f"{me.name} cannot use its data folder: {cause}") from error
             return answer if isinstance(answer, web.StreamResponse) else _json(answer)
 
         return handle
