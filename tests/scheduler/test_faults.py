@@ -4,6 +4,7 @@ from collections import Counter
 
 import pytest
 
+from carousel.protocol.storage import Copy
 from carousel.protocol.tape import ReadFailure
 from tests.scheduler.rig import Site, each, groups, inventory, tidy
 
@@ -123,4 +124,38 @@ def test_a_full_output_area_stops_dispatch_and_uses_no_retry():
     site.wait(1_000)
     assert not site.runs and site.status("all").why.limit == "outputs"
     site.nodes.storage["s1"].set_full(False)
+    site.finish()
+
+
+def test_a_cartridge_that_fails_to_mount_now_and_then_is_not_given_up():
+    site = Site(tidy(40, 40), drives=1)
+    unreadable = site.nodes.tape.drives.unreadable
+    site.submit("all", each(range(40)))
+    for file in (5, 15, 25):
+        spoil_reads(site, file, times=1)
+        unreadable.add("T0")
+        mounts = len(site.mounts) + 2
+        site.until(lambda mounts=mounts: len(site.mounts) >= mounts)
+        unreadable.clear()
+    site.finish()
+    assert len(site.mounts) == 7
+
+
+def test_a_new_leader_keeps_a_staged_copy_rather_than_a_read_of_the_same_file():
+    site = Site(tidy(40), drives=1)
+    site.set_pool("grid", up=False)
+    site.submit("all", each(range(40)))
+    site.wait(45)
+    queued = site.nodes.tape.drives.visits()[0].reads[-1]
+    node = next(node for node in site.nodes.storage.values() if node.name != queued.node)
+    node.staged[1] = Copy(1, queued.file, queued.size)  # its delete was lost with an old leader
+    node.used_bytes += queued.size
+    node.alive = False
+    site.fail_over(gap_s=0)
+    site.wait(1)
+    node.alive = True
+    site.dial()
+    site.wait(200)
+    assert 1 in node.staged and queued.file not in site.reads
+    site.set_pool("grid", up=True)
     site.finish()

@@ -29,6 +29,7 @@ FEW_READS = 3
 FEW_MOUNTS = 2
 MAX_READS_AHEAD = 4_096  # of one visit
 MAX_STEPS_EXAMINED = 500  # in one step of the core
+MAX_READS_ORDERED = 256  # likewise: a burst of orders, and then of arrivals, would hold up commits
 # When slots set the pace, files of a higher priority bring their other readers with them and would
 # leave drives idle. This share of the drives then goes on with the sweep.
 FILLER_SHARE = 1 / 2
@@ -59,7 +60,7 @@ class Admission:
         self._stuck_for_room = False
         self._seen: tuple[int, int, int] | None = None
         self._ahead_bytes = self._start_bytes = self._few_bytes = 0.0
-        self._examined = 0
+        self._examined = self._allowance = 0
 
     @property
     def closed(self) -> frozenset[int]:
@@ -117,11 +118,14 @@ class Admission:
                 self._seen, visits.changed = seen, True
                 visits.hungry.update(self._stuck)
                 self._stuck, self._stuck_for_room = {}, False
+        self._allowance = MAX_READS_ORDERED
         if visits.hungry or visits.changed:
             self._size_orders()
             self._feed(itinerary)
         if visits.changed:
             self._open_visits(itinerary)
+        if not self._allowance:
+            self._context.wake(self._context.now)
 
     def _account(self) -> None:
         buffer, visits, media = self._buffer, self._visits, self._media
@@ -130,7 +134,7 @@ class Admission:
                 visits.take_back(copy)
         for copy in buffer.lost:
             if copy.visit:
-                media.note(copy.id, copy.file, copy.visit.cartridge)
+                media.note(copy.id, copy.file, copy.visit.cartridge, copy.visit.id)
                 visits.take_back(copy)
                 visits.settle(copy, copy.visit)
             if self.itinerary and self._files.claims[copy.file]:
@@ -266,6 +270,9 @@ class Admission:
         while files and len(pending) < MAX_READS_AHEAD:
             if visit.pending_bytes >= ahead_bytes and self._has_few(visit):
                 break
+            if not self._allowance:
+                self._visits.hungry[visit.id] = visit
+                break
             file, place = files[-1], places[-1]
             size = sizes[file]
             if claims[file] and file not in buffer.by_file:
@@ -284,6 +291,7 @@ class Admission:
                     itinerary.count_early(file, size, visit.step)
                     slack_bytes -= size
                 room_bytes -= size
+                self._allowance -= 1
                 copy.visit, pending[copy.id] = visit, copy
                 visit.pending_bytes += size
                 visit.last_file = file
@@ -321,6 +329,8 @@ class Admission:
         while (
             self.lack is Lack.NOTHING and len(visits.feeding) < drives and len(visits.open) < most
         ):
+            if not self._allowance:
+                return
             self.lack = self._open_visit(itinerary)
         if self.lack is Lack.ROOM and itinerary.plan.pinned_bytes:
             self.obstructed |= bool(self.budgets.idle_bytes or itinerary.owed_bytes)

@@ -142,13 +142,18 @@ class Buffer:
         self.used_bytes += size
         return copy
 
-    def adopt(self, store: Store, number: int, file: int, size: int) -> Copy:
+    def adopt(
+        self, store: Store, number: int, file: int, size: int, *, whole: bool = False
+    ) -> Copy:
         """Count a copy that another leader ordered, and delete it unless it is of use."""
         store.copies[number] = copy = Copy(number, file, size, store, self._context.now)
         store.used_bytes += size
         self.used_bytes += size
         known = 0 <= file < len(self.servable_at) and self._files.size.item(file) == size
-        if known and number >= store.node.facts.copy_floor and file not in self.by_file:
+        valid = known and number >= store.node.facts.copy_floor
+        if valid and whole and file in self.by_file and not self.servable_at[file]:
+            self.give_up(self.by_file[file])  # it is only ordered, or its node is away
+        if valid and file not in self.by_file:
             self.by_file[file] = copy
         else:
             self._delete(copy, "lost")
@@ -158,7 +163,9 @@ class Buffer:
         """Return the copies that have arrived. Those that nobody claims are on their way out."""
         arrived, copies, claims = [], store.copies, self._files.claims.data
         for row in rows:
-            copy = copies.get(row.copy) or self.adopt(store, row.copy, row.file, row.size)
+            copy = copies.get(row.copy) or self.adopt(
+                store, row.copy, row.file, row.size, whole=True
+            )
             if copy.state is not DELETING:
                 copy.state = STAGED
                 arrived.append(copy)

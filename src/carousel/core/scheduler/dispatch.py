@@ -64,7 +64,7 @@ class Dispatcher:
         lane.overdue = {task for task in lane.overdue if task in lane.runs}
         if lane.breaker.tripped or not lane.campaign.may_run:
             return
-        before = now - max(times.least_overdue_s, least_s)
+        before = now - max(times.least_overdue_s, (times.typical_s or 0) + least_s)
         old = takewhile(lambda runs: runs[0].started < before, lane.runs.values())
         overdue = [
             (lateness, run.task, run)

@@ -138,7 +138,8 @@ class Lanes:
             for number in task_at[first:end]:
                 k = bisect_right(bases, number) - 1
                 lane, task = indexed[k], number - bases[k]
-                if not lane.live or lane.campaign.state_at[task] or lane.queued_at[task]:
+                taken = lane.queued_at[task] or task in lane.runs
+                if taken or not lane.live or lane.campaign.state_at[task]:
                     lane.missing.pop(task, None)  # a count that skips a file would be too high
                     continue
                 size = copy.size if lane.single else self._count_down(lane, task)

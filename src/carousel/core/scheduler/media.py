@@ -21,9 +21,9 @@ class Media:
         self.unreadable: dict[int, str] = {}  # cartridge: why
         self.rerouted = False  # since the planner last looked
         self.recheck = False  # more tasks may now depend on an unreadable cartridge
-        self._notes: OrderedDict[int, tuple[int, int]] = OrderedDict()  # copy: file, cartridge
+        self._notes: OrderedDict[int, tuple[int, int, int]] = OrderedDict()  # by copy
         self._file_faults: dict[int, int] = {}
-        self._cartridge_faults: dict[int, int] = {}
+        self._cartridge_faults: dict[int, set[int]] = {}  # the visits that failed in a row
         self._dead: list[tuple[list[int], str]] = []  # files with no copy left to try, and why
 
     def cartridge(self, file: int) -> int:
@@ -34,22 +34,20 @@ class Media:
         detour = self.detours.get(file)
         return detour[1] if detour else int(self._files.position[file])
 
-    def note(self, copy: int, file: int, cartridge: int) -> None:
+    def note(self, copy: int, file: int, cartridge: int, visit: int) -> None:
         """A node's Removed and the library's reason for it come in either order."""
-        self._notes[copy] = (file, cartridge)
+        self._notes[copy] = (file, cartridge, visit)
         if len(self._notes) > MAX_NOTES:
             self._notes.popitem(last=False)
 
     def failed(self, failure: ReadFailure) -> None:
-        file, cartridge = self._notes.pop(failure.copy, (-1, -1))
+        file, cartridge, visit = self._notes.pop(failure.copy, (-1, -1, -1))
         if file < 0 or cartridge != self.cartridge(file):
             return
         why = failure.detail or failure.cause
         if failure.cause == "cartridge":
-            faults = self._cartridge_faults[cartridge] = (
-                self._cartridge_faults.get(cartridge, 0) + 1
-            )
-            if faults >= MAX_MOUNTS:
+            self._cartridge_faults.setdefault(cartridge, set()).add(visit)
+            if len(self._cartridge_faults[cartridge]) >= MAX_MOUNTS:
                 self.unreadable[cartridge] = why
                 self.recheck = self.rerouted = True
         elif failure.cause in ("media", "missing"):
@@ -58,6 +56,9 @@ class Media:
                 del self._file_faults[file]
                 name = self._files.names[file]
                 self._give_up([file], f"{name} cannot be read from {self._name(cartridge)}: {why}")
+
+    def worked(self, cartridge: int) -> None:
+        self._cartridge_faults.pop(cartridge, None)
 
     def forget(self) -> None:
         """Something may have been mended, so every first copy gets another chance."""

@@ -32,9 +32,9 @@ from carousel.protocol.commands import CampaignSpec
 from carousel.protocol.status import CartridgeMap, Sample, Status
 
 ROUNDS_PER_RUN = 4  # looks for stragglers, probes and the like, in the shortest typical run time
-# Shares of the worker grace: the least time between rounds, and the least age of a straggler.
-LEAST_ROUND_SHARE = 1 / 150
-LEAST_OVERDUE_SHARE = 1 / 60
+LEAST_ROUND_SHARE = 1 / 150  # of the worker grace: the least time between rounds
+# Of the worker grace. A result can be so late only because a coordinator on its way has failed.
+LEAST_OVERDUE_SHARE = 1 / 4
 # A new leader takes the workers to be back once none has said hello for this share of their grace.
 QUIET_SHARE = 1 / 5
 MAX_TASKS_BY_NAME = 10_000  # a change to more is quicker to follow by going through the window

@@ -111,6 +111,8 @@ class Visits:
                 self.read_files += 1
                 copy.visit.read_bytes += copy.size
                 copy.visit.read_files += 1
+                if copy.visit.read_files == 1:
+                    self._media.worked(copy.visit.cartridge)
                 self.settle(copy, copy.visit)
 
     def settle(self, copy: Copy, visit: Visit) -> None:
@@ -222,7 +224,7 @@ class Visits:
                 pause_s = SHUN_SHARE * context.settings.storage_grace_s
                 context.at(context.now + pause_s, self._buffer.forgive)
         if copy and visit:
-            self._media.note(copy.id, copy.file, visit.cartridge)
+            self._media.note(copy.id, copy.file, visit.cartridge, visit.id)
         self._media.failed(failure)
 
     def _stop_feeding(self, visit: Visit) -> None:

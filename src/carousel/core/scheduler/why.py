@@ -1,5 +1,6 @@
 """What limits a campaign now, and the commands that would help."""
 
+import shlex
 from typing import TYPE_CHECKING
 
 from carousel.core.context import Context
@@ -7,7 +8,7 @@ from carousel.core.records import Phase, TaskState
 from carousel.core.scheduler.admission import Lack
 from carousel.core.scheduler.lanes import Lane
 from carousel.protocol.status import Why
-from carousel.units import size
+from carousel.units import count, size
 
 if TYPE_CHECKING:
     from carousel.core.scheduler.scheduler import Scheduler
@@ -20,7 +21,7 @@ def why(context: Context, of: "Scheduler", lane: Lane) -> Why:
     return (
         _by_phase(lane)
         or _by_owner(of, lane)
-        or _by_workers(of, lane)
+        or _by_workers(context, of, lane)
         or _by_others(context, of, lane)
         or _by_tape(context, of, lane)
     )
@@ -58,33 +59,55 @@ def _by_owner(of: "Scheduler", lane: Lane) -> Why | None:
         return None
     verbs = [f"carousel {verb} {name}" for verb in ("retry", "defer", "abandon")]
     if lane.held:
-        message = f"{len(lane.held):,} tasks are held, and keep {size(lane.held_bytes)} of buffer"
+        message = (
+            f"{size(lane.held_bytes)} of buffer is kept for {count(len(lane.held), 'held task')}"
+        )
         if counts[TaskState.UNREADABLE] > counts[TaskState.HELD]:
-            message += f"; {counts[TaskState.UNREADABLE]:,} have an input that cannot be read"
+            message += f", {counts[TaskState.UNREADABLE]:,} with an input that cannot be read"
             return Why(limit="cartridge", message=message, commands=verbs)
         return Why(limit="held", message=message, commands=[f"carousel failures {name}", *verbs])
-    deferred = f"{counts[TaskState.DEFERRED]:,} deferred tasks"
+    deferred = count(counts[TaskState.DEFERRED], "deferred task")
     if of.turns.swept(lane):
-        message = f"{deferred} have had their later sweep, and failed again"
+        message = f"{deferred} failed again in the later sweep"
         return Why(limit="held", message=message, commands=verbs[:1])
-    return Why(limit="drives", message=f"{deferred} wait for a later sweep", commands=verbs[:1])
+    return Why(limit="drives", message=f"{deferred} will run in a later sweep", commands=verbs[:1])
 
 
-def _by_workers(of: "Scheduler", lane: Lane) -> Why | None:
+def _by_workers(context: Context, of: "Scheduler", lane: Lane) -> Why | None:
     pools = sorted(lane.pools)
     more = [f"carousel worker --pool {pool}" for pool in pools]
     if not lane.slots:
-        message = f"no worker in {', '.join(pools)} can take its tasks"
-        return Why(limit="slots", message=message, blockers=pools, commands=more)
+        message, undo = _no_worker(context, of, lane)
+        return Why(limit="slots", message=message, blockers=pools, commands=undo + more)
     if lane.id not in of.lanes.waiting:
         return None
     if of.dispatcher.outputs_blocked:
         message = "fewer than two storage nodes have room for outputs, so no task is started"
         return Why(limit="outputs", message=message)
     if lane.id in of.admission.budgets.soft or lane.ready_tasks() > len(lane.runs):
-        message = f"{lane.ready_tasks():,} tasks are ready, and wait for its {lane.slots:,} slots"
+        message = (
+            f"it has {count(lane.ready_tasks(), 'task')} ready, and {count(lane.slots, 'slot')}"
+        )
         return Why(limit="slots", message=message, blockers=pools, commands=more)
     return None
+
+
+def _no_worker(context: Context, of: "Scheduler", lane: Lane) -> tuple[str, list[str]]:
+    where, needs = ", ".join(sorted(lane.pools)), lane.needs
+    pools = [pool for pool in of.workforce.pools.values() if pool.name in lane.pools]
+    workers = [worker for pool in pools for worker in pool.workers.values() if not worker.leaving]
+    if not workers:
+        return f"there is no worker in {where}", []
+    hosts = {worker.host.name for worker in workers if worker.has(needs, [0, 0, 0])}
+    if not hosts:
+        wants = [count(needs.cores, "core")] * bool(needs.cores)
+        wants += [f"{size(needs.memory_bytes)} of memory"] * bool(needs.memory_bytes)
+        wants += [f"{size(needs.scratch_bytes)} of scratch space"] * bool(needs.scratch_bytes)
+        return f"no worker in {where} has what one task needs: {', '.join(wants)}", []
+    if drained := sorted(hosts & context.catalog.site.drained_hosts.keys())[:MAX_BLOCKERS]:
+        undo = [shlex.join(["carousel", "drain", host, "--undo"]) for host in drained]
+        return f"the hosts in {where} that could take its tasks are drained", undo
+    return f"the workers in {where} have too little time left, or failed all its tasks", []
 
 
 def _by_others(context: Context, of: "Scheduler", lane: Lane) -> Why | None:
@@ -135,13 +158,11 @@ def _by_tape(context: Context, of: "Scheduler", lane: Lane) -> Why:
             limit="cartridge",
             message="all that it still needs is on cartridges that are held",
             blockers=names,
-            commands=[f"carousel hold {name} --undo" for name in names],
+            commands=[shlex.join(["carousel", "hold", name, "--undo"]) for name in names],
         )
     if not itinerary.proven(of.buffer.shares) and admission.lack is not Lack.NOTHING:
-        message = (
-            f"the live buffer of {size(sum(of.buffer.shares))}, on {len(of.buffer.shares)} nodes, "
-            "is too small for the campaigns that are running"
-        )
+        live = f"{size(sum(of.buffer.shares))}, on {count(len(of.buffer.shares), 'node')}"
+        message = f"the live buffer of {live}, is too small for the campaigns that are running"
         suspend = [f"carousel suspend {lane.campaign.name}"]
         return Why(limit="buffer", message=message, commands=lift * limited + suspend)
     if admission.frozen:
@@ -152,5 +173,5 @@ def _by_tape(context: Context, of: "Scheduler", lane: Lane) -> Why:
             "is in use"
         )
         return Why(limit="buffer", message=message, commands=lift * limited)
-    message = f"it goes at the pace of {admission.drives} drives"
+    message = f"it goes at the pace of {count(admission.drives, 'drive')}"
     return Why(limit="drives", message=message, commands=[] if site.drive_limit is None else lift)
