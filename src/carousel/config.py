@@ -3,6 +3,7 @@
 import ipaddress
 import re
 from collections import Counter
+from contextlib import suppress
 from pathlib import Path
 from typing import Annotated, Literal, get_args
 
@@ -11,6 +12,7 @@ from msgspec import Meta
 
 from carousel.errors import BadInput, NotFound, VersionMismatch
 from carousel.protocol.commands import Count, Name, Seconds, Strict
+from carousel.units import parse_size
 
 FORMAT = 1
 FILE_NAME = "cluster.toml"
@@ -200,18 +202,31 @@ def _located(path: Path, cause: str) -> BadInput:
 
     what, _, where = cause.partition(" - at ")
     unknown = re.findall(r"unknown field `(.+)`", what)
-    if "[" in where and not unknown:  # a key that each table of an array has: `where` says which
-        return BadInput(f"{path}: {cause}")
-    return Document(path).error((*re.findall(r"\.(\w+)", where), *unknown), cause)
+    keys = [key or int(index) for key, index in re.findall(r"\.(\w+)|\[(\d+)]", where)]
+    return Document(path).error((*keys, *unknown), cause)
+
+
+def _read_sizes(table: object) -> None:
+    """Turn each `..._bytes = "40 TB"` into a number. Other text is left, to be refused."""
+    if isinstance(table, list):
+        for item in table:
+            _read_sizes(item)
+    elif isinstance(table, dict):
+        for key, value in table.items():
+            if key.endswith("_bytes") and isinstance(value, str):
+                with suppress(BadInput):
+                    table[key] = parse_size(value, bare=False)
+            _read_sizes(value)
 
 
 def _load(path: Path) -> Cluster:
     try:
         keys = msgspec.toml.decode(path.read_text("utf-8-sig"))
-        if keys.get("format", FORMAT) != FORMAT:
+        if isinstance(keys.get("format"), int) and keys["format"] != FORMAT:
             raise VersionMismatch(
                 f"{path} has format {keys['format']}; this release reads {FORMAT}"
             )
+        _read_sizes(keys)
         cluster = msgspec.convert(keys, Cluster)
         cluster.check()
         return cluster

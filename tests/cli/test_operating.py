@@ -56,6 +56,8 @@ def test_bad_input_is_named_and_changes_nothing(carousel):
     assert f"d.toml, line {line_of('d', 'pools')}: unknown pool 'gpu'" in said
     assert "not valid text" in carousel("pause", "\udcff", status=2)
     assert carousel.json("why", "nobody", status=2)["code"] == "not_found"
+    assert "campaign" in carousel.json("why", status=2)["message"].lower()
+    assert "--bogus" in carousel.json("status", "--bogus", status=2)["message"]
     assert [campaign.name for campaign in carousel.client.status().campaigns] == before
 
 

@@ -96,6 +96,23 @@ def test_a_mistake_in_cluster_toml_gets_its_line(site, old, new, cause):
     assert "cluster.toml" in str(refusal.value) and f"line {line}" in str(refusal.value)
 
 
+def test_sizes_in_cluster_toml_may_have_units_and_each_nodes_mistake_gets_its_line(site):
+    path = site.folder / "cluster.toml"
+    lines = path.read_text().split("\n")
+    places = [n for n, line in enumerate(lines) if line.startswith("output_bytes")]
+
+    def change(place, text):
+        path.write_text("\n".join([*lines[:place], text, *lines[place + 1 :]]))
+
+    change(places[1], 'output_bytes = "40 TB"')
+    assert Site(site.folder).cluster.storage[1].output_bytes == 40 * 10**12
+    for place in places:
+        for text in ('output_bytes = "40 T"', 'output_bytes = "40"', "output_byte = 1"):
+            change(place, text)
+            with pytest.raises(BadInput, match=f"line {place + 1}: .*output_byte"):
+                Site(site.folder)
+
+
 def test_another_format_of_cluster_toml_is_refused(site):
     path = site.folder / "cluster.toml"
     path.write_text(path.read_text().replace("format = 1", "format = 2"))

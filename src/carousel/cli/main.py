@@ -3,6 +3,7 @@
 import importlib
 import pkgutil
 import sys
+from itertools import takewhile
 from typing import Annotated
 
 import typer
@@ -53,7 +54,12 @@ def build() -> typer.Typer:
 
 def main() -> None:
     try:
-        build()(prog_name="carousel")
+        # Typer prints a wrong command line for people, so for scripts it is left to us.
+        sys.exit(build()(prog_name="carousel", standalone_mode=not _wants_json()))
+    except typer.TyperException as error:
+        _fail(BadInput.code, error.format_message(), common.Exit.BAD_INPUT)
+    except typer.Abort:
+        _fail("aborted", "nothing was changed", common.Exit.FAILED)
     except CarouselError as error:
         _fail(error.code, str(error), common.exit_code(error))
     except UnicodeEncodeError as error:
@@ -64,8 +70,13 @@ def main() -> None:
         _fail("file", f"{error.filename}: {error.strerror}", common.Exit.FAILED)
 
 
+def _wants_json() -> bool:
+    """Words after `--` belong to a payload."""
+    return "--json" in takewhile(lambda word: word != "--", sys.argv)
+
+
 def _fail(code: str, message: str, status: common.Exit) -> None:
-    if "--json" in sys.argv:
+    if _wants_json():
         common.emit({"code": code, "message": message}, True, "")
     common.warn(f"carousel: {message}")
     sys.exit(status)

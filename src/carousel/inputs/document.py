@@ -15,8 +15,12 @@ from carousel.inputs.source import reading, shown
 MAX_DOCUMENT_BYTES = 1 << 20
 _MAX_LINES_TRIED = 20
 
-Keys = tuple[str, ...]
+Keys = tuple[str | int, ...]  # a number picks one of an array of tables
 T = TypeVar("T")
+
+
+def _dotted(keys: Keys) -> str:
+    return ".".join(map(str, keys))
 
 
 class Document:
@@ -36,14 +40,17 @@ class Document:
         """tomllib keeps no positions, so find the last mention before which the key is unset."""
         if not keys:
             return 1
-        mention = re.compile(rf"^[^#]*(?<![\w-]){re.escape(keys[-1])}[\"']?\s*[=.\]]")
+        word = next(key for key in reversed(keys) if isinstance(key, str))
+        mention = re.compile(rf"^[^#]*(?<![\w-]){re.escape(word)}[\"']?\s*[=.\]]")
         mentions = [index for index, text in enumerate(self._lines) if mention.match(text)]
-        for index in reversed(mentions[:_MAX_LINES_TRIED]):
+        most = _MAX_LINES_TRIED + sum(key for key in keys if isinstance(key, int))
+        for index in reversed(mentions[:most]):
             try:
                 before: Any = tomllib.loads("\n".join(self._lines[:index]))
             except tomllib.TOMLDecodeError:
                 continue
             for key in keys:
+                before = dict(enumerate(before)) if isinstance(before, list) else before
                 before = before.get(key) if isinstance(before, dict) else None
             if before is None:
                 return index + 1
@@ -60,7 +67,7 @@ class Document:
             if key not in known:
                 close = difflib.get_close_matches(key.lower(), known, n=1)
                 hint = f"did you mean {close[0]!r}?" if close else f"known: {', '.join(known)}"
-                section = f" in [{'.'.join(keys)}]" if keys else ""
+                section = f" in [{_dotted(keys)}]" if keys else ""
                 raise self.error((*keys, key), f"unknown key {shown(key)}{section}; {hint}")
 
     def convert(
@@ -74,5 +81,5 @@ class Document:
             inner = tuple(written.get(key, key) for key in re.findall(r"\.(\w+)", where))
             cause = cause.replace("Object missing required field", "missing key")
             cause = cause.replace(" | null", "")
-            name = f"{'.'.join(keys + inner)}: " if keys + inner else ""
+            name = f"{_dotted(keys + inner)}: " if keys + inner else ""
             raise self.error(keys + inner, name + cause) from error
