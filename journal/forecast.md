@@ -1,0 +1,30 @@
+# Forecasting without simulating
+
+## The problem
+
+`carousel plan` has 60 s for 20 million files, and runs on a live leader. A simulation of that size
+takes a quarter of an hour or more, and would need the workers' hidden run times besides.
+
+## Options
+
+**Bytes over the drives' speed.** It gives 66.1 days for every full pass of Helix. That is about 1%
+early for `helix`, and 32% early for `busy`, where slots set the pace. It cannot say which campaign
+ends when, or whether joined tasks fit.
+
+**The real planner, and a fluid model of its pace.** Chosen. The plan gives the true mounts, the
+certificate and the refusal. Dealing its mounts to the drives says when each task could start, and
+each buffer's worth of that timeline is drawn out if a pool or the buffer is slower. Against
+simulation it is within about 3% on nine of twelve sites (`bench/forecast.py`).
+
+## What went wrong
+
+- I first modelled priority as reading the urgent campaign's cartridges first, whole. That put
+  `skim` of `urgent` on day 49.9; the simulation ends it on day 16.1, because the scheduler reads
+  only the urgent files and comes back for the rest. Modelling that gives 11.6. It is still 28%
+  early; the scheduler keeps some drives on the sweep when slots run short, and the model does not.
+- Where the buffer sets the pace the model is 11% early (`cramped`), and on a miniature `scattered`
+  with files of 400 GB it was 35% early: it packs the buffer perfectly. Modelling waits for room
+  properly would be a simulation again. So the forecast says when it is in either of these cases.
+- The planner later stopped sorting files within a mount, to make a new leader quicker. The forecast
+  had relied on that order, and drifted 1.7% on `helix` with every test passing, because the test's
+  inventory happened to be in order of position. It sorts for itself now, and the test shuffles.
