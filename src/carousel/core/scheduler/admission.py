@@ -81,6 +81,12 @@ class Admission:
         """Something that limits the visits has changed."""
         self._visits.changed, self._seen = True, None
 
+    def search_again(self) -> None:
+        """Files that were passed over may now be wanted, or may no longer be claimed."""
+        if self.itinerary:
+            self.itinerary.search_again()
+        self.reconsider()
+
     def enforce_limits(self) -> None:
         """End the visits that an operator's hold or limit forbids."""
         closed, limit = self.closed, self._context.catalog.site.drive_limit

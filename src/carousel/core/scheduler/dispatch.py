@@ -1,7 +1,7 @@
 """Hands ready tasks to workers: by priority, and then those that have pinned the buffer longest."""
 
 import math
-from itertools import takewhile
+from itertools import islice, takewhile
 
 from carousel.core.context import Context
 from carousel.core.scheduler.buffer import Buffer
@@ -16,6 +16,7 @@ SHARED_CLAIMS = 8  # a file with so many tasks still to read it is worth a worke
 PREFETCH_BACKLOG = 1 / 8
 MAX_ASSIGNED_PER_STEP = 1_000
 MAX_RETRIES_EXAMINED = 8  # for one that need not avoid the worker at hand
+MAX_RUNS_EXAMINED = 4_096  # the oldest, in one look for stragglers
 DUPLICATE_SHARE = 1 / 50  # of a campaign's running tasks may have a second attempt
 TAIL_DUPLICATE_SHARE = 1 / 4  # or so many, when nothing else is left to start
 TAIL_DUPLICATES = 16  # and then at least so many
@@ -68,7 +69,7 @@ class Dispatcher:
         old = takewhile(lambda runs: runs[0].started < before, lane.runs.values())
         overdue = [
             (lateness, run.task, run)
-            for run in [runs[0] for runs in old if len(runs) == 1]
+            for run in [runs[0] for runs in islice(old, MAX_RUNS_EXAMINED) if len(runs) == 1]
             if run.in_slot and run.started != NOT_STARTED
             if (lateness := (now - run.started) / times.overdue_s(run.input_bytes)) > 1
         ]
@@ -181,7 +182,7 @@ class Dispatcher:
         if campaign.state_at[task] or len(twins) > (task in lane.overdue) or worker.peer is None:
             return None
         by_file, servable = self._buffer.by_file, self._buffer.servable_at
-        claims = context.catalog.files.claims.data
+        claims = context.catalog.files.claims_at
         inputs = []
         for file in campaign.input_at[campaign.offset_at[task] : campaign.offset_at[task + 1]]:
             if not servable[file]:

@@ -46,7 +46,7 @@ class Lane:
         self.queued_at = self.queued.data
         self.failures_at = campaign.failures.data
         self.missing: dict[int, int] = {}  # task: at least this many inputs are yet to be staged
-        self.runs: dict[int, list[Run]] = {}  # by task, in order of assignment
+        self.runs: dict[int, tuple[Run, ...]] = {}  # by task, in order of assignment
         self.tries: dict[int, int] = {}  # task: attempts that have started and are over
         self.overdue: set[int] = set()  # tasks that may have a second attempt beside the first
         self.held: set[int] = set()

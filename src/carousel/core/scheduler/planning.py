@@ -55,9 +55,7 @@ class Planning:
     def replan(self, *, incomplete: bool = False) -> None:
         self._stale = True
         self._incomplete |= incomplete
-        if self._admission.itinerary:
-            self._admission.itinerary.search_again()
-            self._admission.reconsider()
+        self._admission.search_again()
 
     def advance(self) -> None:
         if self.busy:
@@ -85,6 +83,7 @@ class Planning:
 
     def tasks_withdrawn(self) -> None:
         self._stale |= self._retry_below is not None
+        self._admission.search_again()
 
     def review_postponed(self) -> None:
         """A campaign that was moved to the end of the plan moves back once it has caught up."""

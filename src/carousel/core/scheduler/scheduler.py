@@ -104,7 +104,8 @@ class Scheduler:
             if self.admission.itinerary:
                 self.admission.itinerary.released(unclaimed)
         if isinstance(record, r.Committed):
-            self.workforce.committed(record.results)
+            if self.workforce.committed(record.results):
+                self.planning.tasks_withdrawn()
         elif not isinstance(record, r.Failed | r.Blamed | r.OutputsMoved | r.OutputsFlagged):
             self._decided(record)
 

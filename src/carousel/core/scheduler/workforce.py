@@ -90,7 +90,7 @@ class Run:
         worker.host.assigned += 1
         worker.runs[attempt] = self
         worker.load += 1
-        lane.runs.setdefault(task, []).append(self)
+        lane.runs[task] = (*lane.runs[task], self) if task in lane.runs else (self,)
         if lane.has_needs:
             worker.count(lane.needs, 1)
 
@@ -173,8 +173,9 @@ class Workforce:
             self.review(worker)
         self.file(worker)
 
-    def committed(self, results: list[Result]) -> None:
-        lanes = self._lanes.all
+    def committed(self, results: list[Result]) -> bool:
+        """Say whether one of the tasks was held: an attempt from before can still win."""
+        lanes, was_held = self._lanes.all, False
         for result in results:
             lane, task = lanes[result.campaign], result.task
             for run in lane.runs.pop(task, ()):
@@ -190,6 +191,8 @@ class Workforce:
             if lane.held and task in lane.held:
                 lane.held.remove(task)
                 self._lanes.weigh_held(lane)
+                was_held = True
+        return was_held
 
     def dismissed(self, results: list[Result]) -> None:
         attempts = {result.attempt for result in results}
@@ -334,11 +337,11 @@ class Workforce:
             lane.tries[task] = max(lane.tries.get(task, 0), lane.failures_at[task]) + 1
 
     def _unlist(self, run: Run) -> None:
-        runs = run.lane.runs.get(run.task, [])
-        if run in runs:
-            runs.remove(run)
-            if not runs:
-                del run.lane.runs[run.task]
+        runs, task = run.lane.runs, run.task
+        if others := tuple(other for other in runs.get(task, ()) if other is not run):
+            runs[task] = others
+        else:
+            runs.pop(task, None)
 
 
 def _least_time_s(lane: Lane) -> float:
