@@ -226,7 +226,7 @@ def main() -> None:
     parser.add_argument("--files", type=int, default=2_000_000)
     parser.add_argument("--connections", type=int, default=1_000)
     parser.add_argument("--slots", type=int, default=200_000)
-    parser.add_argument("--rate", type=float, default=21_000, help="results offered a second")
+    parser.add_argument("--rate", type=float, default=20_500, help="results offered a second")
     parser.add_argument("--warm-up", type=float, default=30)
     parser.add_argument("--seconds", type=float, default=45)
     parser.add_argument("--processes", type=int, default=4, help="that play workers")

@@ -13,6 +13,10 @@ from tests.core.harness import inventory, task_table
 FILES = 40
 
 
+def prepare(table):
+    return bulk.TaskBatch(table) if "files" in table.column_names else bulk.FileBatch(table)
+
+
 class History:
     """Random records that the engine could have made."""
 
@@ -27,7 +31,7 @@ class History:
     def apply(self, record, table=None):
         if table is not None:
             self.tables[record.blob] = table
-            self.catalog.attach(record.blob, bulk.prepare(table))
+            self.catalog.attach(record.blob, prepare(table))
         return self.catalog.apply(record)
 
     def advance(self):
@@ -84,7 +88,7 @@ def test_pages_of_successive_snapshots_restore_the_catalog(seed):
             history.advance()
         facts, changed = snapshot.take(history.catalog, whole=False)
         pages |= changed
-    copy = snapshot.restore(facts, pages.items(), lambda blob: bulk.prepare(history.tables[blob]))
+    copy = snapshot.restore(facts, pages.items(), lambda blob: prepare(history.tables[blob]))
     assert snapshot.take(copy, whole=True)[1] == snapshot.take(history.catalog, whole=True)[1]
     assert copy.site == history.catalog.site
     assert [c.facts for c in copy.campaigns] == [c.facts for c in history.catalog.campaigns]

@@ -1,6 +1,9 @@
 """The requests that change the catalog."""
 
 import asyncio
+from collections.abc import Callable
+from dataclasses import replace
+from functools import partial
 from pathlib import Path
 from typing import TypeVar
 
@@ -9,7 +12,6 @@ import numpy as np
 from carousel.coordinator import preparation, tables
 from carousel.coordinator.desk import Desk
 from carousel.core import forecast
-from carousel.core.bulk import FileBatch, TaskBatch
 from carousel.core.records import TaskState
 from carousel.errors import BadInput, Conflict
 from carousel.protocol import destination, template
@@ -17,7 +19,7 @@ from carousel.protocol.api import InventoryRequest, Submission, Submitted
 from carousel.protocol.commands import ChangeTasks, Command, Outcome, Redo
 from carousel.protocol.forecast import Forecast
 
-B = TypeVar("B", FileBatch, TaskBatch)
+B = TypeVar("B")
 
 
 async def add_inventory(desk: Desk, request: InventoryRequest) -> Outcome:
@@ -29,7 +31,7 @@ async def add_inventory(desk: Desk, request: InventoryRequest) -> Outcome:
                 rows, preparation.compare_inventory, desk.inventory_paths(), upload, added, moved
             )
             first, second = [
-                await _publish(desk, path, FileBatch) if path.exists() else None
+                await _publish(desk, path, tables.load_files) if path.exists() else None
                 for path in (added, moved)
             ]
         return await desk.leader.ask(desk.engine.add_files, first, second)
@@ -58,7 +60,7 @@ async def submit(desk: Desk, submission: Submission) -> Submitted:
         answer = await _resolve(desk, submission, tasks)
         if not answer.accepted:
             return answer
-        blob, batch = await _publish(desk, tasks, TaskBatch)
+        blob, batch = await _publish(desk, tasks, tables.MappedTasks)
     skipped = None
     if answer.unknown_upload:
         with desk.scratch() as path:
@@ -80,9 +82,11 @@ async def plan(desk: Desk, submission: Submission) -> Forecast:
         if not answer.accepted:
             raise BadInput(answer.outcome.message)
         picture = forecast.of_cluster(desk.engine)
-        return await asyncio.to_thread(
-            lambda: forecast.forecast(picture, submission.spec, TaskBatch(tables.read(path)))
-        )
+        file_name = partial(preparation.file_name, desk.inventory_paths(moves=False))
+        picture = replace(picture, file_name=file_name)
+        tasks = await asyncio.to_thread(tables.MappedTasks, path)
+        rows = len(desk.catalog.files) + len(tasks.inputs)
+        return await desk.offload.run(rows, forecast.forecast, picture, submission.spec, tasks)
 
 
 async def command(desk: Desk, command: Command) -> Outcome:
@@ -117,7 +121,7 @@ async def _redo(desk: Desk, redo: Redo) -> Outcome:
     with desk.scratch() as path:
         source = desk.blobs.path(parent.facts.declared.blob)
         await desk.offload.run(len(tasks), preparation.copy_tasks, source, tasks, path)
-        blob, batch = await _publish(desk, path, TaskBatch)
+        blob, batch = await _publish(desk, path, tables.MappedTasks)
     return await desk.leader.ask(desk.engine.redo, redo, tasks, blob, batch)
 
 
@@ -131,6 +135,6 @@ async def _redone_before(desk: Desk, redo: Redo, parent: int) -> Outcome:
     return Outcome(changed=False, message=message, tasks=known.tasks.count)
 
 
-async def _publish(desk: Desk, path: Path, kind: type[B]) -> tuple[str, B]:
+async def _publish(desk: Desk, path: Path, load: Callable[[Path], B]) -> tuple[str, B]:
     blob = await desk.blobs.publish(path)
-    return blob, await asyncio.to_thread(lambda: kind(tables.read(desk.blobs.path(blob))))
+    return blob, await asyncio.to_thread(load, desk.blobs.path(blob))

@@ -42,6 +42,9 @@ TURNS_PER_STEP = 8
 # A step takes in messages for this long, and acts on them for a few times longer. The rest wait,
 # since a flood that kept the loop from the heartbeats of the log would cost the leader its term.
 MAX_INTAKE_S = 0.003
+# An append costs as much as fifty commits, so a busy leader pauses after each, by its size.
+APPEND_PAUSE_S_PER_BYTE = 1e-6
+MIN_APPEND_PAUSE_S, MAX_APPEND_PAUSE_S = 0.002, 0.02
 
 
 @dataclass(slots=True)
@@ -266,3 +269,5 @@ class Leader:
             self._send(pending.sends)
             for then in pending.then:
                 then()
+            if (pause_s := len(data) * APPEND_PAUSE_S_PER_BYTE) >= MIN_APPEND_PAUSE_S:
+                await asyncio.sleep(min(pause_s, MAX_APPEND_PAUSE_S))

@@ -2,6 +2,7 @@
 
 import asyncio
 import multiprocessing
+import pickle
 from collections.abc import Callable
 from multiprocessing.connection import Connection
 from typing import Any, TypeVar, TypeVarTuple
@@ -43,14 +44,17 @@ class Offload:
 def _ask(pipe: Connection, work: Callable[..., Any], arguments: tuple[Any, ...]) -> Any:
     with pipe:
         try:
-            pipe.send((work, arguments))
+            # Straight into the pipe: `send` would first copy it all, holding the interpreter lock.
+            with open(pipe.fileno(), "wb", closefd=False) as stream:
+                pickle.dump((work, arguments), stream, protocol=5)
             return pipe.recv()
         except (EOFError, ConnectionError):
             return Unavailable("the leader's bulk process died, perhaps out of memory: see its log")
 
 
 def _serve(pipe: Connection) -> None:
-    work, arguments = pipe.recv()
+    with open(pipe.fileno(), "rb", closefd=False) as stream:
+        work, arguments = pickle.load(stream)
     try:
         pipe.send(work(*arguments))
     except CarouselError as error:

@@ -23,8 +23,23 @@ def read(path: Path) -> pa.Table:
     return pa.ipc.open_file(pa.memory_map(str(path))).read_all()
 
 
+class MappedTasks(bulk.TaskBatch):
+    """It goes to a bulk process as its path, to be mapped there too."""
+
+    def __init__(self, path: Path) -> None:
+        super().__init__(read(path))
+        self._path = path
+
+    def __reduce__(self) -> tuple[type["MappedTasks"], tuple[Path]]:
+        return MappedTasks, (self._path,)
+
+
+def load_files(path: Path) -> bulk.FileBatch:
+    return bulk.FileBatch(read(path))
+
+
 def load(path: Path) -> bulk.Bulk:
-    return bulk.prepare(read(path))
+    return MappedTasks(path) if "files" in read(path).column_names else load_files(path)
 
 
 def inventory(paths: list[Path], schema: pa.Schema) -> pa.Table:

@@ -91,8 +91,3 @@ class TaskBatch:
 
 
 Bulk = FileBatch | TaskBatch
-
-
-def prepare(table: pa.Table) -> Bulk:
-    """Turn a normalized inventory or a resolved task table into what `Catalog.attach` takes."""
-    return TaskBatch(table) if "files" in table.column_names else FileBatch(table)

@@ -1,5 +1,6 @@
 """One campaign: its small facts, and its tasks as columns."""
 
+from collections.abc import Sequence
 from typing import Any
 
 import msgspec
@@ -71,7 +72,9 @@ class Campaign:
         self.state_at = self.state.data
         self.attempt_at = self.attempt.data
         self.holder_at = self.holders.reshape(-1).data
-        self.offset_at = tasks.offsets.data
+        self.offset_at: Sequence[int] = tasks.offsets.data
+        if len(tasks.inputs) == tasks.count:  # counting is quicker than reading from memory
+            self.offset_at = range(tasks.count + 1)
         self.input_at = tasks.inputs.data
 
     @property

@@ -133,7 +133,7 @@ class Catalog:
             priority=record.spec.priority,
             commands=[record.spec.command],
             counts=[tasks.count] + [0] * (len(TaskState) - 1),
-            input_bytes=int(self.files.size[tasks.inputs].sum()),
+            input_bytes=self.files.bytes_of(tasks.inputs),
         )
         facts.floor = self.site.restored_floor
         _decided(self.add_campaign(facts, tasks), record, "submitted")

@@ -8,6 +8,7 @@ from numpy.typing import NDArray
 from carousel.core.bulk import NO_CARTRIDGE, FileBatch, Places, Texts
 
 MAX_FILES = 2**31 - 1
+SUM_ROWS = 2**16  # at a time: touching fresh memory for millions would stall the loop
 
 
 def _extended(column: NDArray[Any], count: int) -> NDArray[Any]:
@@ -32,12 +33,17 @@ class Files:
         self._second_position: NDArray[np.int64] = np.zeros(0, np.int64)
         # How many tasks claim each file. It follows from the tasks' states and from nothing else.
         self.claims: NDArray[np.int32] = np.zeros(0, np.int32)
+        self.claims_at = self.claims.data
         self.cartridge_names: list[str] = []
         self.cartridge_ids: dict[str, int] = {}
         self.total_bytes = self.largest_bytes = 0
 
     def __len__(self) -> int:
         return len(self.size)
+
+    def bytes_of(self, files: NDArray[np.int32]) -> int:
+        starts = range(0, len(files), SUM_ROWS)
+        return sum(int(self.size.take(files[at : at + SUM_ROWS]).sum()) for at in starts)
 
     def second_copy(self, file: int) -> tuple[int, int] | None:
         """The cartridge and position of a file's second copy on tape."""
@@ -53,6 +59,7 @@ class Files:
         self._second_cartridge = _extended(self._second_cartridge, rows.stop)
         self._second_position = _extended(self._second_position, rows.stop)
         self.claims = _extended(self.claims, rows.stop)
+        self.claims_at = self.claims.data
         self.names.extend(batch.names)
         self.size[rows] = batch.size
         self.total_bytes += int(batch.size.sum())

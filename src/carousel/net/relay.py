@@ -28,7 +28,7 @@ REFUSED_PAUSE_S = 10
 DIRECT_WORKERS = 32  # a small cluster is spared the second hop
 MOVED_PER_TICK = 20  # of workers that came before any relay did
 FRESH_TICKS = 4  # a relay that has been silent for longer is given no more workers
-GATHER_S = 0.002  # for which a follower collects workers' messages into one frame
+GATHER_S = 0.005  # for which a follower collects workers' messages into one frame
 
 
 class Relay:
