@@ -136,7 +136,8 @@ class Engine(Generic[S]):
         self.custody.advance()
         self._roster.send_barriers()
         self._jobs_running += len(context.ready.jobs)
-        self._intake.answer(planning=self._jobs_running > 0)
+        # No plan can tell whether there is room for a campaign until the shares are known.
+        self._intake.answer(planning=lambda: self._jobs_running > 0 or self._roster.unsettled)
         return context.take_ready()
 
     @contextmanager

@@ -70,12 +70,12 @@ class Intake:
         if isinstance(record, r.PhaseChanged) and record.phase == r.Phase.ACTIVE:
             self._settle_after_barrier(self._context.catalog.campaigns[record.campaign])
 
-    def answer(self, *, planning: bool) -> None:
+    def answer(self, *, planning: Callable[[], bool]) -> None:
         context, waiters, self._waiters = self._context, self._waiters, []
         for waiter in waiters:
             facts = waiter.campaign.facts
             queued = facts.phase == r.Phase.QUEUED
-            if queued and planning and context.now < waiter.until:
+            if queued and planning() and context.now < waiter.until:
                 context.wake(waiter.until)
                 self._waiters.append(waiter)
             elif waiter.campaign.active and not facts.settled:
