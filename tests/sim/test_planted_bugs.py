@@ -145,8 +145,8 @@ def lost_outputs_are_not_repaired(patch):
 
 
 def any_plan_counts_as_certified(patch):
-    def propose(real, planning, incomplete, quiet, proposal):
-        real(incomplete, quiet, proposal)
+    def propose(real, planning, *arguments):
+        real(*arguments)
         for lane in planning._lanes.all:
             if lane.campaign.facts.phase == r.Phase.QUEUED:
                 planning._context.set_phase(lane.id, r.Phase.ACTIVE)
