@@ -128,5 +128,8 @@ def test_a_live_cluster_answers_and_nothing_is_submitted(tmp_path):
         assert answer["input_bytes"] == answer["shared_bytes"] == total_bytes
         assert [neighbour["name"] for neighbour in answer["neighbours"]] == ["a"]
         assert any("drive" in text for text in answer["assumptions"])
+        assert answer["waits_for"] == []
+        carousel("pause", "a")
+        assert "unknown while a cannot run" in carousel("plan", second)
         assert "running already" in carousel("plan", first, status=2)
         assert [c["name"] for c in carousel.json("status")["campaigns"]] == ["a"]

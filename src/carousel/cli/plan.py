@@ -134,6 +134,12 @@ def _finish(answer: Forecast) -> str:
     text = (
         f"in {duration(answer.finish_s)} ({date:%Y-%m-%d %H:%M} UTC), limited by the {answer.limit}"
     )
+    if answer.waits_for:
+        names = ", ".join(answer.waits_for)
+        return (
+            f"unknown while {names} cannot run, since shared files stay on disk for it. "
+            f"If that ended now, or after `carousel suspend`: {text}"
+        )
     if answer.deadline is not None:
         late_s = _late_s(answer)
         text += f"; {duration(abs(late_s))} {'PAST' if late_s > 0 else 'before'} its deadline"

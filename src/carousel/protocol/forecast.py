@@ -28,4 +28,5 @@ class Forecast(View, kw_only=True):
     limit: Limiter
     deadline: float | None
     neighbours: list[Neighbour]
+    waits_for: list[str]  # stalled campaigns that share its files; times count from their recovery
     assumptions: list[str]

@@ -32,6 +32,7 @@ class Picture:
     file_name: Callable[[int], str]
     running: dict[str, Load] = field(default_factory=dict)
     no_drives: bool = False  # all are down or lent out, and `demand` counts them all
+    stalled: frozenset[str] = frozenset()  # running campaigns that hold on and go nowhere
 
     def with_campaign(self, spec: CampaignSpec, tasks: TaskBatch) -> "Picture":
         if spec.name in self.running:
@@ -69,8 +70,14 @@ def of_cluster(engine: Engine[Scheduler]) -> Picture:
         if campaign.facts.counts[TaskState.OPEN]
         and campaign.facts.phase not in (Phase.SUSPENDED, Phase.CANCELLED)
     }
+    stalled = frozenset(
+        lane.campaign.name
+        for lane in scheduler.lanes.live.values()
+        if lane.stalled and not lane.campaign.spec.may_step_aside
+    )
+    name_of = files.names.__getitem__
     return Picture(
-        context.now, timing, slots, demand, files.names.__getitem__, running, not scheduler.drives
+        context.now, timing, slots, demand, name_of, running, not scheduler.drives, stalled
     )
 
 
@@ -126,6 +133,7 @@ def forecast(before: Picture, spec: CampaignSpec, tasks: TaskBatch) -> Forecast:
         limit=new.limit if new else "buffer",
         deadline=spec.deadline,
         neighbours=neighbours,
+        waits_for=[n.name for n in neighbours if n.shared_bytes and n.name in before.stalled],
         assumptions=_assumptions(after, spec.name, new, certified),
     )
 
