@@ -1,31 +1,11 @@
-import os
-import shutil
-
 import pytest
-from selenium import webdriver
 
-QUIET = ("--disable-background-networking", "--disable-component-update", "--disable-sync")
+from tests.support.browser import launch
 
 
 @pytest.fixture(scope="session")
 def chromium():
-    program, driver = shutil.which("chromium"), shutil.which("chromedriver")
-    if not program or not driver:
-        pytest.skip("needs Debian's chromium and chromium-driver")
-    options = webdriver.ChromeOptions()
-    options.binary_location = program
-    options.set_capability("goog:loggingPrefs", {"browser": "ALL"})
-    for flag in (
-        "--headless",
-        "--disable-gpu",
-        "--no-first-run",
-        "--window-size=1440,1300",
-        *QUIET,
-    ):
-        options.add_argument(flag)
-    if os.geteuid() == 0:
-        options.add_argument("--no-sandbox")
-    with webdriver.Chrome(options, webdriver.ChromeService(driver)) as browser:
+    with launch() or pytest.skip("needs Debian's chromium and chromium-driver") as browser:
         yield browser
 
 

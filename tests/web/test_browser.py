@@ -16,12 +16,10 @@ from carousel.errors import BadInput, Unavailable
 from carousel.net import http, security
 from carousel.protocol.status import Why
 from carousel.web import page, report
+from tests.support.browser import REDRAW_MS
 from tests.web import views
 
 MARKUP = '</script><img src=x onerror="document.title=1"><b>$x'
-REDRAW_MS = (
-    "const t = performance.now(); draw(); document.body.offsetHeight; return performance.now() - t"
-)
 # The share of a canvas that has the colour of a variable in style.css.
 SHARE_OF_COLOUR = """
 const [canvas, colour] = [document.querySelector(arguments[0]), ink(arguments[1])];
