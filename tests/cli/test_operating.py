@@ -143,6 +143,9 @@ def test_the_books_balance_and_the_remainder_can_be_submitted(carousel):
     file = carousel.campaign("left", COPY, {"tasks": "left.csv"})
     carousel("submit", file, "--skip-unknown", "--wait")
     assert carousel.client.manifest("left")["inputs"].to_pylist() == [[names[3]], [names[7]]]
+    carousel("submit", carousel.campaign("whole", COPY, TEN), "--wait")
+    assert carousel.json("outputs", "whole", "--remainder", "none.csv")["remainder_tasks"] == 0
+    assert (carousel.folder / "none.csv").read_text() == "task,file\n"
 
 
 def test_pause_keeps_claims_while_suspend_and_cancel_free_them(carousel):

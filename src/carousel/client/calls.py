@@ -239,7 +239,7 @@ class AsyncClient:
         skipped = None
         if (await self.campaign(campaign)).skipped:
             skipped = await self._table(f"{_campaign_path(campaign)}/skipped")
-        async with self._downloaded(_manifest_path(campaign, True)) as manifest:
+        async with self._downloaded(_manifest_path(campaign, True, "left")) as manifest:
             return await asyncio.to_thread(exports.write_remainder, manifest, skipped, path)
 
     async def fetch(
@@ -258,7 +258,8 @@ class AsyncClient:
 
         fetch = Fetch(campaign, (await self.detail(campaign)).id, folder, path, overwrite)
         nodes = (await self.status()).storage
-        async with self._downloaded(_manifest_path(campaign, fetch.needs_inputs)) as manifest:
+        committed = _manifest_path(campaign, fetch.needs_inputs, "committed")
+        async with self._downloaded(committed) as manifest:
             return await fetch.run(self.site, self._role, nodes, manifest, watch)
 
     async def _get(self, path: str, kind: type[T], **query: str) -> T:
@@ -332,8 +333,8 @@ def _campaign_path(name: str) -> str:
     return f"/v1/campaigns/{quote(name, safe='')}"
 
 
-def _manifest_path(name: str, inputs: bool) -> str:
-    return f"{_campaign_path(name)}/manifest{'' if inputs else '?inputs=0'}"
+def _manifest_path(name: str, inputs: bool, part: api.ManifestPart = "all") -> str:
+    return f"{_campaign_path(name)}/manifest?inputs={inputs:d}&part={part}"
 
 
 @asynccontextmanager

@@ -6,7 +6,6 @@ from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path, PurePosixPath
 from typing import Any
 
-import pyarrow.compute as pc
 import pyarrow.parquet as pq
 
 from carousel import files
@@ -127,4 +126,4 @@ class Fetch:
 def _committed(manifest: Path) -> Iterator[Row]:
     with pq.ParquetFile(manifest) as parquet:
         for batch in parquet.iter_batches(BATCH_ROWS):
-            yield from batch.filter(pc.field("state") == "committed").to_pylist()
+            yield from batch.to_pylist()

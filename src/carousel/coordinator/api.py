@@ -17,7 +17,7 @@ from carousel.core.campaign import Campaign
 from carousel.errors import BadInput, Unavailable
 from carousel.net import http, hub, wire
 from carousel.net.relay import Relay
-from carousel.protocol.api import InventoryRequest, Submission, Upload
+from carousel.protocol.api import InventoryRequest, ManifestPart, Submission, Upload
 from carousel.protocol.commands import AnyCommand
 from carousel.protocol.status import CoordinatorStatus
 from carousel.web import metrics, page
@@ -211,7 +211,11 @@ async def _skipped(desk: Desk, request: web.Request) -> object:
 
 async def _manifest(desk: Desk, request: web.Request) -> object:
     path, with_inputs = desk.uploads.fresh(), request.query.get("inputs") != "0"
-    await inquiries.write_manifest(desk, _campaign(desk, request), with_inputs, path)
+    try:
+        part = msgspec.convert(request.query.get("part", "all"), ManifestPart)
+    except msgspec.ValidationError:
+        raise BadInput("`part` is all, committed or left") from None
+    await inquiries.write_manifest(desk, _campaign(desk, request), part, with_inputs, path)
     return _parquet(path)
 
 

@@ -13,7 +13,7 @@ from carousel.coordinator.ledger import Pages
 from carousel.core.campaign import LAST_CLAIMING, NO_NODE, Campaign
 from carousel.core.records import TaskFlag, TaskState
 from carousel.errors import NotFound
-from carousel.protocol.api import CampaignDetail, FailureGroup, Moment, Story
+from carousel.protocol.api import CampaignDetail, FailureGroup, ManifestPart, Moment, Story
 from carousel.units import duration, size
 
 MAX_STORY_LINES = 20  # inputs of a task, or readers of a file in one campaign
@@ -59,13 +59,15 @@ def skipped(desk: Desk, campaign: Campaign) -> Path:
     return desk.blobs.path(blob)
 
 
-async def write_manifest(desk: Desk, campaign: Campaign, with_inputs: bool, path: Path) -> None:
+async def write_manifest(
+    desk: Desk, campaign: Campaign, part: ManifestPart, with_inputs: bool, path: Path
+) -> None:
     books = manifest.Books.of(desk.catalog, campaign)
     await desk.leader.confirm()
     pages, tasks = desk.ledger.pages(), desk.blobs.path(campaign.facts.declared.blob)
     inventory = desk.inventory_paths(moves=False) if with_inputs else []
     rows = pages.rows + campaign.tasks.count + len(desk.catalog.files) * with_inputs
-    await desk.offload.run(rows, manifest.write, books, pages, tasks, inventory, path)
+    await desk.offload.run(rows, manifest.write, books, part, pages, tasks, inventory, path)
 
 
 async def task_story(desk: Desk, campaign: Campaign, name: str) -> Story:

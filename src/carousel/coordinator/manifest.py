@@ -14,6 +14,7 @@ from carousel.coordinator.ledger import Pages
 from carousel.core.campaign import NO_NODE, Campaign
 from carousel.core.catalog import Catalog
 from carousel.core.records import Phase, TaskFlag, TaskState
+from carousel.protocol.api import ManifestPart
 
 PAGE_ROWS = 2_000_000  # written at a time, which bounds the memory
 
@@ -40,16 +41,36 @@ class Books:
             [node.name if node.standing == "good" else None for node in catalog.site.nodes],
         )
 
+    def places(self, holders: NDArray[np.int16]) -> NDArray[np.int16]:
+        """In `nodes`; one past its end stands for no node."""
+        return np.where(holders == NO_NODE, len(self.nodes), holders).clip(max=len(self.nodes))
 
-def write(books: Books, pages: Pages, tasks: Path, inventory: list[Path], path: Path) -> None:
+    def rows(self, part: ManifestPart) -> NDArray[np.bool_]:
+        committed = self.state == TaskState.COMMITTED
+        if part == "committed":
+            return np.asarray(committed)
+        if part == "all":
+            return np.ones(len(committed), np.bool_)
+        good = np.array([*(node is not None for node in self.nodes), False])
+        kept = good[self.places(self.holders)].any(axis=1)
+        lost = committed & ~kept & (self.flags & TaskFlag.DROPPED == 0)
+        return np.asarray(lost | (self.state < TaskState.COMMITTED))
+
+
+def write(
+    books: Books, part: ManifestPart, pages: Pages, tasks: Path, inventory: list[Path], path: Path
+) -> None:
     """`pages` must be no older than `books`. With no inventory, the inputs are left out."""
     declared, commits = tables.read(tasks), pages.commits().filter(campaign=books.campaign)
     names = pl.concat(pl.Series(tables.read(p)["file"]) for p in inventory) if inventory else None
+    chosen = books.rows(part)
 
     def page(start: int) -> pa.Table:
-        rows = _tasks(books, declared, slice(start, start + PAGE_ROWS), names)
+        rows = np.flatnonzero(chosen[start : start + PAGE_ROWS]).astype(np.int32) + start
         wanted = commits.filter(pl.col("task_id").is_between(start, start + PAGE_ROWS - 1))
-        return _with_outputs(rows, wanted.collect()).to_arrow()
+        if not (books.state[rows] >= TaskState.COMMITTED).any():
+            wanted = wanted.head(0)
+        return _with_outputs(_tasks(books, declared, rows, names), wanted.collect()).to_arrow()
 
     first = page(0)
     with pq.ParquetWriter(path, first.schema, compression="zstd") as writer:
@@ -58,28 +79,29 @@ def write(books: Books, pages: Pages, tasks: Path, inventory: list[Path], path: 
             writer.write_table(page(start))
 
 
-def _tasks(books: Books, declared: pa.Table, rows: slice, names: pl.Series | None) -> pl.DataFrame:
-    state, flags, holders = books.state[rows], books.flags[rows], books.holders[rows]
+def _tasks(
+    books: Books, declared: pa.Table, rows: NDArray[np.int32], names: pl.Series | None
+) -> pl.DataFrame:
+    state, flags, holders = books.state[rows], books.flags[rows], books.places(books.holders[rows])
     words = [
         "cancelled" if books.cancelled and s < TaskState.ABANDONED else s.name.lower()
         for s in TaskState
     ]
     nodes = pl.Series([*books.nodes, None], dtype=pl.String)
-    holders = np.where(holders == NO_NODE, len(books.nodes), holders)
     columns = {
-        "task": pl.Series(declared["task"][rows]),
-        "task_id": np.arange(rows.start, rows.start + len(state), dtype=np.int32),
+        "task": pl.Series(declared["task"].take(rows)),
+        "task_id": rows,
         "state": pl.Series(words).gather(state),
     }
     if names is not None:
-        files = declared["files"][rows].combine_chunks()
+        files = declared["files"].take(rows).combine_chunks()
         offsets = files.offsets.to_numpy()
         inputs = names.gather(files.flatten().to_numpy()).to_arrow()
         columns["inputs"] = pl.Series(pa.LargeListArray.from_arrays(offsets - offsets[0], inputs))
     return pl.DataFrame(columns).with_columns(
         made=pl.Series(state >= TaskState.COMMITTED),
-        first=nodes.gather(holders[:, 0].clip(max=len(books.nodes))),
-        second=nodes.gather(holders[:, 1].clip(max=len(books.nodes))),
+        first=nodes.gather(holders[:, 0]),
+        second=nodes.gather(holders[:, 1]),
         dropped=pl.Series(flags & TaskFlag.DROPPED != 0),
         delivered=pl.Series(flags & TaskFlag.DELIVERED != 0),
     )

@@ -10,6 +10,8 @@ from carousel.protocol.status import View
 MAX_UPLOAD_BYTES = 8 * 2**30
 MAX_ROWS = 100_000_000  # in one upload
 
+ManifestPart = Literal["all", "committed", "left"]  # left: the tasks with no output to show
+
 
 class Upload(View, kw_only=True):
     """A Parquet file that the leader keeps for an hour, or until another coordinator leads."""
