@@ -78,3 +78,17 @@ async def test_a_witness_keeps_marks_and_seals_through_a_torn_write(tmp_path: Pa
     assert (again.sealed, again.mark, again.current) == (2, heads[2], False)
     with pytest.raises(Conflict):
         Witness(tmp_path, "another cluster")
+
+
+def test_no_search_reaches_the_last_byte_of_a_map():
+    """It would crash Python 3.11.2, which need not be the one that runs this test."""
+    ends = []
+
+    class Watched(bytes):
+        def find(self, wanted, start, end=None):
+            ends.append(len(self) if end is None else end)
+            return super().find(wanted, start, end)
+
+    data = Watched(b"".join(chain([b"one", b"two"])))
+    assert len(list(frames.scan(data))) == 4
+    assert max(ends) < len(data)

@@ -103,12 +103,15 @@ def decode_head(frame: bytes) -> Head:
 
 
 def scan(data: bytes | mmap) -> Iterator[Sighting]:
-    start = data.find(_START, 0)
+    # Early releases of Python 3.11, Debian 12's among them, read one byte past the range of a
+    # search, and crash at the end of a map. No frame starts that late.
+    end = len(data) - 1
+    start = data.find(_START, 0, end)
     while 0 <= start <= len(data) - _HEADER.size:
         _, _, kind, size_bytes, digest = _HEADER.unpack_from(data, start)
         yield Sighting(kind, digest, start, start + _HEADER.size + size_bytes)
         # Not from the frame's end: it may be torn, with whole ones written over its tail.
-        start = data.find(_START, start + 1)
+        start = data.find(_START, start + 1, end)
 
 
 def _encode(kind: Kind, value: object) -> bytes:
