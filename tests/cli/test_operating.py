@@ -149,7 +149,8 @@ def test_the_books_balance_and_the_remainder_can_be_submitted(carousel):
 
 
 def test_pause_keeps_claims_while_suspend_and_cancel_free_them(carousel):
-    carousel("drain", "w1", "--reason", "a new kernel")
+    assert "did you mean w1?" in carousel("drain", "w11")
+    assert "No worker" not in carousel("drain", "w1", "--reason", "a new kernel")
     try:
         carousel("submit", carousel.campaign("steered", COPY, EVERYTHING))
         carousel("wait", "steered", "--timeout", "0.2s", status=6)

@@ -1,6 +1,7 @@
 """The requests that change the catalog."""
 
 import asyncio
+import difflib
 from collections.abc import Callable
 from dataclasses import replace
 from functools import partial
@@ -16,7 +17,7 @@ from carousel.core.records import TaskState
 from carousel.errors import BadInput, Conflict
 from carousel.protocol import destination, template
 from carousel.protocol.api import InventoryRequest, Submission, Submitted
-from carousel.protocol.commands import ChangeTasks, Command, Outcome, Redo
+from carousel.protocol.commands import ChangeTasks, Command, DrainWorker, Outcome, Redo
 from carousel.protocol.forecast import Forecast
 
 B = TypeVar("B")
@@ -97,7 +98,18 @@ async def command(desk: Desk, command: Command) -> Outcome:
     tasks = None
     if isinstance(command, ChangeTasks) and command.tasks is not None:
         tasks = await desk.task_ids(desk.catalog.campaign(command.campaign), command.tasks)
-    return await desk.leader.ask(desk.engine.command, command, tasks)
+    outcome = await desk.leader.ask(desk.engine.command, command, tasks)
+    if isinstance(command, DrainWorker) and command.drained:
+        outcome.message += _unless_known(command.host, desk.engine.scheduler.hosts())
+    return outcome
+
+
+def _unless_known(host: str, hosts: list[str]) -> str:
+    """A host may be drained before its pilots come, so a misspelt one cannot be refused."""
+    if host in hosts:
+        return ""
+    hint = "".join(f"; did you mean {name}?" for name in difflib.get_close_matches(host, hosts, 1))
+    return f". No worker there is connected now{hint}"
 
 
 async def _redo(desk: Desk, redo: Redo) -> Outcome:

@@ -169,6 +169,10 @@ class Scheduler:
     def task_story(self, campaign: Campaign, task: int) -> str:
         return self.figures.task_story(self.lanes.all[campaign.id], task)
 
+    def hosts(self) -> list[str]:
+        """Those that have a worker connected."""
+        return list(self.workforce.hosts)
+
     def _store(self, peer: Peer) -> Store:
         return self.buffer.store(self._context.node_at[peer].facts.id)
 
