@@ -57,7 +57,9 @@ function bufferChart(holder, axis, samples, colours, { cap, usable = cap }) {
   timeChart(holder, axis, {
     name: "Buffer in use by campaign, under the cap",
     times: timesOf(samples),
-    series: series.map((one) => ({ ...one, style: "area" })),
+    series: series
+      .filter((one) => one.values.some(Boolean))
+      .map((one) => ({ ...one, style: "area" })),
     rules,
     format: size,
   });
