@@ -18,8 +18,8 @@ failure already recorded.
 
 The last is weaker than the rehearsals' check by log position, and is kept because it is different.
 Excuses are narrow, and were counted. In one run of storage faults, 221 of 4,289 copies went while
-claimed: 45 in a power cut, 51 with a wiped or rolled-back disk, 125 after a write-off. In runs with
-faults of coordinators only, none did.
+claimed: 45 in a power cut, 51 with a wiped or rolled-back disk, 125 after a write-off. In the lab's runs
+with faults of coordinators only, none did.
 
 ## One machine or several
 
@@ -41,8 +41,8 @@ ran another Python. Both are kept.
 
 No run lost or changed a commit, passed the cap, or gave a wrong output.
 
-One cost is left. While one of four storage nodes was out of reach, all commits stopped within about
-20 s, until its write-off: 42 to 54 s of silence in six tries. The load's buffer turns over in
+One cost is left. While one of four storage nodes was out of reach, all commits soon stopped,
+until its write-off: 42 to 54 s of silence in six tries. The load's buffer turns over in
 seconds, so it soon has only work that waits for that node. The cause was not pursued further.
 
 ## Mistakes of the check itself
