@@ -1,9 +1,7 @@
 """A campaign's manifest and remainder as files, written a batch at a time."""
 
 import shutil
-from collections.abc import Callable, Iterable, Iterator
-from concurrent.futures import ThreadPoolExecutor
-from itertools import islice
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 
 import polars as pl
@@ -14,7 +12,6 @@ from carousel import files
 from carousel.errors import BadInput
 
 BATCH_ROWS = 100_000
-THREADS = 4
 FORMATS = (".csv", ".parquet")
 _REMAINDER = pl.Schema({"task": pl.String, "file": pl.String})
 _FORMULA = r"^([=+\-@\t\r])"  # what a spreadsheet would run
@@ -29,7 +26,7 @@ def require_known_format(path: Path) -> None:
 
 def write_manifest(manifest: Path, path: Path) -> None:
     if _is_csv(path):
-        _write_csv(_in_parallel(_flattened, _batches(manifest)), path)
+        _write_csv(map(_flattened, _batches(manifest)), path)
         return
     with manifest.open("rb") as source, files.replacing(path) as file:
         shutil.copyfileobj(source, file)
@@ -67,14 +64,6 @@ def _is_csv(path: Path) -> bool:
 def _batches(manifest: Path, columns: list[str] | None = None) -> Iterator[pl.DataFrame]:
     with pq.ParquetFile(manifest) as parquet:
         yield from map(pl.DataFrame, parquet.iter_batches(BATCH_ROWS, columns=columns))
-
-
-def _in_parallel(
-    work: Callable[[pl.DataFrame], pl.DataFrame], parts: Iterator[pl.DataFrame]
-) -> Iterator[pl.DataFrame]:
-    with ThreadPoolExecutor(THREADS) as pool:
-        while some := list(islice(parts, THREADS)):
-            yield from pool.map(work, some)
 
 
 def _write_csv(parts: Iterable[pl.DataFrame], path: Path) -> None:
