@@ -18,17 +18,20 @@ def _costs(meters: list[dict], begin: float, end: float) -> dict[str, list[float
             by_host[row["host"]].append(row)
     for first, *_, last in (rows for rows in by_host.values() if len(rows) > 1):
         seconds, kinds = last["at"] - first["at"], "+".join(sorted(last["count"]))
-        for kind in first["cpu_s"].keys() & last["cpu_s"].keys() if kinds else ():
-            label = f"machine of {kinds}" if kind == "machine" else kind
-            costs[f"cores, {label}"].append((last["cpu_s"][kind] - first["cpu_s"][kind]) / seconds)
+        cores = {
+            key: (s - first["cpu_s"].get(key, 0)) / seconds for key, s in last["cpu_s"].items()
+        }
+        costs[f"cores a machine, {kinds or 'idle'}"].append(cores["machine"])
         for kind, count in last["count"].items():
+            costs[f"cores a process, {kind}"].append(cores[kind] / count)
+            costs[f"cores a main thread, {kind}"].append(cores[f"{kind} loop"] / count)
             costs[f"MB a process, {kind}"].append(last["memory_bytes"][kind] / count / 1e6)
     return costs
 
 
 def _spread(values: list[float]) -> str:
     low, middle, high = min(values), statistics.median(values), max(values)
-    return f"{low:.2f} / {middle:.2f} / {high:.2f} (least / median / most of {len(values)})"
+    return f"{low:.3f} / {middle:.3f} / {high:.3f} (least / median / most of {len(values)})"
 
 
 def _workers_agree(run: dict, tallies: list[dict]) -> bool:
