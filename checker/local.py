@@ -12,6 +12,7 @@ from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
 from carousel.client import Client
+from carousel.net import ports
 from checker import archive
 from checker.record import Recorder
 
@@ -98,8 +99,9 @@ def strike(site: Site, client: Client) -> None:
 def run(recorder: Recorder, record: Path, folder: Path) -> None:
     site = Site(recorder, folder)
     raw = archive.write(folder, FILES)
+    port = f"--port={ports.claim_block().start}"
     site.carousel(
-        "init", "--port=0", "--coordinators=3", "--cap=1500kB", "--time-scale=2000", "--slots=24"
+        "init", port, "--coordinators=3", "--cap=1500kB", "--time-scale=2000", "--slots=24"
     )
     site.carousel("library", "ingest", raw)
     recorder.add("tapes", sha256=archive.fingerprint(site.cluster / "tape"))

@@ -24,7 +24,7 @@ def test_every_star_that_was_put_in_is_measured(tmp_path, monkeypatch):
     monkeypatch.setenv("PATH", f"{Path(sys.executable).parent}:{EXAMPLE}:{os.environ['PATH']}")
     subprocess.run(["observe.py", "camera", "2"], cwd=tmp_path, check=True)
     carousel = Shell(tmp_path)
-    carousel("init", "--port", 0, "--coordinators", 1, "--cap", "6MB", "--time-scale", 1_000)
+    carousel.init("--coordinators", 1, "--cap", "6MB", "--time-scale", 1_000)
     carousel("library", "ingest", "camera")
     with carousel.cluster():
         carousel("inventory", "add", "cluster/camera.csv")

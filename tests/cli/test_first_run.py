@@ -40,7 +40,7 @@ def unzipped(folder):
 
 def gzip_a_folder(carousel, *options):
     contents = ordinary_folder(carousel.folder / "raw")
-    carousel("init", "--port", 0, "--cap", sum(map(len, contents.values())) // 10, *options)
+    carousel.init("--cap", sum(map(len, contents.values())) // 10, *options)
     carousel("library", "ingest", "raw")
     cartridges = carousel.json("library", "verify")
     try:
@@ -116,7 +116,7 @@ def test_a_port_in_use_is_named_and_nothing_is_left_running(tmp_path):
 
 def test_a_node_that_dies_early_is_reported_with_its_reason(tmp_path):
     carousel = Shell(tmp_path)
-    carousel("init", "--port", 0, "--coordinators", 1)
+    carousel.init("--coordinators", 1)
     os.chmod(carousel.site.secrets / "worker.token", 0o644)
     said = carousel("up", status=1)
     assert "w1 ended" in said and "chmod 600" in said

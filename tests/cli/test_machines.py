@@ -19,7 +19,7 @@ needs_etcd = pytest.mark.skipif(not find_etcd(), reason="needs etcd")
 def archive(folder, *options):
     carousel = Shell(folder)
     write_files(folder / "raw", 20, 10_000)
-    carousel("init", "--port", 0, "--time-scale", 2_000, *options)
+    carousel.init("--time-scale", 2_000, *options)
     carousel("library", "ingest", "raw")
     return carousel
 

@@ -28,7 +28,7 @@ def carousel(tmp_path_factory):
     write_files(shell.folder / "raw", FILES, 10_000)
     (shell.folder / "big").mkdir()
     (shell.folder / "big" / "huge").write_bytes(bytes(2_000_000))
-    shell("init", "--port", 0, "--coordinators", 1, "--cap", "1MB", "--time-scale", 2_000)
+    shell.init("--coordinators", 1, "--cap", "1MB", "--time-scale", 2_000)
     with shell.cluster(), Client(shell.site) as client:
         for name in ("raw", "big"):
             client.add_inventory(shell.folder / shell.json("library", "ingest", name)["inventory"])

@@ -24,7 +24,7 @@ main()
 
 def record(carousel: Shell) -> None:
     write_files(carousel.folder / "raw", FILES, MOST_BYTES)
-    carousel("init", "--port", 0, "--coordinators", 1, "--storage", 2, "--cap", "100kB")
+    carousel.init("--coordinators", 1, "--storage", 2, "--cap", "100kB")
     carousel("library", "ingest", "raw")
     with carousel.cluster() as local:
         local.stop("c1")

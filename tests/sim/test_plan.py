@@ -117,7 +117,7 @@ def test_a_running_cluster_is_asked_only_for_what_is_left():
 def test_a_live_cluster_answers_and_nothing_is_submitted(tmp_path):
     carousel = Shell(tmp_path)
     total_bytes = sum(map(len, write_files(tmp_path / "raw", 20, 10_000).values()))
-    carousel("init", "--port", 0, "--coordinators", 1, "--time-scale", 2_000)
+    carousel.init("--coordinators", 1, "--time-scale", 2_000)
     carousel("library", "ingest", "raw")
     first, second = (carousel.campaign(n, GZIP, {"datasets": ["raw"]}) for n in ("a", "b"))
     with carousel.cluster():

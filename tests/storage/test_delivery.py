@@ -29,7 +29,7 @@ def carousel(tmp_path, monkeypatch):
         monkeypatch.setenv(name, value)
     shell.contents = write_files(tmp_path / "raw", FILES, MOST_BYTES)
     options = ("--coordinators", 1, "--cap", "3MB", "--output-size", AREA_BYTES)
-    shell("init", "--port", 0, "--time-scale", 5_000, *options)
+    shell.init("--time-scale", 5_000, *options)
     with shell.cluster() as shell.local, Client(shell.site) as shell.client:
         shell.client.add_inventory(tmp_path / shell.json("library", "ingest", "raw")["inventory"])
         yield shell

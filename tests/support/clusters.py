@@ -12,6 +12,7 @@ from typing import Any
 import msgspec
 
 from carousel.config import Site
+from carousel.net import ports
 from carousel.site.local import CAROUSEL, LocalCluster
 
 GZIP = ["gzip", "-c", "{input}", ">", "{input_name}.gz"]
@@ -42,6 +43,10 @@ class Shell:
     def json(self, *words: object, status: int = 0) -> Any:
         at = words.index("--") if "--" in words else len(words)
         return json.loads(self.run(*words[:at], "--json", *words[at:], status=status).stdout)
+
+    def init(self, *options: object) -> str:
+        """On ports that this process keeps from other tests, which `--port 0` could not."""
+        return self("init", "--port", ports.claim_block().start, *options)
 
     def campaign(self, name: str, command: list[str], inputs: dict[str, Any], **keys: Any) -> str:
         table = {"name": name, "command": command, **keys, "inputs": inputs}

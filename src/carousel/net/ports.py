@@ -2,7 +2,6 @@
 
 import random
 import socket
-from collections.abc import Iterator
 
 from carousel.errors import Unavailable
 
@@ -12,6 +11,7 @@ FIRST_PORT, END_PORT = 10_000, 32_000
 BLOCK = 50
 
 _claims: list[socket.socket] = []
+_spare: list[int] = []
 
 
 def bind(host: str, port: int) -> socket.socket:
@@ -20,27 +20,22 @@ def bind(host: str, port: int) -> socket.socket:
     return socket.create_server((host, port), family=family)
 
 
-def _unused() -> Iterator[int]:
-    """A process claims a block by holding its first port, so that two never draw the same one."""
+def claim_block() -> range:
+    """Ports that no other caller draws while this process lives: it holds the one before."""
     blocks = range(FIRST_PORT, END_PORT, BLOCK)
     for first in random.SystemRandom().sample(blocks, len(blocks)):
+        block = range(first + 1, first + BLOCK)
         try:
+            for port in block:
+                bind("127.0.0.1", port).close()
             _claims.append(bind("127.0.0.1", first))
         except OSError:
             continue
-        for port in range(first + 1, first + BLOCK):
-            try:
-                bind("127.0.0.1", port).close()
-            except OSError:
-                continue
-            yield port
-
-
-_ports = _unused()
+        return block
+    raise Unavailable(f"no {BLOCK} ports in a row from {FIRST_PORT} to {END_PORT} are free")
 
 
 def free_port() -> int:
-    port = next(_ports, None)
-    if port is None:
-        raise Unavailable(f"no port from {FIRST_PORT} to {END_PORT} is free")
-    return port
+    if not _spare:
+        _spare.extend(reversed(claim_block()))
+    return _spare.pop()
