@@ -51,3 +51,10 @@ mended a model:
   early.
 - The model of a storage node did not repeat its lost outputs to a new leader, as the real one does.
 
+## What is left
+
+With that fixed, 10,000 seeds break no promise and three still gridlock (997, 2266, 3799). A
+campaign is let in if one order fits from the disk as it is and one fits from an empty disk. They
+need not be the same order, and after part of the disk is lost neither may fit. Requiring one order
+for both should close two of the three; it has not been tried. The seeds are the same ones that
+found the earlier bugs, so 5,000 fresh ones were run too (from 100000), and all passed.
