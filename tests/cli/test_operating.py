@@ -26,11 +26,12 @@ PICKY = [
 def carousel(tmp_path_factory):
     shell = Shell(tmp_path_factory.mktemp("operating"))
     write_files(shell.folder / "raw", FILES, 10_000)
+    write_files(shell.folder / "lone", 2, 1_000)
     (shell.folder / "big").mkdir()
     (shell.folder / "big" / "huge").write_bytes(bytes(2_000_000))
     shell.init("--coordinators", 1, "--cap", "1MB", "--time-scale", 2_000)
     with shell.cluster(), Client(shell.site) as client:
-        for name in ("raw", "big"):
+        for name in ("raw", "big", "lone"):
             client.add_inventory(shell.folder / shell.json("library", "ingest", name)["inventory"])
         shell.client = client
         yield shell
@@ -117,7 +118,11 @@ def test_held_tasks_are_explained_and_a_new_command_finishes_them(carousel):
     assert "carousel retry picky" in carousel("why", "picky")
     said = carousel("failures", "picky")
     assert "4 x exit 3" in said and "\\x1b[2Jbad input" in said and "\x1b" not in said
-    assert "picky" in carousel("story", "/raw/f003.dat")
+    (host,) = [g for g in carousel.json("failures", "picky")["picky"] if g["by"] == "host"]
+    assert (host["count"], host["committed"], host["failure_rate"]) == (4, 8, 4 / 12)
+    assert "33.3%" in said
+    said = carousel("story", "/raw/f003.dat")
+    assert "picky" in said and "staged at 2" in said and "released" not in said
     assert "exit 3" in carousel("story", "picky", 3)
     assert "held" in carousel("status", "--all")
     carousel("amend", "picky", "--priority", 5, "--", *COPY)
@@ -126,6 +131,20 @@ def test_held_tasks_are_explained_and_a_new_command_finishes_them(carousel):
     now = carousel.json("status", "picky")
     assert (now["committed"], now["revision"], now["priority"]) == (10, 2, 5)
     assert "cat" in carousel("status", "picky")
+    told = [moment["what"] for moment in carousel.json("story", "picky", 3)["history"]]
+    assert told[0] == "campaign picky: submitted" and told[-1].startswith("committed")
+    assert told[-2] == "campaign picky: command replaced by revision 2"
+    assert "campaign picky: priority set to 5" in carousel("story", "/raw/f003.dat")
+
+
+def test_a_story_says_what_released_a_file(carousel):
+    second_fails = ["sh", "-c", 'case $1 in *f001*) exit 3;; esac; cat "$1"', *PICKY[3:]]
+    file = carousel.campaign("lone", second_fails, {"datasets": ["lone"]}, retries=0)
+    carousel("submit", file, "--wait", status=3)
+    carousel("cancel", "lone", "--yes")
+    assert "released with the last commit" in carousel("story", "/lone/f000.dat")
+    said = carousel("story", "/lone/f001.dat")
+    assert "released with its last claim" in said and "campaign lone: cancelled" in said
 
 
 def test_the_books_balance_and_the_remainder_can_be_submitted(carousel):
@@ -176,6 +195,9 @@ def test_no_drives_or_a_held_cartridge_make_tasks_wait(carousel):
     try:
         carousel("submit", carousel.campaign("patient", COPY, EVERYTHING))
         assert carousel.json("wait", "patient", "--timeout", "1s", status=6)[0]["committed"] == 0
+        (pool,) = carousel.json("status")["pools"]
+        assert (pool["starved"], pool["idle"]) == (pool["slots"], 0)
+        assert f"{pool['slots']} starved, 0 idle" in carousel("status")
         carousel("limit", "--lift")
         eventually(lambda: carousel.client.campaign("patient").why.limit == "cartridge")
         assert "carousel hold TC0001 --undo" in carousel("why", "patient")
@@ -211,7 +233,7 @@ def test_a_sample_reports_its_cost_and_a_failed_one_holds_nothing(carousel):
 def test_a_viewer_sees_but_cannot_steer_and_a_worker_cannot_even_see(carousel):
     for role in ("viewer", "worker"):
         carousel("bundle", role, "--to", role)
-    assert carousel.json("status", "--cluster", "viewer")["files"] == FILES + 1
+    assert carousel.json("status", "--cluster", "viewer")["files"] == FILES + 3
     carousel("limit", "--drives", 0, "--cluster", "viewer", status=5)
     shutil.copy(
         carousel.folder / "worker/secrets/worker.token",

@@ -103,7 +103,7 @@ def _tape(now: Status) -> str:
 def _pools(now: Status) -> list[str]:
     return [
         f"Pool          {pool.name}: {pool.busy:,} of {pool.slots:,} slots busy, "
-        f"{count(pool.workers, 'worker')}"
+        f"{pool.starved:,} starved, {pool.idle:,} idle; {count(pool.workers, 'worker')}"
         + f"; failing every task: {', '.join(pool.quarantined)}" * bool(pool.quarantined)
         + f"; drained: {', '.join(pool.drained)}" * bool(pool.drained)
         for pool in now.pools
@@ -127,10 +127,13 @@ def _drives(tape: TapeStatus, at: float) -> str:
     if all(drive.state == "idle" for drive in tape.drives):
         return ""
     rows = [
-        [d.drive, d.state, d.cartridge, duration(max(0, at - d.since)), d.files, size(d.bytes)]
+        [
+            *(d.drive, d.state, d.cartridge, duration(max(0, at - d.since))),
+            *(d.files, size(d.bytes), f"{size(d.bytes_per_s)}/s"),
+        ]
         for d in tape.drives
     ]
-    return table([">DRIVE", "STATE", "CARTRIDGE", ">FOR", ">FILES", ">READ"], rows)
+    return table([">DRIVE", "STATE", "CARTRIDGE", ">FOR", ">FILES", ">READ", ">RATE"], rows)
 
 
 def _queue(tape: TapeStatus, at: float, most: int | None) -> str:
@@ -207,10 +210,17 @@ def failures(name: str, groups: Sequence[FailureGroup]) -> str:
     if not groups:
         return f"{name} has had no failure."
     parts = [failure(group) for group in groups if group.by == "cause"]
-    for by in ("host", "cartridge"):
-        if rows := [[g.key, g.count, g.cause] for g in groups if g.by == by]:
-            parts.append(table([by.upper(), ">FAILURES", "LATEST CAUSE"], rows))
+    if rows := [[g.key, g.count, *_rate(g), g.cause] for g in groups if g.by == "host"]:
+        parts.append(table(["HOST", ">FAILURES", ">COMMITTED", ">RATE", "LATEST CAUSE"], rows))
+    if rows := [[g.key, g.count, g.cause] for g in groups if g.by == "cartridge"]:
+        parts.append(table(["CARTRIDGE", ">FAILURES", "LATEST CAUSE"], rows))
     return "\n\n".join([f"Failures of {name}", *parts])
+
+
+def _rate(host: FailureGroup) -> tuple[str, str]:
+    if host.failure_rate is None:
+        return "", ""
+    return f"{host.committed:,}", f"{host.failure_rate:.1%}"
 
 
 def failure(group: FailureGroup) -> str:

@@ -202,7 +202,7 @@ async def _detail(desk: Desk, request: web.Request) -> object:
 
 
 async def _failures(desk: Desk, request: web.Request) -> object:
-    return inquiries.failures(_campaign(desk, request))
+    return await inquiries.failures(desk, _campaign(desk, request))
 
 
 async def _skipped(desk: Desk, request: web.Request) -> object:

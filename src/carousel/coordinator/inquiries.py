@@ -11,6 +11,7 @@ from carousel.coordinator import manifest
 from carousel.coordinator.desk import Desk
 from carousel.coordinator.ledger import Pages
 from carousel.core.campaign import LAST_CLAIMING, NO_NODE, Campaign
+from carousel.core.catalog import OTHERS
 from carousel.core.records import TaskFlag, TaskState
 from carousel.errors import NotFound
 from carousel.protocol.api import CampaignDetail, FailureGroup, ManifestPart, Moment, Story
@@ -33,8 +34,8 @@ def detail(desk: Desk, campaign: Campaign) -> CampaignDetail:
     )
 
 
-def failures(campaign: Campaign) -> list[FailureGroup]:
-    return [
+async def failures(desk: Desk, campaign: Campaign) -> list[FailureGroup]:
+    groups = [
         FailureGroup(
             by=kind,
             key=key,
@@ -50,6 +51,19 @@ def failures(campaign: Campaign) -> list[FailureGroup]:
             campaign.facts.failure_groups.get(kind, {}).items(), key=lambda item: -item[1].count
         )
     ]
+    if hosts := [g for g in groups if g.by == "host" and g.key not in ("", OTHERS)]:
+        await desk.leader.confirm()
+        pages = desk.ledger.pages()
+        commits = await desk.offload.run(pages.rows, _commits_by_host, pages, campaign.id)
+        for group in hosts:
+            group.committed = commits.get(group.key, 0)
+            group.failure_rate = group.count / (group.count + group.committed)
+    return groups
+
+
+def _commits_by_host(pages: Pages, campaign: int) -> dict[str, int]:
+    counts = pages.commits().filter(pl.col("campaign") == campaign).group_by("worker").len()
+    return dict(counts.collect(engine="streaming").iter_rows())
 
 
 def skipped(desk: Desk, campaign: Campaign) -> Path:
@@ -81,7 +95,6 @@ async def task_story(desk: Desk, campaign: Campaign, name: str) -> Story:
     if len(inputs) > MAX_STORY_LINES:
         now.append(f"and {len(inputs) - MAX_STORY_LINES:,} more inputs")
     history = await _history(desk, {(campaign.id, task): ""})
-    history.insert(0, Moment(at=campaign.facts.declared.at, what="submitted"))
     return Story(subject=f"task {name} of {campaign.name}", now=now, history=history)
 
 
@@ -92,9 +105,11 @@ async def file_story(desk: Desk, name: str) -> Story:
         f"{files.cartridge_names[files.cartridge[file]]} at {files.position[file]:,}",
         desk.engine.scheduler.file_story(file),
     ]
-    readers = {}
+    readers, all_committed = {}, True
     for campaign in desk.catalog.campaigns.copy():
         tasks = await asyncio.to_thread(_readers, campaign, file)
+        if tasks and campaign.state_at[tasks[0]] < TaskState.COMMITTED:
+            all_committed = False
         for task in tasks[:MAX_STORY_LINES]:
             label = f"task {campaign.tasks.names[task]} of {campaign.name}"
             claims = campaign.active and campaign.state_at[task] <= LAST_CLAIMING
@@ -103,6 +118,9 @@ async def file_story(desk: Desk, name: str) -> Story:
             readers[campaign.id, task] = f"{label} "
         if len(tasks) > MAX_STORY_LINES:
             now.append(f"and {len(tasks) - MAX_STORY_LINES:,} more readers in {campaign.name}")
+    if readers and not files.claims[file]:
+        cause = "the last commit of its readers" if all_committed else "its last claim"
+        now.insert(2, f"{'its' if all_committed else 'any'} copy was released with {cause}")
     return Story(subject=f"file {name}", now=now, history=await _history(desk, readers))
 
 
@@ -128,9 +146,19 @@ def _task_now(desk: Desk, campaign: Campaign, task: int) -> str:
 
 
 async def _history(desk: Desk, labels: dict[tuple[int, int], str]) -> list[Moment]:
+    """The attempts of these tasks, among the decisions about their campaigns."""
+    campaigns = [desk.catalog.campaigns[c] for c in sorted({c for c, _ in labels})]
+    moments = [
+        Moment(at=decision.at, what=f"campaign {campaign.name}: {decision.what}")
+        for campaign in campaigns
+        for decision in campaign.facts.decisions
+        if decision.campaign_wide
+    ]
     await desk.leader.confirm()
     pages = desk.ledger.pages()
-    return await desk.offload.run(pages.rows, _attempts, pages, labels) if labels else []
+    if labels:
+        moments += await desk.offload.run(pages.rows, _attempts, pages, labels)
+    return sorted(moments, key=lambda moment: moment.at)
 
 
 def _attempts(pages: Pages, labels: dict[tuple[int, int], str]) -> list[Moment]:
@@ -148,4 +176,4 @@ def _attempts(pages: Pages, labels: dict[tuple[int, int], str]) -> list[Moment]:
             else:
                 what = f"failed {run}: {row['cause']}\n{row['log_tail']}".rstrip()
             moments.append(Moment(at=row["at"], what=label + what))
-    return sorted(moments, key=lambda moment: moment.at)
+    return moments

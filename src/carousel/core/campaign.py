@@ -27,6 +27,11 @@ class Decision(msgspec.Struct):
     at: float
     what: str
 
+    @property
+    def campaign_wide(self) -> bool:
+        """The others begin with a number of tasks, and do not say which."""
+        return not self.what[0].isdigit()
+
 
 class Facts(msgspec.Struct):
     """All that is durable about a campaign, but for its columns."""

@@ -58,6 +58,8 @@ class FailureGroup(View, kw_only=True):
     by: Literal["cause", "host", "cartridge"]
     key: str
     count: int
+    committed: int | None = None  # for a host: the campaign's tasks that committed there
+    failure_rate: float | None = None  # for a host: count / (count + committed)
     at: float  # this and the rest describe the latest failure
     task: str
     host: str

@@ -82,6 +82,7 @@ class DriveStatus(View, kw_only=True):
     since: float
     files: int
     bytes: int
+    bytes_per_s: float = 0.0  # over this visit, its mount included
 
 
 class VisitStatus(View, kw_only=True):
@@ -111,6 +112,8 @@ class PoolStatus(View, kw_only=True):
     workers: int
     slots: int
     busy: int
+    starved: int = 0  # free, while a running campaign that could use them has no task ready
+    idle: int = 0  # the other free slots
     quarantined: list[str]  # hosts that fail every task
     drained: list[str]
 

@@ -29,12 +29,13 @@ ORDERED, STAGED, DELETING = State.ORDERED, State.STAGED, State.DELETING
 
 
 class Copy:
-    __slots__ = ("file", "id", "since", "size", "state", "store", "visit")
+    __slots__ = ("file", "id", "since", "size", "staged_at", "state", "store", "visit")
 
     def __init__(self, number: int, file: int, size: int, store: "Store", now: float) -> None:
         self.id, self.file, self.size, self.store = number, file, size, store
         self.state = ORDERED
         self.since = now  # when it was ordered or found, or its delete was sent
+        self.staged_at: float | None = None  # unknown for a copy that was found whole
         self.visit: Visit | None = None  # until its read is accounted for
 
 
@@ -163,9 +164,11 @@ class Buffer:
         """Return the copies that have arrived. Those that nobody claims are on their way out."""
         arrived, copies, claims = [], store.copies, self._files.claims.data
         for row in rows:
-            copy = copies.get(row.copy) or self.adopt(
-                store, row.copy, row.file, row.size, whole=True
-            )
+            copy = copies.get(row.copy)
+            if copy is None:
+                copy = self.adopt(store, row.copy, row.file, row.size, whole=True)
+            elif copy.state is ORDERED:
+                copy.staged_at = self._context.now
             if copy.state is not DELETING:
                 copy.state = STAGED
                 arrived.append(copy)

@@ -16,7 +16,7 @@ from carousel.core.scheduler.lanes import Lane
 from carousel.core.scheduler.why import why
 from carousel.core.scheduler.workforce import NOT_STARTED, Pool
 from carousel.protocol import status as s
-from carousel.units import duration, size
+from carousel.units import duration, moment, size
 
 if TYPE_CHECKING:
     from carousel.core.scheduler.scheduler import Scheduler
@@ -127,7 +127,12 @@ class Figures:
             if copy.state is ORDERED:
                 return f"on its way from {name} to {copy.store.name}, ordered {age} ago"
             away = "" if copy.store.node.peer is not None else ", which is out of reach"
-            return f"staged on {copy.store.name}{away}; in the buffer for {age}"
+            when = (
+                f"at or before {moment(copy.since)}"
+                if copy.staged_at is None
+                else f"at {moment(copy.staged_at)}"
+            )
+            return f"staged {when} on {copy.store.name}{away}; in the buffer for {age}"
         if not self._catalog.files.claims[file]:
             return f"on {name}, and claimed by no task"
         if cartridge in of.admission.closed:
@@ -297,14 +302,17 @@ class Figures:
         for at, drive in sorted(visits.drives.values(), key=lambda pair: pair[1].drive):
             visit = visits.open.get(drive.visit)
             files, read = (visit.read_files, visit.read_bytes) if visit else (0, 0)
+            read, since = max(read, drive.bytes), at - drive.since_s
+            elapsed_s = self._context.now - since
             drives.append(
                 s.DriveStatus(
                     drive=drive.drive,
                     state="reading" if drive.state == "mounting" and files else drive.state,
                     cartridge=drive.cartridge,
-                    since=at - drive.since_s,
+                    since=since,
                     files=max(files, drive.files),
-                    bytes=max(read, drive.bytes),
+                    bytes=read,
+                    bytes_per_s=read / elapsed_s if drive.visit and elapsed_s > 0 else 0.0,
                 )
             )
         closed = self._of.media.unreadable | site.held_cartridges
@@ -334,13 +342,34 @@ class Figures:
 
     def _pool(self, pool: Pool) -> s.PoolStatus:
         hosts = {worker.host for worker in pool.workers.values()}
+        slots = sum(w.slots for w in pool.workers.values() if w.peer is not None)
+        busy, starved = _busy(pool), self._starved(pool)
         return s.PoolStatus(
             name=pool.name,
             workers=sum(worker.peer is not None for worker in pool.workers.values()),
-            slots=sum(w.slots for w in pool.workers.values() if w.peer is not None),
-            busy=_busy(pool),
+            slots=slots,
+            busy=busy,
+            starved=starved,
+            idle=slots - busy - starved,
             quarantined=sorted(host.name for host in hosts if host.barred),
             drained=sorted(h.name for h in hosts if h.name in self._catalog.site.drained_hosts),
+        )
+
+    def _starved(self, pool: Pool) -> int:
+        hungry = [
+            lane
+            for lane in self._of.lanes.live.values()
+            if pool.name in lane.pools
+            and not lane.stalled
+            and lane.open_tasks > len(lane.runs)
+            and not lane.ready_tasks()
+        ]
+        return sum(
+            worker.slots - worker.load
+            for worker in pool.workers.values()
+            if worker.usable
+            and worker.load < worker.slots
+            and any(worker.suits(lane, self._context.now) for lane in hungry)
         )
 
     def _node(self, node: LiveNode) -> s.NodeStatus:

@@ -1,0 +1,54 @@
+"""What operators are told about drives, slots and copies."""
+
+import pytest
+
+from carousel.cli import views
+from carousel.protocol.commands import DrainWorker
+from carousel.units import moment, size
+from tests.scheduler.rig import FILE_BYTES, READ_S, Site, each, tidy
+
+
+def slots(site):
+    return {pool.name: (pool.busy, pool.starved, pool.idle) for pool in site.status().pools}
+
+
+def test_a_drive_has_a_rate_over_its_visit_and_none_when_idle():
+    site = Site(tidy(20))
+    site.submit("all", each(range(20)))
+    site.until(lambda: any(drive.files == 10 for drive in site.status().tape.drives))
+    unused, used = sorted(site.status().tape.drives, key=lambda drive: drive.files)
+    mount_s = 30
+    assert used.bytes_per_s == pytest.approx(10 * FILE_BYTES / (mount_s + 10 * READ_S), rel=0.02)
+    assert unused.bytes_per_s == 0
+    assert f"{size(used.bytes_per_s)}/s\n" in views.status(site.status(), everything=True)
+    site.finish()
+    site.wait(1_000)
+    assert [drive.bytes_per_s for drive in site.status().tape.drives] == [0, 0]
+
+
+def test_free_slots_are_starved_only_while_a_running_campaign_waits_for_inputs():
+    site = Site(tidy(2), pools={"grid": (3, 4), "other": (1, 2)})
+    assert slots(site) == {"grid": (0, 0, 12), "other": (0, 0, 2)}
+    site.submit("all", each(range(2)), seconds=500, pools=["grid"])
+    site.wait(5)
+    assert slots(site) == {"grid": (0, 12, 0), "other": (0, 0, 2)}
+    host = next(iter(site.engine.scheduler.workforce.pools["grid"].workers.values())).host
+    site.command(DrainWorker(host=host.name))
+    assert slots(site)["grid"] == (0, 8, 4)
+    site.tell("all", "pause")
+    assert slots(site)["grid"] == (0, 0, 12)
+    site.tell("all", "resume")
+    site.until(lambda: site.status("all").running == 2)
+    assert slots(site)["grid"] == (2, 0, 10)
+
+
+def test_a_new_leader_does_not_claim_to_know_when_a_copy_was_staged():
+    site = Site(tidy(1))
+    site.submit("all", each([0]), seconds=5_000)
+    site.until(lambda: site.status("all").running)
+    staged_at = site.now
+    site.wait(600)
+    assert site.engine.scheduler.file_story(0).startswith(f"staged at {moment(staged_at)} on ")
+    site.fail_over()
+    site.wait(60)
+    assert site.engine.scheduler.file_story(0).startswith("staged at or before ")
