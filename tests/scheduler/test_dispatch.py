@@ -248,3 +248,12 @@ def test_each_deferral_by_the_owner_earns_another_sweep():
         site.tell("all", "defer")
     site.finish()
     assert site.reads[3] == 3
+
+
+def test_a_held_task_whose_straggler_fails_last_can_still_be_retried():
+    site = Site(tidy(200))
+    site.submit("all", each(range(200)), fails={50: 3}, straggle={50: 40}, retries=1)
+    site.until(lambda: site.status("all").held == 1)
+    site.until(lambda: site.fates["all", "failed"] == 3 and site.status("all").state == "held")
+    site.tell("all", "retry")
+    site.finish()

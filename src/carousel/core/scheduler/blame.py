@@ -117,6 +117,8 @@ class Blame:
                 ended.cause or ended.outcome, ended.log_tail,
             )
         )  # fmt: skip
+        if lane.campaign.state_at[run.task]:  # a straggler that outlasted its task's retries
+            return
         if ended.outcome == "failed":
             self._failed(run, ended)
             return
