@@ -32,6 +32,7 @@ def test_a_written_off_node_keeps_its_share_until_its_disk_is_declared_destroyed
     assert shares(core) == [300, 300, 300]
     core.command(ChangeNode(node="s3", verb="destroyed"))
     assert shares(core) == [450, 450, 0]
+    assert [node.output_limit_bytes for node in core.context.nodes] == [100, 100, 0]
 
 
 def test_a_node_that_returns_within_its_grace_is_not_written_off():

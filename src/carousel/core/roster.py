@@ -99,6 +99,8 @@ class Roster:
         if isinstance(record, r.WrittenOff):
             for barrier in self._barriers.values():
                 barrier.waiting.discard(record.node)
+            if record.destroyed:
+                nodes[record.node].output_bytes = nodes[record.node].output_limit_bytes = 0
 
     def advance(self) -> bool:
         """Move the shares towards their targets, and say whether the directory has changed."""
