@@ -1,4 +1,4 @@
-"""CPU seconds and memory of one machine, and of each kind of process on it, once a second."""
+"""CPU seconds and memory of one machine, and of the processes started in its folder."""
 
 import contextlib
 import os
@@ -36,7 +36,9 @@ def meter() -> None:
     while True:
         cpu_s, memory_bytes, count = Counter(machine=_machine_s()), Counter(), Counter()
         for path in Path("/proc").glob("[0-9]*"):
-            with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            with contextlib.suppress(FileNotFoundError, ProcessLookupError, PermissionError):
+                if not (path / "cwd").readlink().is_relative_to(Path.cwd()):
+                    continue
                 words = (path / "cmdline").read_bytes()
                 if kind := next((kind for sign, kind in KINDS.items() if sign in words), None):
                     used_s, resident_bytes = _stat(path)
