@@ -25,6 +25,13 @@ simulation it is within about 3% on nine of twelve sites (`bench/forecast.py`).
 - Where the buffer sets the pace the model is 11% early (`cramped`), and on a miniature `scattered`
   with files of 400 GB it was 35% early: it packs the buffer perfectly. Modelling waits for room
   properly would be a simulation again. So the forecast says when it is in either of these cases.
+- A miniature `sparse` (133 mounts on 24 drives) came out 35% late. It was dropped from the test with
+  no cause found, which was a mistake: the test was right. The scheduler takes its last mounts longest
+  first, and the model dealt them in the plan's order, so a long one ended alone. With the same rule
+  the last read falls where the simulation has it, at 14,611 s instead of 19,606. The case is back,
+  2% late.
+- The test once let any flagged forecast be 50% early. Each case now has its own bound. That of
+  `urgent`, 30%, records the miss above and does not excuse it.
 - The planner later stopped sorting files within a mount, to make a new leader quicker. The forecast
   had relied on that order, and drifted 1.7% on `helix` with every test passing, because the test's
   inventory happened to be in order of position. It sorts for itself now, and the test shuffles.

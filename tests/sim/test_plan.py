@@ -72,8 +72,12 @@ def test_bad_requests_are_refused(shell):
     assert "more than nothing" in shell("plan", toml, "--buffer", "0GB", *OFFLINE, status=2)
 
 
-@pytest.mark.parametrize("name", ["helix", "busy", "scattered", "urgent"])
-def test_the_forecast_is_near_the_simulation_or_says_why_it_is_early(tmp_path, name):
+@pytest.mark.parametrize(
+    ("name", "least"),
+    [("helix", 0.95), ("busy", 0.95), ("sparse", 0.95), ("scattered", 0.85), ("urgent", 0.7)],
+)
+def test_the_forecast_is_near_the_simulation_or_says_why_it_is_early(tmp_path, name, least):
+    """The last two may be only as early as docs/simulation.md admits."""
     site = scenario.load(workload(tmp_path, name, cap_tb=100, files=4_000, cartridges=240))
     site = with_fields(site, campaigns=[replace(c, start_s=0) for c in site.campaigns])
     table = inventory.read(site.inventory_path)
@@ -90,8 +94,7 @@ def test_the_forecast_is_near_the_simulation_or_says_why_it_is_early(tmp_path, n
     simulated_s = world.simulate(site, Scheduler).summary.campaigns[-1].end_s
     answer = forecast.forecast(before, spec, tasks)
     assert bool(answer.assumptions) == (name in ("scattered", "urgent"))
-    least = 0.5 if answer.assumptions else 0.85
-    assert least < answer.finish_s / simulated_s < 1.1
+    assert least < answer.finish_s / simulated_s < 1.05
 
 
 def test_a_running_cluster_is_asked_only_for_what_is_left():

@@ -5,15 +5,18 @@ cut into stretches of one buffer's worth, within which the buffer evens things o
 is drawn out if its tasks need longer of a pool, or of the buffer, than tape does.
 """
 
-from collections.abc import Mapping
+from collections import deque
+from collections.abc import Iterator, Mapping
 from dataclasses import dataclass
 from heapq import heapreplace
+from itertools import chain
 
 import numpy as np
 import polars as pl
 from numpy.typing import NDArray
 
 from carousel.core.scheduler.demand import Ints, Want, run_starts
+from carousel.core.scheduler.itinerary import LAST_ROUNDS
 from carousel.core.scheduler.planner import Plan
 from carousel.protocol.status import Limiter
 from carousel.protocol.tape import Timing
@@ -83,7 +86,7 @@ def pace(plan: Plan, loads: list[Load], timing: Timing, slots: Mapping[str, int]
 
 def _staged_s(plan: Plan, timing: Timing) -> Floats:
     """When each file is on disk, by id, if no drive ever waits. 0 for those that are not read."""
-    demand, files = plan.demand, _in_turn(plan)
+    demand, (files, fixed) = plan.demand, _in_turn(plan)
     staged_s = np.zeros(len(demand.size))
     if not len(files):
         return staged_s
@@ -103,21 +106,43 @@ def _staged_s(plan: Plan, timing: Timing) -> Floats:
     leave_s = _travel_s(timing, -position[last] - size[last]) + timing.unmount_s
     free_s = [0.0] * demand.drives
     lengths_s = (elapsed_s[last] - before_s + leave_s).tolist()
-    start_s = np.array([heapreplace(free_s, free_s[0] + length_s) for length_s in lengths_s])
+    start_s, ahead = np.zeros(len(first)), int(np.searchsorted(first, fixed))
+    for turn in chain(range(ahead), _last_rounds(np.add.reduceat(size, first), ahead, len(free_s))):
+        start_s[turn] = heapreplace(free_s, free_s[0] + lengths_s[turn])
     staged_s[files] = elapsed_s + (start_s - before_s)[visit]
     return staged_s
 
 
-def _in_turn(plan: Plan) -> Ints:
-    """The plan's files. Those of a higher priority go ahead, unless a join fixes their place."""
+def _in_turn(plan: Plan) -> tuple[Ints, int]:
+    """The plan's files. Those of a higher priority go ahead, unless a join fixes their place.
+
+    Also how many must keep their turn: all up to the last that is joined or goes ahead.
+    """
     wants = sorted(plan.demand.wants, key=lambda want: want.priority)
-    if wants[0].priority == wants[-1].priority:
-        return plan.files
-    priority = np.zeros(len(plan.joined), np.int16)
-    for want in wants:
-        priority[open_inputs(want)] = want.priority
-    priority[plan.joined] = wants[0].priority
-    return plan.files[np.argsort(-priority[plan.files], kind="stable")]
+    files, fixed = plan.files, plan.joined
+    if wants[0].priority != wants[-1].priority:
+        priority = np.zeros(len(plan.joined), np.int16)
+        for want in wants:
+            priority[open_inputs(want)] = want.priority
+        priority[plan.joined] = wants[0].priority
+        files = files[np.argsort(-priority[files], kind="stable")]
+        fixed = fixed | (priority > wants[0].priority)
+    return files, int(np.flatnonzero(fixed[files]).max(initial=-1)) + 1
+
+
+def _last_rounds(visit_bytes: Ints, first: int, drives: int) -> Iterator[int]:
+    """The visits from `first` on, in the order of `Itinerary.steps`: longest first near the end."""
+    left = dict(enumerate(visit_bytes[first:].tolist(), first))
+    in_order, by_length = deque(left), deque(sorted(left, key=lambda visit: -left[visit]))
+    left_bytes = sum(left.values())
+    while left:
+        for queue in (in_order, by_length):
+            while queue[0] not in left:
+                queue.popleft()
+        near_end = left_bytes <= LAST_ROUNDS * drives * left[by_length[0]]
+        visit = by_length[0] if near_end else in_order[0]
+        left_bytes -= left.pop(visit)
+        yield visit
 
 
 def _travel_s(timing: Timing, gap: NDArray[np.int64]) -> Floats:
