@@ -289,6 +289,9 @@ def books(h: History) -> Found:
 
 
 def losses_are_told(h: History) -> Found:
+    outputs = {row["output"] for loss in h.rows["loss"] for row in loss["rows"]}
+    if h.rows["loss"] and "lost" not in outputs:
+        yield "two disks were lost, and no manifest calls an output lost"
     for loss in h.rows["loss"]:
         for row in loss["rows"]:
             fetched = loss["got"].get(row["task"])

@@ -116,7 +116,10 @@ class Load:
             try:
                 self._client.wait([name], timeout_s=5)
                 return
-            except (TimeoutError, Unavailable):
+            except TimeoutError:
+                continue
+            except Unavailable as error:
+                self._recorder.add("error", message=f"the wait for {name} gave up: {error!r}")
                 time.sleep(RETRY_S)
 
     def fetch(self, name: str, final: bool) -> None:

@@ -166,13 +166,26 @@ def a_node_not_watched(rows):
     rows[:] = [row for row in rows if row["kind"] != "buffer" or row["node"] != "s2"]
 
 
+def a_double_loss(rows, outputs, alarms=("!",), problems=("!",)):
+    manifest = [{"task": f"t{n}", "sha256": "00", "output": o} for n, o in enumerate(outputs)]
+    told = {"got": {}, "alarms": alarms, "problems": problems}
+    rows.append({"kind": "loss", "at": 0, "campaign": "c", "rows": manifest, **told})
+
+
 def a_lost_output_called_present(rows):
-    row = {"task": "t1", "sha256": "00", "output": "present"}
-    rows.append({"kind": "loss", "at": 0, "rows": [row], "got": {}, "alarms": []})
+    a_double_loss(rows, ["lost", "present"])
+
+
+def a_loss_with_no_alarm(rows):
+    a_double_loss(rows, ["lost"], alarms=[])
+
+
+def a_loss_in_no_manifest(rows):
+    a_double_loss(rows, [])
 
 
 DOCTORED = {
-    "losses_are_told": [a_lost_output_called_present],
+    "losses_are_told": [a_lost_output_called_present, a_loss_with_no_alarm, a_loss_in_no_manifest],
     "claims": [an_early_delete],
     "one_winner": [a_second_winner, a_lost_commit, a_commit_that_blinks],
     "right_outputs": [an_output_of_other_inputs, a_failed_winner],

@@ -110,7 +110,7 @@ def test_refusals_give_the_numbers():
     site = Site(inventory([0] * 31, [FILE_BYTES] * 30 + [9 * FILE_BYTES]), shares=(8, 8))
     pairs = [list(pair) for pair in itertools.combinations(range(30), 2)]
     refusals = {
-        "and 19 more) reads 20": site.submit("wide", [list(range(20))]),
+        "task t0 of wide (/raw/0 and 19 more) reads 20": site.submit("wide", [list(range(20))]),
         "/raw/30, which is 9": site.submit("large", each([30])),
         "keep 30": site.submit("pairs", pairs),
     }

@@ -194,6 +194,7 @@ def test_workers_take_only_what_fits_and_small_tasks_do_not_starve_large_ones():
     for run in site.runs:
         beside = [other for other in site.runs if other.start_s <= run.start_s < other.end_s]
         assert sum(cores[other.script.name] for other in beside) <= 4
+    assert site.status("huge").why.limit == "slots"
     assert site.status("huge").why.message.endswith("one task needs: 5 cores")
 
 

@@ -138,12 +138,28 @@ def test_a_campaign_that_cannot_fit_is_reported_and_the_rest_finish(tmp_path):
     assert "3 TB" in text
 
 
-def test_the_owner_retries_held_tasks_but_not_for_ever(tmp_path):
+def play_with_failures(tmp_path, failures):
     folder = write_scenario(tmp_path / "s", files=100)
     rows = pl.read_parquet(folder / "reco.parquet")
-    fails = pl.col("task").replace_strict({7: 999, 8: 12}, default=0)
+    fails = pl.col("task").replace_strict(failures, default=0)
     rows.with_columns(fails=fails).write_parquet(folder / "reco.parquet")
-    summary, _ = play(folder, tmp_path / "t")
+    return play(folder, tmp_path / "t")[0]
+
+
+@pytest.mark.parametrize(
+    ("failures", "retried", "committed"),
+    [(3, 0, 100), (5, 1, 100), (12, 3, 100), (999, world.MAX_OWNER_RETRIES, 99)],
+)
+def test_the_owner_retries_a_held_task_after_every_four_failures(
+    tmp_path, failures, retried, committed
+):
+    summary = play_with_failures(tmp_path, {8: failures})
+    assert (summary.retried_by_owner, summary.campaigns[0].committed) == (retried, committed)
+
+
+def test_the_owner_retries_held_tasks_but_not_for_ever(tmp_path):
+    summary = play_with_failures(tmp_path, {7: 999, 8: 12})
     assert (summary.outcome, summary.campaigns[0].committed) == ("stuck", 99)
-    assert 1 <= summary.retried_by_owner - world.MAX_OWNER_RETRIES <= 3  # 12 failures, 4 a round
+    # Not 3 exactly: a retry of one task forgives the other's failures that are still in doubt.
+    assert 1 <= summary.retried_by_owner - world.MAX_OWNER_RETRIES <= 3
     assert "held" in summary.campaigns[0].problem
