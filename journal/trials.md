@@ -51,6 +51,12 @@ mended a model:
   early.
 - The model of a storage node did not repeat its lost outputs to a new leader, as the real one does.
 
+A second reader found all four justified, but two excuses too wide, since they lasted for the copy's
+whole life. After a rollback the leader could delete a claimed file's only copy unnoticed: with that
+bug planted, none of 150 seeds reported an early delete. Such a copy now counts as a spare only if
+the file has another or a later copy. The excuse for a second read, there and for a copy released on
+an absent node, ends once the node has listed the copy to the leader.
+
 ## What is left
 
 With that fixed, 10,000 seeds break no promise and three still gridlock (997, 2266, 3799). A

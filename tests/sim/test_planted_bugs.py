@@ -126,6 +126,18 @@ def a_new_leader_ignores_the_disks(patch):
     wrap(patch, Buffer, "hello", hello)
 
 
+def the_only_copy_is_taken_for_a_spare_after_a_rollback(patch):
+    def hello(real, buffer, store, message):
+        back = {row.copy for row in message.staged} - store.copies.keys()
+        staged = real(store, message)
+        for copy in staged:
+            if copy.id in back:
+                buffer.give_up(copy)
+        return [copy for copy in staged if copy.id not in back]
+
+    wrap(patch, Buffer, "hello", hello)
+
+
 def a_winners_output_is_collected(patch):
     def applied(real, custody, record, unclaimed):
         real(record, unclaimed)
@@ -183,6 +195,7 @@ BUGS = [
     (a_failed_recall_leaks_its_space, [], ["library_restart"], "space leaked"),
     (a_lost_delete_is_never_sent_again, [], ["lost", "late"], "slow release"),
     (a_new_leader_ignores_the_disks, [], ["failover"], "recalled twice"),
+    (the_only_copy_is_taken_for_a_spare_after_a_rollback, [], ["node_rollback"], "early delete"),
     (a_winners_output_is_collected, [], [], "winner collected"),
     (lost_outputs_are_not_repaired, [], ["rot"], "outputs not repaired"),
     (any_plan_counts_as_certified, ["joins", "hot", "strays", "tiny", "late"], [], "gridlock"),

@@ -39,6 +39,9 @@ class _Stay:
     node: StorageNode
     idle_since_s: float | None = None  # unclaimed, with a leader in reach all the while
     rivalled: bool = False  # another copy of the file was on a disk at the same time
+    # Released or brought back while its node was away. The leader is excused for not counting on
+    # it only until the node has listed it: by then it has either kept it or ordered its delete.
+    out_of_sight: bool = False
     known_whole: set[int] = field(default_factory=set)  # to the leaders of these epochs
 
 
@@ -52,6 +55,8 @@ class Checker(Observer):
         self.sole_copies_lost: set[int] = set()  # attempts whose last output copy a fault took
         self._site = site
         self._stays: dict[int, _Stay] = {}
+        self._newest: dict[int, int] = {}  # copy, by file
+        self._listed: defaultdict[int, list[_Stay]] = defaultdict(list)  # since each epoch's step
         self._doubted: set[int] = set()  # copies that a leader had reason to give up
         self._condemned: set[int] = set()  # copies that a leader has decided to delete
         self._floors: Counter[str] = Counter()  # of write-offs, durable or not
@@ -61,11 +66,20 @@ class Checker(Observer):
         self._refused: set[int] = set()
 
     def admitted(self, node: StorageNode, copy: Copy, now: float) -> None:
+        self._begin(_Stay(copy, node))
+
+    def resurrected(self, node: StorageNode, copy: Copy) -> None:
+        """A disk's past has brought back a copy, which is a spare only if it has been replaced."""
+        replaced = self._newest[copy.file] != copy.copy
+        self._begin(_Stay(copy, node, rivalled=replaced, out_of_sight=True))
+
+    def _begin(self, stay: _Stay) -> None:
         """Promise 3, and one recall for a file at a time."""
+        copy = stay.copy
         used_bytes = sum(other.used_bytes for other in self.storage.values())
         cap_bytes = self._site.scenario.cap_bytes
         require(used_bytes <= cap_bytes, "over the cap", f"{used_bytes} of {cap_bytes} bytes")
-        stay = _Stay(copy, node)
+        self._newest[copy.file] = max(copy.copy, self._newest.get(copy.file, 0))
         for other in self._stays.values():
             if other.copy.file == copy.file:
                 other.rivalled = stay.rivalled = True
@@ -73,11 +87,6 @@ class Checker(Observer):
                 require(not (spare and self.exact_reads), "recalled twice", f"{copy}, {other.copy}")
         self._stays[copy.copy] = stay
         self.seen["reads"] += 1
-
-    def resurrected(self, node: StorageNode, copy: Copy, now: float) -> None:
-        """A disk's past has brought back a copy, which the leader may have replaced already."""
-        self._doubted.add(copy.copy)
-        self.admitted(node, copy, now)
 
     def overflowed(self, node: StorageNode, copy: int) -> None:
         """The leader sets space aside first, so a refusal means that it freed some twice."""
@@ -133,6 +142,8 @@ class Checker(Observer):
             for copy in message.copies if isinstance(message, Staged) else message.staged:
                 if stay := self._stays.get(copy.copy):
                     stay.known_whole.add(epoch)
+                    if isinstance(message, StorageHello) and stay.node.peer:
+                        self._listed[epoch].append(stay)
         elif isinstance(message, Report):
             for ended in message.ended:
                 if ended.outcome == "input":
@@ -140,6 +151,8 @@ class Checker(Observer):
 
     def decided(self, epoch: int, ready: Ready, deposed: bool) -> None:
         self.exact_reads &= not (deposed and ready.eager)
+        for stay in self._listed.pop(epoch, ()):
+            stay.out_of_sight &= deposed
         for record in ready.records:
             if isinstance(record, r.WrittenOff) and record.node < len(self.books.nodes):
                 self._floors[self.books.nodes[record.node]] = record.floor
@@ -173,9 +186,9 @@ class Checker(Observer):
                     self.books.accounts[record.campaign], r.unpack(record.tasks).tolist()
                 )
         self.books.apply(record)
-        for copy, stay in self._stays.items():  # its delete is decided, though not yet sent
+        for stay in self._stays.values():
             if not stay.node.peer and not self.books.claimed(stay.copy.file):
-                self._condemned.add(copy)
+                stay.out_of_sight = True
         total_bytes = self.books.shares.total()
         require(
             total_bytes <= self._site.scenario.cap_bytes, "over the cap", f"{self.books.shares}"
@@ -211,7 +224,7 @@ class Checker(Observer):
         copy, name = stay.copy.copy, stay.node.name
         gone = name in self.books.written_off or copy < self._floors[name]
         gone |= copy in stay.node.arriving and not stay.node.alive
-        return gone or copy in self._condemned or copy in self._doubted
+        return gone or stay.out_of_sight or copy in self._condemned or copy in self._doubted
 
     def check_releases(self, now: float, served: Callable[[Node], bool]) -> None:
         """Promise 4. Call it often: the clock of each copy starts at the first look."""

@@ -167,7 +167,7 @@ class Nemesis:
         for copy in copies:
             node.staged[copy.copy] = copy
             node.used_bytes += copy.size
-            self._checker.resurrected(node, copy, self._clock.now)
+            self._checker.resurrected(node, copy)
 
     def _drain(self) -> None:
         self._owners.shrunk = True
