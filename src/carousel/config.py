@@ -105,7 +105,7 @@ class RestConfig(TapeConfig, frozen=True, kw_only=True, tag="rest"):
 class Timers(Strict, frozen=True, kw_only=True):
     """In wall seconds."""
 
-    leader_lease_s: Positive = 3  # of silence before a takeover; a crash is noticed sooner
+    leader_lease_s: Seconds = 2.6  # of silence before a takeover; a crash is noticed sooner
     link_lease_s: Seconds = 15  # a silent connection is closed
     worker_grace_s: Seconds = 15  # from a lost connection until its attempts run elsewhere
     storage_grace_s: Seconds = 60  # from a lost connection until the node is written off
