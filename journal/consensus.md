@@ -41,7 +41,11 @@ test's proxy, which did block for 47 ms on each connection; with that fixed it s
 The cause was that a dead leader's last write often shows only after etcd's own election, and the
 followers took it for a sign of life. They now date a change from the read that first went
 unanswered, and grant a second of working quorum in any case. The same faults then took 3.03 to
-3.13 s.
+3.13 s, and at worst 3.73 s with five coordinators.
+
+Three seconds proved too much of the five allowed. In a whole cluster on a starved machine (load 170
+on 32 cores) a muted leader was replaced after 3.7 s, and the first commit was seen after 5.1 s. The
+wait is now 2.6 s, about the least that outlasts a stall of 2 s between two heartbeats.
 
 ## No watches
 
