@@ -122,6 +122,7 @@ class Workforce:
             worker = self._by_name[hello.worker] = Worker(hello, host, pool)
             pool.workers[worker.name] = worker
             pool.slots += worker.slots
+            self.last_hello_at = context.now  # one that merely changes its link brings no news
             host.workers += 1
         elif peer < worker.last_peer:
             return
@@ -131,7 +132,6 @@ class Workforce:
         worker.leaving, worker.payloads = hello.draining, {}
         if hello.seconds_left is not None:
             worker.deadline = context.now + hello.seconds_left
-        self.last_hello_at = context.now
         self._square(worker, hello)
         self.review(worker)
 
