@@ -4,6 +4,7 @@ from collections import Counter
 
 import pytest
 
+from carousel.protocol.base import EPOCH_SHIFT
 from carousel.protocol.storage import Copy
 from carousel.protocol.tape import ReadFailure
 from tests.scheduler.rig import Site, each, groups, inventory, tidy
@@ -159,3 +160,17 @@ def test_a_new_leader_keeps_a_staged_copy_rather_than_a_read_of_the_same_file():
     assert 1 in node.staged and queued.file not in site.reads
     site.set_pool("grid", up=True)
     site.finish()
+
+
+def test_a_worker_that_keeps_changing_its_link_does_not_keep_a_new_leader_waiting():
+    site = Site(tidy(10), shares=(40, 40, 40), pools={"grid": (2, 1)})
+    site.submit("all", groups(range(10), 1), seconds=500)
+    site.until(lambda: site.status("all").ready >= 6)
+    site.fail_over(gap_s=2_000)  # the workers have run dry, and all that is left is staged
+    context = site.engine.context
+    grace_s = context.settings.worker_grace_s
+    for _ in range(6):
+        site.wait(grace_s / 12)
+        site.nodes.workers[0].disconnect()
+        site.dial()
+    assert any(run.attempt.attempt >> EPOCH_SHIFT == context.epoch for run in site.runs)
