@@ -2,8 +2,8 @@
 
 import hashlib
 import os
+import select
 import sys
-import time
 from pathlib import Path
 
 from checker.record import Recorder
@@ -29,7 +29,8 @@ def main(record: str, seconds: str, *paths: str) -> int:
     }
     recorder.add("started", **run)
     inputs = [hashlib.sha256(Path(path).read_bytes()).hexdigest() for path in paths]
-    time.sleep(float(seconds))
+    # Under the lab's libfaketime, time.sleep fails with EINVAL.
+    select.select([], [], [], float(seconds))
     # A failing run leaves its output too, so that accepting it would show.
     Path(os.environ["CAROUSEL_OUTPUT"], "out").write_bytes(output(**run, inputs=inputs))
     failed = run["nonce"] % FAILS_ONE_IN == 0
