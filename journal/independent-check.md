@@ -38,12 +38,33 @@ ran another Python. Both are kept.
 | Cutting off a follower repeated 17 finished attempts | lab, 72 workers | Their results sat in that follower's relay for 1.8 s, and they were taken for stragglers after 0.7 s. Other runs repeated one or two in the same way | No duplicate until 3.75 s past the usual run time |
 | A leader with a full disk answered 500, so a client gave up a second before another led | both | `OSError` left the API's handlers | 503 |
 | A worker whose date was two days behind exited | lab | Certificates began one day before `init` | They begin in 1970 |
+| No commit for 5.1 s after the leader was muted | lab, on a starved machine | The lease took 3 of the 5 s, and every later step was slow | A lease of 2.6 s |
 
 No run lost or changed a commit, passed the cap, or gave a wrong output.
 
 One cost is left. While one of four storage nodes was out of reach, all commits soon stopped,
-until its write-off: 42 to 54 s of silence in six tries. The load's buffer turns over in
-seconds, so it soon has only work that waits for that node. The cause was not pursued further.
+until its write-off: 21 to 71 s of silence in twelve tries. The load's buffer turns over in
+seconds, so it soon has only work that waits for that node. Five submissions made in one such cut
+were answered only at the write-off, up to 74 s later. A paused worker once stopped all commits too,
+for 35 s. The causes were not pursued further.
+
+## The repeat on the finished code
+
+All six parts ran on each of three revisions, with the same schedule and seed. Other work shared the
+32 cores.
+
+| revision | what had changed | time in which some task waited for CPU, at worst | longest gap in a coordinator's fault | verdict |
+| --- | --- | --- | --- | --- |
+| `87485d6` | | about 60% | 5.1 s | `resumes` broken once; all else kept |
+| `43b9668` | the lease, from 3 to 2.6 s | about 30% | 3.2 s | all kept |
+| `70b5423` | a worker that only changes its link no longer counts as new | about 25% | 3.0 s | all kept |
+
+In the miss, counting from the fault, another coordinator led at 3.7 s, storage nodes and workers had
+linked by 4.4 s, the first commit was proposed at 4.8 s, and a client saw it at 5.1 s. Nothing was
+stuck: a status had taken 2.1 s just before the fault. The shorter lease explains only 0.4 s of the
+gain. The rest came with a quieter machine, and the fix was not tried on one as starved.
+
+The repeat on separate machines was not done: none could be had, in two tries.
 
 ## Mistakes of the check itself
 
@@ -53,6 +74,10 @@ seconds, so it soon has only work that waits for that node. The cause was not pu
 - The lab put a saved disk back with `cp`, and then cut the power. The coordinators rightly refused
   their empty files. It now syncs.
 - After a double loss it looked at one campaign, which had lost nothing. It now looks at all.
+- On the worker with a wrong date, the check's own command always crashed: under libfaketime,
+  `time.sleep` fails with `EINVAL`. The verdict was still clean, because the tasks were retried
+  elsewhere, so the fault showed only that such a worker connects. A gap of 30 s in the figures gave
+  it away: the failures had tripped the campaigns' breakers. The command now waits with `select`.
 
 ## A disagreement, left strict
 
