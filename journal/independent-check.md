@@ -45,8 +45,8 @@ No run lost or changed a commit, passed the cap, or gave a wrong output.
 One cost is left. While one of four storage nodes was out of reach, all commits soon stopped,
 until its write-off: 21 to 71 s of silence in twelve tries. The load's buffer turns over in
 seconds, so it soon has only work that waits for that node. Five submissions made in one such cut
-were answered only at the write-off, up to 74 s later. A paused worker once stopped all commits too,
-for 35 s. The causes were not pursued further.
+were answered only at the write-off, up to 74 s later. A paused worker stopped all commits too, in
+two of the last four runs, for 31 and 35 s. The causes were not pursued further.
 
 ## The repeat on the finished code
 
@@ -55,9 +55,9 @@ All six parts ran on each of three revisions, with the same schedule and seed. O
 
 | revision | what had changed | time in which some task waited for CPU, at worst | longest gap in a coordinator's fault | verdict |
 | --- | --- | --- | --- | --- |
-| `87485d6` | | about 60% | 5.1 s | `resumes` broken once; all else kept |
-| `43b9668` | the lease, from 3 to 2.6 s | about 30% | 3.2 s | all kept |
-| `70b5423` | a worker that only changes its link no longer counts as new | about 25% | 3.0 s | all kept |
+| `87485d6` | | 65% | 5.1 s | `resumes` broken once; all else kept |
+| `43b9668` | the lease, from 3 to 2.6 s | 30% | 3.2 s | all kept |
+| `70b5423` | a worker that only changes its link no longer counts as new | 40% | 3.0 s | all kept |
 
 In the miss, counting from the fault, another coordinator led at 3.7 s, storage nodes and workers had
 linked by 4.4 s, the first commit was proposed at 4.8 s, and a client saw it at 5.1 s. Nothing was
@@ -78,6 +78,8 @@ The repeat on separate machines was not done: none could be had, in two tries.
   `time.sleep` fails with `EINVAL`. The verdict was still clean, because the tasks were retried
   elsewhere, so the fault showed only that such a worker connects. A gap of 30 s in the figures gave
   it away: the failures had tripped the campaigns' breakers. The command now waits with `select`.
+  That part was run again on `70b5423`: all kept, with runs completing in all 32 slots of both
+  workers under either date, and no gap there over 0.5 s.
 
 ## A disagreement, left strict
 
