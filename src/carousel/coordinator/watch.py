@@ -34,11 +34,9 @@ class Watch:
             row.outputs_lost = engine.custody.lost(campaign)
             row.outputs_degraded = engine.custody.degraded(campaign)
         for node in status.storage:
-            if node.state in ("draining", "drained"):
-                empty = not node.buffer_bytes and not engine.custody.holds_outputs(
-                    leader.catalog.node_ids[node.name]
-                )
-                node.state = "drained" if empty else "draining"
+            emptied = node.state == "draining" and not node.buffer_bytes
+            if emptied and not engine.custody.holds_outputs(leader.catalog.node_ids[node.name]):
+                node.state = "drained"
         me = CoordinatorStatus(name=self._name, role="leader", sequence=leader.replica.sequence)
         # One that led when it was last polled has been deposed since.
         others = [

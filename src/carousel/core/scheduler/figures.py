@@ -380,7 +380,7 @@ class Figures:
         elif node.peer is None:
             state = "away"
         elif facts.draining:
-            state = "draining" if used_bytes or node.output_bytes else "drained"
+            state = "draining"  # only custody can tell when it is drained
         return s.NodeStatus(
             name=facts.name,
             url=facts.url,
