@@ -33,7 +33,6 @@ class Run:
     drive_time: Mapping[str, float]  # seconds summed over the drives, by activity
     facts: Mapping[str, str]  # headline figures
     finished_s: Mapping[str, float | None] = field(default_factory=dict)
-    deadlines_s: Mapping[str, float] = field(default_factory=dict)
 
 
 def write(path: Path, run: Run) -> None:

@@ -79,7 +79,6 @@ function drawReport({ run, bars }) {
     .map(([name, tasks]) => ({
       name,
       tasks,
-      deadline: own(run.deadlines_s, name),
       submitted_at: samples.find((sample) => own(sample.committed, name) !== null)?.at ?? 0,
     }))
     .sort((a, b) => b.tasks - a.tasks);
