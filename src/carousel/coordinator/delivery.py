@@ -211,6 +211,7 @@ class Route:
             again += [row for row in order if row.attempt not in settled]
             if answer.outage:
                 self._outages[node.facts.id] = f"{node.facts.name}: {answer.outage}"
+                self._sweep_later()  # which ends the alarm, if other nodes deliver these meanwhile
                 return again + [row for rest in orders for row in rest]
             self._outages.pop(node.facts.id, None)
         return again
