@@ -38,6 +38,7 @@ PIECE = random.Random(0).randbytes(4_000_000)
 HOT_COPY = 0  # the one that is served throughout
 SPAWN = multiprocessing.get_context("spawn")
 LIMIT_BYTES = 10**12
+PATIENCE_S = 60
 
 
 def serve(folder: Path, name: str) -> None:
@@ -160,18 +161,22 @@ def cost(pids: list[int], cpu_s: list[float], began: float) -> dict:
     return {"cores_a_node": cores, "peak_mb": max(peak for _, peak in now)}
 
 
-async def tasks(folder: Path, names: list[str], ids: range, per_s: float):
+async def tasks(folder: Path, names: list[str], ids: range, per_s: float, worker_count: int):
     """Stage, fetch and store at a fixed rate. Returns the seconds of each fetch and store."""
+    process.allow_many_files()
     site, times = Site(folder), []
-    tape, worker = StorageClient(site, "node"), StorageClient(site, "worker")
-    worker.update(m.Directory([m.Address(n, site.url(site.storage(n)), 0, True) for n in names]))
+    tape = StorageClient(site, "node")
+    workers = [StorageClient(site, "worker") for _ in range(worker_count)]
+    directory = m.Directory([m.Address(n, site.url(site.storage(n)), 0, True) for n in names])
+    for worker in workers:
+        worker.update(directory)
 
     async def task(n: int) -> None:
         data, name = PIECE[n % 1_000 : n % 1_000 + 500], random.choice(names)
         await tape.deliver(Read(n, n, len(data), zlib.adler32(data), name), data)
-        began = time.perf_counter()
+        began, worker = time.perf_counter(), random.choice(workers)
         try:
-            fetched = await worker.fetch(Input(n, n, name, len(data)))
+            fetched = await worker.fetch(Input(n, n, name, len(data)), PATIENCE_S)
         except NotFound:
             raise SystemExit("a task fell too far behind: the load is too high") from None
         await worker.store(m.OutputKey(0, n, n), "out", fetched[:32])
@@ -183,9 +188,9 @@ async def tasks(folder: Path, names: list[str], ids: range, per_s: float):
             if (early_s := began + number / per_s - time.time()) > 0:
                 await asyncio.sleep(early_s)
             group.create_task(task(n))
-    await tape.close()
-    await worker.close()
-    return times, len(ids) / (time.time() - began)
+    rate = len(ids) / (time.time() - began)
+    await asyncio.gather(*(client.close() for client in (tape, *workers)))
+    return times, rate
 
 
 async def small(site: Site, names: list[str], options, pool) -> dict:
@@ -193,13 +198,18 @@ async def small(site: Site, names: list[str], options, pool) -> dict:
     total, per_s = int(options.tasks_per_s * options.seconds), options.tasks_per_s / count
     async with cluster(site, names, lambda copies: (options.stay_s, copies)) as pids:
         cpu_s, began = [usage(pid)[0] for pid in pids], time.time()
-        parts = [(site.folder, names, range(n, total, count), per_s) for n in range(count)]
+        workers = max(1, options.workers // count)
+        parts = [(site.folder, names, range(n, total, count), per_s, workers) for n in range(count)]
         done = await asyncio.gather(
             *(loop.run_in_executor(pool, in_loop, tasks, *p) for p in parts)
         )
         cuts = statistics.quantiles([s for times, _ in done for s in times], n=100)
         figures = {"tasks_per_s": sum(rate for _, rate in done)}
-        figures |= {"p50_ms": cuts[49] * 1e3, "p99_ms": cuts[98] * 1e3} | cost(pids, cpu_s, began)
+        figures |= {"p50_ms": cuts[49] * 1e3, "p99_ms": cuts[98] * 1e3}
+        figures["most_ms"] = max(max(times) for times, _ in done) * 1e3
+        figures |= cost(pids, cpu_s, began)
+        spent_s = sum(usage(pid)[0] for pid in pids) - sum(cpu_s)
+        figures["core_ms_a_task"] = spent_s / total * 1e3
     return figures
 
 
@@ -216,6 +226,7 @@ def main() -> None:
     parser.add_argument("--in-gb", type=float, default=1_000, help="GB/s offered to a node")
     parser.add_argument("--out-gb", type=float, default=1_000, help="GB/s asked of a node")
     parser.add_argument("--tasks-per-s", type=float, default=3_000)
+    parser.add_argument("--workers", type=int, default=0, help="each with its own connections")
     options = parser.parse_args()
     load, least = {"large": (large, 1), "small": (small, 2)}[options.load]
     names = [f"s{n + 1}" for n in range(max(least, options.nodes))]

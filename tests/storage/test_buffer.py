@@ -1,12 +1,16 @@
 """The buffer area, through a real node's sockets."""
 
 import asyncio
+import contextlib
 import errno
 import random
+import select
+import socket
 import threading
 
 import msgspec
 import pytest
+import uvloop
 
 from carousel import protocol, streams
 from carousel.errors import (
@@ -84,6 +88,24 @@ async def test_transfers_work_over_tls(tmp_path):
             assert await rig.worker.fetch(input_of(copy, data)) == data
             stored = await rig.worker.store(m.OutputKey(0, 0, copy), "out", data)
             assert len(stored.receipts) == 2
+
+
+def test_a_crowd_gets_in_within_a_few_turns_of_a_busy_loop(tmp_path):
+    async def turns_to_answer(crowd: int) -> int:
+        site = make_site(tmp_path / "cluster", storage=2)
+        address = site.storage("s1").host, site.storage("s1").port
+        answers, turns = select.poll(), 0
+        async with rig_of(site), contextlib.AsyncExitStack() as stack:
+            for _ in range(crowd):
+                caller = stack.enter_context(socket.create_connection(address))
+                caller.sendall(b"GET / HTTP/1.0\r\n\r\n")
+                answers.register(caller, select.POLLIN)
+            while len(answers.poll(1)) < crowd:
+                turns += 1
+                await asyncio.sleep(0)
+        return turns
+
+    assert uvloop.run(turns_to_answer(200)) < 50  # a node's own loop: asyncio's accepts otherwise
 
 
 async def test_thousands_of_small_copies_at_once(rig):

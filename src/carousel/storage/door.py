@@ -17,6 +17,7 @@ log = logging.getLogger(__name__)
 
 FIRST_BYTE_S = 10.0
 ACCEPT_RETRY_S = 0.1
+ACCEPTS_A_TURN = 128  # their handshakes, of up to 2 ms each, hold up everything else
 MAX_STREAMS = 2_000  # each has a thread; one more is hung up on, and its client tries again
 
 
@@ -62,21 +63,25 @@ class _Usher:
         self.guests: set[asyncio.Task[None]] = set()
 
     async def accept(self, door: socket.socket) -> None:
+        """A busy loop has few turns a second, and `sock_accept` takes one connection in each."""
         while True:
+            await self._readable(door, None)
             try:
-                connection, _ = await self._loop.sock_accept(door)
+                for _ in range(ACCEPTS_A_TURN):
+                    guest = asyncio.create_task(self._admit(door.accept()[0]))
+                    self.guests.add(guest)
+                    guest.add_done_callback(self.guests.discard)
+            except BlockingIOError:
+                pass
             except OSError as error:
                 log.warning("cannot accept a connection", extra={"cause": str(error)})
                 await asyncio.sleep(ACCEPT_RETRY_S)
-                continue
-            guest = asyncio.create_task(self._admit(connection))
-            self.guests.add(guest)
-            guest.add_done_callback(self.guests.discard)
 
     async def _admit(self, connection: socket.socket) -> None:
         with connection, contextlib.suppress(OSError):
             connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-            await self._readable(connection)
+            connection.setblocking(False)
+            await self._readable(connection, FIRST_BYTE_S)
             if connection.recv(1, socket.MSG_PEEK) != wire.STREAM_MARK:
                 if server := self._runner.server:
                     await self._loop.connect_accepted_socket(
@@ -86,11 +91,12 @@ class _Usher:
                 connection.recv(1)
                 await self._stream(connection.dup())
 
-    async def _readable(self, connection: socket.socket) -> None:
+    async def _readable(self, connection: socket.socket, patience_s: float | None) -> None:
         readable = asyncio.Event()
         self._loop.add_reader(connection, readable.set)
         try:
-            await asyncio.wait_for(readable.wait(), FIRST_BYTE_S)
+            async with asyncio.timeout(patience_s):
+                await readable.wait()
         finally:
             self._loop.remove_reader(connection)
 
