@@ -21,6 +21,8 @@ def _costs(meters: list[dict], begin: float, end: float) -> dict[str, list[float
         cores = {
             key: (s - first["cpu_s"].get(key, 0)) / seconds for key, s in last["cpu_s"].items()
         }
+        if min(cores.values()) < 0:  # a process was restarted
+            continue
         costs[f"cores a machine, {kinds or 'idle'}"].append(cores["machine"])
         for kind, count in last["count"].items():
             costs[f"cores a process, {kind}"].append(cores[kind] / count)
@@ -31,7 +33,7 @@ def _costs(meters: list[dict], begin: float, end: float) -> dict[str, list[float
 
 def _spread(values: list[float]) -> str:
     low, middle, high = min(values), statistics.median(values), max(values)
-    return f"{low:.3f} / {middle:.3f} / {high:.3f} (least / median / most of {len(values)})"
+    return f"{low:.3g} / {middle:.3g} / {high:.3g} (least / median / most of {len(values)})"
 
 
 def _workers_agree(run: dict, tallies: list[dict]) -> bool:
@@ -52,7 +54,7 @@ def _workers_agree(run: dict, tallies: list[dict]) -> bool:
 def _timeline(run: dict, joins: set[tuple[float, str]]) -> None:
     begin, end = run["whole"]
     silences = ", ".join(f"{length:.2f} s at {at - begin:.1f}" for at, length in run["silences"])
-    print(f"  longest silences: {silences}")
+    print(f"  first commit at {begin:.1f}, Unix time; longest silences: {silences}")
     commits = dict(run["each_second"])
     print("  commits each second:", *(commits.get(s, 0) for s in range(int(begin), int(end) + 1)))
     if during := Counter(int(at) - int(begin) for at, _ in joins if begin <= at <= end):
@@ -77,6 +79,7 @@ def report(records: Path) -> None:
     for (begin, seconds), rows in transfers.items():
         print(f"transfers to {len(rows)} nodes:")
         figures = {key: [row[key] for row in rows] for key in ("in_gb_per_s", "out_gb_per_s")}
+        print("  in all:", {key: round(sum(rates), 2) for key, rates in figures.items()})
         for label, values in sorted((figures | _costs(meters, begin, begin + seconds)).items()):
             print(f"  {label}: {_spread(values)}")
     sys.exit(not good)

@@ -1,5 +1,6 @@
 """The cluster and its archive: Helix's shape, with files of 500 bytes."""
 
+import secrets
 from pathlib import Path
 
 import polars as pl
@@ -57,7 +58,7 @@ def found(coordinators: list[str], storage: list[str], first_port: int) -> None:
 def archive(files: int) -> None:
     row = pl.int_range(files)
     listing = pl.select(
-        file=pl.format("/run/{}", row),
+        file=pl.format("/{}/{}", pl.lit(secrets.token_hex(4)), row),  # a name seeds the content
         cartridge=pl.format("T{}", (row // CARTRIDGE_FILES).cast(pl.String).str.zfill(5)),
         position=row % CARTRIDGE_FILES * TRUE_BYTES,
         size=pl.lit(TRUE_BYTES, pl.Int64),
