@@ -53,6 +53,9 @@ class Obliging:
     def staged(self, files):
         return files
 
+    def deleting_for(self, campaign):
+        return range(len(self.context.nodes))
+
     def _ignore(self, *_):
         pass
 

@@ -85,7 +85,7 @@ class Site(Observer):
         self.reads, self.mounts, self.runs, self.fates = Counter(), [], [], Counter()
         self.read_order, self.ends, self.replies = [], {}, {}
         self.now = self._wake_s = 0.0
-        self._jobs = []
+        self._jobs, self._requests = [], 0
         scenario = Scenario(Path(), library, self.cap_bytes, pools, [], list(events))
         self.nodes = Nodes(scenario, FileBatch(table), self, shares, keeps_outputs=True)
         self.catalog = Catalog()
@@ -137,7 +137,12 @@ class Site(Observer):
         self.engine = Engine(self.catalog, self.nodes.settings(0), epoch, self.now, Scheduler)
         self.dial()
 
-    def submit(self, name, tasks, seconds=20, fails=None, straggle=None, **spec):
+    def submit(self, *campaign, **spec):
+        return self._answer(self.offer(*campaign, **spec))
+
+    def offer(self, name, tasks, seconds=20, fails=None, straggle=None, **spec):
+        """Submit, and return the number of the request without waiting for its answer."""
+
         def column(values, default, kind):
             return np.array([(values or {}).get(t, default) for t in range(len(tasks))], kind)
 
@@ -149,7 +154,8 @@ class Site(Observer):
         return self._ask(self.engine.submit, declared, name, TaskBatch(work.tasks))
 
     def command(self, command, tasks=None):
-        return self._ask(self.engine.command, command, tasks and np.array(tasks, np.int32))
+        named = tasks and np.array(tasks, np.int32)
+        return self._answer(self._ask(self.engine.command, command, named))
 
     def tell(self, name, verb, tasks=None):
         kind = ChangeTasks if verb in ("retry", "abandon", "defer") else ChangeCampaign
@@ -172,8 +178,11 @@ class Site(Observer):
         self.until(lambda: not any(c.unfinished for c in campaigns) and (names or self.nodes.empty))
 
     def _ask(self, call, *arguments):
-        request = len(self.replies) + 1
-        call(self.now, request, *arguments)
+        self._requests += 1
+        call(self.now, self._requests, *arguments)
+        return self._requests
+
+    def _answer(self, request):
         self.until(lambda: request in self.replies)
         return self.replies[request]
 

@@ -71,7 +71,7 @@ def no_fencing(patch):
 
 
 def no_barrier_before_new_claims(patch):
-    patch.setattr(Context, "barrier", lambda context, then: context.at(context.now, then))
+    patch.setattr(Context, "barrier", lambda context, then, *_: context.at(context.now, then))
 
 
 def every_result_wins(patch):

@@ -1,8 +1,8 @@
 """What the parts of the core share: the catalog, the time, and the batch of instructions."""
 
 import heapq
-from collections.abc import Callable
-from dataclasses import dataclass
+from collections.abc import Callable, Collection
+from dataclasses import dataclass, field
 from itertools import count
 from typing import Any, Protocol, TypeVar
 
@@ -22,6 +22,16 @@ T = TypeVar("T")
 
 
 @dataclass(slots=True)
+class Wait:
+    """Something that waits for storage nodes to pass a barrier."""
+
+    what: str  # for operators
+    since: float
+    nodes: Collection[int] | None  # None for all
+    then: Callable[[], None]
+
+
+@dataclass(slots=True)
 class LiveNode:
     """A storage node as this leader sees it. Only the roster writes here."""
 
@@ -34,6 +44,14 @@ class LiveNode:
     output_bytes: int = 0
     output_limit_bytes: int = 0
     output_full: bool = False
+    # It has passed a barrier in this term, so no earlier leader's delete can still take effect.
+    fenced: bool = False
+    waits: dict[int, Wait] = field(default_factory=dict)  # by the token of a barrier that it owes
+    write_off_at: float = 0.0  # while it is away
+
+    @property
+    def away(self) -> bool:
+        return self.peer is None and self.facts.standing == "good"
 
     @property
     def accepting(self) -> bool:
@@ -85,6 +103,9 @@ class Scheduling(Part, Protocol):
     def staged(self, files: NDArray[np.int32]) -> NDArray[np.int32]:
         """Those of these files that take space in the buffer now."""
 
+    def deleting_for(self, campaign: int) -> Collection[int]:
+        """The nodes that have yet to answer a delete of a file which the campaign claims."""
+
 
 class Context:
     def __init__(self, catalog: Catalog, settings: Settings, epoch: int, now: float) -> None:
@@ -95,7 +116,7 @@ class Context:
         self.nodes: list[LiveNode] = []  # by node id
         self.node_at: dict[Peer, LiveNode] = {}
         self.next_id = first_id(epoch) + 1  # of a copy, an attempt, a visit or a token
-        self.new_barriers: list[Callable[[], None]] = []  # for the roster to send
+        self.new_barriers: list[Wait] = []  # for the roster to send
         self._timers: list[tuple[float, int, Callable[[], None]]] = []
         self._timer_order = count()
 
@@ -136,11 +157,16 @@ class Context:
         """Ask for a step by `when`. It holds for this step only."""
         self.ready.wake_at = min(self.ready.wake_at, when)
 
-    def barrier(self, then: Callable[[], None]) -> None:
+    def barrier(
+        self,
+        then: Callable[[], None],
+        what: str = "reading from tape",
+        nodes: Collection[int] | None = None,
+    ) -> None:
         """Call `then` once each storage node has answered all that was sent before, or has been
-        written off.
+        written off. With `nodes`, the others need only have been fenced.
         """
-        self.new_barriers.append(then)
+        self.new_barriers.append(Wait(what, self.now, nodes, then))
 
     def fire_timers(self) -> None:
         while self._timers and self._timers[0][0] <= self.now:

@@ -63,7 +63,7 @@ class Controls:
                 campaign = self._catalog.campaign(command.campaign)
                 self._intake.answer_when_settled(request, campaign, outcome)
             case c.ChangeTasks(verb="retry", dry_run=False):
-                context.barrier(answer)
+                self._intake.when_claims_bind(self._catalog.campaign(command.campaign), answer)
             case _:
                 answer()
 

@@ -66,6 +66,11 @@ class Intake:
         until = self._context.now + self._context.settings.storage_grace_s
         self._waiters.append(_Waiter(request, campaign, outcome, until))
 
+    def when_claims_bind(self, campaign: Campaign, then: Callable[[], None]) -> None:
+        """Call `then` once no delete from before the campaign's new claims can take its files."""
+        nodes = self._scheduler.deleting_for(campaign.id)
+        self._context.barrier(then, f"the campaign {campaign.name}", nodes)
+
     def applied(self, record: r.Record) -> None:
         if isinstance(record, r.PhaseChanged) and record.phase == r.Phase.ACTIVE:
             self._settle_after_barrier(self._context.catalog.campaigns[record.campaign])
@@ -88,7 +93,7 @@ class Intake:
     def _settle_after_barrier(self, campaign: Campaign) -> None:
         # An id that is spent makes the next change of phase raise the floor past this one.
         self._context.new_id()
-        self._context.barrier(partial(self._settle, campaign, campaign.facts.floor))
+        self.when_claims_bind(campaign, partial(self._settle, campaign, campaign.facts.floor))
 
     def _settle(self, campaign: Campaign, floor: int) -> None:
         if campaign.active and campaign.facts.floor == floor and not campaign.facts.settled:

@@ -1,12 +1,10 @@
 """The storage nodes: who is here, their shares of the cap, write-offs and barriers."""
 
-from collections.abc import Callable
-from dataclasses import dataclass
 from functools import partial
 
 from carousel.core import records as r
 from carousel.core import shares
-from carousel.core.context import Context, LiveNode
+from carousel.core.context import Context, LiveNode, Wait
 from carousel.core.interface import Peer
 from carousel.protocol.storage import (
     Address,
@@ -21,16 +19,11 @@ from carousel.protocol.storage import (
 SHRINK_CHECKS_PER_GRACE = 10
 
 
-@dataclass(slots=True)
-class _Barrier:
-    waiting: set[int]  # node ids
-    then: Callable[[], None]
-
-
 class Roster:
     def __init__(self, context: Context) -> None:
         self._context = context
-        self._barriers: dict[int, _Barrier] = {}  # by token
+        self._waits: dict[int, Wait] = {}  # by the token of their barrier
+        self._returned: list[LiveNode] = []  # in this step
         self._unconfirmed: dict[int, tuple[int, int]] = {}  # node id: the token and the share sent
         self._told: dict[int, int] = {}  # node id: the share last sent on this connection
         self._changed = True
@@ -43,9 +36,7 @@ class Roster:
     @property
     def unsettled(self) -> bool:
         """Some node in good standing is away or has yet to confirm its share."""
-        return bool(self._unconfirmed) or any(
-            node.peer is None and node.facts.standing == "good" for node in self._context.nodes
-        )
+        return bool(self._unconfirmed) or any(node.away for node in self._context.nodes)
 
     def node(self, name: str) -> LiveNode | None:
         node_id = self._context.catalog.node_ids.get(name)
@@ -62,9 +53,7 @@ class Roster:
         context.node_at[peer] = node
         node.output_bytes, node.output_limit_bytes = hello.output_bytes, hello.output_limit_bytes
         node.output_full = hello.output_bytes >= hello.output_limit_bytes
-        for token, barrier in self._barriers.items():
-            if node.facts.id in barrier.waiting:
-                context.send(peer, Barrier(token))
+        self._returned.append(node)
         self._changed = True
 
     def gone(self, peer: Peer) -> None:
@@ -85,10 +74,10 @@ class Roster:
     def barrier_passed(self, peer: Peer, passed: BarrierPassed) -> None:
         node = self._context.node_at[peer]
         token, share_bytes = self._unconfirmed.get(node.facts.id, (0, 0))
+        node.fenced = True
+        node.waits.pop(passed.token, None)
         if passed.token == token:
             self._confirmed(node, share_bytes, passed.buffer_bytes)
-        elif passed.token in self._barriers:
-            self._barriers[passed.token].waiting.discard(node.facts.id)
 
     def applied(self, record: r.Record) -> None:
         nodes, known = self._context.nodes, self._context.catalog.site.nodes
@@ -97,15 +86,15 @@ class Roster:
             self._set_targets()
             self._changed = True
         if isinstance(record, r.WrittenOff):
-            for barrier in self._barriers.values():
-                barrier.waiting.discard(record.node)
-            if record.destroyed:
-                nodes[record.node].output_bytes = nodes[record.node].output_limit_bytes = 0
+            node = nodes[record.node]
+            node.waits.clear()
+            node.output_bytes = node.output_limit_bytes = 0
 
     def advance(self) -> bool:
         """Move the shares towards their targets, and say whether the directory has changed."""
-        for token in [token for token, barrier in self._barriers.items() if not barrier.waiting]:
-            self._barriers.pop(token).then()
+        for token in list(self._waits):
+            if not any(token in node.waits for node in self._context.nodes):
+                self._waits.pop(token).then()
         if not self._changed:
             return False
         self._changed = False
@@ -115,15 +104,25 @@ class Roster:
         return self.directory != before
 
     def send_barriers(self) -> None:
+        """Last in a step, and so after the deletes that a new connection has to carry again."""
         context = self._context
+        while self._returned:
+            node = self._returned.pop(0)
+            for token in node.waits:
+                self._send_barrier(node, token)
         while context.new_barriers:
             token = context.new_id()
-            waiting = {node.facts.id for node in context.nodes if node.facts.standing == "good"}
-            self._barriers[token] = _Barrier(waiting, context.new_barriers.pop(0))
-            for peer in context.node_at:
-                context.send(peer, Barrier(token))
-            if not waiting:
-                context.wake(context.now)
+            wait = self._waits[token] = context.new_barriers.pop(0)
+            for node in context.nodes:
+                named = wait.nodes is None or node.facts.id in wait.nodes
+                if node.facts.standing == "good" and (named or not node.fenced):
+                    node.waits[token] = wait
+                    self._send_barrier(node, token)
+            context.wake(context.now)
+
+    def _send_barrier(self, node: LiveNode, token: int) -> None:
+        if node.peer is not None:
+            self._context.send(node.peer, Barrier(token))
 
     def _directory(self) -> Directory:
         nodes = [(n.facts, n) for n in self._context.nodes if n.facts.standing == "good"]
@@ -133,10 +132,8 @@ class Roster:
 
     def _start_grace(self, node: LiveNode) -> None:
         context = self._context
-        context.at(
-            context.now + context.settings.storage_grace_s,
-            partial(self._grace_over, node, node.last_peer),
-        )
+        node.write_off_at = context.now + context.settings.storage_grace_s
+        context.at(node.write_off_at, partial(self._grace_over, node, node.last_peer))
 
     def _grace_over(self, node: LiveNode, last_peer: Peer) -> None:
         context = self._context

@@ -138,6 +138,9 @@ class Baseline:
     def review_buffer_limit(self, buffer_bytes: int) -> None:
         """Nothing is checked in advance."""
 
+    def deleting_for(self, campaign: int) -> range:
+        return range(len(self._context.nodes))
+
     def staged(self, files: NDArray[np.int32]) -> NDArray[np.int32]:
         return files[np.isin(files, list(self._copies))]
 

@@ -109,8 +109,7 @@ class Reconciler:
 
     def _holders_in_doubt(self) -> bool:
         """A node that is away or unchecked may have lost what a draining node still holds."""
-        nodes = self._context.nodes
-        away = any(node.peer is None and node.facts.standing == "good" for node in nodes)
+        away = any(node.away for node in self._context.nodes)
         return away or any(other.check or other.checking for other in self._passes.values())
 
     def _find_extra(self, node: LiveNode, peer: Peer) -> Steps:

@@ -2,6 +2,7 @@
 given back only when its node says that the bytes are gone.
 """
 
+import math
 from collections.abc import Iterable
 from enum import Enum, auto
 from typing import TYPE_CHECKING, Literal
@@ -17,6 +18,7 @@ if TYPE_CHECKING:
 
 Reason = Literal["released", "lost"]
 MAX_DELETES_PER_MESSAGE = 20_000
+NEVER = math.inf  # when a copy was staged, if it was given up on its way
 
 
 class State(Enum):
@@ -193,21 +195,34 @@ class Buffer:
         self.used_bytes -= freed_bytes
 
     def release(self, files: Iterable[int]) -> None:
-        """The last claim on these files has ended. A read that has begun is left to finish."""
-        by_file = self.by_file
+        """The last claim on these files has ended. A read that has begun is left to finish. A copy
+        on a node that is away is left until its hello: a new claim would wait for the delete.
+        """
+        by_file, servable = self.by_file, self.servable_at
         for file in files:
             copy = by_file.get(file)
             if copy is not None:
-                if copy.state is STAGED:
+                if servable[file]:
                     self._delete(copy, "released")
-                else:
+                elif copy.state is ORDERED:
                     self.unwanted.append(copy)
 
     def give_up(self, copy: Copy) -> None:
         """Stop counting on a copy. Its room comes back when its node has answered."""
+        if copy.state is ORDERED:
+            copy.staged_at = NEVER
         if copy.state is not DELETING:
             self._delete(copy, "lost")
             self.lost.append(copy)
+
+    def doomed(self) -> list[Copy]:
+        """The copies of claimed files that may be whole, and whose deletes have no answer yet."""
+        known, claims = len(self._files), self._files.claims.data
+        return [
+            copy
+            for copy in self.deleting.values()
+            if 0 <= copy.file < known and claims[copy.file] and copy.staged_at != NEVER
+        ]
 
     def hello(self, store: Store, hello: storage.StorageHello) -> list[Copy]:
         """Square the books with a node's listing, and return the copies that it has staged."""

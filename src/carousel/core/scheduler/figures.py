@@ -13,7 +13,7 @@ from carousel.core.scheduler.buffer import ORDERED
 from carousel.core.scheduler.demand import Ints, meets, sums
 from carousel.core.scheduler.itinerary import Itinerary
 from carousel.core.scheduler.lanes import Lane
-from carousel.core.scheduler.why import why
+from carousel.core.scheduler.why import absence, why
 from carousel.core.scheduler.workforce import NOT_STARTED, Pool
 from carousel.protocol import status as s
 from carousel.units import duration, moment, size
@@ -26,6 +26,7 @@ MAX_READERS_SAMPLED = 256  # of one file, to see which campaigns claim it
 # Counting the buffer by campaign takes time in proportion to its files, so a count stands for a
 # second for each this many.
 FILES_PER_COUNT_S = 20_000
+LONG_WAIT_SHARE = 1 / 12  # of the storage grace: a barrier that takes longer raises an alarm
 PHASES: dict[Phase, s.CampaignState] = {
     Phase.QUEUED: "queued",
     Phase.ASIDE: "aside",
@@ -404,7 +405,18 @@ class Figures:
             for lane in of.lanes.live.values()
             if lane.breaker.tripped
         ]
-        return alarms + [f"cartridge {names[c]} is unreadable" for c in of.media.unreadable]
+        alarms += [f"cartridge {names[c]} is unreadable" for c in of.media.unreadable]
+        return alarms + self._long_waits()
+
+    def _long_waits(self) -> list[str]:
+        context, alarms = self._context, []
+        before = context.now - LONG_WAIT_SHARE * context.settings.storage_grace_s
+        for node in context.nodes:
+            whats = dict.fromkeys(wait.what for wait in node.waits.values() if wait.since < before)
+            if whats:
+                wait = "waits" if len(whats) == 1 else "wait"
+                alarms.append(f"{', '.join(whats)} {wait} for {absence(context, node)}")
+        return alarms
 
 
 def _committed(lane: Lane) -> int:

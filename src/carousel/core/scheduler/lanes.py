@@ -51,6 +51,8 @@ class Lane:
         self.overdue: set[int] = set()  # tasks that may have a second attempt beside the first
         self.held: set[int] = set()
         self.held_bytes = 0
+        self.awaited: list[int] = []  # the nodes that are away with inputs of its open tasks
+        self.stranded_bytes = 0  # what those tasks pin on the other nodes
         # Tasks that are known to fail say nothing about a release, so the breaker leaves them out.
         self.suspect = np.zeros(campaign.tasks.count, np.bool_)
         self.suspect_at = self.suspect.data
@@ -66,8 +68,8 @@ class Lane:
 
     @property
     def backlog_bytes(self) -> float:
-        """About what its ready tasks pin."""
-        return self.ready_bytes * self.distinct
+        """About what its ready and its stranded tasks pin."""
+        return self.ready_bytes * self.distinct + self.stranded_bytes
 
     @property
     def stalled(self) -> bool:

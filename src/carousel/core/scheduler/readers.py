@@ -1,5 +1,6 @@
 """From a file to the tasks that read it."""
 
+from bisect import bisect_left
 from collections.abc import Iterator
 
 import numpy as np
@@ -32,6 +33,13 @@ class Readers:
         self.tasks: Ints = by_file.indices
         self.first_at, self.task_at = self.first.data, self.tasks.data
         self.distinct = {key: _distinct(batch, size) for key, batch in batches.items()}
+
+    def reads(self, campaign: int, file: int) -> bool:
+        if file >= len(self.first) - 1:
+            return False
+        k, first, end = self.campaigns.index(campaign), self.first_at[file], self.first_at[file + 1]
+        at = bisect_left(self.task_at, self.bases[k], first, end)
+        return bool(at < end and self.task_at[at] < self.bases[k + 1])
 
     def of(self, files: Ints, most: int | None = None) -> Iterator[tuple[int, Ints, Ints]]:
         """For each campaign, the pairs of a file and a task that reads it, as two columns.

@@ -14,6 +14,7 @@ from carousel.core.catalog import Unclaimed
 from carousel.core.context import Context
 from carousel.core.interface import Peer
 from carousel.core.records import Phase, TaskState
+from carousel.core.scheduler import stranded
 from carousel.core.scheduler.admission import Admission
 from carousel.core.scheduler.blame import Blame
 from carousel.core.scheduler.buffer import Buffer, Store
@@ -115,6 +116,7 @@ class Scheduler:
         self.workforce.offers.clear()
         if buffer.measure():
             admission.reconsider()
+            stranded.weigh(self.buffer, self.lanes)
             if buffer.shares != shares:
                 self.planning.replan()
         if self._inherited:
@@ -153,6 +155,15 @@ class Scheduler:
         on_disk = np.zeros(len(self._context.catalog.files), np.bool_)
         on_disk[self.buffer.files()] = True
         return files[on_disk[files]]
+
+    def deleting_for(self, campaign: int) -> set[int]:
+        readers, live = self.lanes.readers, self.lanes.all[campaign].live
+        nodes: set[int] = set()
+        for copy in self.buffer.doomed():
+            node = copy.store.node.facts.id
+            if node not in nodes and (not (readers and live) or readers.reads(campaign, copy.file)):
+                nodes.add(node)
+        return nodes
 
     def status(self) -> Status:
         return self.figures.status()
@@ -215,6 +226,8 @@ class Scheduler:
                 self.lanes.add_new()
                 self.workforce.changed = True
                 self.planning.replan()
+            case r.Settled():
+                stranded.weigh(self.buffer, self.lanes)
             case r.PhaseChanged():
                 self._phase_changed(record)
             case r.TasksChanged():
@@ -327,5 +340,6 @@ class Scheduler:
                 self.dispatcher.duplicate_stragglers(lane, least_s)
             if lane.held:
                 self.lanes.weigh_held(lane)
+        stranded.weigh(self.buffer, self.lanes)
         self.planning.review_postponed()
         self.figures.mark()

@@ -3,12 +3,12 @@
 import shlex
 from typing import TYPE_CHECKING
 
-from carousel.core.context import Context
+from carousel.core.context import Context, LiveNode
 from carousel.core.records import Phase, TaskState
 from carousel.core.scheduler.admission import Lack
 from carousel.core.scheduler.lanes import Lane
 from carousel.protocol.status import Why
-from carousel.units import count, size
+from carousel.units import count, duration, size
 
 if TYPE_CHECKING:
     from carousel.core.scheduler.scheduler import Scheduler
@@ -21,6 +21,7 @@ def why(context: Context, of: "Scheduler", lane: Lane) -> Why:
     return (
         _by_phase(lane)
         or _by_owner(of, lane)
+        or _by_storage(context, of, lane)
         or _by_workers(context, of, lane)
         or _by_others(context, of, lane)
         or _by_tape(context, of, lane)
@@ -71,6 +72,29 @@ def _by_owner(of: "Scheduler", lane: Lane) -> Why | None:
         message = f"{deferred} failed again in the later sweep"
         return Why(limit="held", message=message, commands=verbs[:1])
     return Why(limit="drives", message=f"{deferred} will run in a later sweep", commands=verbs[:1])
+
+
+def _by_storage(context: Context, of: "Scheduler", lane: Lane) -> Why | None:
+    if lane.campaign.active and not lane.campaign.facts.settled:
+        deleting = of.deleting_for(lane.id)
+        nodes = [n for n in context.nodes if n.waits and (n.facts.id in deleting or not n.fenced)]
+        what = "it starts once no earlier delete can take its files, and waits for"
+    elif not lane.runs and lane.id not in of.lanes.waiting:
+        nodes = [context.nodes[node] for node in lane.awaited if context.nodes[node].away]
+        what = "some of its inputs are out of reach, on"
+    else:
+        return None
+    if not nodes:
+        return None
+    message = f"{what} {'; and '.join(absence(context, node) for node in nodes[:MAX_BLOCKERS])}"
+    return Why(limit="buffer", message=message, blockers=[node.facts.name for node in nodes])
+
+
+def absence(context: Context, node: LiveNode) -> str:
+    if not node.away:
+        return f"storage node {node.facts.name}"
+    left = duration(max(node.write_off_at - context.now, 0))
+    return f"storage node {node.facts.name}, which is written off in {left} unless it returns"
 
 
 def _by_workers(context: Context, of: "Scheduler", lane: Lane) -> Why | None:
