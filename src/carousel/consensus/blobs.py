@@ -11,6 +11,7 @@ from collections.abc import AsyncIterable, Iterable
 from pathlib import Path
 
 from carousel import files
+from carousel.consensus import room
 from carousel.consensus.interface import Checkpoint
 from carousel.errors import BadInput, Corrupt
 from carousel.streams import consume, sha256_of
@@ -39,7 +40,8 @@ class BlobStore:
         shutil.rmtree(self._scratch, ignore_errors=True)
 
     def scratch(self) -> Path:
-        self._scratch.mkdir(exist_ok=True)
+        with room.writing(self._folder):
+            self._scratch.mkdir(exist_ok=True)
         return self._scratch / secrets.token_hex(16)
 
     async def publish(self, path: Path) -> str:
@@ -93,7 +95,7 @@ class BlobStore:
     async def receive(self, name: str, chunks: AsyncIterable[bytes]) -> None:
         draft, digest = self.scratch(), hashlib.sha256()
         try:
-            with draft.open("xb") as file:
+            with room.writing(self._folder), draft.open("xb") as file:
                 await consume(chunks, digest.update, file.write)
             if digest.hexdigest() != name:
                 raise Corrupt(f"the bytes offered as bulk file {name} have another checksum")
@@ -109,13 +111,15 @@ class BlobStore:
         self._published_at = _since(self._published_at, now - PUBLISH_GRACE_S)
         needed = {*checkpoint.blobs, *self._holds, *self._read_at, *self._published_at}
         # Renamed with no pause after the decision, so that no hold can come in between.
-        doomed = [self._place(name).replace(self.scratch()) for name in {*self.names()} - needed]
+        with room.writing(self._folder):
+            doomed = [self._place(one).replace(self.scratch()) for one in {*self.names()} - needed]
         self._good = {name: good for name, good in self._good.items() if name in needed}
         for path in doomed:
             await asyncio.to_thread(path.unlink)
 
     async def _keep(self, path: Path, name: str) -> None:
-        await in_thread(lambda: files.move(path, self._place(name)))
+        with room.writing(self._folder):
+            await in_thread(lambda: files.move(path, self._place(name)))
         self._good[name] = True
 
     def _place(self, name: str) -> Path:

@@ -1,7 +1,7 @@
 """What a coordinator keeps for consensus, under `consensus/` in its data folder. All of it blocks.
 
 founder    left by `init`, until the cluster has been founded
-promised   the greatest generation that this coordinator has promised to
+generation the greatest that this coordinator has started a member of
 seed       the whole log, as it stood when this coordinator last started or was restored
 live/      what has been written since: etcd's data, or the local log's segments
 blobs/     bulk files
@@ -51,13 +51,12 @@ class Folder:
 
     def salvage(self) -> Salvage:
         """Only while nothing writes to the folder."""
-        # etcd renames a file before it relies on it, and its spare is 64 MB of zeros.
-        paths = (self.seed, *self.live.rglob("*"))
-        return salvage(path for path in paths if path.is_file() and path.suffix != ".tmp")
+        paths = {self.seed, *self.live.rglob("*")} - {*self._drafts()}
+        return salvage(path for path in sorted(paths) if path.is_file())
 
     def settle(self, history: History | None) -> None:
         """Keep this log as the seed, and clear the way for a new member or a new segment."""
-        for draft in self.path.glob(".*.tmp"):
+        for draft in self._drafts():  # first, since a full disk needs their room
             draft.unlink()
         if history:
             with files.replacing(self.seed) as file:
@@ -65,3 +64,8 @@ class Folder:
         if self.live.exists():
             shutil.rmtree(self.live)
         files.make_folder(self.live, 0o700)
+
+    def _drafts(self) -> list[Path]:
+        """etcd too renames a file before it relies on it. Its spare is 64 MB of zeros."""
+        paths = (*self.path.glob(".*.tmp"), *self.live.rglob("*.tmp"))
+        return [path for path in paths if path.is_file()]

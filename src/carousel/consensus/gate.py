@@ -16,7 +16,7 @@ import msgspec
 from aiohttp import web
 from msgspec.structs import replace
 
-from carousel.consensus import rules
+from carousel.consensus import member, room, rules
 from carousel.consensus.calls import procedure
 from carousel.consensus.folder import Folder
 from carousel.consensus.frames import GENESIS, Head
@@ -208,6 +208,7 @@ class Gate:
     def _read_disk(self) -> Disk:
         self._history = history = self._folder.salvage().history
         self._folder.settle(history)
+        room.require(self._folder.path, member.ROOM_BYTES)
         return Disk(
             history.head if history else None,
             history.base_sequence if history else 0,

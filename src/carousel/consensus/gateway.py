@@ -65,6 +65,12 @@ class Members(msgspec.Struct):
 class Status(msgspec.Struct):
     header: Header
     leader: str = ""
+    database_bytes: int = msgspec.field(name="dbSize", default=0)
+    errors: list[str] = []  # with a line for each of the cluster's alarms
+
+
+class _Alarms(msgspec.Struct):
+    alarms: list[Json] = []
 
 
 def get(key: bytes, end: bytes = b"") -> Json:
@@ -119,8 +125,21 @@ class Gateway:
         """What this member has applied. It is the one read that a learner serves."""
         return await self._call("kv/range", {"key": key, "serializable": True}, Range)
 
-    async def compact(self, revision: int) -> None:
-        await self._call("kv/compaction", {"revision": str(revision)}, dict)
+    async def compact(
+        self, revision: int, timeout_s: float = TIMEOUT_S, physical: bool = False
+    ) -> None:
+        """If `physical`, it returns only once this member has dropped the old values."""
+        body = {"revision": str(revision), "physical": physical}
+        await self._call("kv/compaction", body, dict, timeout_s)
+
+    async def defragment(self, timeout_s: float) -> None:
+        await self._call("maintenance/defragment", {}, dict, timeout_s)
+
+    async def disarm(self, kind: str) -> None:
+        """Each member that raised the alarm has one of its own, even if it has since left."""
+        for alarm in (await self._call("maintenance/alarm", {"action": "GET"}, _Alarms)).alarms:
+            if alarm["alarm"] == kind:
+                await self._call("maintenance/alarm", alarm | {"action": "DEACTIVATE"}, dict)
 
     async def members(self) -> list[Member]:
         return (await self._call("cluster/member/list", {}, Members)).members

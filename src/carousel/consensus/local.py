@@ -1,16 +1,18 @@
 """The log of a single coordinator: frames appended to files on its own disk."""
 
 import asyncio
+import logging
 import os
 import threading
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Iterator
+from contextlib import contextmanager
 from pathlib import Path
 
 from aiohttp import web
 from msgspec.structs import replace
 
 from carousel import files
-from carousel.consensus import backup, frames
+from carousel.consensus import backup, frames, room
 from carousel.consensus.blobs import BlobStore
 from carousel.consensus.calls import Scribe
 from carousel.consensus.folder import Folder
@@ -21,6 +23,10 @@ from carousel.consensus.term import BaseTerm
 from carousel.errors import Corrupt, NotFound, Unavailable
 from carousel.waits import in_thread
 
+log = logging.getLogger(__name__)
+
+ROOM_BYTES = 16 * 10**6  # to begin a term, so that it does not end with its first entry
+
 
 class LocalLog:
     def __init__(self, cluster: str, name: str, folder: Folder) -> None:
@@ -29,6 +35,7 @@ class LocalLog:
         self._segments = _Segments(folder)
         self._running = asyncio.Event()
         self._term: _LocalTerm | None = None
+        self._obstacle = "its log to be read"
 
     def routes(self) -> list[web.RouteDef]:
         return [backup.route(self._cluster, self._history, self.blobs)]
@@ -46,7 +53,7 @@ class LocalLog:
                 await in_thread(self._segments.close)
 
     def waiting_for(self) -> str | None:
-        return None if self._term and not self._term.over else "its log to be read"
+        return None if self._term and not self._term.over else self._obstacle
 
     def leader(self) -> str | None:
         return self._name
@@ -55,7 +62,7 @@ class LocalLog:
         await self._running.wait()
         if self._term:
             await self._term.resign()
-        history = await in_thread(self._segments.open)
+        history = await self._open()
         if history.base and history.base_sequence > after:
             await self.blobs.secure(history.base.checkpoint.blobs, history.base_sequence)
             yield history.base.checkpoint
@@ -63,8 +70,25 @@ class LocalLog:
             await self.blobs.secure(link.blobs, link.item.sequence)
             if link.item.sequence > after:
                 yield link.item
-        self._term = _LocalTerm(history, self.blobs, self._segments)
+        self._term = _LocalTerm(history, self.blobs, self._segments, self._folder.path)
         yield self._term
+
+    async def _open(self) -> History:
+        usual = self._obstacle
+        try:
+            while True:
+                try:
+                    room.require(self._folder.path, ROOM_BYTES)
+                    with room.writing(self._folder.path):
+                        return await in_thread(self._segments.open)
+                except room.DiskFull as error:
+                    if self._obstacle == usual:
+                        log.error("waiting for %s", error)
+                    self._obstacle = str(error)
+                self.blobs.clear_scratch()
+                await asyncio.sleep(room.POLL_S)
+        finally:
+            self._obstacle = usual
 
     async def _history(self) -> History:
         if waiting_for := self.waiting_for():
@@ -73,16 +97,28 @@ class LocalLog:
 
 
 class _LocalTerm(BaseTerm):
-    def __init__(self, history: History, blobs: BlobStore, segments: "_Segments") -> None:
+    def __init__(
+        self, history: History, blobs: BlobStore, segments: "_Segments", folder: Path
+    ) -> None:
         super().__init__(history.head, history.base_sequence, blobs)
-        self._segments = segments
+        self._segments, self._folder = segments, folder
         self._scribe = Scribe()
 
     async def _store_link(self, entry: Entry, link: bytes, head: Head) -> None:
-        await self._scribe.do(lambda: self._segments.append(link, head))
+        with self._writing():
+            await self._scribe.do(lambda: self._segments.append(link, head))
 
     async def _store_base(self, base: Base) -> None:
-        await in_thread(lambda: self._segments.trim(base))
+        with self._writing():
+            await in_thread(lambda: self._segments.trim(base))
+
+    @contextmanager
+    def _writing(self) -> Iterator[None]:
+        try:
+            with room.writing(self._folder):
+                yield
+        except room.DiskFull as error:
+            raise self.end(f"it has no {error}") from error
 
 
 class _Segments:
@@ -150,10 +186,11 @@ class _Segments:
         return found.history
 
     def _roll(self, base_sequence: int) -> None:
+        path = self._folder.live / f"{base_sequence:020}"
+        descriptor = os.open(path, os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o666)
         self._close()
         self._closed[self._path] = self._head.sequence
-        self._path = self._folder.live / f"{base_sequence:020}"
-        self._descriptor = os.open(self._path, os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o666)
+        self._path, self._descriptor = path, descriptor
         files.sync(self._folder.live)
 
     def _write(self, data: bytes) -> None:

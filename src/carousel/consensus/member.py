@@ -20,12 +20,14 @@ VERSIONS = ("3.4", "3.5", "3.6")
 MAX_LOG_BYTES = 10 * 2**20
 LOG_TAIL_BYTES = 600
 EXIT_POLL_S = 0.05
+ROOM_BYTES = 200 * 10**6  # etcd begins by setting aside two files of 64 MB
+QUOTA_BYTES = 8 * 2**30
+QUOTA_PER_SEED_BYTE = 4  # on top, so that a log that has filled one database fits in the next
 FLAGS = (
     "--heartbeat-interval=50",
     "--election-timeout=500",
     "--pre-vote=true",
     "--snapshot-count=1000",  # the default keeps 100,000 entries in memory
-    f"--quota-backend-bytes={8 * 2**30}",
     f"--max-request-bytes={8 * 2**20}",
     "--max-txn-ops=1024",
     "--auto-compaction-mode=revision",  # for the heartbeats of an idle cluster
@@ -60,6 +62,11 @@ class Process:
     def pid(self) -> int | None:
         return self._child.pid if self._child and self._child.returncode is None else None
 
+    @property
+    def quota_bytes(self) -> int:
+        seed = self._folder.seed
+        return QUOTA_BYTES + QUOTA_PER_SEED_BYTE * (seed.stat().st_size if seed.exists() else 0)
+
     def check_ports(self) -> None:
         """Raises BadInput, where etcd would only exit."""
         host = self.node.listen or self.node.host
@@ -77,6 +84,7 @@ class Process:
             f"--initial-cluster={','.join(f'{name}={url}' for name, url in members)}",
             f"--initial-cluster-state={'existing' if joining else 'new'}",
             f"--initial-cluster-token={token}",
+            f"--quota-backend-bytes={self.quota_bytes}",
             *self._network_flags(),
             *FLAGS,
         ]

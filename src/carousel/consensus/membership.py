@@ -8,7 +8,8 @@ from contextlib import suppress
 
 import aiohttp
 
-from carousel.consensus import member
+from carousel.consensus import member, room
+from carousel.consensus.alarms import Alarms
 from carousel.consensus.folder import Folder
 from carousel.consensus.gate import Gate, Ticket
 from carousel.consensus.gateway import TIMEOUT_S, Gateway, Members, connect
@@ -17,7 +18,7 @@ from carousel.consensus.leadership import ReplicatedTerm
 from carousel.consensus.peers import Generation, Peers, Phase, Standing, poll
 from carousel.consensus.spread import ReplicatedBlobs
 from carousel.consensus.store import CLOSED, OPEN, Store, View
-from carousel.errors import Unavailable
+from carousel.errors import Corrupt, Unavailable
 from carousel.net import security
 from carousel.waits import first
 
@@ -40,6 +41,8 @@ class Membership:
         self.store: Store | None = None  # from when this member votes in an open generation
         self.leader: str | None = None
         self.term: ReplicatedTerm | None = None  # from when this coordinator stands for election
+        self.alarms: Alarms | None = None
+        self._damage = asyncio.Queue[Corrupt](1)
         self._name, self._folder, self._peers, self._blobs = name, folder, peers, blobs
         self._ssl = security.etcd_ssl(peers.site, name)
 
@@ -48,29 +51,59 @@ class Membership:
         async with connect(self._ssl) as session:
             retry_s = RETRY_S
             while True:
-                ticket = await self.gate.enter()
-                generation = ticket.generation
-                local = Store(Gateway(session, member.client_url(self.process.node)), generation)
                 try:
-                    work = self._take_part(ticket, local, session)
-                    del ticket  # it may hold the whole log
-                    await first(self.process.watch(), work)
+                    with room.writing(self._folder.path):
+                        await self._live(session)
+                except room.DiskFull as error:
+                    self.gate.wait_for(str(error))
+                    self._blobs.clear_scratch()
                 except Unavailable as error:
                     self.gate.wait_for(str(error))
-                except asyncio.CancelledError:
-                    await self._hand_over(local.gateway)
-                    raise
                 finally:
                     retry_s = RETRY_S if self.store else min(2 * retry_s, MAX_RETRY_S)
-                    self.store = self.leader = None
+                    self.store = self.leader = self.alarms = None
                     self.gate.leave()
                     if self.term:
                         self.term.end("its etcd member has stopped")
                     await self.process.stop()
                 await asyncio.sleep(retry_s)
 
+    def rebuild(self, store: Store, damage: Corrupt) -> None:
+        """This member has given an answer that the log's checksums refuse."""
+        if store is self.store and self._damage.empty():
+            self._damage.put_nowait(damage)
+
+    async def _live(self, etcd: aiohttp.ClientSession) -> None:
+        """One member's life. It ends only by raising, with the reason to go back to the gate."""
+        ticket = await self.gate.enter()
+        local = Store(Gateway(etcd, member.client_url(self.process.node)), ticket.generation)
+        work = self._take_part(ticket, local, etcd)
+        del ticket  # it may hold the whole log
+
+        async def serving() -> dict[str, Gateway]:
+            others = await self.gate.survey()
+            names = [name for name, one in others.items() if one.phase == Phase.SERVING]
+            return {name: self._gateway(etcd, name) for name in (self._name, *names)}
+
+        async def damaged() -> None:
+            raise await self._damage.get()
+
+        self._damage = asyncio.Queue(1)
+        self.alarms = Alarms(self._name, self.process.quota_bytes, serving)
+        watches = self.alarms.watch(local.gateway), room.watch(self._folder.path), damaged()
+        try:
+            await first(self.process.watch(), work, *watches)
+        except Corrupt as error:
+            log.error("this etcd member is damaged, so it is rebuilt", extra={"cause": error})
+            raise Unavailable(f"a new etcd member, since {error}") from error
+        except asyncio.CancelledError:
+            await self._hand_over(local.gateway)
+            raise
+
+    def _gateway(self, etcd: aiohttp.ClientSession, name: str) -> Gateway:
+        return Gateway(etcd, member.client_url(self._peers.site.coordinator(name)))
+
     async def _take_part(self, ticket: Ticket, local: Store, etcd: aiohttp.ClientSession) -> None:
-        """Ends only by raising Unavailable, with the reason to go back to the gate."""
         if ticket.sponsor:
             await self._join(ticket.sponsor, local, etcd)
         else:
@@ -78,14 +111,11 @@ class Membership:
             nodes = [self._peers.site.coordinator(name) for name in self._peers.roster.coordinators]
             members = [(node.name, member.peer_url(node)) for node in nodes]
             self.process.start(ticket.generation.token, members, joining=False)
-        async with asyncio.TaskGroup() as group:
-            loading = group.create_task(self._load(local, ticket.history))
-            del ticket
-            reason = await self._vote(local)
-            loading.cancel()
-        raise Unavailable(reason)
+        loading = self._load(local, ticket.history)
+        del ticket
+        raise Unavailable(await first(self._vote(local), loading))
 
-    async def _load(self, local: Store, history: History | None) -> None:
+    async def _load(self, local: Store, history: History | None) -> str:
         for batch in local.loading(history) if history else ():
             while True:
                 with suppress(Unavailable):
@@ -94,12 +124,11 @@ class Membership:
                     await local.load(batch)
                     break
                 await asyncio.sleep(POLL_S)
+        del history
+        return await asyncio.Future()
 
     async def _join(self, sponsor: str, local: Store, etcd: aiohttp.ClientSession) -> None:
-        def gateway(name: str) -> Gateway:
-            return Gateway(etcd, member.client_url(self._peers.site.coordinator(name)))
-
-        remote = Store(gateway(sponsor), local.generation)
+        remote = Store(self._gateway(etcd, sponsor), local.generation)
         await self._fetch_blobs(remote)
         seat = await self._take_seat(remote)
         self.gate.wait_for(f"its log to catch up with {sponsor}'s")
@@ -108,7 +137,7 @@ class Membership:
         async def others_know() -> bool:
             """etcd takes its id from any member, and one that lags would give it the old one."""
             voting = [name for name, one in (await self.gate.survey()).items() if one.generation]
-            lists, _ = await poll(voting, lambda name: gateway(name).members())
+            lists, _ = await poll(voting, lambda name: self._gateway(etcd, name).members())
             return all(my_id in (one.id for one in members) for members in lists.values())
 
         await _until(others_know, TROUBLE_S, "the other members to hear of this one")
@@ -135,7 +164,8 @@ class Membership:
             if holder == self._name:
                 return revision
             self.gate.wait_for(f"{holder} to finish joining")
-            if holder in await self.gate.survey():
+            # One that answers may have given up, as with a full disk.
+            if (other := (await self.gate.survey()).get(holder)) and other.generation:
                 seen_at = time.monotonic()
             elif time.monotonic() - seen_at > ABANDONED_S:
                 await remote.close()

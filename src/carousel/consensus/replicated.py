@@ -3,8 +3,8 @@
 import asyncio
 import secrets
 import time
-from collections.abc import AsyncIterator
-from contextlib import suppress
+from collections.abc import AsyncIterator, Iterator
+from contextlib import contextmanager
 from dataclasses import dataclass
 
 from aiohttp import web
@@ -96,7 +96,9 @@ class ReplicatedLog:
                     await self.blobs.close()
 
     def waiting_for(self) -> str | None:
-        gate, term = self.membership.gate, self.membership.term
+        gate, term, alarms = self.membership.gate, self.membership.term, self.membership.alarms
+        if alarms and alarms.obstacle:
+            return alarms.obstacle
         if term and not term.over and term.won:
             lacking = ", ".join(term.lacking)
             if term.stuck and lacking:
@@ -119,7 +121,7 @@ class ReplicatedLog:
         cursor, silence = _Cursor(after, None if after else GENESIS), _Silence()
         while True:
             if store := self.membership.store:
-                with suppress(Unavailable):
+                with self._reading(store):
                     silence.asking()
                     view = await store.open_view(cursor.sequence, cursor.count)
                     silence.note(view)
@@ -140,6 +142,16 @@ class ReplicatedLog:
                         yield term
                         return
             await asyncio.sleep(POLL_S)
+
+    @contextmanager
+    def _reading(self, store: Store) -> Iterator[None]:
+        """Whatever goes wrong with this member, the same read is tried again."""
+        try:
+            yield
+        except Unavailable:
+            pass
+        except Corrupt as error:
+            self.membership.rebuild(store, error)
 
     async def _take_base(self, store: Store, cursor: _Cursor) -> AsyncIterator[Checkpoint]:
         base = await store.base()
