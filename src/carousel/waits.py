@@ -21,13 +21,20 @@ async def in_thread(work: Callable[[], T]) -> T:
 
 
 async def first(*works: Coroutine[Any, Any, T]) -> T:
-    """The outcome of whichever ends first. The rest are cancelled, and have ended on return."""
+    """The outcome of whichever ends first. The rest are cancelled in their order, each once those
+    before it have ended, so a work may rely on later ones as it stops. All have ended on return.
+    """
     tasks = [asyncio.create_task(work) for work in works]
     try:
         await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
         winner = next(task for task in tasks if task.done())
     finally:
-        for task in tasks:
-            task.cancel()
-        await asyncio.gather(*tasks, return_exceptions=True)
+        try:
+            for task in tasks:
+                if task.cancel():
+                    await asyncio.wait([task])
+        finally:  # a second cancellation does not wait for turns
+            for task in tasks:
+                task.cancel()
+            await asyncio.gather(*tasks, return_exceptions=True)
     return winner.result()

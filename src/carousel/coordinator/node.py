@@ -4,10 +4,8 @@ import asyncio
 import gc
 import logging
 import sys
-from collections.abc import Coroutine
 from contextlib import suppress
 from pathlib import Path
-from typing import Any, TypeVar
 
 import aiohttp
 
@@ -25,10 +23,9 @@ from carousel.coordinator.watch import Watch
 from carousel.net import http
 from carousel.net.relay import Relay
 from carousel.protocol.status import CoordinatorStatus
+from carousel.waits import first
 
 log = logging.getLogger(__name__)
-
-T = TypeVar("T")
 
 # The loop gives up the interpreter lock at every socket call, and by default would then wait 5 ms
 # for a planning thread to hand it back.
@@ -58,7 +55,7 @@ class Coordinator:
     async def take_part(self) -> None:
         while True:
             chores = self.watch.copy_history(), self.relay.run()
-            await self._lead(await _beside(self._replica.follow(self.log), *chores))
+            await self._lead(await first(self._replica.follow(self.log), *chores))
             self._replica = Replica(self.log.blobs)
             gc.collect()  # the old catalog goes before the new one is read
 
@@ -68,27 +65,12 @@ class Coordinator:
             leader = Leader(self.site, self._replica, term, self._offload)
             self.desk = Desk(self.site, leader, self._offload, self._uploads)
             chores = self.watch.record_history(leader), delivery.run(self.desk)
-            await _beside(leader.run(), *chores, memory.keep_pages_huge())
+            await first(leader.run(), *chores, memory.keep_pages_huge())
         finally:
             self.desk = None
             log.info("no longer leading", extra={"epoch": term.epoch})
             with suppress(Lost, TimeoutError):
                 await asyncio.wait_for(term.resign(), RESIGN_TIMEOUT_S)
-
-
-async def _beside(main: Coroutine[Any, Any, T], *chores: Coroutine[Any, Any, None]) -> T:
-    """Run chores for as long as `main` runs. The first error ends all, `main` before the others."""
-    first = asyncio.create_task(main)
-    tasks = [first, *map(asyncio.create_task, chores)]
-    try:
-        done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
-        for task in done:
-            task.result()
-        return first.result()
-    finally:
-        for task in tasks:
-            task.cancel()
-            await asyncio.wait([task])
 
 
 async def run(site: Site, name: str, data: Path) -> None:
@@ -104,4 +86,5 @@ async def _serve(site: Site, name: str, data: Path) -> None:
         app.add_routes([*api.Api(coordinator).routes(), *coordinator.log.routes()])
         async with http.serve(app, site, site.coordinator(name)):
             chores = coordinator.watch.poll_others(), memory.collect_garbage()
-            await _beside(coordinator.take_part(), *chores, coordinator.log.run())
+            # The log stops last, since a leader needs it to resign.
+            await first(coordinator.take_part(), *chores, coordinator.log.run())
