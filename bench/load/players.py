@@ -40,10 +40,12 @@ class Node:
         self.link = LeaderLink(site, "node", self.hello, self.receive)
         self.copies: dict[int, s.Copy] = {}
         self.fresh: list[s.Copy] = []
+        self.removed: list[int] = []
+        self.pace = s.NewsPace()
         self.share_bytes = self.held_bytes = 0
 
     def hello(self) -> s.StorageHello:
-        self.fresh = []
+        self.fresh, self.removed = [], []
         node = (self.config.name, self.url, 1, self.config.buffer_bytes, self.share_bytes)
         return s.StorageHello(*node, list(self.copies.values()), [], 0, ROOM_BYTES)
 
@@ -52,27 +54,36 @@ class Node:
         if self.held_bytes > self.share_bytes:
             raise SystemExit(f"{self.config.name} was sent more than its share")
         self.copies[read.copy] = copy = s.Copy(read.copy, read.file, read.size)
+        self.flush_soon()
         self.fresh.append(copy)
+
+    def flush_soon(self) -> None:
+        if not (self.fresh or self.removed):
+            asyncio.get_running_loop().call_later(self.pace.book(time.monotonic()), self.flush)
 
     def flush(self) -> None:
         if self.fresh:
             self.link.send(s.Staged(self.fresh))
-            self.fresh = []
+        if self.removed:
+            self.link.send(s.Removed(self.removed))
+        self.fresh, self.removed = [], []
 
     def receive(self, message: object) -> None:
-        self.flush()
         match message:
             case s.Delete():
                 gone = (self.copies.pop(copy, None) for copy in message.copies)
                 self.held_bytes -= sum(copy.size for copy in gone if copy)
-                self.link.send(s.Removed(message.copies))
+                self.flush_soon()
+                self.removed += message.copies
             case s.SetShare():
                 self.share_bytes = message.share_bytes
             case s.Barrier():
+                self.flush()
                 self.link.send(s.BarrierPassed(message.token, self.held_bytes))
             case s.CheckOutputs():
                 self.link.send(s.OutputsChecked(message.token, []))
             case s.ListCopies():
+                self.flush()
                 copies = list(self.copies.values())
                 self.link.send(s.CopyListing(message.token, copies, self.held_bytes, [], []))
             case s.ListOutputs():
@@ -100,8 +111,6 @@ class Tape:
 
     def tick(self) -> None:
         self.drives.advance(time.monotonic())
-        for node in self.nodes.values():
-            node.flush()
         if report := self.drives.take_report(time.monotonic()):
             self.link.send(report)
 

@@ -51,7 +51,7 @@ def relayed(leader):
 
 async def test_messages_keep_their_order_and_their_peer_both_ways(site):
     async with fake_leader(site) as leader, workers(site, 6) as team, follower(site):
-        await until(lambda: len(leader.peers) == 6 and len(relayed(leader)) >= 4)
+        await until(lambda: len(leader.peers) == 6 and len(relayed(leader)) == 6)
         await until(lambda: all(worker.link.connected for worker in team))
         peer_of = {hello.worker: peer for peer, hello in leader.peers.items()}
         for step in range(50):

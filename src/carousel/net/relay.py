@@ -8,7 +8,7 @@ import asyncio
 import logging
 from collections.abc import Callable
 from dataclasses import dataclass, field
-from typing import Any, cast
+from typing import Any, NoReturn, cast
 
 from aiohttp import web
 
@@ -26,7 +26,7 @@ log = logging.getLogger(__name__)
 
 REFUSED_PAUSE_S = 10
 DIRECT_WORKERS = 32  # a small cluster is spared the second hop
-MOVED_PER_TICK = 20  # of workers that came before any relay did
+MOVED_PER_TICK = 20  # of workers that came while the cluster was small, or had no relay
 FRESH_TICKS = 4  # a relay that has been silent for longer is given no more workers
 GATHER_S = 0.005  # for which a follower collects workers' messages into one frame
 
@@ -40,7 +40,7 @@ class Relay:
         self._hub: Hub | None = None
         self._unsent: FromWorkers | None = None
 
-    async def run(self) -> None:
+    async def run(self) -> NoReturn:
         self._link.heartbeat_ticks = FRESH_TICKS / 2
         while True:
             try:
@@ -126,7 +126,7 @@ class RelayingHub(Hub):
         if request[http.ROLE] != "worker" or wire.DIRECT in request.query:
             return None
         fresh = self._fresh_followers()
-        if not fresh or len(self._direct) < DIRECT_WORKERS:
+        if not fresh or len(self._direct) + len(self._relayed) < DIRECT_WORKERS:
             return None
         follower = min(fresh, key=lambda follower: len(follower.peers) + follower.offered)
         follower.offered += 1
@@ -135,7 +135,8 @@ class RelayingHub(Hub):
     def _on_tick(self) -> None:
         for follower in self._followers.values():
             follower.offered = 0
-        if len(self._direct) > 2 * DIRECT_WORKERS and self._fresh_followers():
+        workers = len(self._direct) + len(self._relayed)
+        if self._direct and workers > 2 * DIRECT_WORKERS and self._fresh_followers():
             here = (peer for peer in self._direct if peer in self._connections)
             for peer in [p for p in here if not self._connections[p].insists][:MOVED_PER_TICK]:
                 self.drop(peer)

@@ -1,5 +1,6 @@
 """Between the leader and a storage node. A node handles messages strictly in order."""
 
+import math
 from typing import Literal
 
 import msgspec
@@ -195,3 +196,20 @@ class CopyListing(Message):
     damaged: list[int]  # were staged and are not on the disk so, and have now been removed
     strays: list[str]  # files that are not copies
     buffer_bytes: int  # set aside for copies, or taken by strays
+
+
+class NewsPace:
+    """When a storage node may next send Staged and Removed. A message costs the leader more than
+    the copies in it, so a node that has kept sending for a while gathers its news.
+    """
+
+    GAP_S = 0.02
+    BURST_S = 1.0  # so many gaps may be skipped by a node that was quiet
+
+    def __init__(self) -> None:
+        self._free_at = -math.inf
+
+    def book(self, now: float) -> float:
+        """Take the next turn, and return the time until it."""
+        self._free_at = max(self._free_at, now - self.BURST_S) + self.GAP_S
+        return max(self._free_at - now, 0)

@@ -24,7 +24,7 @@ from carousel import files, streams, waits
 from carousel.errors import CarouselError, Conflict, Corrupt, NoRoom, NotFound, Unavailable
 from carousel.eventlog import EventLog
 from carousel.protocol.base import NO_CHECKSUM, Message
-from carousel.protocol.storage import Copy, CopyListing, Removed, Staged
+from carousel.protocol.storage import Copy, CopyListing, NewsPace, Removed, Staged
 from carousel.storage import disk
 from carousel.storage.batcher import Batcher, Done
 from carousel.storage.wire import SMALL_BYTES
@@ -79,6 +79,7 @@ class Buffer:
         self._rechecks: dict[int, asyncio.Future[int]] = {}
         self._staged: list[Copy] = []  # these two are news that has not been sent yet
         self._removed: list[int] = []
+        self._pace = NewsPace()
         self._small = Batcher[_Job](self._start_batch)
         self._chores: set[asyncio.Task[None]] = set()
         # Apart, so that a backlog of syncs never holds up a removal.
@@ -338,7 +339,7 @@ class Buffer:
 
     def _flush_soon(self) -> None:
         if not (self._staged or self._removed):
-            self._loop.call_soon(self.flush)
+            self._loop.call_later(self._pace.book(self._loop.time()), self.flush)
 
     def _find(self, copy: int) -> Entry:
         entry = self._entries.get(copy)
