@@ -204,16 +204,19 @@ def _cpu_s(pid: int) -> float:
 
 
 def _memory_gb(pid: int) -> Counter[str]:
-    """Mapped pages are files' own, which the kernel can drop."""
+    """Of the leader and its children. Mapped pages are files' own, which the kernel can drop."""
 
-    def gb(process: object, field: str) -> float:
-        found = re.search(rf"{field}:\s+(\d+)", Path(f"/proc/{process}/status").read_text())
-        return round(int(found[1]) * 1024e-9, 2) if found else 0
+    def gb(process: object, fields: str) -> float:
+        status = Path(f"/proc/{process}/status").read_text()
+        return sum(map(int, re.findall(rf"Rss(?:{fields}):\s+(\d+)", status))) * 1024e-9
 
-    children = Path(f"/proc/{pid}/task/{pid}/children").read_text().split()
-    bulk = [x for x in children if b"spawn_main" in Path(f"/proc/{x}/cmdline").read_bytes()]
-    bulk_gb = round(sum(gb(child, "RssAnon") for child in bulk), 2)
-    return Counter(own_gb=gb(pid, "RssAnon"), mapped_gb=gb(pid, "RssFile"), bulk_gb=bulk_gb)
+    found = Counter(own_gb=gb(pid, "Anon"), mapped_gb=gb(pid, "File|Shmem"))
+    for thread in Path(f"/proc/{pid}/task").iterdir():
+        for child in (thread / "children").read_text().split():
+            bulk = b"multiprocessing" in Path(f"/proc/{child}/cmdline").read_bytes()
+            found["bulk_gb" if bulk else "etcd_gb"] += gb(child, "Anon")
+    found["all_gb"] = found.total() - found["mapped_gb"]
+    return Counter({name: round(value, 2) for name, value in found.items()})
 
 
 def _ms(seconds: float) -> float:

@@ -14,8 +14,10 @@ from carousel.consensus import blobs, term
 from carousel.consensus.term import BaseTerm
 from carousel.coordinator import checkpoints, ledger, node, offload, tables
 from carousel.core.records import Committed
+from carousel.errors import Conflict
 from carousel.inputs import inventory, selection
-from carousel.protocol.commands import CampaignSpec
+from carousel.protocol.commands import CampaignSpec, ChangeCampaign
+from carousel.protocol.forecast import Forecast
 from tests.support.sites import PATIENCE_S, make_site, running, until
 
 FILES = 3_000
@@ -147,3 +149,28 @@ async def test_a_client_waits_out_a_leader_whose_disk_is_full(tmp_path, monkeypa
         await rig.submit(client)
         assert (await client.status()).files == FILES
     assert len(refusals) == 2
+
+
+async def test_a_bulk_process_plans_and_refuses_as_a_thread_does(tmp_path, monkeypatch):
+    rig = Rig(tmp_path)  # with no workers, nothing moves once the buffer is full
+    async with running(players.play(rig.tape)), AsyncClient(rig.site) as client, rig.coordinator():
+        await rig.submit(client)
+        await client.command(ChangeCampaign(campaign="reco", verb="pause"))
+        tasks = selection.from_task_table(tmp_path / "tasks.csv")
+        pl.read_csv(tmp_path / "tasks.csv").head(400).with_columns(task=0).write_csv(
+            tmp_path / "huge.csv"
+        )
+        answers = []
+        for limit_rows in (offload.THREAD_LIMIT_ROWS, 0):
+            monkeypatch.setattr(offload, "THREAD_LIMIT_ROWS", limit_rows)
+            spec = CampaignSpec(name="again", command=["true"])
+            fits = await client.plan(spec, tasks, Forecast)
+            huge = selection.from_task_table(tmp_path / "huge.csv")
+            refusal = (await client.plan(spec, huge, Forecast)).refusal
+            answers.append((fits.input_bytes, fits.shared_bytes, fits.cartridges, refusal))
+            assert fits.finish_s > 0 and [other.name for other in fits.neighbours] == ["reco"]
+        with pytest.raises(Conflict, match="reco is running already"):
+            await client.plan(CampaignSpec(name="reco", command=["true"]), tasks, Forecast)
+    assert answers[0] == answers[1]
+    assert answers[1][:3] == (FILES * 10**9, FILES * 10**9, FILES // 100)
+    assert "/raw/0 and 399 more" in answers[1][3]

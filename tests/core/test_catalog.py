@@ -1,11 +1,15 @@
 """Claims always equal what the tasks' states imply, in the catalog and in its snapshots."""
 
+import msgspec
 import numpy as np
+import pyarrow as pa
 import pytest
 
 from carousel.core import bulk, snapshot
 from carousel.core import records as r
+from carousel.core.campaign import Decision
 from carousel.core.catalog import Catalog
+from carousel.core.files import Files
 from carousel.protocol.commands import CampaignSpec
 from carousel.protocol.worker import Receipt, Result
 from tests.core.harness import inventory, task_table
@@ -102,3 +106,30 @@ def test_copies_from_before_a_restore_are_void_also_on_a_node_that_the_backup_la
     catalog.apply(r.RestoredFromBackup(0, 1_000))
     catalog.apply(r.NodeJoined(0, "s2", 1, "url/s2", 600))
     assert [node.copy_floor for node in catalog.site.nodes] == [1_000, 1_000]
+
+
+@pytest.mark.parametrize("more", [5, 100])  # into the spare rows, and past them
+def test_preparing_files_shows_nothing_and_loses_no_claim(more):
+    files, other = Files(), inventory(more, 500)
+    files.add(prepare(inventory(FILES)))
+    other = other.drop_columns("second_cartridge").append_column(
+        "second_cartridge", pa.repeat("never added", more)
+    )
+    batch = prepare(inventory(more, FILES))
+    for prepared in (prepare(other), batch):
+        files.prepare(prepared)
+    assert (len(files), files.cartridge_names) == (FILES, ["T0", "T1", "T2", "T3"])
+    files.claims[3] = 7
+    files.add(batch)
+    whole, rows = inventory(FILES + more), list(range(FILES + more))
+    assert files.claims.tolist() == [7 * (file == 3) for file in rows]
+    assert files.names.take(rows[::-1]) == whole["file"].to_pylist()[::-1]
+    assert [files.cartridge_names[c] for c in files.cartridge] == whole["cartridge"].to_pylist()
+    assert files.position.tolist() == whole["position"].to_pylist()
+    assert files.total_bytes == sum(whole["size"].to_pylist())
+    assert not any(map(files.second_copy, rows))
+
+
+def test_decisions_of_an_earlier_checkpoint_keep_their_kind():
+    stored = [{"at": 0, "what": "paused"}, {"at": 0, "what": "1,200 tasks held: exit 1"}]
+    assert [x.campaign_wide for x in msgspec.convert(stored, list[Decision])] == [True, False]

@@ -109,8 +109,7 @@ async def _missing_outputs(desk: Desk, node: LiveNode, deep: bool, found: Audit)
     ]
 
 
-def _strike(now: float, desk: Desk, node: LiveNode, keys: list[m.OutputKey]) -> None:
-    desk.engine.context.now = now
+def _strike(_: float, desk: Desk, node: LiveNode, keys: list[m.OutputKey]) -> None:
     desk.engine.custody.strike(node.facts.id, keys)
 
 

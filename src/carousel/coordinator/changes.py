@@ -10,6 +10,7 @@ from typing import TypeVar
 
 import numpy as np
 
+from carousel import waits
 from carousel.coordinator import preparation, tables
 from carousel.coordinator.desk import Desk
 from carousel.core import forecast
@@ -35,6 +36,8 @@ async def add_inventory(desk: Desk, request: InventoryRequest) -> Outcome:
                 await _publish(desk, path, tables.load_files) if path.exists() else None
                 for path in (added, moved)
             ]
+        if first:
+            await waits.in_thread(partial(desk.catalog.files.prepare, first[1]))
         return await desk.leader.ask(desk.engine.add_files, first, second)
 
 

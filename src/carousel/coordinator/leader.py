@@ -6,7 +6,7 @@ The core runs ahead of the log. Whatever depends on a record waits here until it
 import asyncio
 import itertools
 import time
-from collections import deque
+from collections import defaultdict, deque
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
@@ -21,6 +21,7 @@ from carousel.coordinator.checkpoints import Checkpoints
 from carousel.coordinator.offload import Offload
 from carousel.coordinator.replica import Replica
 from carousel.core import records as r
+from carousel.core.catalog import Catalog
 from carousel.core.engine import Engine
 from carousel.core.interface import Job, Peer, Ready, Settings
 from carousel.core.scheduler import Scheduler
@@ -29,8 +30,8 @@ from carousel.net.relay import RelayingHub
 from carousel.protocol.base import Message
 from carousel.protocol.commands import Outcome
 from carousel.protocol.storage import Delete
-from carousel.protocol.tape import Recall
-from carousel.protocol.worker import Assign
+from carousel.protocol.tape import Read, Recall
+from carousel.protocol.worker import Assign, Attempt, Input
 
 T = TypeVar("T")
 Arguments = TypeVarTuple("Arguments")
@@ -74,7 +75,7 @@ class Leader:
         self._clock_offset = time.time() - time.monotonic()
         self._loop = asyncio.get_running_loop()
         self.replica, self.catalog, self.term = replica, replica.catalog, term
-        self.engine = Engine(replica.catalog, settings, term.epoch, self.now(), Scheduler)
+        self._engine = Engine(replica.catalog, settings, term.epoch, self.now(), Scheduler)
         self.hub = RelayingHub(site, term.epoch, self._hear, self._hear)
         self._inbox: deque[tuple[Peer, list[Message] | None]] = deque()  # None: the peer has gone
         self._checkpoints = Checkpoints(replica, term, offload, self._seal)
@@ -87,6 +88,10 @@ class Leader:
         self._alarm_at = 0.0
         self._alarm: asyncio.TimerHandle | None = None
         self.ended: asyncio.Future[None] = self._loop.create_future()
+
+    @property
+    def engine(self) -> Engine[Scheduler]:
+        return self._engine.at(self.now())
 
     def now(self) -> float:
         """Unix time that never jumps."""
@@ -172,7 +177,7 @@ class Leader:
 
     def _step(self) -> None:
         self._take_in()
-        ready = self.engine.step(self.now())
+        ready = self._engine.step(self.now())
         self._route(ready)
         for peer in ready.drops:
             self.hub.drop(peer)
@@ -190,9 +195,9 @@ class Leader:
         while self._inbox and now - began < MAX_INTAKE_S:
             peer, messages = self._inbox.popleft()
             if messages is None:
-                self.engine.gone(now, peer)
+                self._engine.gone(now, peer)
             else:
-                self.engine.receive(now, peer, messages)
+                self._engine.receive(now, peer, messages)
             now = self.now()
         if self._inbox:
             self._step_soon()
@@ -203,7 +208,7 @@ class Leader:
 
     def _job_done(self, job: Job, running: asyncio.Future[Any]) -> None:
         if not running.cancelled():
-            self.feed(lambda now: self.engine.job_done(now, job, running.result()))
+            self.feed(lambda now: self._engine.job_done(now, job, running.result()))
 
     def _route(self, ready: Ready) -> None:
         waiting, in_flight = self._next, self._in_flight
@@ -232,24 +237,17 @@ class Leader:
             reply.set_result(answer)
 
     def _send(self, sends: list[tuple[Peer, Message]]) -> None:
-        paths, campaigns = self.catalog.files.names, self.catalog.campaigns
+        _add_names(self.catalog, sends)
+        send = self.hub.send
         for peer, message in sends:
-            if type(message) is Assign:
-                for attempt in message.attempts:
-                    attempt.name = campaigns[attempt.campaign].tasks.names[attempt.task]
-                    for item in attempt.inputs:
-                        item.path = paths[item.file]
-            elif type(message) is Recall:
-                for read in message.reads:
-                    read.path = paths[read.file]
-            elif type(message) is Delete:
+            if type(message) is Delete:
                 message.sequence = self.replica.sequence
-            self.hub.send(peer, message)
+            send(peer, message)
 
     async def _append_forever(self) -> None:
         replica = self.replica
         while await self._append_due.wait():
-            if self.engine.context.ready.records:  # the batch must have all that the catalog has
+            if self._engine.context.ready.records:  # the batch must have all that the catalog has
                 self._guarded(self._step)
             if self.ended.done():
                 await self.ended
@@ -271,3 +269,24 @@ class Leader:
                 then()
             if (pause_s := len(data) * APPEND_PAUSE_S_PER_BYTE) >= MIN_APPEND_PAUSE_S:
                 await asyncio.sleep(min(pause_s, MAX_APPEND_PAUSE_S))
+
+
+def _add_names(catalog: Catalog, sends: list[tuple[Peer, Message]]) -> None:
+    """The core knows tasks and files by their ids alone."""
+    attempts: defaultdict[int, list[Attempt]] = defaultdict(list)  # by campaign
+    files: list[Input | Read] = []
+    for _, message in sends:
+        if type(message) is Assign:
+            for attempt in message.attempts:
+                attempts[attempt.campaign].append(attempt)
+                files += attempt.inputs
+        elif type(message) is Recall:
+            files += message.reads
+    for campaign, its in attempts.items():
+        names = catalog.campaigns[campaign].tasks.names.take([attempt.task for attempt in its])
+        for attempt, name in zip(its, names, strict=True):
+            attempt.name = name
+    if files:
+        paths = catalog.files.names.take([item.file for item in files])
+        for item, path in zip(files, paths, strict=True):
+            item.path = path

@@ -17,6 +17,9 @@ from carousel.core.catalog import Catalog
 from carousel.protocol.base import first_id
 
 MAX_TURN_S = 0.02  # of catching up, before the loop may do something else
+# These can take a pass over millions of rows, for which the workers that a follower relays must not
+# wait. Nothing else reads a follower's catalog, so a thread may apply them.
+_BULKY = (r.FilesAdded, r.FilesMoved, r.Declared, r.PhaseChanged, r.TasksChanged)
 
 
 class CheckpointHead(msgspec.Struct):
@@ -85,7 +88,10 @@ class Replica:
             for blob in r.blobs_of(record)[:1]:
                 bulk = await asyncio.to_thread(tables.load, self.blobs.path(blob))
                 self.catalog.attach(blob, bulk)
-            self.catalog.apply(record)
+            if isinstance(record, _BULKY):
+                await asyncio.to_thread(self.catalog.apply, record)
+            else:
+                self.catalog.apply(record)
         self.note_spans(sequence, batch)
         self.note_durable(sequence, batch, data)
 

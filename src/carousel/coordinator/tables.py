@@ -35,7 +35,10 @@ class MappedTasks(bulk.TaskBatch):
 
 
 def load_files(path: Path) -> bulk.FileBatch:
-    return bulk.FileBatch(read(path))
+    """The catalog keeps only the names. With a mapping of their own, the rest can go."""
+    batch = bulk.FileBatch(read(path))
+    batch.names = read(path)["file"]
+    return batch
 
 
 def load(path: Path) -> bulk.Bulk:

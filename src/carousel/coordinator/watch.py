@@ -1,7 +1,7 @@
 """What a coordinator knows beyond its core: how the others are, and the history of the charts."""
 
 import asyncio
-from itertools import count
+from typing import NoReturn
 
 import aiohttp
 import msgspec
@@ -15,7 +15,7 @@ from carousel.protocol.status import CoordinatorStatus, Sample, Status
 
 MAX_SAMPLES = 600
 POLL_S = 1
-HISTORY_COPY_POLLS = 10  # a follower copies the leader's history this rarely
+HISTORY_COPY_S = 10
 POLL_TIMEOUT = aiohttp.ClientTimeout(total=2)
 
 
@@ -27,7 +27,6 @@ class Watch:
 
     def status(self, leader: Leader) -> Status:
         engine = leader.engine
-        engine.context.now = leader.now()  # an idle core has not been told the time
         status = engine.scheduler.status()
         for row in status.campaigns:
             campaign = leader.catalog.campaign_ids[row.name]
@@ -65,7 +64,6 @@ class Watch:
         )
         await asyncio.sleep(POLL_S)  # for the nodes to find this leader
         while True:
-            leader.engine.context.now = leader.now()
             sample = leader.engine.scheduler.sample()
             sample.read_bytes += read_bytes
             sample.mounts += mounts
@@ -74,15 +72,15 @@ class Watch:
                 del self.history[1::2]
             await asyncio.sleep(max(POLL_S, (sample.at - self.history[0].at) / MAX_SAMPLES))
 
-    async def copy_history(self) -> None:
+    async def copy_history(self) -> NoReturn:
         """So that the charts outlive the leader."""
-        for turn in count():
+        while True:
             await asyncio.sleep(POLL_S)
             leaders = [row.name for row in self._others.values() if row.role == "leader"]
-            if leaders and turn % HISTORY_COPY_POLLS == 0:
-                data = await self._get(self._site.coordinator(leaders[0]), "/v1/history")
-                if data:
-                    self.history = msgspec.json.decode(data, type=list[Sample])
+            data = leaders and await self._get(self._site.coordinator(leaders[0]), "/v1/history")
+            if data:
+                self.history = msgspec.json.decode(data, type=list[Sample])
+                await asyncio.sleep(HISTORY_COPY_S)
 
     async def _member(self, node: CoordinatorConfig) -> CoordinatorStatus:
         data = await self._get(node, "/v1/member")

@@ -26,11 +26,11 @@ class Decision(msgspec.Struct):
 
     at: float
     what: str
+    campaign_wide: bool | None = None  # the others do not say which tasks they concern
 
-    @property
-    def campaign_wide(self) -> bool:
-        """The others begin with a number of tasks, and do not say which."""
-        return not self.what[0].isdigit()
+    def __post_init__(self) -> None:
+        if self.campaign_wide is None:  # in a checkpoint from before it was recorded
+            self.campaign_wide = not self.what[0].isdigit()
 
 
 class Facts(msgspec.Struct):

@@ -317,7 +317,7 @@ class Catalog:
 
 def _decided(campaign: Campaign, record: r.Record, what: str) -> None:
     facts = campaign.facts
-    facts.decisions.append(Decision(record.at, what))
+    facts.decisions.append(Decision(record.at, what, not isinstance(record, r.TasksChanged)))
     del facts.decisions[1:-MAX_DECISIONS]
     facts.finished_at = None if campaign.unfinished else facts.finished_at or record.at
 

@@ -2,7 +2,7 @@
 
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
-from typing import Any, Generic, TypeVar
+from typing import Any, Generic, Self, TypeVar
 
 from carousel.core import records as r
 from carousel.core.bulk import FileBatch, TaskBatch
@@ -57,6 +57,11 @@ class Engine(Generic[S]):
             tape.TapeHello: self._tape_hello,
             tape.TapeReport: self.scheduler.receive,
         }
+
+    def at(self, now: float) -> Self:
+        """For questions about this moment: an idle core has not been told the time."""
+        self.context.now = now
+        return self
 
     def receive(self, now: float, peer: Peer, messages: list[Message]) -> None:
         self.context.now = now

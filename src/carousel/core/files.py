@@ -1,5 +1,6 @@
 """The inventory, as columns indexed by file id."""
 
+from copy import copy
 from typing import Any
 
 import numpy as np
@@ -12,7 +13,7 @@ SUM_ROWS = 2**16  # at a time: touching fresh memory for millions would stall th
 
 
 def _extended(column: NDArray[Any], count: int) -> NDArray[Any]:
-    """A longer view, with zeros in the new rows. Spare rows take no memory until they are used."""
+    """A longer view. Spare rows are zero, and take no memory, until they are written."""
     store = column.base
     if not isinstance(store, np.ndarray) or len(store) < count:
         store = np.zeros(count + count // 4, column.dtype)
@@ -37,6 +38,7 @@ class Files:
         self.cartridge_names: list[str] = []
         self.cartridge_ids: dict[str, int] = {}
         self.total_bytes = self.largest_bytes = 0
+        self._prepared: tuple[FileBatch, Files] | None = None
 
     def __len__(self) -> int:
         return len(self.size)
@@ -50,26 +52,38 @@ class Files:
         cartridge = int(self._second_cartridge[file]) - 1
         return None if cartridge == NO_CARTRIDGE else (cartridge, int(self._second_position[file]))
 
+    def prepare(self, batch: FileBatch) -> "Files":
+        """The slow part of `add`, which a thread may do beforehand: nobody can see its effect.
+
+        It writes into spare rows, or into new arrays. Only `claims` may change meanwhile.
+        """
+        grown, rows = copy(self), slice(len(self), len(self) + len(batch.size))
+        grown.cartridge_names, grown.cartridge_ids = [*self.cartridge_names], {**self.cartridge_ids}
+        grown.size = _extended(self.size, rows.stop)
+        grown.adler32 = _extended(self.adler32, rows.stop)
+        grown.cartridge = _extended(self.cartridge, rows.stop)
+        grown.position = _extended(self.position, rows.stop)
+        grown._second_cartridge = _extended(self._second_cartridge, rows.stop)
+        grown._second_position = _extended(self._second_position, rows.stop)
+        grown.size[rows] = batch.size
+        grown.total_bytes += int(batch.size.sum())
+        grown.largest_bytes = int(batch.size.max(initial=self.largest_bytes))
+        grown._place(rows, batch)
+        grown._prepared, self._prepared = None, (batch, grown)
+        return grown
+
     def add(self, batch: FileBatch) -> None:
-        rows = slice(len(self), len(self) + len(batch.size))
-        self.size = _extended(self.size, rows.stop)
-        self.adler32 = _extended(self.adler32, rows.stop)
-        self.cartridge = _extended(self.cartridge, rows.stop)
-        self.position = _extended(self.position, rows.stop)
-        self._second_cartridge = _extended(self._second_cartridge, rows.stop)
-        self._second_position = _extended(self._second_position, rows.stop)
-        self.claims = _extended(self.claims, rows.stop)
+        ready = self._prepared
+        grown = ready[1] if ready and ready[0] is batch else self.prepare(batch)
+        vars(self).update(vars(grown))
+        self.claims = _extended(self.claims, len(self))
         self.claims_at = self.claims.data
         self.names.extend(batch.names)
-        self.size[rows] = batch.size
-        self.total_bytes += int(batch.size.sum())
-        self.largest_bytes = int(batch.size.max(initial=self.largest_bytes))
-        self._place(rows, batch)
 
     def move(self, batch: FileBatch) -> None:
         if batch.ids is None:
             raise ValueError("moved files need an `id` column")
-        self._second_cartridge[batch.ids] = 0
+        self._prepared = None
         self._place(batch.ids, batch)
 
     def _place(self, rows: slice | NDArray[Any], batch: FileBatch) -> None:
@@ -79,6 +93,8 @@ class Files:
         if batch.second:
             self._second_cartridge[rows] = self._numbered(batch.second) + 1
             self._second_position[rows] = batch.second.position
+        elif self._second_cartridge[rows].any():  # writing zeros over zeros would take memory
+            self._second_cartridge[rows] = 0
 
     def _numbered(self, places: Places) -> NDArray[np.int32]:
         for name in places.names:
