@@ -1,7 +1,8 @@
 """Turn what happens in a simulated world into a trace, and into the figures of a summary."""
 
-from array import array
+import struct
 from collections.abc import Sequence
+from typing import Any
 
 import msgspec
 import numpy as np
@@ -19,9 +20,13 @@ from carousel.sim.workers import Run, Script
 from carousel.tape.drives import travel_s
 
 Mount = tuple[int, str, float, float]  # drive, cartridge, start and end
+_Columns = list[npt.NDArray[Any]]
 
 _FATE_NUMBER = {fate: number for number, fate in enumerate(FATES)}
 _REASONS: tuple[Reason, ...] = ("released", "lost")
+_READ = struct.Struct("=qqddq")  # drive, file, start, end, copy
+_REMOVAL = struct.Struct("=qdqq")  # file, time, reason, copy
+_ATTEMPT = struct.Struct("=qqqddqd")  # campaign, task, pool, start, end, fate, when it was heard
 
 
 class DriveTime(msgspec.Struct):
@@ -60,10 +65,10 @@ class Recorder(Observer):
         self._scripts: dict[int, Script] = {}
         self._active: dict[str, float] = {}
         self._spans: list[tuple[str, float, float | None]] = []
-        self._reads, self._removals, self._attempts = array("d"), array("d"), array("d")
+        self._reads, self._removals, self._attempts = bytearray(), bytearray(), bytearray()
 
     @property
-    def backlog(self) -> int:
+    def backlog_bytes(self) -> int:
         return len(self._reads) + len(self._removals) + len(self._attempts)
 
     def mounted(self, drive: int, cartridge: str, start_s: float, end_s: float) -> None:
@@ -74,13 +79,13 @@ class Recorder(Observer):
         self._heads[drive] = 0
 
     def read(self, drive: int, read: Read, start_s: float, end_s: float, aborted: bool) -> None:
-        self._reads.fromlist([drive, read.file, start_s, end_s, read.copy])
-        position = self._position[read.file]
-        if position != self._heads[drive]:
-            self._locating_s += travel_s(self._timing, position - self._heads[drive])
-        self._heads[drive] = position + read.size
-        self.tally.reads += 1
-        self.tally.read_bytes += read.size
+        self._reads += _READ.pack(drive, read.file, start_s, end_s, read.copy)
+        position, heads, tally = self._position[read.file], self._heads, self.tally
+        if position != heads[drive]:
+            self._locating_s += travel_s(self._timing, position - heads[drive])
+        heads[drive] = position + read.size
+        tally.reads += 1
+        tally.read_bytes += read.size
 
     def admitted(self, node: StorageNode, copy: Copy, now: float) -> None:
         self._buffer_bytes += copy.size
@@ -89,15 +94,15 @@ class Recorder(Observer):
 
     def removed(self, copy: Copy, now: float, reason: Reason) -> None:
         self._buffer_bytes -= copy.size
-        self._removals.fromlist([copy.file, now, reason == "lost", copy.copy])
+        self._removals += _REMOVAL.pack(copy.file, now, reason == "lost", copy.copy)
 
     def settled(self, run: Run, fate: Fate, now: float) -> None:
         script = self._scripts[run.script.number] = run.script
         if fate == "duplicate" and script.name not in self._active:
             fate = "lost"  # nothing beat it: its campaign stood aside
         pool, outcome = self._pools[run.worker.pool], _FATE_NUMBER[fate]
-        self._attempts.fromlist(
-            [script.number, run.attempt.task, pool, run.start_s, run.end_s, outcome, now]
+        self._attempts += _ATTEMPT.pack(
+            script.number, run.attempt.task, pool, run.start_s, run.end_s, outcome, now
         )
 
     def activity(self, campaign: str, active: bool, now: float) -> None:
@@ -107,35 +112,34 @@ class Recorder(Observer):
             self._spans.append((campaign, self._active.pop(campaign), now))
 
     def flush(self) -> None:
-        reads, removals = _drain(self._reads, 5), _drain(self._removals, 4)
-        attempts = _drain(self._attempts, 7)
-        self.tally.attempts += attempts.shape[1]
-        self.tally.slot_s += float((attempts[4] - attempts[3]).sum())
+        reads, removals = _drain(self._reads, _READ), _drain(self._removals, _REMOVAL)
+        campaign, *attempts = _drain(self._attempts, _ATTEMPT)
+        self.tally.attempts += len(campaign)
+        self.tally.slot_s += float((attempts[3] - attempts[2]).sum())
         if self._trace is None:
             return
         names = self._files.names
         drive, file, start_s, end_s, copy = reads
         times = {"start_s": start_s, "end_s": end_s}
-        self._trace.add("reads", {"drive": drive, "file": _take(names, file), "copy": copy} | times)
+        self._trace.add("reads", {"drive": drive, "file": names.take(file), "copy": copy} | times)
         file, at_s, lost, copy = removals
-        reasons = _take(pa.array(_REASONS), lost)
+        reasons = pa.array(_REASONS).take(lost)
         self._trace.add(
-            "removals", {"file": _take(names, file), "at_s": at_s, "reason": reasons, "copy": copy}
+            "removals", {"file": names.take(file), "at_s": at_s, "reason": reasons, "copy": copy}
         )
         for number, script in self._scripts.items():
-            self._add_attempts(self._trace, script, attempts[1:, attempts[0] == number])
+            its = np.flatnonzero(campaign == number)
+            self._add_attempts(self._trace, script, [column[its] for column in attempts])
 
-    def _add_attempts(
-        self, trace: TraceWriter, script: Script, rows: npt.NDArray[np.float64]
-    ) -> None:
+    def _add_attempts(self, trace: TraceWriter, script: Script, rows: _Columns) -> None:
         task, pool, start_s, end_s, outcome, heard_s = rows
         columns = {
             "campaign": pa.repeat(script.name, len(task)),
-            "task": _take(script.names, task),
-            "pool": _take(pa.array(list(self._pools)), pool),
+            "task": script.names.take(task),
+            "pool": pa.array(list(self._pools)).take(pool),
             "start_s": start_s,
             "end_s": end_s,
-            "outcome": _take(pa.array(FATES), outcome),
+            "outcome": pa.array(FATES).take(outcome),
             "committed_s": pa.array(heard_s, mask=outcome != _FATE_NUMBER["committed"]),
         }
         trace.add("attempts", columns)
@@ -162,14 +166,10 @@ class Recorder(Observer):
         )
 
 
-def _drain(rows: "array[float]", width: int) -> npt.NDArray[np.float64]:
-    columns = np.array(rows).reshape(-1, width).T
-    del rows[:]
-    return columns
-
-
-def _take(names: pa.Array, rows: npt.NDArray[np.float64]) -> pa.Array:
-    return names.take(rows.astype(np.int64))
+def _drain(rows: bytearray, row: struct.Struct) -> _Columns:
+    table = np.frombuffer(bytes(rows), ",".join(row.format[1:]))
+    rows.clear()
+    return [np.ascontiguousarray(table[name]) for name in table.dtype.names or ()]
 
 
 def _columns(names: Sequence[str], rows: Sequence[Sequence[object]]) -> dict[str, list[object]]:

@@ -24,6 +24,7 @@ from carousel.protocol.storage import (
     StorageHello,
 )
 from carousel.protocol.tape import Read
+from carousel.protocol.worker import Receipt
 from carousel.sim.wire import Node, Observer, Reason, Wire
 
 OUTPUT_LIMIT_BYTES = 2**60  # scenarios say nothing of outputs, so only a fault fills the area
@@ -45,7 +46,7 @@ class StorageNode(Node):
     ) -> None:
         super().__init__(wire, observer)
         self.name, self.most_bytes, self._neighbours = name, most_bytes, neighbours
-        self.incarnation = 1
+        self.receipt = Receipt(name, 1)
         self.reachable = True  # by the tape service, the workers and the other storage nodes
         self.share_bytes = self.used_bytes = self._output_bytes = 0
         self.staged: dict[int, Copy] = {}
@@ -55,6 +56,10 @@ class StorageNode(Node):
         self._refused: set[int] = set()
         self._untold: list[Copy] = []
         self._rotten: list[OutputKey] = []  # since this start, whose receipts are still valid
+
+    @property
+    def incarnation(self) -> int:
+        return self.receipt.incarnation
 
     def greet(self, now: float) -> None:
         self._untold = []
@@ -179,7 +184,7 @@ class StorageNode(Node):
     def restart(self, now: float) -> None:
         self.lose(list(self.arriving), now)
         self.alive = self.reachable = True
-        self.incarnation += 1
+        self.receipt = Receipt(self.name, self.incarnation + 1)
         self.share_bytes = 0
         self._refused.clear()
         self._rotten.clear()

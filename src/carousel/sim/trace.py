@@ -31,6 +31,8 @@ _COLUMNS: dict[TableName, dict[str, pa.DataType]] = {
     "removals": {"file": _TEXT, "at_s": _TIME, "reason": _TEXT, "copy": _NUMBER},
     "active": {"campaign": _TEXT, "from_s": _TIME, "to_s": _TIME},
 }
+# A dictionary of any other column would be built at great cost, and then thrown away.
+_FEW_VALUES = ["campaign", "cartridge", "drive", "outcome", "pool", "reason"]
 
 
 class TraceWriter:
@@ -50,7 +52,8 @@ class TraceWriter:
 
     def _open(self, name: TableName) -> pq.ParquetWriter:
         path, schema = self._folder / f"{name}.parquet", pa.schema(_COLUMNS[name])
-        return self._files.enter_context(pq.ParquetWriter(path, schema))
+        writer = pq.ParquetWriter(path, schema, use_dictionary=_FEW_VALUES)
+        return self._files.enter_context(writer)
 
     def add(self, name: TableName, columns: Mapping[str, Any]) -> None:
         """Append rows, given as lists or arrays. An optional column that is left out is null."""

@@ -1,10 +1,8 @@
 """Workers in virtual time. Only they know how long a task runs, and whether it fails."""
 
-import math
 from array import array
 from collections import deque
 from collections.abc import Mapping, Sequence
-from heapq import heappop, heappush
 from typing import Literal
 
 from carousel.protocol.base import Message
@@ -15,15 +13,16 @@ from carousel.protocol.worker import (
     Cancel,
     Ended,
     Held,
+    Input,
     OutputFile,
     Payload,
-    Receipt,
     Report,
     Resources,
     Result,
     Verdicts,
     WorkerHello,
 )
+from carousel.sim.calendar import Calendar
 from carousel.sim.scenario import Event, Work
 from carousel.sim.storage import StorageNode
 from carousel.sim.wire import Node, Observer, Wire
@@ -31,6 +30,7 @@ from carousel.sim.wire import Node, Observer, Wire
 OUTPUT_COPIES = 2
 _OUTPUT = [OutputFile("output", 1)]
 _SHA256 = bytes(32)
+_FETCHED: list[Input] = []
 
 
 class Script:
@@ -49,13 +49,15 @@ class Script:
 
 
 class Run:
-    """An attempt that has taken a slot."""
+    """An attempt that has taken a slot. It lets go of its inputs, which would be cold to free."""
 
-    __slots__ = ("attempt", "end_s", "failing", "script", "start_s", "worker")
+    __slots__ = ("attempt", "end_s", "failing", "result", "script", "start_s", "worker")
+    result: Result  # once it has succeeded
 
-    def __init__(self, attempt: Attempt, worker: "Worker", script: Script, now: float) -> None:
-        self.attempt, self.worker, self.script, self.start_s = attempt, worker, script, now
-        task = attempt.task
+    def __init__(self, a: Attempt, worker: "Worker", script: Script, now: float) -> None:
+        task = a.task
+        self.attempt = Attempt(a.attempt, a.campaign, task, a.revision, a.number, _FETCHED)
+        self.worker, self.script, self.start_s = worker, script, now
         earlier = script.starts[task]
         script.starts[task] = earlier + 1
         seconds = script.seconds[task] * (1 if earlier else script.straggle[task])
@@ -74,13 +76,13 @@ class Farm:
     def __init__(self, storage: Mapping[str, StorageNode], events: list[Event]) -> None:
         self.storage, self.events = storage, events
         self.scripts: dict[str, Script] = {}
-        self.agenda: list[tuple[float, int, Run]] = []
+        self.agenda: Calendar[Run] = Calendar()
         self.unstored: list[Run] = []  # finished, and waiting for two storage nodes
         self.lives = 0
 
     @property
     def next_s(self) -> float:
-        return self.agenda[0][0] if self.agenda else math.inf
+        return self.agenda.next_s
 
     @property
     def busy(self) -> bool:
@@ -91,9 +93,7 @@ class Farm:
             runs, self.unstored = self.unstored, []
             for run in runs:
                 run.worker.offer_again(run.attempt.attempt)
-        agenda = self.agenda
-        while agenda and agenda[0][0] <= now:
-            run = heappop(agenda)[2]
+        for run in self.agenda.due(now):
             run.worker.finish(run)
 
 
@@ -109,7 +109,7 @@ class Worker(Node):
         self.faulty = False  # a machine on which every task fails
         self.running: dict[int, Run] = {}
         self.waiting: deque[Attempt] = deque()
-        self.finished: dict[int, tuple[Run, Result]] = {}  # with no verdict yet
+        self.finished: dict[int, Run] = {}  # with no verdict yet
         self._scripts: dict[int, Script] = {}
         self._targets: list[StorageNode] = []
         self.restart(0)
@@ -124,7 +124,7 @@ class Worker(Node):
         for run in self.running.values():
             run.end_s = now
             self._observer.settled(run, "lost", now)
-        for run, _ in self.finished.values():
+        for run in self.finished.values():
             self._observer.settled(run, "lost", now)
         self.running, self.finished, self.waiting = {}, {}, deque()
 
@@ -135,17 +135,17 @@ class Worker(Node):
         self.kill(now)
 
     def greet(self, now: float) -> None:
-        runs = [*self.running.values(), *(run for run, _ in self.finished.values())]
+        runs = [*self.running.values(), *self.finished.values()]
         ages = [(run.attempt, min(now, run.end_s) - run.start_s) for run in runs]
         ages += [(attempt, -1.0) for attempt in self.waiting]
         held = [Held(a.attempt, a.campaign, a.task, a.revision, age_s) for a, age_s in ages]
         self.send(WorkerHello(self.name, self.host, self.pool, self.slots, Resources(), held))
-        self.send(Report(results=[r for _, r in self.finished.values() if r.receipts]))
+        self.send(Report(results=[r.result for r in self.finished.values() if r.result.receipts]))
 
     def receive(self, message: Message, now: float) -> None:
         if isinstance(message, Assign):
             self.waiting.extend(message.attempts)
-            self._fill(now, [], [])
+            self._fill(now)
         elif isinstance(message, Verdicts):
             self._hear(message, now)
         elif isinstance(message, Cancel):
@@ -162,70 +162,77 @@ class Worker(Node):
         del self.running[attempt.attempt]
         if run.failing:
             self._observer.settled(run, "failed", now)
-            self._fill(now, [], [_ended(attempt, now - run.start_s, "failed", "exit 1")])
+            self._news().ended.append(_ended(attempt, now - run.start_s, "failed", "exit 1"))
         else:
             if run.script.starts[attempt.task] > 1:  # it must not overtake a twin that ended first
                 self._wire.open_reports.pop(self.peer, None)
-            self._fill(now, self._store(run), [])
+            if self._store(run):
+                self._news().results.append(run.result)
+        if self.waiting:
+            self._fill(now)
 
     def offer_again(self, attempt: int) -> None:
-        if attempt in self.finished and (results := self._store(self.finished[attempt][0])):
-            self.send(Report(results=results))
+        if (run := self.finished.get(attempt)) and self._store(run):
+            self.send(Report(results=[run.result]))
 
-    def _store(self, run: Run) -> list[Result]:
+    def _store(self, run: Run) -> bool:
         """Put the run's output on two nodes. If there are not two now, try again later."""
-        attempt = run.attempt
+        attempt, nodes = run.attempt, self._targets
         number, campaign, task = attempt.attempt, attempt.campaign, attempt.task
-        nodes = [node for node in self._targets if node.reachable]
-        receipts = []
-        if len(nodes) >= OUTPUT_COPIES:
-            for turn in range(OUTPUT_COPIES):
-                node = nodes[(number + turn) % len(nodes)]
-                if node.keeps_outputs:
-                    node.outputs[number] = OutputKey(campaign, task, number)
-                receipts.append(Receipt(node.name, node.incarnation))
+        for node in nodes:
+            if not node.reachable:
+                nodes = [node for node in nodes if node.reachable]
+                break
+        count, receipts = len(nodes), []
+        if count >= OUTPUT_COPIES:
+            turn = number % count
+            first, second = nodes[turn], nodes[turn + 1 - count]
+            receipts = [first.receipt, second.receipt]
+            if first.keeps_outputs:
+                first.outputs[number] = second.outputs[number] = OutputKey(campaign, task, number)
         else:
             self._farm.unstored.append(run)
         seconds = run.end_s - run.start_s
-        result = Result(
+        run.result = Result(
             number, campaign, task, attempt.revision, seconds, 1, _SHA256, _OUTPUT, receipts
         )
-        self.finished[number] = run, result
-        return [result] if receipts else []
+        self.finished[number] = run
+        return count >= OUTPUT_COPIES
 
-    def _fill(self, now: float, results: list[Result], ended: list[Ended]) -> None:
-        """Start waiting attempts in the free slots, and report that with the other news."""
-        started = []
-        storage, waiting, running = self._farm.storage, self.waiting, self.running
+    def _fill(self, now: float) -> None:
+        """Start waiting attempts in the free slots."""
+        farm, waiting, running = self._farm, self.waiting, self.running
         while waiting and len(running) < self.slots:
-            attempt = waiting.popleft()
+            attempt, report = waiting.popleft(), self._news()
             for wanted in attempt.inputs:
-                node = storage[wanted.node]
+                node = farm.storage[wanted.node]
                 if wanted.copy not in node.staged or not node.reachable:
-                    ended.append(_ended(attempt, 0, "input", "an input could not be fetched"))
+                    report.ended.append(
+                        _ended(attempt, 0, "input", "an input could not be fetched")
+                    )
                     break
             else:
-                run = running[attempt.attempt] = Run(
-                    attempt, self, self._scripts[attempt.campaign], now
-                )
-                heappush(self._farm.agenda, (run.end_s, attempt.attempt, run))
-                started.append(attempt.attempt)
+                number = attempt.attempt
+                run = running[number] = Run(attempt, self, self._scripts[attempt.campaign], now)
+                farm.agenda.add(run.end_s, number, run)
+                report.started.append(number)
                 self._observer.started(run)
-        if report := self._wire.open_reports.get(self.peer):
-            report.started += started
-            report.results += results
-            report.ended += ended
-        elif self.peer and (started or results or ended):
-            report = self._wire.open_reports[self.peer] = Report(started, results, ended)
+
+    def _news(self) -> Report:
+        """The report that is to go next."""
+        report = self._wire.open_reports.get(self.peer)
+        if report is None:
+            report = self._wire.open_reports[self.peer] = Report()
             self.send(report)
+        return report
 
     def _hear(self, verdicts: Verdicts, now: float) -> None:
         for attempt in verdicts.accepted:
-            if found := self.finished.pop(attempt, None):
-                self._observer.settled(found[0], "committed", now)
+            if run := self.finished.pop(attempt, None):
+                self._observer.settled(run, "committed", now)
         for attempt in verdicts.refused:
-            if found := self.finished.pop(attempt, None):
-                self._observer.settled(found[0], "duplicate", now)
+            if run := self.finished.pop(attempt, None):
+                self._observer.settled(run, "duplicate", now)
         for attempt in verdicts.stale:
             self.offer_again(attempt)
 
@@ -238,7 +245,9 @@ class Worker(Node):
                 run.end_s = now
                 self._observer.settled(run, "duplicate", now)
                 ended.append(_ended(run.attempt, now - run.start_s, "cancelled"))
-        self._fill(now, [], ended)
+        if ended:
+            self._news().ended += ended
+        self._fill(now)
 
 
 def _ended(

@@ -43,7 +43,7 @@ STORAGE_NODES = 3
 MIN_FILES_PER_SHARE = 30  # with fewer, the buffer is left in one piece, as the scenario has it
 MAX_ROUNDS_AT_ONCE = 50
 MAX_SAMPLES = 1_000
-MAX_BACKLOG = 4_000_000  # numbers that wait to be written to the trace
+MAX_BACKLOG_BYTES = 32_000_000  # that wait to be written to the trace
 MIN_PATIENCE_S = 7 * DAY_S  # without a commit or a read, before a run is called stuck
 MAX_OWNER_RETRIES = 10  # of one held task
 GC_THRESHOLD = 100_000  # objects
@@ -273,7 +273,7 @@ class _World:
     def _chores(self) -> bool:
         """Keep the records, and say whether the run is over."""
         now, recorder, catalog = self._clock.now, self._recorder, self._catalog
-        if recorder.backlog > MAX_BACKLOG:
+        if recorder.backlog_bytes > MAX_BACKLOG_BYTES:
             recorder.flush()
         if len(catalog.campaigns) + len(self._refusals) == len(self._plays):
             quiet = self._nodes.empty and not self._nodes.farm.busy
