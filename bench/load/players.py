@@ -173,6 +173,8 @@ class Worker:
         now = time.time()
         if type(message) is w.Assign:
             self.waiting += message.attempts
+            if not message.attempts:
+                self.team.report(self)
         elif type(message) is w.Verdicts:
             for attempt in message.accepted:
                 result, since = self.kept.pop(attempt)

@@ -4,7 +4,9 @@ from dataclasses import replace
 
 import pytest
 
+from carousel.core.scheduler.blame import PATIENCE_RUNS
 from carousel.protocol.storage import Delete
+from carousel.sim.scenario import Event
 from tests.scheduler.rig import Site, each, tidy
 
 GRACE_S = 5_000  # in which the buffer turns over many times
@@ -142,3 +144,75 @@ def test_the_readers_of_a_hot_file_that_is_away_do_not_fill_the_buffer():
     assert site.status("hot").why.blockers == [node.name]
     bring_back(site, node)
     site.finish()
+
+
+def pause(worker):
+    """Its connection stays open, but it does nothing and says nothing."""
+    worker.receive = worker.finish = lambda *_: None
+
+
+def test_the_attempts_of_a_paused_worker_run_elsewhere_long_before_it_is_lost():
+    site = Site(tidy(400), shares=(10, 10, 10), drives=8, pools={"grid": (2, 16)})
+    site.submit("all", each(range(400)))
+    site.until(lambda: site.status("all").committed > 100)
+    worker = site.nodes.workers[0]
+    pause(worker)
+    paused_at, held = site.now, [run.attempt.task for run in worker.running.values()]
+    site.wait(4 * 20)
+    state = site.catalog.campaign("all").state
+    assert len(held) > 4 and state[held].all()
+    site.finish()
+    assert site.now < paused_at + 1_000
+
+
+def test_slow_workers_that_answer_get_only_the_usual_few_duplicates():
+    slow = [Event(kind="pool_slow", pool="slow", factor=10, from_s=300, to_s=100_000)]
+    pools = {"grid": (1, 40), "slow": (20, 1)}
+    site = Site(tidy(600), shares=(40, 40, 40), drives=30, pools=pools, events=slow)
+    site.submit("all", each(range(600)))
+    site.wait(300 + 60)
+    assert len(site.runs) - len({run.attempt.task for run in site.runs}) <= 4
+
+
+def test_nothing_is_duplicated_for_silence_when_most_workers_are_silent():
+    site = Site(tidy(400), shares=(10, 10, 10), drives=8, pools={"grid": (4, 4)})
+    site.submit("all", each(range(400)))
+    site.until(lambda: site.status("all").committed > 100)
+    for worker in site.nodes.workers[:3]:
+        pause(worker)
+    site.wait(100)
+    assert all(w.usable for w in site.engine.scheduler.workforce.pools["grid"].workers.values())
+
+
+def bad_host_and_five_campaigns():
+    site = Site(tidy(1_000), shares=(40, 40, 40), drives=8, pools={"grid": (2, 8)})
+    for number in range(5):
+        site.submit(f"c{number}", each(range(1_000)))
+    site.wait(200)
+    worker = site.nodes.workers[0]
+    worker.faulty = True
+    return site, worker, site.engine.scheduler.workforce.hosts[worker.host].barred
+
+
+def test_a_host_s_first_bar_from_a_campaign_is_short_whatever_others_have_barred_it():
+    site, _, bars = bad_host_and_five_campaigns()
+    first_s = {}
+
+    def all_have_barred_it():
+        for campaign, until in bars.items():
+            first_s.setdefault(campaign, until - site.now)
+        return len(first_s) == 5
+
+    site.until(all_have_barred_it)
+    assert list(first_s.values()) == pytest.approx([PATIENCE_RUNS * 20] * 5)
+
+
+@pytest.mark.parametrize("fault", [pause, lambda worker: worker.kill(0)])
+def test_a_long_bar_ends_when_no_other_host_is_left(fault):
+    site, worker, bars = bad_host_and_five_campaigns()
+    site.until(lambda: len(bars) == 5 and min(bars.values()) > site.now + 500)
+    worker.faulty = False
+    fault(site.nodes.workers[1])
+    before = sum(site.fates[f"c{number}", "committed"] for number in range(5))
+    site.wait(2 * PATIENCE_RUNS * 20)
+    assert sum(site.fates[f"c{number}", "committed"] for number in range(5)) > before

@@ -93,6 +93,14 @@ async def test_attempts_wait_for_a_slot_and_results_for_a_verdict(site, tmp_path
         assert sorted(puppet.discarded) == [1, 2, 3]
 
 
+async def test_a_poll_is_answered_although_there_is_no_news(site):
+    async with working(site, 1) as (leader, *_):
+        await until(lambda: told(leader, "started"))
+        reports = len(leader.of(Report))
+        leader.broadcast(Assign([]))
+        await until(lambda: leader.of(Report)[reports:] == [Report()])
+
+
 async def test_a_new_leader_learns_everything_and_nothing_runs_again(site):
     puppet = Puppet()
     async with running(make_worker(site, puppet).run()):

@@ -52,7 +52,10 @@ class Attempt(Row):
 
 
 class Assign(Message):
-    """Start these in order as slots come free. A few may wait, so that no slot idles."""
+    """Start these in order as slots come free. A few may wait, so that no slot idles.
+
+    With no attempts it is a poll, and is answered by a Report.
+    """
 
     attempts: list[Attempt]
 

@@ -146,6 +146,8 @@ class Worker(Node):
         if isinstance(message, Assign):
             self.waiting.extend(message.attempts)
             self._fill(now)
+            if not message.attempts:
+                self.send(Report())
         elif isinstance(message, Verdicts):
             self._hear(message, now)
         elif isinstance(message, Cancel):

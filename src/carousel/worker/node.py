@@ -184,6 +184,8 @@ class Worker:
         if self._closed:
             return
         match message:
+            case Assign(attempts=[]):
+                self._next_report()
             case Assign():
                 for attempt in message.attempts:
                     self._accept(attempt)

@@ -168,17 +168,25 @@ class Blame:
             self._forgive(lane, host)
         elif lane.hosts > 1 and (breaker.tripped or breaker.convicts(host.assigned, BAR_TASKS, 1)):
             run_s = self._run_s(lane)
-            pause_s = 2 * breaker.pause_s if breaker.tripped else PATIENCE_RUNS * run_s
-            breaker.pause_s = min(pause_s, MAX_BAR_RUNS * run_s)
+            if not breaker.tripped:
+                host.bars.clear()
+            runs = min(2 * host.bars.get(lane.id, PATIENCE_RUNS / 2), MAX_BAR_RUNS)
             breaker.set(tripped=True, next_attempt=context.next_id)
-            host.barred[lane.id] = until = context.now + breaker.pause_s
-            context.at(until, partial(self._unbar, lane, host, until))
+            host.bars[lane.id], host.barred[lane.id] = runs, (until := context.now + runs * run_s)
+            context.at(context.now + PATIENCE_RUNS * run_s, partial(self._unbar, lane, host, until))
             lane.hosts -= 1
             self.workforce.changed = True
             self._forgive(lane, host)
 
     def _unbar(self, lane: Lane, host: Host, until: float) -> None:
-        if host.barred.get(lane.id) == until:
+        """A long bar ends early once no other worker is left to take the campaign's tasks."""
+        context = self._context
+        if host.barred.get(lane.id) != until:
+            return
+        if context.now < until and lane.open_tasks and lane.live and self.workforce.serves(lane):
+            again_at = min(context.now + self._run_s(lane), until)
+            context.at(again_at, partial(self._unbar, lane, host, until))
+        else:
             del host.barred[lane.id]
             self.workforce.changed = True
 

@@ -14,7 +14,7 @@ from carousel.core.catalog import Unclaimed
 from carousel.core.context import Context
 from carousel.core.interface import Peer
 from carousel.core.records import Phase, TaskState
-from carousel.core.scheduler import stranded
+from carousel.core.scheduler import silence, stranded
 from carousel.core.scheduler.admission import Admission
 from carousel.core.scheduler.blame import Blame
 from carousel.core.scheduler.buffer import Buffer, Store
@@ -332,6 +332,8 @@ class Scheduler:
         self._round_at, self._turns_due = math.inf, True
         least_s = LEAST_OVERDUE_SHARE * self._context.settings.worker_grace_s
         self.workforce.changed |= self.workforce.has_deadlines
+        if not self._inherited:
+            silence.review(self._context, self.lanes, self.workforce, least_s)
         self.dispatcher.rebalance()
         self.blame.review(tape_idle=not self.visits.reading)
         for lane in list(self.lanes.live.values()):

@@ -16,13 +16,14 @@ NOT_STARTED = -math.inf
 
 
 class Host:
-    __slots__ = ("assigned", "barred", "breaker", "name", "workers")
+    __slots__ = ("assigned", "barred", "bars", "breaker", "name", "workers")
 
     def __init__(self, name: str) -> None:
         self.name = name
         self.workers = self.assigned = 0
         self.breaker = Breaker()
         self.barred: dict[int, float] = {}  # campaign: until when it gets none of its tasks
+        self.bars: dict[int, float] = {}  # campaign: its last bar in this bad spell, in run times
 
 
 class Pool:
@@ -44,7 +45,9 @@ class Worker:
         self.peer: Peer | None = None
         self.last_peer: Peer = -1
         self.leaving = False
-        self.usable = False  # connected, not leaving, and its host is not drained
+        self.usable = False  # connected, not silent, not leaving, and its host is not drained
+        self.heard_at = self.polled_at = -math.inf
+        self.silent = False
         self.deadline = math.inf
         self.runs: dict[int, Run] = {}  # by attempt, until each has ended or has a verdict
         self.load = 0  # of those, the ones that hold a slot or wait for one
@@ -132,6 +135,7 @@ class Workforce:
         worker.leaving, worker.payloads = hello.draining, {}
         if hello.seconds_left is not None:
             worker.deadline = context.now + hello.seconds_left
+        worker.heard_at, worker.silent = context.now, False
         self._square(worker, hello)
         self.review(worker)
 
@@ -148,6 +152,10 @@ class Workforce:
         if worker is None:
             return
         runs, now = worker.runs, self._context.now
+        worker.heard_at = now
+        if worker.silent:
+            worker.silent = False
+            self.review(worker)
         for attempt in report.started:
             if run := runs.get(attempt):
                 run.started = now
@@ -223,7 +231,7 @@ class Workforce:
 
     def review(self, worker: Worker) -> None:
         drained = worker.host.name in self._context.catalog.site.drained_hosts
-        worker.usable = worker.peer is not None and not worker.leaving and not drained
+        worker.usable = worker.peer is not None and not (worker.silent or worker.leaving or drained)
         self.changed = True
         self.file(worker)
 
@@ -249,6 +257,14 @@ class Workforce:
                 pool.spare[worker] = None
             else:
                 pool.spare.pop(worker, None)
+
+    def serves(self, lane: Lane) -> bool:
+        """Whether any worker would take the lane's tasks now, given a free slot."""
+        now = self._context.now
+        return any(
+            worker.usable and worker.pool.name in lane.pools and worker.suits(lane, now)
+            for worker in self._by_name.values()
+        )
 
     def recall_passed(self, pool: Pool) -> None:
         for worker in list(pool.passed):
