@@ -30,7 +30,7 @@ from carousel.sim.wire import Node, Observer, Wire
 OUTPUT_COPIES = 2
 _OUTPUT = [OutputFile("output", 1)]
 _SHA256 = bytes(32)
-_FETCHED: list[Input] = []
+_NONE: list[Input] = []
 
 
 class Script:
@@ -49,15 +49,14 @@ class Script:
 
 
 class Run:
-    """An attempt that has taken a slot. It lets go of its inputs, which would be cold to free."""
+    """An attempt that has taken a slot."""
 
     __slots__ = ("attempt", "end_s", "failing", "result", "script", "start_s", "worker")
     result: Result  # once it has succeeded
 
-    def __init__(self, a: Attempt, worker: "Worker", script: Script, now: float) -> None:
-        task = a.task
-        self.attempt = Attempt(a.attempt, a.campaign, task, a.revision, a.number, _FETCHED)
-        self.worker, self.script, self.start_s = worker, script, now
+    def __init__(self, attempt: Attempt, worker: "Worker", script: Script, now: float) -> None:
+        self.attempt, self.worker, self.script, self.start_s = attempt, worker, script, now
+        task = attempt.task
         earlier = script.starts[task]
         script.starts[task] = earlier + 1
         seconds = script.seconds[task] * (1 if earlier else script.straggle[task])
@@ -219,6 +218,10 @@ class Worker(Node):
                 farm.agenda.add(run.end_s, number, run)
                 report.started.append(number)
                 self._observer.started(run)
+                # Its inputs are cheap to free now, and would be out of the cache at its end.
+                run.attempt = Attempt(
+                    number, attempt.campaign, attempt.task, attempt.revision, attempt.number, _NONE
+                )
 
     def _news(self) -> Report:
         """The report that is to go next."""
