@@ -46,7 +46,9 @@ async def fresh_keeper(argv, folder):
         child = subprocess.Popen(keeper, stdin=theirs, start_new_session=True)
     order = {"argv": argv, "cwd": folder, "env": dict(os.environ), "time_limit_s": None}
     with ours:
-        ours.sendall(json.dumps(order | {"stdin": None, "stdout": None}).encode() + b"\n")
+        ours.sendall(
+            json.dumps(order | {"stdin": None, "stdout": None, "hidden": []}).encode() + b"\n"
+        )
         ours.recv(1 << 16)
     child.wait()
 
@@ -54,7 +56,7 @@ async def fresh_keeper(argv, folder):
 async def forked_keeper(argv, folder):
     """The product."""
     if folder not in _wardens:
-        _wardens[folder] = Processes(Path(folder) / "scratch")
+        _wardens[folder] = Processes(Path(folder) / "scratch", "bench")
     await _wardens[folder].run(Order(argv, folder, dict(os.environ), None, None, None))
 
 

@@ -23,7 +23,9 @@ DAEMON += ' "$PIDS" &); until [ -e "$PIDS" ]; do sleep 0.01; done; '
 class Bench:
     def __init__(self, folder):
         self.scratch, self.pids = folder / "scratch", folder / "pids"
-        self.runner = CommandRunner(self.scratch, 100, os.environ | {"PIDS": str(self.pids)})
+        self.runner = CommandRunner(
+            str(folder), self.scratch, 100, os.environ | {"PIDS": str(self.pids)}
+        )
         self.storage = MemoryStorage()
         self._count = 0
 

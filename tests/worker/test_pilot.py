@@ -4,12 +4,14 @@ import asyncio
 import hashlib
 import os
 import signal
+import subprocess
 import sys
 from contextlib import AsyncExitStack
 from pathlib import Path
 
 import pytest
 
+from carousel.net import security
 from carousel.protocol.base import NO_CHECKSUM
 from carousel.protocol.storage import (
     Address,
@@ -23,6 +25,9 @@ from carousel.protocol.tape import Read
 from carousel.protocol.worker import Assign, Input, Report, Verdicts, WorkerHello
 from carousel.storage import node
 from carousel.storage.client import StorageClient
+from carousel.worker import strays
+from carousel.worker.command import CommandRunner
+from carousel.worker.warden import children_of
 from tests.support.payloads import alive, attempt, payload
 from tests.support.sites import fake_leader, running, until
 
@@ -30,6 +35,24 @@ CONTENT = bytes(range(256)) * 1_000
 # Leaves a daemon, writes down its id and its own, and waits to be let go.
 WAITS = '(setsid sleep 600 & echo $! > "$0/daemon"); echo $$ > "$0/new"; mv "$0/new" "$0/main"'
 WAITS += '; until [ -e "$0/go" ]; do sleep 0.01; done'
+# An ordinary user, whoever runs the tests.
+AS_USER = ["unshare", "--map-user=1000", "--map-group=1000"]
+AS_ROOT = ["unshare", "--map-root-user"]
+WITHOUT_NAMESPACES = [*AS_ROOT, "setpriv", "--bounding-set=-sys_admin"]
+needs_namespaces = pytest.mark.skipif(
+    subprocess.run([*AS_ROOT, "--mount", "true"]).returncode != 0,
+    reason="this machine allows no user namespaces",
+)
+# Prints what each way to a file gives. $0 is the secrets' folder, $1 the worker's id.
+PRYING = """
+    look() { cat "$0/worker.token" "$0/ca.key" "$0/../elsewhere"; }
+    look; umount "$0"; mv "$0" "$0.moved"; look
+    unshare -Urm sh -c 'umount "$0"; mount --bind "$0/.." .; cat "$0"/* "$PWD"/secrets/*' "$0"
+    for pid in $1 $PPID; do
+        cat "/proc/$pid/root$0/worker.token"; true < /proc/$pid/mem && echo memory
+    done
+    id -u
+"""
 
 
 class Pilot:
@@ -50,6 +73,12 @@ class Pilot:
         await until((self.folder / "main").exists)
         return [int((self.folder / name).read_text()) for name in ("main", "daemon")]
 
+    async def output_of(self, script, *arguments):
+        seen = self.folder / "seen"
+        self.assign("sh", "-c", f'({script}) > "{seen}"; true', *map(str, arguments))
+        await until(lambda: self.told("results") or self.told("ended"))
+        return seen.read_text()
+
     def told(self, part):
         return [item for report in self.leader.of(Report) for item in getattr(report, part)]
 
@@ -66,16 +95,27 @@ async def _stage(site, leader):
 
 
 @pytest.fixture
-async def pilot(site, tmp_path):
+def wrapper():
+    return []
+
+
+@pytest.fixture
+def flags():
+    return []
+
+
+@pytest.fixture
+async def pilot(site, tmp_path, wrapper, flags):
+    token = security.token_path(site, "operator")
+    token.symlink_to(token.rename(site.folder / "elsewhere"))
     async with AsyncExitStack() as stack:
         leader = await stack.enter_async_context(fake_leader(site))
         for name in ("s1", "s2", "s3"):
             await stack.enter_async_context(running(node.run(site, name, site.data(name))))
         directory = await _stage(site, leader)
         options = ["--cluster", site.folder, "--slots", "1", "--scratch", tmp_path / "scratch"]
-        process = await asyncio.create_subprocess_exec(
-            sys.executable, "-m", "carousel", "worker", *options, start_new_session=True
-        )
+        command = [*wrapper, sys.executable, "-m", "carousel", "worker", *options, *flags]
+        process = await asyncio.create_subprocess_exec(*command, start_new_session=True)
         try:
             await until(lambda: leader.of(WorkerHello))
             made = Pilot(leader, process, tmp_path)
@@ -105,6 +145,65 @@ async def test_kill_9_of_the_whole_group_leaves_no_process_and_no_file(pilot):
     os.killpg(pilot.process.pid, signal.SIGKILL)
     await until(lambda: not any(map(alive, pids)))
     await until(lambda: not list((pilot.folder / "scratch").iterdir()))
+
+
+async def kill_with_its_guards(pilot):
+    """Stopped first, so that none of them can act on another's death."""
+    [warden] = children_of(pilot.process.pid)
+    ours = [pilot.process.pid, warden, *children_of(warden)]
+    handles = [os.pidfd_open(pid) for pid in ours]
+    for number in (signal.SIGSTOP, signal.SIGKILL):
+        for handle in reversed(handles):
+            signal.pidfd_send_signal(handle, number)
+    for handle in handles:
+        os.close(handle)
+    await until(lambda: not any(map(alive, ours)))
+
+
+@needs_namespaces
+@pytest.mark.parametrize("wrapper", [AS_USER, []], ids=["user", "as the tests run"])
+async def test_a_command_dies_with_all_its_guards_and_its_daemon_at_the_next_start(pilot, site):
+    main, daemon = await pilot.start_waiting_command()
+    strays.sweep(strays.label(site.cluster.id))
+    assert alive(main) and alive(daemon)
+
+    await kill_with_its_guards(pilot)
+    await until(lambda: not alive(main))
+    strays.sweep(strays.label("another cluster"))
+    assert alive(daemon)
+
+    # A stranger may look just like one of ours.
+    copied = Path(f"/proc/{daemon}/environ").read_bytes().split(b"\0")
+    environment = dict(entry.split(b"=", 1) for entry in copied if entry)
+    options = {"env": environment, "cwd": environment[b"PWD"], "stdin": subprocess.PIPE}
+    with subprocess.Popen(["cat"], **options) as stranger:
+        await CommandRunner(site.cluster.id, pilot.folder / "next", 0, {}).close()
+        await until(lambda: not alive(daemon))
+    assert stranger.returncode == 0
+
+
+@needs_namespaces
+@pytest.mark.parametrize("wrapper", [AS_USER])
+async def test_a_command_finds_no_way_to_the_secrets(pilot, site):
+    assert await pilot.output_of(PRYING, site.secrets, pilot.process.pid) == "1000\n"
+    assert security.token(site, "worker")
+
+
+@needs_namespaces
+@pytest.mark.parametrize("wrapper", [AS_ROOT])
+async def test_roots_command_sees_no_secrets_unless_it_lifts_the_cover(pilot, site):
+    script = 'ls "$0"; cat "$0/../elsewhere"; umount "$0"; cat "$0/worker.token"'
+    assert (await pilot.output_of(script, site.secrets)).split() == [security.token(site, "worker")]
+
+
+@needs_namespaces
+@pytest.mark.parametrize(
+    ("wrapper", "flags"), [(WITHOUT_NAMESPACES, []), (AS_USER, ["--no-hide-secrets"])]
+)
+async def test_commands_run_unhidden_where_they_must(capfd, pilot, site, flags):
+    found = await pilot.output_of('cat "$0/worker.token"', site.secrets)
+    assert found.strip() == security.token(site, "worker")
+    assert ("commands can read the cluster's secrets" in capfd.readouterr().err) == (not flags)
 
 
 async def test_term_hands_work_back_even_if_the_command_gets_it_first(pilot):

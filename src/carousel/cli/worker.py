@@ -48,6 +48,9 @@ def worker(
     idle_timeout: Annotated[
         str | None, _option("DURATION", "Leave after this long without work.", "never")
     ] = None,
+    hide_secrets: Annotated[
+        bool, typer.Option(help="Hide `secrets/` from commands. Setuid programs then do not work.")
+    ] = True,
     journal: common.JournalOption = None,
 ) -> None:
     """Run tasks. A worker only dials out and needs no root, so any batch job can be one.
@@ -77,7 +80,7 @@ def worker(
         deadline=time.monotonic() + units.parse_duration(deadline) if deadline else None,
     )
     idle_timeout_s = units.parse_duration(idle_timeout) if idle_timeout else None
-    settings = pilot.Settings(offer, scratch, cache_bytes, idle_timeout_s, journal)
+    settings = pilot.Settings(offer, scratch, cache_bytes, idle_timeout_s, journal, hide_secrets)
     process.run(offer.host, pilot.run(site, settings))
 
 

@@ -30,12 +30,15 @@ MACHINE_ERRORS |= {errno.ENFILE, errno.EIO, errno.EROFS}
 # within this time, the attempt is handed back, and the command's death uses up no retry.
 PREEMPTION_NOTICE_S = 2.0
 TERMINATED = (-signal.SIGTERM, 128 + signal.SIGTERM)
+PRIVATE_FILES = ("*.token", "*.key", "*/*.key")
 
 
 class CommandRunner:
     """An attempt's folder holds `in/N/NAME`, `inputs.json`, `work` (its start) and `out`."""
 
-    def __init__(self, scratch: Path, cache_bytes: int, environment: Mapping[str, str]) -> None:
+    def __init__(
+        self, cluster_id: str, scratch: Path, cache_bytes: int, environment: Mapping[str, str]
+    ) -> None:
         try:
             scratch.mkdir(parents=True, exist_ok=True)
             self._root = Path(tempfile.mkdtemp(prefix="carousel-", dir=scratch.resolve()))
@@ -43,8 +46,14 @@ class CommandRunner:
             raise BadInput(f"cannot use {scratch} for scratch: {error.strerror}") from error
         self._environment = dict(environment)
         self._cache: Cache[Path] = Cache(cache_bytes, lambda path: path.unlink(missing_ok=True))
-        self._processes = Processes(self._root)
+        self._processes = Processes(self._root, cluster_id)
         self._removals: set[asyncio.Future[None]] = set()
+
+    async def hide(self, secrets: Path) -> None:
+        """The folder, and any token or key that a link in it leads to."""
+        folder = secrets.resolve()
+        found = (path.resolve() for kind in PRIVATE_FILES for path in folder.glob(kind))
+        await self._processes.hide([folder, *(x for x in found if not x.is_relative_to(folder))])
 
     async def run(self, job: Job, storage: StorageClient) -> Output:
         folder, stored = self._folder(job), None

@@ -30,6 +30,7 @@ class Settings:
     cache_bytes: int
     idle_timeout_s: float | None = None
     journal: Path | None = None
+    hide_secrets: bool = True
 
 
 async def run(site: Site, settings: Settings) -> None:
@@ -40,8 +41,10 @@ async def run(site: Site, settings: Settings) -> None:
         raise BadInput(f"the cluster has no pool named {offer.pool!r}; its pools are {pools}")
     environment = payload_environment(os.environ, security.token(site, "worker"))
     async with contextlib.AsyncExitStack() as stack:
-        runner = CommandRunner(settings.scratch, settings.cache_bytes, environment)
+        runner = CommandRunner(site.cluster.id, settings.scratch, settings.cache_bytes, environment)
         stack.push_async_callback(runner.close)
+        if settings.hide_secrets:
+            await runner.hide(site.secrets)
         storage = StorageClient(site, "worker")
         stack.push_async_callback(storage.close)
         events = EventLog(settings.journal, f"worker-{offer.pool}")

@@ -2,15 +2,19 @@
 
 import asyncio
 import json
+import logging
 import socket
 import subprocess
 import sys
+from collections.abc import Sequence
 from pathlib import Path
 
 import msgspec
 
 from carousel.waits import finish
-from carousel.worker import warden
+from carousel.worker import strays, warden
+
+log = logging.getLogger(__name__)
 
 ANSWER_LIMIT_BYTES = 1 << 16
 
@@ -33,11 +37,21 @@ class Answer(msgspec.Struct):
 class Processes:
     """`scratch` is removed when the worker is gone, however it goes."""
 
-    def __init__(self, scratch: Path) -> None:
-        self._scratch = scratch
+    def __init__(self, scratch: Path, cluster_id: str) -> None:
+        self._scratch, self._label = scratch, strays.label(cluster_id)
+        self._hidden: list[str] = []
         self._start_warden()
 
+    async def hide(self, paths: Sequence[Path]) -> None:
+        """From every later command, if this machine allows it."""
+        self._hidden = [str(path) for path in paths]
+        answer = await self.run(Order(["/bin/sh", "-c", ":"], "/", {}, None, None, None))
+        if answer.status != 0:
+            self._hidden = []
+            log.warning("commands can read the cluster's secrets", extra={"cause": answer.tail})
+
     def _start_warden(self) -> None:
+        strays.sweep(self._label)
         self._control, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
         with theirs:
             # Its own session, so that it survives a kill of the worker's process group.
@@ -59,7 +73,7 @@ class Processes:
                 socket.send_fds(self._control, [b"."], [theirs.fileno()])
             ours.setblocking(False)
             try:
-                await asyncio.get_running_loop().sock_sendall(ours, _line(order))
+                await asyncio.get_running_loop().sock_sendall(ours, self._line(order))
                 line = await _read_line(ours)
             except asyncio.CancelledError:
                 ours.shutdown(socket.SHUT_WR)
@@ -73,10 +87,10 @@ class Processes:
         self._control.close()
         await asyncio.to_thread(self._warden.wait)
 
-
-def _line(order: Order) -> bytes:
-    # The standard encoder, since an environment may hold bytes that are not UTF-8.
-    return json.dumps(msgspec.structs.asdict(order)).encode() + b"\n"
+    def _line(self, order: Order) -> bytes:
+        fields = msgspec.structs.asdict(order) | {"hidden": self._hidden, "label": self._label}
+        # The standard encoder, since an environment may hold bytes that are not UTF-8.
+        return json.dumps(fields).encode() + b"\n"
 
 
 async def _read_line(channel: socket.socket) -> bytes:

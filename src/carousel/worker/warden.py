@@ -3,12 +3,15 @@
 The worker runs this file as a small process of its own, the warden, which forks a keeper for each
 attempt. Both are subreapers, so a child that daemonises still falls to one of them. A keeper
 kills its whole tree when the command ends, its time is up, or its socket to the worker closes,
-as it does when the worker is killed. The warden kills what a killed keeper leaves. It imports
-only the standard library, so that a fork is cheap.
+as it does when the worker is killed. The warden kills what a killed keeper leaves. A keeper also
+hides the cluster's secrets from its command. It imports only the standard library, so that a fork
+is cheap.
 """
 
 import contextlib
 import ctypes
+import errno
+import fcntl
 import json
 import os
 import select
@@ -24,6 +27,8 @@ LOG_TAIL_BYTES = 4_096
 READ_BYTES = 1 << 16
 LONGEST_POLL_S = 3_600
 PR_SET_CHILD_SUBREAPER = 36
+CLONE_NEWNS, CLONE_NEWUSER = 0x2_0000, 0x1000_0000
+MS_RDONLY, MS_BIND, MS_REC, MS_SLAVE = 0x1, 0x1000, 0x4000, 0x8_0000
 # A batch system sends these to every process of a job. It is for the worker to act on them.
 WORKERS_SIGNALS = (signal.SIGTERM, signal.SIGINT, signal.SIGHUP, signal.SIGUSR1)
 
@@ -44,10 +49,42 @@ def remove_tree(path: str | os.PathLike[str]) -> None:
     shutil.rmtree(path, ignore_errors=True)
 
 
+def _check(result: int, what: str) -> None:
+    if result:
+        raise OSError(ctypes.get_errno(), f"cannot {what}: {os.strerror(ctypes.get_errno())}")
+
+
+def _mount(source: str, target: str, flags: int, options: bytes | None = None) -> None:
+    paths = os.fsencode(source), os.fsencode(target)
+    _check(_libc.mount(*paths, b"tmpfs", ctypes.c_ulong(flags), options), f"mount on {target}")
+
+
+def _hide(paths: list[str], label: str) -> None:
+    """Make these look empty to this process and its descendants.
+
+    Without root that takes a user namespace. The command has no capability in it, so it can
+    neither lift the mounts, nor reach the files or memory of a process outside through /proc.
+    """
+    if user := os.geteuid():
+        maps = {"setgroups": "deny", "uid_map": f"{user} {user} 1"}
+        maps["gid_map"] = f"{os.getegid()} {os.getegid()} 1"
+        _check(_libc.unshare(CLONE_NEWUSER), "make a user namespace")
+        for name, text in maps.items():
+            with open(f"/proc/self/{name}", "w") as file:
+                file.write(text)
+    _check(_libc.unshare(CLONE_NEWNS), "make a mount namespace")
+    # The machine's later mounts, such as an automounter's, still come in. Ours do not go out.
+    _mount("none", "/", MS_REC | MS_SLAVE)
+    for path in paths:
+        if os.path.isdir(path):
+            _mount(f"{label}{os.getpid()}", path, MS_RDONLY, b"mode=0")
+        elif os.path.exists(path):
+            _mount(os.devnull, path, MS_BIND)
+
+
 def _adopt_orphans() -> int:
     """Become a subreaper. Returns a descriptor that is readable once a child has ended."""
-    if _libc.prctl(PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0):
-        raise OSError(ctypes.get_errno(), "cannot become a subreaper")
+    _check(_libc.prctl(PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0), "become a subreaper")
     woken, wake = os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC)
     signal.set_wakeup_fd(wake, warn_on_full_buffer=False)
     # Handlers rather than SIG_IGN, which a payload would inherit.
@@ -82,9 +119,13 @@ def _kill_descendants() -> None:
 
 
 def _start(order: dict[str, Any], log: int) -> subprocess.Popen[bytes]:
+    """The command inherits a tripwire: one end of a pipe whose other end stays open for as long
+    as this keeper lives. When that closes, the kernel itself kills the command's process group.
+    """
+    tripwire, _ = os.pipe()
     with contextlib.ExitStack() as files:
         stdout = files.enter_context(open(order["stdout"], "xb")) if order["stdout"] else log
-        return subprocess.Popen(
+        command = subprocess.Popen(
             order["argv"],
             cwd=order["cwd"],
             env=order["env"],
@@ -92,7 +133,12 @@ def _start(order: dict[str, Any], log: int) -> subprocess.Popen[bytes]:
             stdout=stdout,
             stderr=log,
             start_new_session=True,
+            pass_fds=[tripwire],
         )
+    fcntl.fcntl(tripwire, fcntl.F_SETOWN, -command.pid)
+    fcntl.fcntl(tripwire, fcntl.F_SETSIG, signal.SIGKILL)
+    fcntl.fcntl(tripwire, fcntl.F_SETFL, os.O_ASYNC)
+    return command
 
 
 def _ended(pid: int) -> int | None:
@@ -108,6 +154,11 @@ def _watch(order: dict[str, Any], channel: socket.socket) -> dict[str, Any]:
     woken = _adopt_orphans()
     log, log_end = os.pipe()
     os.set_blocking(log, False)
+    try:
+        if order["hidden"]:
+            _hide(order["hidden"], order["label"])
+    except OSError as error:  # the machine's trouble, whatever its number
+        return {"errno": errno.EAGAIN, "tail": str(error)}
     os.chdir(order["cwd"])
     try:
         command = _start(order, log_end)
