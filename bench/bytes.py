@@ -1,6 +1,7 @@
 """Real storage nodes under load, each in its own process, with every byte checked.
 
     python bench/bytes.py large [--nodes 1] [--tls] [--folder /dev/shm]   files of 2 GB, in and out
+    python bench/bytes.py disk --folder FOLDER [--tls]                  the same, against a disk
     python bench/bytes.py small [--nodes 2] [--tasks-per-s 3000]          a rehearsal's tiny files
 
 The leader's part is played here: it hands out shares, and deletes copies once they are replaced.
@@ -9,12 +10,15 @@ The leader's part is played here: it hands out shares, and deletes copies once t
 import argparse
 import asyncio
 import contextlib
+import hashlib
 import itertools
 import json
 import multiprocessing
 import os
 import random
+import shutil
 import statistics
+import sys
 import tempfile
 import time
 import zlib
@@ -23,8 +27,10 @@ from pathlib import Path
 
 import uvloop
 
+sys.path.insert(0, str(Path(__file__).parent.parent))
+from bench import disk
 from carousel.config import Site
-from carousel.errors import NotFound
+from carousel.errors import NotFound, Unavailable
 from carousel.net import http, process, wire
 from carousel.net.hub import LINK_ROLES, Hub
 from carousel.protocol import storage as m
@@ -60,8 +66,11 @@ def usage(pid: int) -> tuple[float, float]:
 
 @contextlib.asynccontextmanager
 async def cluster(site: Site, names: list[str], unwanted):
-    """Yields the nodes' process ids. `unwanted` picks, from news of copies, those to delete."""
-    ready = asyncio.Queue()
+    """Yields the nodes' process ids. `unwanted`, given news of copies, awaits those to delete."""
+    ready, deleting = asyncio.Queue(), set()
+
+    async def delete(peer, copies):
+        hub.send(peer, m.Delete(await unwanted(copies)))
 
     def received(peer, messages):
         for message in messages:
@@ -71,8 +80,9 @@ async def cluster(site: Site, names: list[str], unwanted):
             elif isinstance(message, m.BarrierPassed):
                 ready.put_nowait(peer)
             elif isinstance(message, m.Staged):
-                pause_s, copies = unwanted([copy.copy for copy in message.copies])
-                asyncio.get_running_loop().call_later(pause_s, hub.send, peer, m.Delete(copies))
+                task = asyncio.create_task(delete(peer, [copy.copy for copy in message.copies]))
+                deleting.add(task)
+                task.add_done_callback(deleting.discard)
 
     hub = Hub(site, 1, received, lambda peer: None)
     app = http.application(site, lambda request: LINK_ROLES)
@@ -90,6 +100,10 @@ async def cluster(site: Site, names: list[str], unwanted):
                 child.kill()
                 child.join()
             await hub.close()
+
+
+def after(stay_s: float):
+    return lambda copies: asyncio.sleep(stay_s, list({*copies} - {HOT_COPY}))
 
 
 async def drive(folder: Path, name: str, copies: range, pieces: int, until: float, pace: float):
@@ -114,8 +128,8 @@ async def drive(folder: Path, name: str, copies: range, pieces: int, until: floa
     return sent_bytes / (time.time() - began)
 
 
-async def reader(folder: Path, name: str, pieces: int, until: float, pace: float):
-    """Fetch and check a file again and again. Returns bytes a second."""
+async def reader(folder: Path, name: str, pieces: int, until: float, pace: float, cold: int = 0):
+    """Fetch and check one file, or the copy `cold`, again and again. Returns bytes a second."""
     got_bytes, began = 0, time.time()
 
     def sink(data: bytes) -> None:
@@ -126,7 +140,11 @@ async def reader(folder: Path, name: str, pieces: int, until: float, pace: float
 
     async with StorageClient(Site(folder), "worker") as client:
         while time.time() < until:
-            await client.fetch_into(Input(0, HOT_COPY, name, pieces * len(PIECE)), sink)
+            if cold:
+                (path,) = buffer_of(Site(folder), name).glob(f"{cold}-*.ok")
+                with path.open() as file:
+                    os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+            await client.fetch_into(Input(0, cold or HOT_COPY, name, pieces * len(PIECE)), sink)
     return got_bytes / (time.time() - began)
 
 
@@ -136,8 +154,7 @@ async def large(site: Site, names: list[str], options, pool) -> dict:
     def start(main, *arguments):
         return loop.run_in_executor(pool, in_loop, main, site.folder, *arguments)
 
-    # Each copy stays long enough to reach the disk, as a real one would.
-    async with cluster(site, names, lambda c: (options.stay_s, list({*c} - {HOT_COPY}))) as pids:
+    async with cluster(site, names, after(options.stay_s)) as pids:
         await asyncio.gather(*(start(drive, name, range(1), pieces, 0, 1e12) for name in names))
         cpu_s, began = [usage(pid)[0] for pid in pids], time.time()
         until, count = began + options.seconds, options.streams
@@ -153,6 +170,66 @@ async def large(site: Site, names: list[str], options, pool) -> dict:
         ]
         rates = [sum(await asyncio.gather(*side)) / 1e9 / len(names) for side in (writers, readers)]
         return {"in_gb_per_s": rates[0], "out_gb_per_s": rates[1]} | cost(pids, cpu_s, began)
+
+
+def buffer_of(site: Site, name: str) -> Path:
+    return site.data(name) / "buffer"
+
+
+async def settled(site: Site, name: str, pattern: str) -> None:
+    while any(buffer_of(site, name).glob(pattern)):
+        await asyncio.sleep(0.02)
+
+
+async def output_times(site: Site, name: str, until: float) -> list[float]:
+    """Of small outputs, one after another, each of which waits for an fsync."""
+    times = []
+    async with StorageClient(site, "worker") as client:
+        while (began := time.time()) < until:
+            key, data = m.OutputKey(0, 0, len(times)), PIECE[:1_000]
+            with contextlib.suppress(Unavailable):  # given up after 5 s, which then is its time
+                await client._put(name, key, len(data), hashlib.sha256(data).digest(), data, False)
+            times.append(time.time() - began)
+            await asyncio.sleep(0.02)
+    return times
+
+
+async def on_disk(site: Site, names: list[str], options, pool) -> dict:
+    """One node. No copy is deleted, or counted, before its fsync, and no read finds it cached."""
+    loop, pieces = asyncio.get_running_loop(), round(options.file_gb * 1e9 / len(PIECE))
+    name, count = names[0], options.streams
+    colds = range(1, count + 1)
+
+    def start(main, *arguments):
+        return loop.run_in_executor(pool, in_loop, main, site.folder, name, *arguments)
+
+    async def unwanted(copies: list[int]) -> list[int]:
+        for copy in copies:
+            await settled(site, name, f"{copy}-*.new")
+        return list({*copies} - {*colds})
+
+    async with cluster(site, [name], unwanted) as pids:
+        await asyncio.gather(*(start(drive, [copy], pieces, 0, 1e12) for copy in colds))
+        await settled(site, name, "*.new")
+        cpu_s, began = [usage(pids[0])[0]], time.time()
+        until, paces = began + options.seconds, (options.in_gb * 1e9, options.out_gb * 1e9)
+        probe = asyncio.create_task(output_times(site, name, until))
+        readers = [start(reader, pieces, until, paces[1] / count, copy) for copy in colds]
+        shares = [range(count + copy, 10**6, count) for copy in colds]
+        writers = [start(drive, copies, pieces, until, paces[0] / count) for copies in shares]
+        in_gb, sent_s = sum(await asyncio.gather(*writers)) / 1e9, time.time() - began
+        await settled(site, name, "*.new")
+        figures = {"in_gb_per_s": in_gb * sent_s / (time.time() - began)}
+        figures["out_gb_per_s"] = sum(await asyncio.gather(*readers)) / 1e9
+        figures |= cost(pids, cpu_s, began)
+        times = await probe
+    figures |= {"output_p50_ms": statistics.median(times) * 1e3, "output_most_ms": max(times) * 1e3}
+    shutil.rmtree(site.data(name))
+    alone = disk.measure("direct", site.folder, options.seconds, count)
+    return figures | {
+        "disk_in_gb_per_s": alone.in_gb_per_s,
+        "disk_out_gb_per_s": alone.out_gb_per_s,
+    }
 
 
 def cost(pids: list[int], cpu_s: list[float], began: float) -> dict:
@@ -196,7 +273,7 @@ async def tasks(folder: Path, names: list[str], ids: range, per_s: float, worker
 async def small(site: Site, names: list[str], options, pool) -> dict:
     loop, count = asyncio.get_running_loop(), options.streams
     total, per_s = int(options.tasks_per_s * options.seconds), options.tasks_per_s / count
-    async with cluster(site, names, lambda copies: (options.stay_s, copies)) as pids:
+    async with cluster(site, names, after(options.stay_s)) as pids:
         cpu_s, began = [usage(pid)[0] for pid in pids], time.time()
         workers = max(1, options.workers // count)
         parts = [(site.folder, names, range(n, total, count), per_s, workers) for n in range(count)]
@@ -215,7 +292,7 @@ async def small(site: Site, names: list[str], options, pool) -> dict:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
-    parser.add_argument("load", choices=["large", "small"])
+    parser.add_argument("load", choices=["large", "disk", "small"])
     parser.add_argument("--nodes", type=int, default=0, help="by default, as few as can be")
     parser.add_argument("--tls", action="store_true")
     parser.add_argument("--folder", type=Path, help="on the disk to measure")
@@ -228,7 +305,7 @@ def main() -> None:
     parser.add_argument("--tasks-per-s", type=float, default=3_000)
     parser.add_argument("--workers", type=int, default=0, help="each with its own connections")
     options = parser.parse_args()
-    load, least = {"large": (large, 1), "small": (small, 2)}[options.load]
+    load, least = {"large": (large, 1), "disk": (on_disk, 1), "small": (small, 2)}[options.load]
     names = [f"s{n + 1}" for n in range(max(least, options.nodes))]
     with (
         tempfile.TemporaryDirectory(dir=options.folder) as scratch,

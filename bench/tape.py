@@ -74,10 +74,12 @@ class Feeder:
 
 
 def usage(pid: int) -> tuple[float, int]:
-    """CPU seconds, and the peak of resident bytes."""
+    """CPU seconds, and the peaks of resident bytes, of a process and its children."""
     ticks = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[11:13]
     peak_kb = Path(f"/proc/{pid}/status").read_text().partition("VmHWM:")[2].split()[0]
-    return sum(map(int, ticks)) / os.sysconf("SC_CLK_TCK"), int(peak_kb) * 1_024
+    own = sum(map(int, ticks)) / os.sysconf("SC_CLK_TCK"), int(peak_kb) * 1_024
+    children = Path(f"/proc/{pid}/task/{pid}/children").read_text().split()
+    return tuple(map(sum, zip(own, *(usage(int(child)) for child in children), strict=True)))
 
 
 async def feed(site: Site, feeder: Feeder, logs: Path) -> dict:

@@ -1,17 +1,23 @@
 #!/usr/bin/env python3
 """How many real bytes a second the REST gateway copies, from a site that has every file on disk.
 
-The simulated site is one Python process and would set the pace, so this one only calls sendfile.
+The simulated site is one Python process and would set the pace, so this one redirects each
+download, as dCache does, to a pool that has a process for each connection and only sends a file.
 `--movers 0` copies in the gateway's own process.
 """
 
 import argparse
+import contextlib
 import json
+import multiprocessing
 import os
+import socket
+import socketserver
+import ssl
 import tempfile
 import threading
 import zlib
-from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from http.server import BaseHTTPRequestHandler, HTTPServer
 from pathlib import Path
 
 import polars as pl
@@ -19,11 +25,12 @@ import uvloop
 from tape import CAP_BYTES, Feeder, feed
 
 from carousel.config import RestConfig
+from carousel.net import security
 from carousel.site import init
 from carousel.tape.rest.schema import DISCOVERY_PATH
 
 FILE_BYTES = 500 * 10**6
-DRIVES = 4
+PIECE_BYTES = 10**6
 
 
 class WarmSite(BaseHTTPRequestHandler):
@@ -34,8 +41,10 @@ class WarmSite(BaseHTTPRequestHandler):
         self.head(status, len(data))
         self.wfile.write(data)
 
-    def head(self, status: int, length: int) -> None:
+    def head(self, status: int, length: int, **headers: str) -> None:
         self.send_response_only(status)
+        for name, value in headers.items():
+            self.send_header(name, value)
         self.send_header("Content-Length", str(length))
         self.end_headers()
 
@@ -50,29 +59,58 @@ class WarmSite(BaseHTTPRequestHandler):
 
     def do_GET(self) -> None:
         if self.path == DISCOVERY_PATH:
-            endpoint = {"uri": f"http://{self.headers['Host']}/api", "version": "v1"}
+            endpoint = {"uri": f"{self.server.url}/api", "version": "v1"}
             self.answer({"sitename": "warm", "endpoints": [endpoint]})
         elif self.path.startswith("/api/"):
             files = self.server.requests[self.path.rpartition("/")[2]]
             self.answer({"files": [file | {"state": "COMPLETED"} for file in files]})
         else:
-            self.head(200, FILE_BYTES)
-            with self.server.source.open("rb") as file:
-                self.connection.sendfile(file)
+            self.head(307, 0, Location=self.server.pool_url + self.path)
+
+
+class Pool(WarmSite):
+    def do_GET(self) -> None:
+        self.head(200, FILE_BYTES)
+        self.connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, True)
+        for _ in range(FILE_BYTES // PIECE_BYTES):
+            self.connection.sendall(self.server.piece)
+        self.connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, False)
+
+
+class Door(HTTPServer):
+    request_queue_size = 1_024
+    context: ssl.SSLContext | None = None
+
+    def finish_request(self, request, address) -> None:
+        with contextlib.suppress(OSError):
+            if self.context:
+                request = self.context.wrap_socket(request, server_side=True)
+            super().finish_request(request, address)
+
+
+class ThreadingDoor(socketserver.ThreadingMixIn, Door):
+    daemon_threads = True
+
+
+class ForkingDoor(socketserver.ForkingMixIn, Door):
+    max_children = 1_024
 
 
 def measure(folder: Path, args: argparse.Namespace) -> dict:
-    data = os.urandom(FILE_BYTES)
-    server = ThreadingHTTPServer(("127.0.0.1", 0), WarmSite)
-    server.requests, server.source = {}, folder / "source"
-    server.source.write_bytes(data)
-    threading.Thread(target=server.serve_forever, daemon=True).start()
+    server, pool = ThreadingDoor(("127.0.0.1", 0), WarmSite), ForkingDoor(("127.0.0.1", 0), Pool)
+    server.url, server.pool_url = (
+        f"{'https' if args.tls else 'http'}://127.0.0.1:{door.server_port}"
+        for door in (server, pool)
+    )
+    server.requests, pool.piece = {}, os.urandom(PIECE_BYTES)
+    adler32 = zlib.adler32(pool.piece * (FILE_BYTES // PIECE_BYTES))
     config = RestConfig(
-        url=f"http://127.0.0.1:{server.server_port}",
-        drives=DRIVES,
-        staged_bytes=16 * FILE_BYTES,
-        time_scale=10_000,
+        url=server.url,
+        drives=args.drives,
+        staged_bytes=args.at_once * FILE_BYTES,
+        time_scale=1_000,
         movers=args.movers,
+        authorities="secrets/ca.pem" if args.tls else None,
     )
     site = init.create(
         folder / "cluster",
@@ -80,25 +118,32 @@ def measure(folder: Path, args: argparse.Namespace) -> dict:
         coordinators=1,
         storage=args.nodes,
         tape=config,
+        tls=args.tls,
         free_ports=True,
     )
+    server.context = pool.context = security.server_ssl(site, "c1")
+    multiprocessing.get_context("fork").Process(target=pool.serve_forever, daemon=True).start()
+    threading.Thread(target=server.serve_forever, daemon=True).start()
     row = pl.int_range(args.files)
     files = pl.select(
         file=pl.format("/raw/{}", row),
-        cartridge=pl.format("HX{}", row // (args.files // DRIVES)),
+        cartridge=pl.format("HX{}", row // (args.files // args.drives)),
         size=FILE_BYTES,
-        adler32=pl.lit(f"{zlib.adler32(data):08x}"),
+        adler32=pl.lit(f"{adler32:08x}"),
     )
     feeder = Feeder(site, files, args.files)
-    wall_s = uvloop.run(feed(site, feeder, folder / "journal"))["wall_s"]
-    rate = (args.files - feeder.failed) * FILE_BYTES / wall_s / 1e9
-    return vars(args) | {"failed": feeder.failed, "gb_per_s": round(rate, 2)}
+    figures = uvloop.run(feed(site, feeder, folder / "journal"))
+    figures["gb_per_s"] = (args.files - feeder.failed) * FILE_BYTES / figures["wall_s"] / 1e9
+    return {"failed": feeder.failed} | {key: round(value, 2) for key, value in figures.items()}
 
 
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--movers", type=int, default=16)
-    parser.add_argument("--nodes", type=int, default=6)
-    parser.add_argument("--files", type=int, default=48, help="of 500 MB")
+    parser.add_argument("--nodes", type=int, default=8)
+    parser.add_argument("--drives", type=int, default=8)
+    parser.add_argument("--at-once", type=int, default=32, help="files that the site may hold")
+    parser.add_argument("--tls", action="store_true", help="from the site, and to the nodes")
+    parser.add_argument("--files", type=int, default=320, help="of 500 MB")
     with tempfile.TemporaryDirectory() as scratch:
         print(json.dumps(measure(Path(scratch), parser.parse_args())))

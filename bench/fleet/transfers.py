@@ -6,7 +6,7 @@ from concurrent.futures import ProcessPoolExecutor
 
 import uvloop
 
-from bench.bytes import HOT_COPY, PIECE, SPAWN, cluster, drive, in_loop, reader
+from bench.bytes import HOT_COPY, PIECE, SPAWN, after, cluster, drive, in_loop, reader
 from bench.fleet.folder import CLUSTER, note
 from carousel.config import Site
 
@@ -16,7 +16,7 @@ MOST_FILES = 1_000  # of one call
 
 
 async def _lead() -> None:
-    async with cluster(Site(CLUSTER), [], lambda copies: (STAY_S, list({*copies} - {HOT_COPY}))):
+    async with cluster(Site(CLUSTER), [], after(STAY_S)):
         await asyncio.Future()
 
 

@@ -12,6 +12,7 @@ from carousel.config import Listener, Site
 from carousel.net import http, security
 from carousel.storage import wire
 from carousel.storage.pipe import Pipe
+from carousel.storage.tls import Tls
 
 log = logging.getLogger(__name__)
 
@@ -101,13 +102,10 @@ class _Usher:
             self._loop.remove_reader(connection)
 
     async def _stream(self, connection: socket.socket) -> None:
-        if self._context:
-            connection = self._context.wrap_socket(
-                connection, server_side=True, do_handshake_on_connect=False
-            )
+        tls = Tls(connection, self._context) if self._context else None
         self._streams += 1
         try:
-            with contextlib.closing(Pipe(connection, "the client")) as pipe:
+            with contextlib.closing(Pipe(connection, tls, "the client")) as pipe:
                 await self._carry(pipe)
         finally:
             self._streams -= 1
