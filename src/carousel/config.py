@@ -99,7 +99,7 @@ class RestConfig(TapeConfig, frozen=True, kw_only=True, tag="rest"):
     movers: Annotated[int, Meta(ge=0, le=256)] = 16  # the most processes that copy large files
     request_files: Positive = 200
     poll_s: Seconds = 60  # at full scale
-    disk_lifetime_s: Positive = 172_800
+    disk_lifetime_s: Positive = 14_400  # a copy waits minutes; a pin that we lost stays this long
 
 
 class Timers(Strict, frozen=True, kw_only=True):

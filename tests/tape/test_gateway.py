@@ -1,6 +1,7 @@
 import asyncio
 import contextlib
 import os
+import shutil
 import signal
 import sys
 import time
@@ -345,6 +346,34 @@ async def test_a_killed_gateway_takes_its_requests_over(tmp_path, dialect, monke
             await rig.check_bytes(rig.recall(3, "T0"))
     assert len(rig.trace()[0]) == 2  # T0 was not mounted again, and T1's pins were given up
     assert_clean(rig)
+
+
+@every_dialect
+async def test_what_a_wiped_gateway_leaves_pinned_is_bounded_and_does_not_last(tmp_path, dialect):
+    limit = sum(SIZES) // SCALE
+    site = connected(tmp_path, dialect, cache_bytes=2 * limit, staged_bytes=limit)
+    async with site as rig:
+        rig.remote.drives.hold(0)
+        async with rig.tape():
+            rig.recall(1, "T0")
+            await until(lambda: recorded(rig) == ["held"] * len(SIZES))
+            rig.recall(2, "T1")
+            await until(lambda: any(2 in report.mounted for report in rig.leader.of(TapeReport)))
+        shutil.rmtree(rig.site.data("tape"))
+        rig.remote.drives.resume(rig.remote.now(), 0)
+        async with rig.tape():
+            await rig.check_bytes([r for n in range(3) for r in rig.recall(n + 3, f"T{n}")])
+        sizes = dict(rig.files.select("file", "size").iter_rows())
+        assert 0 < sum(sizes[path] for path in rig.remote.pinned()) <= limit and not recorded(rig)
+        if DIALECTS[dialect].firm_pins:
+            five_hours_on_s = rig.remote.now() + 5 * 3_600
+            rig.remote.now = lambda: five_hours_on_s
+            rig.remote.apply_conditions()
+            assert not rig.remote.pinned()
+        else:  # they give way to whoever needs the room
+            others = rig.files["file"].to_list()[len(SIZES) :]
+            rig.remote.stage([schema.StageFile(path) for path in others])
+            await until(lambda: sorted(rig.remote.pinned()) == sorted(others))
 
 
 async def test_calls_cut_off_by_a_crash_are_reported_and_not_made_again(tmp_path):

@@ -290,7 +290,7 @@ def _decode(data: bytes, kind: type[T], url: URL) -> T:
 
 async def _chunks(response: aiohttp.ClientResponse, url: URL) -> AsyncIterator[bytes]:
     try:
-        async for chunk in response.content.iter_any():
+        async for chunk, _ in response.content.iter_chunks():  # `iter_any` would copy them
             yield chunk
     except http.UNREACHABLE as error:
         raise SourceBroke(f"GET {url} broke off: {type(error).__name__}") from None
