@@ -79,13 +79,13 @@ def main() -> int:
             local.run(recorder, args.record, args.folder.resolve())
             return report(args.record)
         case "lab":
-            from checker import lab
+            from checker import parts
 
             if [name for _, name in socket.if_nameindex() if not name.startswith(IDLE_LINKS)]:
                 raise SystemExit("run this under `unshare --net --mount`: it changes the firewall")
-            if args.part not in lab.PARTS:
-                raise SystemExit(f"the parts are {', '.join(lab.PARTS)}")
-            lab.run(recorder, args.record, args.folder.resolve(), args.part, args.seed)
+            if args.part not in parts.PARTS:
+                raise SystemExit(f"the parts are {', '.join(parts.PARTS)}")
+            parts.run(recorder, args.record, args.folder.resolve(), args.part, args.seed)
             return report(args.record)
     return 0
 

@@ -8,8 +8,8 @@ from dataclasses import dataclass
 # Between machines' clocks.
 SLACK_S = 0.1
 # `coordinator` is a fault of a minority of them; `majority` a time with surely no majority.
-FAULTS = ["coordinator", "majority", "storage", "worker", "tape"]
-DISK_LOST = ("wipe", "rollback")
+FAULTS = ["coordinator", "majority", "storage", "worker", "tape", "backup"]
+DISK_LOST = ("wipe", "rollback", "corrupt")
 
 Span = tuple[float, float]
 
@@ -71,6 +71,9 @@ class History:
             self.runs[row["campaign"], row["task"]].append(row | {"end": ended.get(row["nonce"])})
         self.faults = self._faults()
         self.copies = self._copies()
+        self.copies_of: dict[int, list[Copy]] = defaultdict(list)
+        for copy in self.copies:
+            self.copies_of[copy.file].append(copy)
 
     def _faults(self) -> list[Fault]:
         faults = []
@@ -120,6 +123,22 @@ class History:
     def surely_wanted(self, campaign: str, task: str, start: float, end: float) -> bool:
         spans = self.wanted(campaign, task, surely=True)
         return any(low < start - SLACK_S and end + SLACK_S < high for low, high in spans)
+
+    def claimants(self, file: int, start: float, end: float) -> list[tuple[str, str]]:
+        """The tasks that surely claimed the file from start to end."""
+        return [
+            reader
+            for reader in self.readers[file]
+            if self.committed_at(*reader) > end + SLACK_S
+            and self.surely_wanted(*reader, start, end)
+        ]
+
+    def possible_claims(self, file: int) -> list[Span]:
+        return [
+            (low, min(high, self.committed_at(*reader)))
+            for reader in self.readers[file]
+            for low, high in self.wanted(*reader, surely=False)
+        ]
 
     def during(self, start: float, end: float, *kinds: str) -> list[Fault]:
         return [f for f in self.faults if f.fault in kinds and f.overlaps(start, end)]

@@ -5,16 +5,19 @@ import functools
 import hashlib
 import itertools
 import math
-from collections import Counter, defaultdict
+from collections import Counter
 from collections.abc import Iterator
 from dataclasses import dataclass
 
 from checker import archive, payload
-from checker.history import DISK_LOST, SLACK_S, Copy, Fault, History, gaps
+from checker.history import DISK_LOST, FAULTS, SLACK_S, Copy, Fault, History, Span, gaps
 
 REMOVAL_S = 300
 RESUME_S = 5
 CATCH_UP_S = 60
+GO_ON_S = 10
+# More than a worker can hold, running and waiting.
+FREE_TASKS = 50
 # Answers and deletes that were already on their way when the majority went.
 IN_FLIGHT_S = 1
 # A run that takes this many times its nominal time is a straggler, and may be duplicated.
@@ -54,21 +57,35 @@ def excused(h: History, copy: Copy) -> bool:
 
 
 def claims(h: History) -> Found:
-    by_file = defaultdict(list)
     for copy in h.copies:
-        by_file[copy.file].append(copy)
-    for copy in h.copies:
-        others = (c for c in by_file[copy.file] if c.came <= copy.missed + SLACK_S < c.missed)
+        others = (c for c in h.copies_of[copy.file] if c.came <= copy.missed + SLACK_S < c.missed)
         if copy.missed == math.inf or any(others):
             continue
-        claimants = [
-            reader
-            for reader in h.readers[copy.file]
-            if h.committed_at(*reader) > copy.missed + SLACK_S
-            and h.surely_wanted(*reader, copy.last_seen, copy.missed)
-        ]
+        claimants = h.claimants(copy.file, copy.last_seen, copy.missed)
         if claimants and not excused(h, copy):
             yield f"file {copy.file} left {copy.node} at {copy.missed}, claimed by {claimants}"
+
+
+def no_rereads(h: History) -> Found:
+    """A file is staged again only for a new claim, or after a fault of the node that had it."""
+    closed_at = min((row["at"] for row in h.rows["audit"]), default=math.inf)
+    for file, copies in h.copies_of.items():
+        for first, second in itertools.pairwise(c for c in copies if c.came < closed_at):
+            faults = h.during(first.came, second.came, "storage")
+            if any(
+                f.node in (first.node, second.node, "all") and f.how != "restart" for f in faults
+            ):
+                continue
+            since = min(first.last_seen, second.came)
+            wanted = any(
+                since < high and low < min(high, second.came)
+                for low, high in h.possible_claims(file)
+            )
+            if not wanted or h.claimants(file, first.came, second.came):
+                yield (
+                    f"file {file} came to {first.node} at {first.came}, "
+                    f"and again to {second.node} at {second.came}"
+                )
 
 
 def one_winner(h: History) -> Found:
@@ -165,11 +182,7 @@ def cap(h: History) -> Found:
 def unclaimed_s(h: History, copy: Copy) -> float:
     """The longest that the copy lay unclaimed, while its node and a majority could be reached."""
     end = min(copy.missed, h.rows["buffer"][-1]["at"])
-    held = [
-        (low, min(high, h.committed_at(*reader)))
-        for reader in h.readers[copy.file]
-        for low, high in h.wanted(*reader, surely=False)
-    ]
+    held = h.possible_claims(copy.file)
     away = [
         (fault.start, fault.end)
         for fault in h.during(copy.came, end, "majority", "storage")
@@ -206,17 +219,46 @@ def rises(h: History) -> list[dict]:
     return found
 
 
-def silence_s(h: History, fault: Fault) -> float:
-    """The longest time in the fault for which clients saw no new commit."""
+def silences(h: History, fault: Fault) -> Iterator[Span]:
+    """The times in the fault for which clients saw no new commit."""
     end = min(fault.end, h.rows["status"][-1]["at"])
     times = [fault.start, *(r["at"] for r in rises(h) if fault.start < r["at"] < end), end]
-    return max(later - earlier for earlier, later in itertools.pairwise(times))
+    return itertools.pairwise(times)
+
+
+def silence_s(h: History, fault: Fault) -> float:
+    return max(end - start for start, end in silences(h, fault))
 
 
 def resumes(h: History) -> Found:
     for fault in h.faults:
         if fault.fault == "coordinator" and (seconds := silence_s(h, fault)) > RESUME_S:
             yield f"no commit for {seconds:.1f} s in {fault}"
+
+
+def free_tasks(h: History, away: set[str], start: float, end: float) -> int:
+    """How many tasks were wanted from start to end, with no input on these nodes."""
+    there = {c.file for c in h.copies if c.node in away and c.came < end and start < c.missed}
+    return sum(
+        there.isdisjoint(files)
+        and h.committed_at(campaign, task) > end
+        and h.surely_wanted(campaign, task, start, end)
+        for campaign, declared in h.declared.items()
+        for task, files in declared["tasks"].items()
+    )
+
+
+def goes_on(h: History) -> Found:
+    """With a storage node, a worker or one of each away, tasks that need neither still commit."""
+    for fault in h.during(0, math.inf, "storage", "worker"):
+        for start, end in silences(h, fault):
+            faults = h.during(start, start + GO_ON_S, *FAULTS)
+            kinds = Counter(f.fault for f in faults)
+            if end - start <= GO_ON_S or not kinds <= Counter(["storage", "worker"]):
+                continue
+            free = free_tasks(h, {f.node for f in faults}, start, start + GO_ON_S)
+            if free > FREE_TASKS:
+                yield f"no commit for {end - start:.1f} s in {fault}, with {free} tasks to do"
 
 
 def no_repeats(h: History) -> Found:
@@ -302,9 +344,27 @@ def losses_are_told(h: History) -> Found:
             yield f"{loss['campaign']} has lost outputs, with no alarm or no word from the fetch"
 
 
+def restores(h: History) -> Found:
+    for backup, restore in zip(h.during(0, math.inf, "backup"), h.rows["restore"], strict=False):
+        campaigns = restore["campaigns"]
+        for row in h.rows["manifest"]:
+            kept = campaigns.get(row["campaign"], {"winners": {}})["winners"]
+            lost = [task for task, winner in row["changed"].items() if winner != kept.get(task)]
+            if lost and row["at"] < backup.start:
+                yield f"{row['campaign']}: {lost[:SHOWN]} committed before the backup, and are lost"
+            elif lost and not restore["lost_entries"]:
+                yield f"{row['campaign']}: {lost[:SHOWN]} are lost, and the restore did not say so"
+        for name, campaign in campaigns.items():
+            if campaign["got"] != {task: w["sha256"] for task, w in campaign["winners"].items()}:
+                yield f"{name}: after the restore, a fetch does not give the winners"
+        yield from (f"audit after the restore: {problem}" for problem in restore["problems"])
+        yield from (f"{path} was collected after the restore" for path in restore["collected"])
+
+
 CHECKS = [
     complete, claims, one_winner, right_outputs, readable, never_backwards, decisions_hold, cap,
-    removal, tapes, resumes, no_repeats, stops_without_majority, catches_up, books, losses_are_told,
+    removal, tapes, resumes, goes_on, no_repeats, no_rereads, stops_without_majority, catches_up,
+    books, losses_are_told, restores,
 ]  # fmt: skip
 
 

@@ -1,5 +1,6 @@
 """Every kind of fault on every kind of node, on stand-ins for machines, over TLS."""
 
+import shutil
 import signal
 import time
 import tomllib
@@ -9,19 +10,14 @@ from pathlib import Path
 
 from carousel.client import Client
 from carousel.errors import Unavailable
-from checker import archive
-from checker.load import fetch
-from checker.local import LAST_SAMPLE_S, checker, noted, until
-from checker.machines import CAROUSEL, Machine, Network, call
+from checker import archive, payload
+from checker.local import noted, until
+from checker.machines import CAROUSEL, Machine, Network, call, corrupt
 from checker.record import Recorder
 
-NAMES = ["c1", "c2", "c3", "s1", "s2", "s3", "s4", "tape", "w1", "w2"]
-FILES = 1500
 SHORT_S = 7
-# Past the default link_lease_s plus worker_grace_s, and plus storage_grace_s.
-WORKER_LOST_S, STORAGE_LOST_S = 35, 80
 OUTAGE_S = 15
-PILOTS = 70
+SIZES = ["--cap=12MB", "--output-size=2GB", "--slots=0", "--time-scale=400"]
 
 Held = Iterator[None]
 
@@ -32,10 +28,55 @@ def both_ways(one: Machine, others: list[Machine]) -> list[tuple[Machine, Machin
 
 class Lab:
     def __init__(
-        self, recorder: Recorder, machines: list[Machine], network: Network, client: Client
+        self, recorder: Recorder, record: Path, folder: Path, machines: list[Machine]
     ) -> None:
-        self.recorder, self.network, self.client = recorder, network, client
+        self.recorder, self.network, self.cluster = recorder, Network(), folder / "cluster"
         self.machines = {machine.name: machine for machine in machines}
+        self._record, self._stack = record, ExitStack()
+
+    @contextmanager
+    def running(self, raw: Path) -> Held:
+        """Sets the cluster up as the manual says, with these files on tape."""
+        hosts = [
+            f"--{option}={','.join(machine.address for machine in self.of(kind))}"
+            for option, kind in (("coordinators", "coordinator"), ("storage", "storage"))
+        ]
+        self.carousel("init", *hosts, *SIZES, "--tls")
+        self.carousel("library", "ingest", raw)
+        with self._stack:
+            self.client = self._stack.enter_context(Client(self.cluster))
+            for machine in self.of():
+                self._install(machine)
+            until(self.whole, "the first start")
+            self.client.add_inventory(self.cluster / f"{archive.DATASET}.csv")
+            yield
+
+    def _install(self, machine: Machine) -> None:
+        machine.install(self.cluster)
+        self._stack.callback(machine.halt)
+        self.machines[machine.name] = machine
+        machine.start()
+
+    def add(self, name: str) -> None:
+        machine = Machine(name, len(self.machines) + 1, self.cluster.parent, self._record)
+        self.carousel("node", "add", name, "--host", machine.address)
+        self._install(machine)
+        self.mend()
+
+    def carousel(self, *words: object) -> None:
+        call(CAROUSEL, *words, "--cluster", self.cluster)
+
+    def attempt(self, schedule: Callable[["Lab"], None]) -> bool:
+        """A cluster that does not recover ends the schedule, and the record is still judged."""
+        try:
+            schedule(self)
+        except (TimeoutError, Unavailable) as error:
+            self.recorder.add("error", message=repr(error))
+            return False
+        return True
+
+    def storage_state(self, machine: Machine) -> str:
+        return next(n.state for n in self.client.status().storage if n.name == machine.name)
 
     def of(self, *kinds: str) -> list[Machine]:
         return [m for m in self.machines.values() if m.kind in kinds or not kinds]
@@ -73,7 +114,7 @@ class Lab:
 
     @contextmanager
     def stopped(self, machine: Machine, how: str) -> Held:
-        machine.stop(signal.SIGTERM if how == "stop" else signal.SIGKILL)
+        machine.stop(signal.SIGTERM if how in ("stop", "restart") else signal.SIGKILL)
         if how in ("wipe", "rollback"):
             machine.replace_disk("old" if how == "rollback" else None)
         yield
@@ -87,18 +128,54 @@ class Lab:
             yield
 
     @contextmanager
-    def skewed(self, worker: Machine, offset: str) -> Held:
-        library = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"))
+    def restarted_with(self, worker: Machine, **env: str) -> Held:
         worker.stop(signal.SIGTERM)
-        worker.start(
+        worker.start(**env)
+        self.mend()
+        yield
+        worker.stop(signal.SIGTERM)
+
+    def skewed(self, worker: Machine, offset: str) -> AbstractContextManager:
+        library = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"))
+        return self.restarted_with(
+            worker,
             LD_PRELOAD=str(library),
             FAKETIME=offset,
             FAKETIME_DONT_FAKE_MONOTONIC="1",
             FAKETIME_FORCE_MONOTONIC_FIX="0",
         )
-        self.mend()
+
+    @contextmanager
+    def failing(self, worker: Machine) -> Held:
+        with self.restarted_with(worker, **{payload.FAIL: "1"}):
+            until(lambda: self.client.status().pools[0].quarantined, "the host to be barred")
+            yield
+
+    @contextmanager
+    def moved(self, coordinator: Machine) -> Held:
+        """Its machine is gone for good, and another takes its name at a new address."""
+        coordinator.stop()
+        coordinator.replace_disk(None)
+        coordinator.address = coordinator.address.replace("127.0.0.", "127.0.1.")
+        self.carousel("replace-coordinator", coordinator.name, "--host", coordinator.address)
+        shutil.rmtree(coordinator.cluster)
+        self.carousel("bundle", coordinator.name, "--to", coordinator.cluster)
+        for machine in self.of():
+            shutil.copy(self.cluster / "cluster.toml", machine.cluster)
         yield
-        worker.stop(signal.SIGTERM)
+
+    @contextmanager
+    def corrupted(self, node: Machine) -> Held:
+        """Changes a byte in its staged copies and its large outputs, which must be replaced."""
+
+        def staged() -> list[Path]:
+            return [path for path in (node.data / "buffer").iterdir() if path.suffix != ".part"]
+
+        until(lambda: len(staged()) > 1 and len(node.large_outputs()) > 1, "something to corrupt")
+        spoiled = corrupt(staged() + node.large_outputs())
+        self.client.audit()
+        yield
+        until(lambda: not spoiled(), "the corrupt copies to go")
 
     def _holding(self, m: Machine, how: str) -> AbstractContextManager:
         others = [other for other in self.of() if other is not m]
@@ -119,17 +196,29 @@ class Lab:
             "cut-etcd": lambda: self.network.dropping(both_ways(m, peers), etcd_ports),
             "power": lambda: self.powered_off([m]),
             "full": m.full_disk,
+            "move": lambda: self.moved(m),
+            "corrupt": lambda: self.corrupted(m),
+            "twin": m.twinned,
+            "failing": lambda: self.failing(m),
             "days-ahead": lambda: self.skewed(m, "+2d"),
             "days-behind": lambda: self.skewed(m, "-2d"),
         }
         return ways[how]() if how in ways else self.stopped(m, how)
 
-    def strike(self, who: str, how: str, seconds: float = SHORT_S) -> None:
-        machine = self.find(who)
-        with noted(self.recorder, machine.kind, machine.name, how):
-            with self._holding(machine, how):
-                time.sleep(seconds)
+    @contextmanager
+    def struck(self, *machines: Machine, how: str) -> Held:
+        with ExitStack() as notes:
+            for machine in machines:
+                notes.enter_context(noted(self.recorder, machine.kind, machine.name, how))
+            with ExitStack() as faults:
+                for machine in machines:
+                    faults.enter_context(self._holding(machine, how))
+                yield
             self.mend()
+
+    def strike(self, who: str, how: str, seconds: float = SHORT_S) -> None:
+        with self.struck(self.find(who), how=how):
+            time.sleep(seconds)
 
     def save_disks(self, *kinds: str) -> None:
         for machine in self.of(*kinds):
@@ -141,153 +230,3 @@ class Lab:
     def outage(self, how: str) -> None:
         with noted(self.recorder, "majority", "all", how):
             time.sleep(OUTAGE_S)
-
-
-def crashes(lab: Lab) -> None:
-    lab.save_disks("coordinator")
-    for how in ("kill", "stop", "pause", "power", "wipe", "rollback", "full"):
-        lab.strike("leader", how)
-        lab.strike("follower", how)
-    for how in ("pause-python", "pause-etcd", "kill-etcd"):
-        lab.strike("leader", how)
-
-
-def partitions(lab: Lab) -> None:
-    for how in ("cut", "mute", "deaf"):
-        lab.strike("leader", how, OUTAGE_S)
-        lab.strike("follower", how)
-    for how in ("cut-coordinators", "cut-one-peer", "cut-storage", "cut-etcd"):
-        lab.strike("leader", how, OUTAGE_S)
-    lab.strike("leader", "cut", WORKER_LOST_S)
-
-
-def crowd(lab: Lab) -> None:
-    """Enough workers that followers relay some of their links."""
-    lab.find("w1").add_pilots(PILOTS)
-    until(lambda: lab.client.status().pools[0].workers > PILOTS, "the pilots")
-    for how, seconds in (("kill", SHORT_S), ("pause", WORKER_LOST_S), ("cut", WORKER_LOST_S)):
-        lab.strike("follower", how, seconds)
-        lab.strike("leader", how, OUTAGE_S)
-
-
-def storage(lab: Lab) -> None:
-    lab.save_disks("storage")
-    faults = ["kill", "pause", "power", "wipe", "mute", "rollback", "full", "deaf", "wipe", "stop"]
-    for number, how in enumerate(faults):
-        lab.strike(f"s{number % 4 + 1}", how)
-    lab.strike("s1", "cut", STORAGE_LOST_S)
-    lab.strike("s2", "cut-coordinators", STORAGE_LOST_S)
-
-
-def others(lab: Lab) -> None:
-    for how in ("kill", "power", "mute", "deaf", "full"):
-        lab.strike("w1", how)
-        lab.strike("tape", how)
-    for how in ("pause", "cut"):
-        lab.strike("w2", how, WORKER_LOST_S)
-        lab.strike("tape", how, OUTAGE_S + 5)
-    lab.strike("w1", "days-ahead")
-    lab.strike("w1", "days-behind")
-
-
-def outages(lab: Lab) -> None:
-    coordinators = a, b, c = lab.of("coordinator")
-    lab.save_disks("coordinator")
-    with lab.network.dropping([*both_ways(a, [b, c]), *both_ways(b, [c])]):
-        lab.outage("three-sides")
-    lab.mend()
-    with lab.powered_off(coordinators):
-        lab.outage("power")
-    lab.mend()
-    blackout(lab, "power-all", never_back=None)
-    for label in ("old", None):
-        # b and c are a majority, and neither has what a and b acknowledged last.
-        c.stop()
-        time.sleep(SHORT_S)
-        a.stop()
-        b.stop()
-        b.replace_disk(label)
-        b.start()
-        c.start()
-        lab.outage("stale-majority")
-        lab.mend()
-    for machine in coordinators:
-        machine.stop()
-    for machine in coordinators:
-        machine.save("current")
-        machine.replace_disk("old")
-        machine.start()
-    lab.outage("all-rolled-back")
-    for machine in coordinators:
-        machine.stop()
-        machine.replace_disk("current")
-    lab.mend()
-    blackout(lab, "leader-gone", never_back=lab.find("leader"))
-
-
-def blackout(lab: Lab, how: str, never_back: Machine | None) -> None:
-    with ExitStack() as notes:
-        for machine in lab.of("storage", "worker", "tape"):
-            notes.enter_context(noted(lab.recorder, machine.kind, machine.name, "power"))
-        with lab.powered_off(lab.of()):
-            lab.outage(how)
-        if never_back:
-            del lab.machines[never_back.name]
-        lab.mend()
-
-
-def lose_two_disks(lab: Lab) -> None:
-    """Past the assumptions, once the books are closed: what is gone must be called gone."""
-    gone = lab.of("storage")[:2]
-    for machine in gone:
-        machine.stop()
-    for machine in gone:
-        machine.replace_disk(None)
-        machine.start()
-    until(lambda: any(c.outputs_lost for c in lab.client.status().campaigns), "an output's loss")
-    lab.client.audit()
-    until(lab.whole, "the other outputs to be repaired")
-    status = lab.client.status()
-    for name in (campaign.name for campaign in status.campaigns):
-        rows = lab.client.manifest(name).select(["task", "sha256", "output"]).to_pylist()
-        fetched = fetch(lab.client, name)
-        lab.recorder.add("loss", campaign=name, rows=rows, alarms=status.alarms, **fetched)
-
-
-PARTS = {part.__name__: part for part in (crashes, partitions, crowd, storage, others, outages)}
-
-
-def run(recorder: Recorder, record: Path, folder: Path, part: str, seed: int) -> None:
-    machines = [Machine(name, n, folder, record) for n, name in enumerate(NAMES, start=1)]
-    network, cluster = Network(machines), folder / "cluster"
-    hosts = [
-        f"--{option}={','.join(m.address for m in machines if m.kind == kind)}"
-        for option, kind in (("coordinators", "coordinator"), ("storage", "storage"))
-    ]
-    sizes = ["--cap=12MB", "--output-size=2GB", "--slots=0", "--time-scale=400"]
-    call(CAROUSEL, "init", *hosts, *sizes, "--tls", "--cluster", cluster)
-    call(CAROUSEL, "library", "ingest", archive.write(folder, FILES), "--cluster", cluster)
-    library = folder / "tape" / "cluster" / "tape"
-    with ExitStack() as stack:
-        for machine in machines:
-            machine.install(cluster)
-            stack.callback(machine.halt)
-        recorder.add("tapes", sha256=archive.fingerprint(library))
-        lab = Lab(recorder, machines, network, stack.enter_context(Client(cluster)))
-        for machine in machines:
-            machine.start()
-        until(lab.whole, "the first start")
-        lab.client.add_inventory(cluster / f"{archive.DATASET}.csv")
-        stack.enter_context(checker(record, "poll", cluster))
-        load = stack.enter_context(checker(record, "load", cluster, FILES, seed))
-        try:
-            lab.mend()
-            PARTS[part](lab)
-        except (TimeoutError, Unavailable) as error:
-            recorder.add("error", message=repr(error))
-        (record / "stop").touch()
-        load.wait()
-        time.sleep(LAST_SAMPLE_S)
-        if part == "storage":
-            lose_two_disks(lab)
-    recorder.add("tapes", sha256=archive.fingerprint(library))

@@ -12,13 +12,13 @@ import struct
 import subprocess
 import sys
 import time
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
 from checker.local import until
 
-FIRST_GROUP = 61_000
+FIRST_GROUP, MOST_MACHINES = 61_000, 20
 DISK_BYTES = 3 * 2**30
 SLOTS = 16
 EXT4_IOC_SHUTDOWN, WITHOUT_FLUSHING = 0x8004587D, 2
@@ -29,6 +29,23 @@ CAROUSEL = shutil.which("carousel", path=f"{os.environ['PATH']}:{Path(sys.execut
 
 def call(*words: object, **options: object) -> None:
     subprocess.run(list(map(str, words)), check=True, stdout=sys.stderr, **options)
+
+
+def corrupt(paths: list[Path]) -> Callable[[], bool]:
+    """Changes each file's last byte. The function returned says whether any is still on disk."""
+    spoiled = {}
+    for path in paths:
+        with suppress(FileNotFoundError), path.open("r+b") as file:
+            data = file.read()
+            spoiled[path] = data[:-1] + bytes([data[-1] ^ 1])
+            os.pwrite(file.fileno(), spoiled[path], 0)
+
+    def there(path: Path) -> bool:
+        with suppress(FileNotFoundError):
+            return path.read_bytes() == spoiled[path]
+        return False
+
+    return lambda: any(map(there, spoiled))
 
 
 class Machine:
@@ -54,6 +71,13 @@ class Machine:
         elif self.kind == "tape":
             shutil.copytree(origin / "tape", self.cluster / "tape")
         call("sync", "--file-system", self.disk)
+
+    def carousel(self, *words: object) -> str:
+        command = [CAROUSEL, *map(str, words), "--cluster", str(self.cluster)]
+        return subprocess.check_output(command, text=True)
+
+    def large_outputs(self) -> list[Path]:
+        return sorted(path for path in (self.data / "outputs/large").rglob("*") if path.is_file())
 
     def _mount(self) -> None:
         # A long commit interval leaves as much as possible for a power cut to lose.
@@ -93,6 +117,15 @@ class Machine:
             words = ["--name", f"pilot{number}", "--slots=1", "--scratch", self.data]
             command = [CAROUSEL, "worker", *words, "--cluster", self.cluster]
             self._pilots.append(self._spawn(command, "pilots.log", {}))
+
+    @contextmanager
+    def twinned(self) -> Iterator[None]:
+        """A second worker with the same name and scratch folder, which is then killed."""
+        with self._spawn(self._node.args, "twin.log", {}) as twin:
+            try:
+                yield
+            finally:
+                twin.kill()
 
     def stop(self, how: signal.Signals = signal.SIGKILL) -> None:
         if self._node:
@@ -155,9 +188,9 @@ class Machine:
 
 
 class Network:
-    def __init__(self, machines: Iterable[Machine]) -> None:
+    def __init__(self) -> None:
         call("ip", "link", "set", "lo", "up")
-        marks = [f"meta skgid {FIRST_GROUP + m.number} ct mark set {m.number}" for m in machines]
+        marks = [f"meta skgid {FIRST_GROUP + n} ct mark set {n}" for n in range(1, MOST_MACHINES)]
         self._nft(
             "add table ip lab",
             "add chain ip lab marks { type filter hook output priority 0; }",

@@ -10,6 +10,8 @@ from checker.record import Recorder
 
 FAILS_ONE_IN = 200
 LARGE_ONE_IN = 100
+# On a worker that has this variable, every run fails.
+FAIL = "CHECKER_FAIL"
 
 
 def output(campaign: str, task: str, attempt: int, nonce: int, inputs: list[str]) -> bytes:
@@ -33,7 +35,7 @@ def main(record: str, seconds: str, *paths: str) -> int:
     select.select([], [], [], float(seconds))
     # A failing run leaves its output too, so that accepting it would show.
     Path(os.environ["CAROUSEL_OUTPUT"], "out").write_bytes(output(**run, inputs=inputs))
-    failed = run["nonce"] % FAILS_ONE_IN == 0
+    failed = run["nonce"] % FAILS_ONE_IN == 0 or FAIL in os.environ
     recorder.add("ended", nonce=run["nonce"], failed=failed)
     return int(failed)
 

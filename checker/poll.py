@@ -26,9 +26,16 @@ def winners(manifest: pa.Table) -> dict[str, dict]:
     return {r["task"]: {k: r[k] for k in WINNER} for r in rows if r["state"] == "committed"}
 
 
+def urls(cluster: Path) -> dict[str, str]:
+    config = tomllib.loads((cluster / "cluster.toml").read_text())
+    scheme = "https" if config["tls"] else "http"
+    return {c["name"]: f"{scheme}://{c['host']}:{c['port']}" for c in config["coordinator"]}
+
+
 class Poller:
-    def __init__(self, recorder: Recorder, session: aiohttp.ClientSession, urls: dict) -> None:
-        self._recorder, self._session, self._urls = recorder, session, urls
+    def __init__(self, recorder: Recorder, session: aiohttp.ClientSession, cluster: Path) -> None:
+        self._recorder, self._session, self._cluster = recorder, session, cluster
+        self._urls = urls(cluster)
         self._states: dict[str, str] = {}
         self._winners: dict[str, dict] = {}
 
@@ -86,6 +93,8 @@ class Poller:
             for name in names + ([ended[turn % len(ended)]] if ended else []):
                 await self._manifest(next(nodes), name)
             await asyncio.sleep(MANIFEST_GAP_S)
+            # A coordinator may have been given a new address.
+            self._urls = urls(self._cluster)
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as group:
@@ -98,12 +107,10 @@ class Poller:
 
 async def run(recorder: Recorder, cluster: Path) -> None:
     config = tomllib.loads((cluster / "cluster.toml").read_text())
-    scheme = "https" if config["tls"] else "http"
-    urls = {c["name"]: f"{scheme}://{c['host']}:{c['port']}" for c in config["coordinator"]}
     context = config["tls"] and ssl.create_default_context(cafile=cluster / "secrets/ca.pem")
     token = (cluster / "secrets/operator.token").read_text().strip()
     async with aiohttp.ClientSession(
         connector=aiohttp.TCPConnector(ssl=context, limit=0),
         headers={"Authorization": f"Bearer {token}"},
     ) as session:
-        await Poller(recorder, session, urls).run()
+        await Poller(recorder, session, cluster).run()

@@ -7,12 +7,12 @@ import pytest
 
 from checker import archive, local, payload
 from checker.history import History, gaps
-from checker.judge import CHECKS, judge
+from checker.judge import CHECKS, FREE_TASKS, GO_ON_S, judge
 from checker.record import Recorder, read
 from checker.watch import Folder
 
-# These two hold the cluster to a time, which a loaded machine may miss.
-TIMED = {"resumes", "catches_up"}
+# These hold the cluster to a time, which a loaded machine may miss.
+TIMED = {"resumes", "goes_on", "catches_up"}
 
 
 def of(rows, kind):
@@ -184,7 +184,61 @@ def a_loss_in_no_manifest(rows):
     a_double_loss(rows, [])
 
 
+def a_second_recall(rows):
+    run, file = longest_run(rows)
+    rows += [sample(run["at"] + n / 100, node=f"s{8 + n}", came=[file]) for n in (0, 1)]
+
+
+def a_recall_that_nobody_wants(rows):
+    start, file = of(rows, "buffer")[0]["at"], local.FILES
+    rows += [sample(start + n, node="s9", came=[file]) for n in (0, 2)]
+    rows.append(sample(start + 1, node="s9", went=[file]))
+
+
+def a_standstill_beside_a_paused_worker(rows):
+    end, name = rows[-1]["at"], {"campaign": "waiting"}
+    tasks = {f"t{n}": [n] for n in range(FREE_TASKS + 1)}
+    rows += [
+        of(rows, "declared")[0] | name | {"tasks": tasks},
+        of(rows, "request")[0] | name,
+        {"kind": "begin", "at": end + 1, "fault": "worker", "node": "w1", "how": "pause"},
+        of(rows, "status")[-1] | {"at": end + GO_ON_S + 2},
+    ]
+
+
+def a_restore(rows, backup_at, loses=False, **changes):
+    campaigns = {}
+    for row in of(rows, "final"):
+        winners = {} if loses else row["winners"]
+        got = {task: winner["sha256"] for task, winner in winners.items()}
+        campaigns[row["campaign"]] = {"winners": winners, "got": got}
+    report = {"campaigns": campaigns, "lost_entries": 1, "problems": [], "collected": []}
+    rows += [
+        {"kind": "begin", "at": backup_at, "fault": "backup", "node": "catalog", "how": "take"},
+        {"kind": "restore", "at": rows[-1]["at"] + 1, **report, **changes},
+    ]
+
+
+def a_backup_that_lacks_commits(rows):
+    a_restore(rows, rows[-1]["at"], loses=True)
+
+
+def a_restore_that_hides_its_loss(rows):
+    a_restore(rows, 0, loses=True, lost_entries=0)
+
+
+def an_output_collected_after_a_restore(rows):
+    a_restore(rows, 0, collected=["outputs/large/1"])
+
+
 DOCTORED = {
+    "no_rereads": [a_second_recall, a_recall_that_nobody_wants],
+    "goes_on": [a_standstill_beside_a_paused_worker],
+    "restores": [
+        a_backup_that_lacks_commits,
+        a_restore_that_hides_its_loss,
+        an_output_collected_after_a_restore,
+    ],
     "losses_are_told": [a_lost_output_called_present, a_loss_with_no_alarm, a_loss_in_no_manifest],
     "claims": [an_early_delete],
     "one_winner": [a_second_winner, a_lost_commit, a_commit_that_blinks],

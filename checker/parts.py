@@ -1,0 +1,246 @@
+"""The lab's schedules: which faults are played, and in what order."""
+
+import json
+import time
+from contextlib import ExitStack
+from pathlib import Path
+
+import msgspec
+
+from carousel.protocol.commands import ChangeCampaign
+from checker import archive
+from checker.lab import OUTAGE_S, SHORT_S, Lab, both_ways
+from checker.load import fetch
+from checker.local import LAST_SAMPLE_S, checker, noted, until
+from checker.machines import Machine
+from checker.poll import winners
+from checker.record import Recorder
+
+OTHERS = ["s1", "s2", "s3", "s4", "tape", "w1", "w2"]
+FILES = 1500
+# Past the default link_lease_s plus worker_grace_s, and plus storage_grace_s.
+WORKER_LOST_S, STORAGE_LOST_S = 35, 80
+PILOTS = 70
+
+
+def crashes(lab: Lab) -> None:
+    lab.save_disks("coordinator")
+    for how in ("kill", "stop", "pause", "power", "wipe", "rollback", "full"):
+        lab.strike("leader", how)
+        lab.strike("follower", how)
+    for how in ("pause-python", "pause-etcd", "kill-etcd"):
+        lab.strike("leader", how)
+
+
+def partitions(lab: Lab) -> None:
+    for how in ("cut", "mute", "deaf"):
+        lab.strike("leader", how, OUTAGE_S)
+        lab.strike("follower", how)
+    for how in ("cut-coordinators", "cut-one-peer", "cut-storage", "cut-etcd"):
+        lab.strike("leader", how, OUTAGE_S)
+    lab.strike("leader", "cut", WORKER_LOST_S)
+
+
+def crowd(lab: Lab) -> None:
+    """Enough workers that followers relay some of their links."""
+    lab.find("w1").add_pilots(PILOTS)
+    until(lambda: lab.client.status().pools[0].workers > PILOTS, "the pilots")
+    for how, seconds in (("kill", SHORT_S), ("pause", WORKER_LOST_S), ("cut", WORKER_LOST_S)):
+        lab.strike("follower", how, seconds)
+        lab.strike("leader", how, OUTAGE_S)
+
+
+def storage(lab: Lab) -> None:
+    lab.save_disks("storage")
+    faults = ["kill", "pause", "power", "wipe", "mute", "rollback", "full", "deaf", "wipe", "stop"]
+    for number, how in enumerate(faults):
+        lab.strike(f"s{number % 4 + 1}", how)
+    lab.strike("s1", "cut", STORAGE_LOST_S)
+    lab.strike("s2", "cut-coordinators", STORAGE_LOST_S)
+
+
+def others(lab: Lab) -> None:
+    for how in ("kill", "power", "mute", "deaf", "full"):
+        lab.strike("w1", how)
+        lab.strike("tape", how)
+    for how in ("pause", "cut"):
+        lab.strike("w2", how, WORKER_LOST_S)
+        lab.strike("tape", how, OUTAGE_S + 5)
+    for how in ("days-ahead", "days-behind", "twin", "failing"):
+        lab.strike("w1", how)
+
+
+def outages(lab: Lab) -> None:
+    coordinators = a, b, c = lab.of("coordinator")
+    lab.save_disks("coordinator")
+    with lab.network.dropping([*both_ways(a, [b, c]), *both_ways(b, [c])]):
+        lab.outage("three-sides")
+    lab.mend()
+    with lab.powered_off(coordinators):
+        lab.outage("power")
+    lab.mend()
+    blackout(lab, "power-all", never_back=[])
+    for label in ("old", None):
+        stale_majority(lab, label)
+    for machine in coordinators:
+        machine.stop()
+    for machine in coordinators:
+        machine.save("current")
+        machine.replace_disk("old")
+        machine.start()
+    lab.outage("all-rolled-back")
+    for machine in coordinators:
+        machine.stop()
+        machine.replace_disk("current")
+    lab.mend()
+    blackout(lab, "leader-gone", never_back=[lab.find("leader")])
+
+
+def five(lab: Lab) -> None:
+    """Five coordinators, which must bear the loss of any two."""
+    lab.save_disks("coordinator")
+    for how in ("kill", "pause", "cut", "power", "wipe", "rollback"):
+        with lab.struck(lab.find("leader"), lab.find("follower"), how=how):
+            time.sleep(SHORT_S)
+    leader, follower = pair = [lab.find("leader"), lab.find("follower")]
+    rest = [machine for machine in lab.of("coordinator") if machine not in pair]
+    with noted(lab.recorder, "coordinator", leader.name, "two-from-three"):
+        with lab.network.dropping(both_ways(leader, rest) + both_ways(follower, rest)):
+            time.sleep(OUTAGE_S)
+        lab.mend()
+    for label in ("old", None):
+        stale_majority(lab, label)
+    blackout(lab, "power-all", never_back=[])
+    blackout(lab, "two-gone", never_back=[lab.find("leader"), lab.find("follower")])
+
+
+def upkeep(lab: Lab) -> None:
+    """What an operator does to a cluster that is in use."""
+    for machine in lab.of():
+        lab.strike(machine.name, "restart", 0)
+    moved = lab.find("leader")
+    lab.strike(moved.name, "move", 0)
+    # The other nodes have not restarted, and so must be told its new address.
+    while lab.find("leader") is not moved:
+        lab.strike("leader", "restart", 0)
+    lab.strike("s1", "corrupt", 0)
+    lab.add("s5")
+    drained = lab.find("s2")
+    with noted(lab.recorder, "storage", drained.name, "drain"):
+        lab.carousel("node", "drain", drained.name)
+        until(lambda: lab.storage_state(drained) == "drained", "the drain")
+    # A drained disk holds nothing that is needed, so it does not count as a second loss.
+    with lab.struck(drained, lab.find("s1"), how="wipe"):
+        lab.carousel("node", "drain", drained.name, "--undo")
+    with noted(lab.recorder, "backup", "catalog", "take"):
+        lab.carousel("backup", lab.cluster / "catalog.tar")
+    time.sleep(OUTAGE_S)
+
+
+def stale_majority(lab: Lab, label: str | None) -> None:
+    """A majority starts, and none of it has what was acknowledged last."""
+    spoiled, *rest = lab.of("coordinator")
+    current, behind = rest[::2], rest[1::2]
+    for machine in behind:
+        machine.stop()
+    time.sleep(SHORT_S)
+    for machine in [spoiled, *current]:
+        machine.stop()
+    spoiled.replace_disk(label)
+    for machine in [spoiled, *behind]:
+        machine.start()
+    lab.outage("stale-majority")
+    lab.mend()
+
+
+def blackout(lab: Lab, how: str, never_back: list[Machine]) -> None:
+    with ExitStack() as notes:
+        for machine in lab.of("storage", "worker", "tape"):
+            notes.enter_context(noted(lab.recorder, machine.kind, machine.name, "power"))
+        with lab.powered_off(lab.of()):
+            lab.outage(how)
+        for machine in never_back:
+            del lab.machines[machine.name]
+        lab.mend()
+
+
+def lose_two_disks(lab: Lab) -> None:
+    """Past the assumptions, once the books are closed: what is gone must be called gone."""
+    gone = lab.of("storage")[:2]
+    for machine in gone:
+        machine.stop()
+    for machine in gone:
+        machine.replace_disk(None)
+        machine.start()
+    until(lambda: any(c.outputs_lost for c in lab.client.status().campaigns), "an output's loss")
+    lab.client.audit()
+    until(lab.whole, "the other outputs to be repaired")
+    status = lab.client.status()
+    for name in (campaign.name for campaign in status.campaigns):
+        rows = lab.client.manifest(name).select(["task", "sha256", "output"]).to_pylist()
+        fetched = fetch(lab.client, name)
+        lab.recorder.add("loss", campaign=name, rows=rows, alarms=status.alarms, **fetched)
+
+
+def restore(lab: Lab) -> None:
+    """Once the books are closed, every coordinator's disk is lost, and the backup takes over."""
+
+    def settled() -> bool:
+        status = lab.client.status()
+        return not status.buffer.files and all(c.finished_at for c in status.campaigns)
+
+    before = [path for machine in lab.of("storage") for path in machine.large_outputs()]
+    first, *_ = coordinators = lab.of("coordinator")
+    for machine in coordinators:
+        machine.stop()
+    for machine in coordinators:
+        machine.replace_disk(None)
+    where = ["--name", first.name, "--data", first.data]
+    report = first.carousel("restore", lab.cluster / "catalog.tar", *where, "--yes", "--json")
+    for machine in coordinators:
+        machine.start()
+    until(lab.whole, "the restored cluster")
+    for campaign in lab.client.status().campaigns:
+        if campaign.state in ("paused", "suspended"):
+            lab.client.command(ChangeCampaign(campaign=campaign.name, verb="resume"))
+    until(settled, "the restored campaigns to end")
+    campaigns = {
+        c.name: {"winners": winners(lab.client.manifest(c.name)), **fetch(lab.client, c.name)}
+        for c in lab.client.status().campaigns
+    }
+    lab.recorder.add(
+        "restore",
+        lost_entries=json.loads(report)["lost_entries"],
+        campaigns=campaigns,
+        problems=msgspec.to_builtins(lab.client.audit().problems),
+        collected=[str(path) for path in before if not path.exists()],
+    )
+
+
+PARTS = {
+    part.__name__: part
+    for part in (crashes, partitions, crowd, storage, others, outages, five, upkeep)
+}
+# These break promises on purpose, so they come after the load and its polls have ended.
+EPILOGUES = {"storage": lose_two_disks, "upkeep": restore}
+
+
+def run(recorder: Recorder, record: Path, folder: Path, part: str, seed: int) -> None:
+    names = [f"c{number + 1}" for number in range(5 if part == "five" else 3)] + OTHERS
+    machines = [Machine(name, n, folder, record) for n, name in enumerate(names, start=1)]
+    lab = Lab(recorder, record, folder, machines)
+    library = folder / "tape" / "cluster" / "tape"
+    with lab.running(archive.write(folder, FILES)):
+        recorder.add("tapes", sha256=archive.fingerprint(library))
+        with (
+            checker(record, "poll", lab.cluster),
+            checker(record, "load", lab.cluster, FILES, seed) as load,
+        ):
+            played = lab.attempt(Lab.mend) and lab.attempt(PARTS[part])
+            (record / "stop").touch()
+            load.wait()
+        time.sleep(LAST_SAMPLE_S)
+        if played and part in EPILOGUES:
+            lab.attempt(EPILOGUES[part])
+            time.sleep(LAST_SAMPLE_S)
+    recorder.add("tapes", sha256=archive.fingerprint(library))
