@@ -68,6 +68,19 @@ def test_a_new_command_ends_the_wait_for_a_probe():
     assert site.status("all").running >= 12
 
 
+def test_probes_of_a_hopeless_campaign_thin_out_and_resuming_it_sends_one_at_once():
+    day_s = 86_400
+    site = Site(tidy(40), events=broken("all", 0, 2 * day_s))
+    site.submit("all", each(range(40)), seconds=1)
+    site.wait(day_s)
+    first_day = len(site.runs)
+    site.wait(day_s)
+    assert first_day < 400 and len(site.runs) - first_day < 50 and site.status().alarms
+    site.tell("all", "pause")
+    site.tell("all", "resume")
+    site.until(lambda: not site.status().alarms, within_s=60)
+
+
 def test_quick_failures_among_long_tasks_do_not_trip_the_breaker():
     site = Site(tidy(300), (100, 100, 100), drives=15, pools={"grid": (10, 30)})
     failing = Random(1).sample(range(300), 60)

@@ -3,9 +3,9 @@
 import pytest
 
 from carousel.cli import views
-from carousel.protocol.commands import DrainWorker
+from carousel.protocol.commands import ChangeNode, DrainWorker
 from carousel.units import moment, size
-from tests.scheduler.rig import FILE_BYTES, READ_S, Site, each, tidy
+from tests.scheduler.rig import FILE_BYTES, FOR_GOOD, READ_S, Site, each, tidy
 
 
 def slots(site):
@@ -52,3 +52,57 @@ def test_a_new_leader_does_not_claim_to_know_when_a_copy_was_staged():
     site.fail_over()
     site.wait(60)
     assert site.engine.scheduler.file_story(0).startswith("staged at or before ")
+
+
+@pytest.mark.parametrize("destroyed", [False, True])
+def test_what_has_gone_is_shown_as_by_a_leader_that_never_met_it(destroyed):
+    def shown():
+        status, sample = site.status(), site.engine.scheduler.sample()
+        return status.storage[0], status.tape.drives, sample.drives_busy, sample.slots
+
+    site = Site(tidy(200))
+    site.submit("all", each(range(200)))
+    site.nodes.storage["s1"].set_full(True)
+    site.wait(200)
+    site.nodes.storage["s1"].kill(site.now)
+    site.wait(100)
+    if destroyed:
+        site.command(ChangeNode(node="s1", verb="destroyed"))
+    site.nodes.tape.kill(site.now)
+    site.nodes.workers[0].kill(site.now)
+    site.wait(1)
+    before = shown()
+    site.fail_over()
+    site.wait(1)
+    assert before == shown()
+
+
+def test_a_paused_campaign_has_no_rate_once_its_tasks_have_ended():
+    site = Site(tidy(200))
+    site.submit("all", each(range(200)))
+    site.wait(200)
+    assert site.status("all").tasks_per_s
+    site.tell("all", "pause")
+    site.until(lambda: not site.status("all").running)
+    assert not site.status("all").tasks_per_s
+
+
+def test_a_failing_campaign_raises_no_alarm_once_its_tasks_are_given_up():
+    site = Site(tidy(40))
+    site.submit("all", each(range(40)), fails=dict.fromkeys(range(40), FOR_GOOD))
+    site.until(lambda: site.status().alarms)
+    assert site.status().alarms[0].startswith("every task of all is failing")
+    site.tell("all", "abandon", list(range(40)))
+    assert not site.status().alarms
+
+
+def test_a_host_is_not_quarantined_for_a_campaign_that_has_ended():
+    site = Site(tidy(2_000))
+    site.nodes.workers[0].faulty = True
+    site.submit("all", each(range(2_000)))
+    site.wait(3_000)
+    site.until(lambda: not site.status().pools[0].quarantined)
+    site.until(lambda: site.status().pools[0].quarantined)
+    site.tell("all", "cancel")
+    site.wait(100)
+    assert not site.status().pools[0].quarantined

@@ -2,6 +2,7 @@
 
 import asyncio
 import shutil
+import subprocess
 
 import pytest
 
@@ -108,3 +109,30 @@ def test_the_audit_finds_damage_and_the_cluster_mends_it(carousel):
     stray.unlink()
     wait(lambda: not client.audit().problems)
     assert client.fetch("copy", carousel.folder / "back", "{file}").files == 10
+
+
+def test_an_output_too_large_for_the_room_left_is_named_until_its_task_is_given_up(carousel):
+    big = ["head", "-c", "300000", "/dev/zero", ">", "big"]
+    carousel("submit", carousel.campaign("first", big, {"files": ["/raw/f000.dat"]}), "--wait")
+    carousel("submit", carousel.campaign("copy", big, {"files": ["/raw/f001.dat"]}))
+    wait(lambda: "task 0, 300 kB" in alarms(carousel))
+    assert "task 0, 300 kB" in carousel("why", "copy") and full(carousel)
+    carousel.local.kill("c1")
+    carousel.local.start()
+    wait(lambda: "task 0, 300 kB" in alarms(carousel))
+    carousel("cancel", "copy", "--yes")
+    wait(lambda: not alarms(carousel))
+
+
+def test_a_submission_that_waits_for_an_absent_node_says_so(carousel):
+    for name in ("c1", "s1"):
+        carousel.local.kill(name)
+    carousel.local.start("c1")
+    wait(lambda: "reading from tape waits for storage node s1" in alarms(carousel))
+    command = [*carousel.command, "submit", carousel.campaign("copy", COPY, TEN)]
+    with subprocess.Popen(
+        command, cwd=carousel.folder, stderr=subprocess.PIPE, text=True
+    ) as submit:
+        assert any("storage node s1, which is written off in" in line for line in submit.stderr)
+        carousel.local.start()
+    assert submit.returncode == 0

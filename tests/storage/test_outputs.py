@@ -15,7 +15,7 @@ from carousel.storage.shelf import ROW_BYTES, Layout, Shelf
 from carousel.storage.wire import SMALL_BYTES
 from carousel.streams import CHUNK_BYTES
 from tests.storage.rig import rig_of, spoil_output
-from tests.support.sites import make_site, until
+from tests.support.sites import make_site, running, until
 
 SMALL = random.Random(1).randbytes(1_000)
 LARGE = random.Random(2).randbytes(CHUNK_BYTES + 17)
@@ -251,3 +251,18 @@ async def test_a_node_whose_disk_hangs_is_passed_over_though_it_still_answers(ri
     rig.announce(["s1", "s2"], accepting=("s3",))
     assert holders(await rig.worker.store(KEY, "out", SMALL)) == ["s1", "s3"]
     go.set()
+
+
+async def test_an_area_that_fills_and_empties_between_two_reports_is_not_left_half_full(tmp_path):
+    told, keys = [], [OutputKey(0, n, n) for n in range(10)]
+    area = outputs.Outputs(tmp_path, len(keys) * (len(SMALL) + ROW_BYTES), told.append)
+    async with running(area.watch()):
+        await until(lambda: told)
+        await asyncio.gather(
+            *(area.put_one(k, hashlib.sha256(SMALL).digest(), SMALL) for k in keys)
+        )
+        await area.collect(keys[:2])
+        await area.collect(keys[2:])
+        assert any(space.full for space in told)
+        await until(lambda: told[-1] == area.space())
+    await area.close()

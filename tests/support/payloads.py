@@ -28,6 +28,7 @@ def alive(pid: int) -> bool:
 class MemoryStorage:
     def __init__(self) -> None:
         self.copies: dict[int, bytes] = {}
+        self.on_cramped: list = []
         self.fetches: Counter[int] = Counter()
         self.outputs: dict[int, dict[str, bytes]] = {}
 

@@ -2,23 +2,32 @@
 
 import asyncio
 import difflib
+import logging
 import tempfile
 import time
-from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
-from contextlib import asynccontextmanager
+from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Sequence
+from contextlib import asynccontextmanager, suppress
 from functools import partial
 from pathlib import Path
-from typing import TYPE_CHECKING, Any, Self, TypeVar
+from typing import TYPE_CHECKING, Any, NoReturn, Self, TypeVar
 from urllib.parse import quote
 
 import aiohttp
 import msgspec
 
-from carousel import files
+from carousel import files, waits
 from carousel.client import answers
 from carousel.client.transport import Transport
 from carousel.config import Role, Site
-from carousel.errors import BadInput, Conflict, NoRoom, NotFound, TooLarge, Unavailable
+from carousel.errors import (
+    BadInput,
+    CarouselError,
+    Conflict,
+    NoRoom,
+    NotFound,
+    TooLarge,
+    Unavailable,
+)
 from carousel.net import security
 from carousel.protocol import api
 from carousel.protocol.commands import AnyCommand, CampaignSpec, Outcome
@@ -27,12 +36,15 @@ from carousel.protocol.status import CampaignStatus, CartridgeMap, Sample, Statu
 if TYPE_CHECKING:
     import pyarrow as pa
 
+log = logging.getLogger(__name__)
+
 T = TypeVar("T")
 
 PATIENCE_S = 30
 BREAKER_PATIENCE_S = 30  # a probe may yet show that the cause has passed
 FIRST_POLL_S = 0.1
 LAST_POLL_S = 1.0
+SLOW_ANSWER_S = 3
 DEFAULT_PATH = "{task}/{file}"
 
 
@@ -89,7 +101,7 @@ class AsyncClient:
 
     async def command(self, command: AnyCommand) -> Outcome:
         """Pause, cancel, retry, limit and the rest: see `carousel.protocol.commands`."""
-        return await self._post("/v1/commands", Outcome, command)
+        return await self._explained(self._post("/v1/commands", Outcome, command))
 
     async def audit(self) -> api.Audit:
         return await self._post("/v1/audit", api.Audit, {})
@@ -136,7 +148,8 @@ class AsyncClient:
             )
 
         try:
-            submitted = await self._with_upload(selection, "/v1/campaigns", api.Submitted, body)
+            submitting = self._with_upload(selection, "/v1/campaigns", api.Submitted, body)
+            submitted = await self._explained(submitting)
         except (BadInput, Conflict, NoRoom, TooLarge) as refusal:
             if isinstance(campaign, Path):
                 raise submission.locate(campaign, refusal) from None
@@ -267,6 +280,19 @@ class AsyncClient:
         return await transport.with_leader(
             lambda url: transport.json("GET", url + path, kind, params=query)
         )
+
+    async def _explained(self, call: Coroutine[Any, Any, T]) -> T:
+        """An answer can wait for a storage node, and an alarm then says which and for how long."""
+
+        async def explain() -> NoReturn:
+            alarms: list[str] = []
+            while True:
+                await asyncio.sleep(SLOW_ANSWER_S)
+                with suppress(CarouselError):  # the call itself meets it too
+                    if not alarms and (alarms := (await self.status()).alarms):
+                        log.warning("Still waiting. The cluster's alarms: %s", "; ".join(alarms))
+
+        return await waits.first(call, explain())
 
     async def _post(self, path: str, kind: type[T], body: object) -> T:
         return await self._transport.with_leader(lambda url: self._post_to(url + path, kind, body))

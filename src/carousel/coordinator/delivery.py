@@ -235,7 +235,6 @@ class Route:
         self, now: float, node: LiveNode, rows: list[Row], answer: OutputsDelivered
     ) -> None:
         context, campaign = self._desk.engine.context, self._campaign
-        context.now = now
         tasks = {row.attempt: row.task for row in rows}
         if answer.delivered:
             flags = r.TaskFlag.DELIVERED | (r.TaskFlag.DROPPED if self._destination.drop else 0)

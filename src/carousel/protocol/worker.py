@@ -134,6 +134,13 @@ class WorkerHello(Message):
     draining: bool = False
 
 
+class Cramped(Row):
+    """An attempt whose output waits, since no two storage nodes have room for it."""
+
+    attempt: int
+    size: int
+
+
 class Report(Message):
     """`started` is read first, so one attempt may start and end in one report."""
 
@@ -141,6 +148,7 @@ class Report(Message):
     results: list[Result] = []
     ended: list[Ended] = []
     draining: bool = False  # send no more work
+    cramped: list[Cramped] = []  # each once on a connection
 
 
 class Verdicts(Message):

@@ -79,6 +79,8 @@ class StorageClient:
         self._writable: list[str] = []
         self._shunned_until: dict[str, float] = {}
         self._quiet_until = 0.0
+        # Each is called with an output and its size, again and again while it waits for room.
+        self.on_cramped: list[Callable[[OutputKey, int], None]] = []
         self._random = random.Random()
 
     async def __aenter__(self) -> Self:
@@ -272,7 +274,8 @@ class StorageClient:
         receipts: list[Receipt] = []
         holders = [receipt.node for receipt in earlier]
         unfit: dict[str, CarouselError] = {}
-        pause_s, cause = FIRST_RETRY_S, "too few storage nodes are up"
+        pause_s = FIRST_RETRY_S
+        cause: CarouselError = Unavailable("too few storage nodes are up")
         while True:
             skipped = {receipt.node for receipt in receipts} | unfit.keys()
             names = self._choose(COPIES - len(receipts), holders, skipped)
@@ -282,7 +285,7 @@ class StorageClient:
                     try:
                         receipts.append(Receipt(name, (await put).incarnation))
                     except (Unavailable, NoRoom) as error:
-                        cause = str(error)
+                        cause = error
                         self._shunned_until[name] = time.monotonic() + SHUN_S
                     except (TooLarge, Conflict, Corrupt) as error:
                         unfit[name] = error
@@ -294,11 +297,17 @@ class StorageClient:
                 return receipts
             if unfit and len(self._nodes.keys() - unfit.keys()) < COPIES:
                 raise next(iter(unfit.values()))
-            if pause_s == LAST_RETRY_S and time.monotonic() > self._quiet_until:
-                self._quiet_until = time.monotonic() + WARN_EVERY_S
-                log.warning("an output waits for two nodes to take it", extra={"cause": cause})
+            if pause_s == LAST_RETRY_S:
+                self._tell_of_wait(key, size, cause)
             await asyncio.sleep(pause_s * self._random.uniform(0.5, 1))
             pause_s = min(2 * pause_s, LAST_RETRY_S)
+
+    def _tell_of_wait(self, key: OutputKey, size: int, cause: CarouselError) -> None:
+        for tell in self.on_cramped if isinstance(cause, NoRoom) else ():
+            tell(key, size)
+        if time.monotonic() > self._quiet_until:
+            self._quiet_until = time.monotonic() + WARN_EVERY_S
+            log.warning("an output waits for two nodes to take it", extra={"cause": str(cause)})
 
     def _choose(self, count: int, holders: list[str], skipped: set[str]) -> list[str]:
         if not (holders or skipped or self._shunned_until) and len(self._writable) >= count:

@@ -119,8 +119,7 @@ class StorageNode:
         return task
 
     def _hello(self) -> m.StorageHello:
-        space = self.outputs.space()
-        self._link.send(space)
+        space = self.outputs.tell_space()
         if self.outputs.has_lost:
             self._answer(self.outputs.losses)
         return m.StorageHello(

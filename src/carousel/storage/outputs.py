@@ -63,6 +63,7 @@ class Outputs:
         self._loop = asyncio.get_running_loop()
         self._reserved_bytes = 0
         self._full = self._disk_full = False
+        self._told: OutputSpace | None = None
         self._small = Batcher[Output](lambda rows: self.write(lambda shelf: shelf.add_small(rows)))
         self._lost: deque[OutputKey] = deque(maxlen=MAX_LOSSES_KEPT)
         self._broken: asyncio.Future[Damaged] = self._loop.create_future()
@@ -103,6 +104,11 @@ class Outputs:
 
     def space(self) -> OutputSpace:
         return OutputSpace(self.used_bytes, self.limit_bytes, self._full)
+
+    def tell_space(self) -> OutputSpace:
+        self._told = self.space()
+        self._send(self._told)
+        return self._told
 
     def _check_room(self, size: int) -> None:
         if size + ROW_BYTES > self.limit_bytes:
@@ -233,13 +239,11 @@ class Outputs:
 
     async def watch(self) -> None:
         """Keep the leader told of the space. Raises if the database turns out to be damaged."""
-        told = None
         while not self._broken.done():
             self._disk_full = shutil.disk_usage(self.layout.folder).free < LEAST_FREE_DISK_BYTES
             self._judge_space()
-            if told != self.space():
-                told = self.space()
-                self._send(told)
+            if self._told != self.space():
+                self.tell_space()
             await asyncio.wait([self._broken], timeout=REPORT_S)
         raise self._broken.result()
 
@@ -306,7 +310,7 @@ class Outputs:
         full = self._disk_full or self.used_bytes >= fraction * self.limit_bytes
         if full != self._full:
             self._full = full
-            self._send(self.space())
+            self.tell_space()
 
     def _failure(self, error: sqlite3.DatabaseError | OSError) -> CarouselError:
         if isinstance(error, OSError):

@@ -18,7 +18,7 @@ _TASK_STATES = ("committed", "open", "held", "unreadable", "deferred", "abandone
 _CAMPAIGN = (
     ("ready_tasks", "ready", "Open tasks that have all their inputs and wait for a slot"),
     ("running_tasks", "running", "Tasks that are running"),
-    ("failures_total", "failures", "Failed attempts that counted towards a retry limit"),
+    ("failures_total", "failures", "Failed attempts, whether or not they used a retry"),
     ("skipped_inputs", "skipped", "Inputs left out at submission"),
     ("delivered_outputs", "delivered", "Outputs delivered to the destination"),
     ("lost_outputs", "outputs_lost", "Committed outputs with no good copy"),

@@ -23,11 +23,12 @@ from carousel.errors import CarouselError, TooLarge
 from carousel.eventlog import EventLog
 from carousel.net.link import LeaderLink
 from carousel.protocol.base import Message
-from carousel.protocol.storage import Directory
+from carousel.protocol.storage import Directory, OutputKey
 from carousel.protocol.worker import (
     Assign,
     Attempt,
     Cancel,
+    Cramped,
     Ended,
     Held,
     Payload,
@@ -97,6 +98,7 @@ class Worker:
         self._running: dict[int, _Running] = {}
         self._kept: dict[int, _Kept] = {}
         self._untold: list[Ended] = []  # ended while there was no leader
+        self._told_cramped: set[int] = set()  # on this connection
         self._used = (0, 0, 0)  # as in Resources
         self._most_kept = max(KEPT_RESULTS_AT_LEAST, KEPT_RESULTS_PER_SLOT * offer.slots)
         self._report: Report | None = None
@@ -113,10 +115,12 @@ class Worker:
     async def run(self) -> None:
         """Until cancelled. Then whatever still runs is lost, with no word to the leader."""
         link = self._spawn(self._link.run())
+        self._storage.on_cramped.append(self._cramped)
         try:
             await self._bug
         finally:
             self._closed = True
+            self._storage.on_cramped.remove(self._cramped)
             link.cancel()
             for attempt in self._running:
                 self._events.add("end", time.time(), attempt, "lost")
@@ -163,7 +167,7 @@ class Worker:
     def _hello(self) -> WorkerHello:
         now = time.monotonic()
         untold = self._untold + (self._report.ended if self._report else [])
-        self._untold, self._report = [], None
+        self._untold, self._report, self._told_cramped = [], None, set()
         jobs = [*self._waiting.values()]
         jobs += (held.job for held in self._running.values())
         jobs += (held.job for held in self._kept.values())
@@ -321,6 +325,13 @@ class Worker:
             self._forget(kept.job.attempt.attempt)
             self._end(kept.job.attempt, kept.seconds, why)
             self._fill()
+
+    def _cramped(self, key: OutputKey, size: int) -> None:
+        number = key.attempt
+        if number not in self._told_cramped and (number in self._running or number in self._kept):
+            self._told_cramped &= self._running.keys() | self._kept.keys()
+            self._told_cramped.add(number)
+            self._next_report().cramped.append(Cramped(number, size))
 
     def _next_report(self) -> Report:
         if self._report is None:

@@ -23,6 +23,9 @@ MAX_DEATHS = 5  # of workers, while they ran one task
 # Pauses between probes, and bars, start at one run time and double up to these many.
 MAX_PROBE_RUNS = 4
 MAX_BAR_RUNS = 64
+# Or, for probes, to this share of the time that the campaign has been failing. Probes then thin
+# out for ever, and a cure goes unnoticed for little of the time that was lost anyway.
+PROBE_AGE_SHARE = 1 / 64
 PATIENCE_RUNS = 4  # how long a host may take to show that it works
 LEAST_PAUSE_SHARE = 1 / 15  # of the worker grace: stands in for the run time of a quick failure
 
@@ -48,7 +51,7 @@ class Blame:
     @property
     def unsettled(self) -> bool:
         """Whether `review` has something to come back to."""
-        return bool(self.doubts) or any(lane.breaker.tripped for lane in self._lanes.live.values())
+        return bool(self.doubts) or any(lane.failing for lane in self._lanes.live.values())
 
     def advance(self) -> None:
         if self._failures:
@@ -69,7 +72,9 @@ class Blame:
             if breaker.tripped and now >= breaker.probe_at:
                 breaker.probes, breaker.probe_at = 1, now + breaker.pause_s
                 most_s = max(
-                    MAX_PROBE_RUNS * self._run_s(lane), self._context.settings.worker_grace_s
+                    MAX_PROBE_RUNS * self._run_s(lane),
+                    self._context.settings.worker_grace_s,
+                    PROBE_AGE_SHARE * (now - breaker.tripped_at),
                 )
                 breaker.pause_s = min(2 * breaker.pause_s, most_s)
         for campaign in list(self.doubts):
@@ -155,7 +160,7 @@ class Blame:
         breaker = lane.breaker
         breaker.set(tripped=True, next_attempt=self._context.next_id)
         breaker.pause_s = max(self._run_s(lane), seconds)
-        breaker.probe_at = self._context.now
+        breaker.probe_at = breaker.tripped_at = self._context.now
         self.workforce.cancel_waiting(lane)
 
     def _strike_host(self, run: Run, *, first: bool) -> None:

@@ -19,7 +19,9 @@ class Strike:
 class Breaker:
     """Attempt ids rise with time. A success speaks only for the attempts assigned before it."""
 
-    __slots__ = ("pause_s", "probe_at", "probes", "streak", "tripped", "trust_from", "won")
+    __slots__ = (
+        "pause_s", "probe_at", "probes", "streak", "tripped", "tripped_at", "trust_from", "won",
+    )  # fmt: skip
 
     def __init__(self) -> None:
         self.won = 0  # the latest attempt that has succeeded
@@ -27,7 +29,7 @@ class Breaker:
         self.tripped = False
         self.trust_from = 0  # earlier attempts belong to the last spell, good or bad
         self.probes = 0  # attempts that may start although it has tripped
-        self.pause_s = self.probe_at = 0.0
+        self.pause_s = self.probe_at = self.tripped_at = 0.0
 
     def strike(self, strike: Strike) -> None:
         if self.streak and self.streak[0].attempt < self.won:

@@ -16,6 +16,7 @@ from carousel.core.scheduler.lanes import Lane
 from carousel.core.scheduler.why import absence, why
 from carousel.core.scheduler.workforce import NOT_STARTED, Pool
 from carousel.protocol import status as s
+from carousel.protocol.tape import Drive
 from carousel.units import duration, moment, size
 
 if TYPE_CHECKING:
@@ -66,30 +67,31 @@ class Figures:
     def status(self) -> s.Status:
         context, files, count = self._context, self._catalog.files, self._counted()
         left = self._left_by_step()
+        campaigns = [self._campaign(lane, count, left) for lane in self._of.lanes.all]
         return s.Status(
             at=context.now,
             epoch=context.epoch,
             files=len(files),
             archive_bytes=files.total_bytes,
             cartridges=len(files.cartridge_names),
-            campaigns=[self._campaign(lane, count, left) for lane in self._of.lanes.all],
+            campaigns=campaigns,
             buffer=self._buffer(count),
             tape=self._tape(int(left.sum())),
             pools=[self._pool(pool) for pool in self._of.workforce.pools.values()],
             storage=[self._node(node) for node in context.nodes],
-            alarms=self._alarms(),
+            alarms=self._alarms(campaigns),
         )
 
     def sample(self) -> s.Sample:
         of, count = self._of, self._counted()
-        drives = [drive.state for _, drive in of.visits.drives.values()]
+        drives = [drive.state for _, drive in self._drives()]
         pools = of.workforce.pools.values()
         return s.Sample(
             at=self._context.now,
             read_bytes=of.visits.read_bytes,
             mounts=of.visits.mounts,
             drives_busy=sum(state not in ("idle", "down") for state in drives),
-            slots=sum(pool.slots for pool in pools),
+            slots=sum(map(_slots, pools)),
             slots_busy=sum(map(_busy, pools)),
             buffer_bytes=of.buffer.used_bytes,
             buffer_by_campaign={
@@ -209,6 +211,7 @@ class Figures:
             why(self._context, self._of, lane),
         )
         rate = self._rate(committed, self._marks[0].committed.get(lane.id, 0))
+        resting = lane.stalled and not lane.runs
         moving = reason.limit in ("none", "drives", "slots", "buffer") and not lane.stalled
         return s.CampaignStatus(
             name=campaign.name,
@@ -234,7 +237,7 @@ class Figures:
             committed_input_bytes=facts.committed_input_bytes,
             output_bytes=facts.output_bytes,
             buffer_bytes=count.by_campaign.get(lane.id, 0) if lane.live else 0,
-            tasks_per_s=rate if lane.live and lane.open_tasks else 0.0,
+            tasks_per_s=rate if lane.live and lane.open_tasks and not resting else 0.0,
             mean_task_s=facts.committed_seconds / committed if committed else None,
             submitted_at=facts.declared.at,
             finished_at=facts.finished_at,
@@ -293,6 +296,12 @@ class Figures:
             release_lag_s=now - slowest.since if slowest else 0.0,
         )
 
+    def _drives(self) -> list[tuple[float, Drive]]:
+        """What a tape service said before it went is no longer known to be true."""
+        visits = self._of.visits
+        known = visits.drives.values() if visits.peer is not None else ()
+        return sorted(known, key=lambda pair: pair[1].drive)
+
     def _tape(self, left_bytes: int) -> s.TapeStatus:
         visits, names, site = (
             self._of.visits,
@@ -300,7 +309,7 @@ class Figures:
             self._catalog.site,
         )
         drives = []
-        for at, drive in sorted(visits.drives.values(), key=lambda pair: pair[1].drive):
+        for at, drive in self._drives():
             visit = visits.open.get(drive.visit)
             files, read = (visit.read_files, visit.read_bytes) if visit else (0, 0)
             read, since = max(read, drive.bytes), at - drive.since_s
@@ -343,8 +352,7 @@ class Figures:
 
     def _pool(self, pool: Pool) -> s.PoolStatus:
         hosts = {worker.host for worker in pool.workers.values()}
-        slots = sum(w.slots for w in pool.workers.values() if w.peer is not None)
-        busy, starved = _busy(pool), self._starved(pool)
+        slots, busy, starved = _slots(pool), _busy(pool), self._starved(pool)
         return s.PoolStatus(
             name=pool.name,
             workers=sum(worker.peer is not None for worker in pool.workers.values()),
@@ -392,7 +400,7 @@ class Figures:
             output_limit_bytes=node.output_limit_bytes,
         )
 
-    def _alarms(self) -> list[str]:
+    def _alarms(self, campaigns: list[s.CampaignStatus]) -> list[str]:
         of, alarms = self._of, []
         itinerary, names = of.admission.itinerary, self._catalog.files.cartridge_names
         if itinerary and not itinerary.proven(of.buffer.shares) and itinerary.todo.any():
@@ -401,10 +409,11 @@ class Figures:
                 "campaigns can finish: bring storage back, or suspend a campaign"
             )
         alarms += [
-            f"every task of {lane.campaign.name} is failing"
+            f"every task of {lane.campaign.name} is failing; `carousel failures` shows how"
             for lane in of.lanes.live.values()
-            if lane.breaker.tripped
+            if lane.failing
         ]
+        alarms += [f"{c.name}: {c.why.message}" for c in campaigns if c.why.limit == "outputs"]
         alarms += [f"cartridge {names[c]} is unreadable" for c in of.media.unreadable]
         return alarms + self._long_waits()
 
@@ -428,6 +437,10 @@ def _run_s(lane: Lane) -> float:
     if committed:
         return lane.campaign.facts.committed_seconds / committed
     return lane.campaign.spec.estimate_s or 0.0
+
+
+def _slots(pool: Pool) -> int:
+    return sum(w.slots for w in pool.workers.values() if w.peer is not None)
 
 
 def _busy(pool: Pool) -> int:

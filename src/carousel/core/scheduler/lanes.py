@@ -49,6 +49,7 @@ class Lane:
         self.runs: dict[int, tuple[Run, ...]] = {}  # by task, in order of assignment
         self.tries: dict[int, int] = {}  # task: attempts that have started and are over
         self.overdue: set[int] = set()  # tasks that may have a second attempt beside the first
+        self.cramped: dict[Run, int] = {}  # attempts whose outputs, of these sizes, wait for room
         self.held: set[int] = set()
         self.held_bytes = 0
         self.awaited: list[int] = []  # the nodes that are away with inputs of its open tasks
@@ -74,6 +75,16 @@ class Lane:
     @property
     def stalled(self) -> bool:
         return not self.slots or self.campaign.facts.paused or self.breaker.tripped
+
+    @property
+    def failing(self) -> bool:
+        """Its breaker has tripped, and it has tasks left to probe with."""
+        return self.breaker.tripped and self.open_tasks > 0
+
+    def review_cramped(self) -> None:
+        """Forget those that have ended."""
+        for run in [run for run in self.cramped if run not in self.runs.get(run.task, ())]:
+            del self.cramped[run]
 
     def ready_tasks(self) -> int:
         return len(self.ready) + len(self.again) + sum(map(len, self.bulk))

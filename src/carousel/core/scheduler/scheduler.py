@@ -302,6 +302,7 @@ class Scheduler:
         if isinstance(record, r.Paused):
             if record.paused:
                 self.workforce.cancel_waiting(lane)
+            lane.breaker.probe_at = record.at
             return
         if record.command is not None:
             self.workforce.cancel_waiting(lane)
@@ -342,6 +343,7 @@ class Scheduler:
                 self.dispatcher.duplicate_stragglers(lane, least_s)
             if lane.held:
                 self.lanes.weigh_held(lane)
+            lane.review_cramped()
         stranded.weigh(self.buffer, self.lanes)
         self.planning.review_postponed()
         self.figures.mark()

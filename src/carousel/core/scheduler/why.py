@@ -20,7 +20,8 @@ LASTING_RUNS = 4
 def why(context: Context, of: "Scheduler", lane: Lane) -> Why:
     return (
         _by_phase(lane)
-        or _by_owner(of, lane)
+        or _by_owner(context, of, lane)
+        or _by_outputs(lane)
         or _by_storage(context, of, lane)
         or _by_workers(context, of, lane)
         or _by_others(context, of, lane)
@@ -47,12 +48,13 @@ def _by_phase(lane: Lane) -> Why | None:
     return None
 
 
-def _by_owner(of: "Scheduler", lane: Lane) -> Why | None:
+def _by_owner(context: Context, of: "Scheduler", lane: Lane) -> Why | None:
     name, counts = lane.campaign.name, lane.campaign.facts.counts
-    if lane.breaker.tripped:
+    if lane.failing:
         return Why(
             limit="breaker",
-            message="all its tasks were failing, so only a probe runs now and then, using no retry",
+            message="all its tasks were failing, so only a probe runs now and then, using no "
+            f"retry; the next is due in {duration(max(lane.breaker.probe_at - context.now, 0))}",
             commands=[f"carousel failures {name}", f"carousel amend {name} -- COMMAND"],
         )
     over_budget = lane.id in of.admission.budgets.hard and lane.held_bytes > lane.backlog_bytes
@@ -72,6 +74,20 @@ def _by_owner(of: "Scheduler", lane: Lane) -> Why | None:
         message = f"{deferred} failed again in the later sweep"
         return Why(limit="held", message=message, commands=verbs[:1])
     return Why(limit="drives", message=f"{deferred} will run in a later sweep", commands=verbs[:1])
+
+
+def _by_outputs(lane: Lane) -> Why | None:
+    lane.review_cramped()
+    if not (cramped := lane.cramped):
+        return None
+    run, size_bytes = max(cramped.items(), key=lambda pair: pair[1])
+    others = f", as do {count(len(cramped) - 1, 'other')}" * (len(cramped) > 1)
+    message = (
+        f"the output of task {lane.campaign.tasks.names[run.task]}, {size(size_bytes)} on "
+        f"{run.worker.host.name}, waits for two storage nodes to have room for it{others}: add a "
+        "node, or raise output_bytes in cluster.toml"
+    )
+    return Why(limit="outputs", message=message)
 
 
 def _by_storage(context: Context, of: "Scheduler", lane: Lane) -> Why | None:

@@ -176,6 +176,9 @@ class Workforce:
             if run := runs.get(ended.attempt):
                 self._forget(run)
                 self._ended(run, ended)
+        for waiting in report.cramped:
+            if run := runs.get(waiting.attempt):
+                run.lane.cramped[run] = waiting.size
         if report.draining and not worker.leaving:
             worker.leaving = True
             self.review(worker)
