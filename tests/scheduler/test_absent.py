@@ -5,6 +5,7 @@ from dataclasses import replace
 import pytest
 
 from carousel.core.scheduler.blame import PATIENCE_RUNS
+from carousel.protocol.commands import ChangeNode
 from carousel.protocol.storage import Delete
 from carousel.sim.scenario import Event
 from tests.scheduler.rig import Site, each, tidy
@@ -216,3 +217,18 @@ def test_a_long_bar_ends_when_no_other_host_is_left(fault):
     before = sum(site.fates[f"c{number}", "committed"] for number in range(5))
     site.wait(2 * PATIENCE_RUNS * 20)
     assert sum(site.fates[f"c{number}", "committed"] for number in range(5)) > before
+
+
+def test_a_drain_removes_no_copy_on_the_word_of_a_holder_that_is_away():
+    site = four_nodes(40)
+    site.submit("all", each(range(40)))
+    site.finish()
+    nodes = site.nodes.storage
+    shared = nodes["s1"].outputs.keys() & nodes["s2"].outputs.keys()
+    nodes["s2"].kill(site.now)
+    nodes["s2"].outputs.clear()
+    site.command(ChangeNode(node="s1", verb="drain"))
+    site.wait(GRACE_S / 2)
+    assert shared and nodes["s1"].outputs.keys() == shared
+    site.until(lambda: not nodes["s1"].outputs)
+    assert len(nodes["s3"].outputs) == len(nodes["s4"].outputs) == 40

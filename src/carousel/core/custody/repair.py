@@ -88,7 +88,7 @@ class Repair:
         if order is None:
             return
         for found in verdicts.of_keys(catalog, answer.stored):
-            self._count_in(node, found.campaign, found.winners())
+            self._count_in(node, order.source, found.campaign, found.winners())
             dropped = found.keys(found.garbage(catalog.site.restored_floor, context.next_id))
             if dropped:
                 context.send(order.peer, CollectOutputs(dropped))
@@ -124,8 +124,10 @@ class Repair:
         sources = [node for node in here if node.facts.id in holders]
         others = [node for node in here if node.facts.id not in holders]
         targets = [node for node in others if node.writable]
-        if not targets and self._needs.of(campaign, tasks[:1])[0] == Need.COPY:
-            targets = [node for node in others if node.accepting]
+        if self._needs.of(campaign, tasks[:1])[0] == Need.COPY:
+            targets = targets or [node for node in others if node.accepting]
+        elif len(sources) < len(holders):
+            return  # a holder that is away may have lost its copy, so the other's must not go
         if sources and targets:
             # Reading from the holder that stays proves its copy, before the other is removed.
             source = min(sources, key=lambda node: node.facts.draining)
@@ -138,13 +140,16 @@ class Repair:
             order = CopyOutputs(keys_of(campaign, tasks), source.facts.name, token)
             self._context.send(target.peer, order)
 
-    def _count_in(self, node: LiveNode, campaign: Campaign, tasks: Tasks) -> None:
-        """The new copy takes the place of the worse holder, if it is worth more."""
+    def _count_in(self, node: LiveNode, source: LiveNode, campaign: Campaign, tasks: Tasks) -> None:
+        """The new copy takes the place of the worse holder, if it is worth more. Of two alike, the
+        one that was just read stays.
+        """
         worth, new = self._needs.worth, node.facts.id
         holders = campaign.holders[tasks]
         gains = (worth[holders].min(axis=1) < worth[new]) & (holders != new).all(axis=1)
         tasks, holders = tasks[gains], holders[gains]
-        worse = np.arange(len(tasks)), worth[holders].argmin(axis=1)
+        ranks = 2 * worth[holders] + (holders == source.facts.id)
+        worse = np.arange(len(tasks)), ranks.argmin(axis=1)
         replaced = holders[worse]
         holders[worse] = new
         self._needs.set_holders(campaign, tasks, holders)
