@@ -77,6 +77,8 @@ def main() -> None:
     faults = sum((Counter(summary.get("faults", {})) for _, summary in results), Counter())
     passed = sum(passed for passed, _ in results)
     print(f"{passed} of {len(results)} seeds passed, with {faults.total()} faults: {dict(faults)}")
+    back = sum(summary.get("files_resurrected", 0) for _, summary in results)
+    print(f"{back} deleted files came back with old disks")
     sys.exit(passed < len(results))
 
 

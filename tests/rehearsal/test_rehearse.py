@@ -108,6 +108,12 @@ def test_faults_break_no_promise(play, faults):
     assert summary.elections
 
 
+def test_a_rollback_brings_back_deleted_files_that_no_task_can_read(play):
+    summary, verdict = play(["20:kill:s1:0", "90:rollback:s1:0"], coordinators=1)
+    assert summary.violations == verdict["violations"] == {}
+    assert summary.files_resurrected
+
+
 def test_a_storage_node_may_return_with_files_that_were_deleted(play, tmp_path):
     summary, verdict = play(["10:kill:s1:0", "60:resurrect:s1:0"], coordinators=1)
     assert summary.violations == {}

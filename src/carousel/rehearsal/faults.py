@@ -14,6 +14,9 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Final
 
+import numpy as np
+
+from carousel import eventlog
 from carousel.config import TAPE
 from carousel.errors import BadInput
 from carousel.eventlog import EventLog
@@ -32,8 +35,8 @@ NOTICE_S = 3.0  # for the leader to find what a node that is back has lost
 
 _NODE: dict[Kind, int] = {"kill": 3, "pause": 3, "restart": 1, "undo": 0}
 _DISK: dict[Kind, int] = {"wipe": 2, "rollback": 2}
-# A trace gives each read one removal, so it cannot show a staged file that comes back from the
-# dead. A `rollback` leaves such files out, and the fault that keeps them is never drawn.
+# A trace gives each read one removal, so it cannot show a task that reads a file back from the
+# dead. A `rollback` brings back only files that no task can read, and this one is never drawn.
 _SCRIPTED_ONLY: dict[Kind, int] = {"resurrect": 0}
 _TROUBLES: Final = ("eviction", "lost_stage_reply", "busy", "lost_release_reply")
 # For each kind of target: its weight, and those of the faults that it can suffer.
@@ -66,6 +69,8 @@ class Faults:
         self._serial = itertools.count()
         self._unrepaired: dict[str, float] = {}  # lost disks, with the time of their nodes' return
         self._next_at = 0.0
+        self._claims_since: dict[str, float] = {}  # by campaign: a time when its claims stood
+        self.files_resurrected = 0
         self.done: Counter[str] = Counter()
         for fault in self._script:
             self._check(fault)
@@ -89,6 +94,9 @@ class Faults:
     def step(self, status: Status, percent: float) -> None:
         """`status` is the latest that any leader gave, and may be old."""
         self.heal(time.monotonic())
+        for campaign in status.campaigns:
+            if campaign.committed:
+                self._claims_since.setdefault(campaign.name, time.time())
         while self._script and self._script[0].percent <= percent:
             fault = self._script[0]
             if fault.kind != "undo" and _resolve(fault.target, status) in self._hit:
@@ -170,15 +178,40 @@ class Faults:
         disk, old = self._stage.site.data(name), self._old_disk(name)
         if kind in _DISK | _SCRIPTED_ONLY:
             self._unrepaired[name] = time.time()
-            for path in old.glob("buffer/*") if kind == "rollback" else []:
-                if not (disk / path.relative_to(old)).exists():
-                    path.unlink()
+            if kind != "wipe":
+                self._sift_old_disk(name, keep_all=kind == "resurrect")
             self._cluster.wipe(name)
             if kind != "wipe" and old.exists():
                 old.rename(disk)
         elif disk.exists() and not old.exists() and name != TAPE and self._rolls_back:
             shutil.copytree(disk, old)
         self._later(seconds, name, lambda: self._cluster.start(name))
+
+    def _sift_old_disk(self, name: str, *, keep_all: bool) -> None:
+        """Of the staged files that have been deleted since, leave only those that may return."""
+        buffer, old = self._stage.site.data(name) / "buffer", self._old_disk(name)
+        dead = [path for path in old.glob("buffer/*") if not (buffer / path.name).exists()]
+        spent = self._spent(name) if dead else set()
+        for path in dead:
+            if keep_all or int(path.name.partition("-")[0]) in spent:
+                self.files_resurrected += 1
+            else:
+                path.unlink()
+
+    def _spent(self, node: str) -> set[int]:
+        """The node's copies that were released while every campaign that reads them had claims."""
+        spent_after = np.zeros(len(self._stage.inventory))  # by file
+        for part in self._stage.parts:
+            since = self._claims_since.get(part.spec.name, math.inf)
+            files = part.files.values.to_numpy()
+            np.maximum.at(spent_after, files, math.inf if part.spec.may_step_aside else since)
+        rows = eventlog.read(self._stage.folders.journal, f"storage-{node}.")
+        removals = (row[1:6] for row in rows if row[0] == "removed")
+        return {
+            copy
+            for at, copy, file, _, reason in removals
+            if reason == "released" and at > spent_after[file]
+        }
 
     @property
     def _rolls_back(self) -> bool:

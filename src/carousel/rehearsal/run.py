@@ -47,6 +47,7 @@ class Summary(msgspec.Struct, kw_only=True):
     slowest_removal_s: float = 0
     elections: int = 0
     faults: dict[str, int] = {}
+    files_resurrected: int = 0  # deleted from a buffer, and back with an old disk
     tape_api: dict[str, Any] = {}
     kept: str | None = None  # the cluster's folder and every log
 
@@ -117,6 +118,7 @@ def _rehearse(
     summary.days = summary.wall_s * options.time_scale / DAY_S
     summary.tasks = sum(len(book.commits) for book in shelf)
     summary.retried_by_owner, summary.faults = play.retried, dict(faults.done)
+    summary.files_resurrected = faults.files_resurrected
     summary.disk_samples = disks.samples
     summary.disk_peak_share = disks.peak_bytes / site.cluster.cap_bytes
     return summary
