@@ -59,6 +59,11 @@ class Obliging:
     def _ignore(self, *_):
         pass
 
+    def retry(self, campaign, tasks, then):
+        if len(tasks):
+            self.context.set_tasks(campaign.id, tasks, r.TaskState.OPEN, "by the owner")
+        then()
+
     receive = gone = applied = dismissed = review_buffer_limit = _ignore
 
 

@@ -11,6 +11,7 @@ from numpy.typing import NDArray
 
 from carousel.core import records as r
 from carousel.core.bulk import TaskBatch
+from carousel.core.campaign import Campaign
 from carousel.core.catalog import Catalog, Node, Unclaimed
 from carousel.core.interface import Job, Peer, Ready, Settings
 from carousel.errors import CarouselError
@@ -99,6 +100,9 @@ class Scheduling(Part, Protocol):
 
     def review_buffer_limit(self, buffer_bytes: int) -> None:
         """Raise Conflict, with the numbers, if the campaigns could not finish in so little."""
+
+    def retry(self, campaign: Campaign, tasks: NDArray[np.int32], then: Callable[[], None]) -> None:
+        """Open the tasks again, and call `then`. Any that must wait for room are left DEFERRED."""
 
     def staged(self, files: NDArray[np.int32]) -> NDArray[np.int32]:
         """Those of these files that take space in the buffer now."""

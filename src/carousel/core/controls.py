@@ -1,7 +1,6 @@
 """Operators' commands, turned into records. A repeat changes nothing, and says so."""
 
-from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import partial
 
 import numpy as np
@@ -43,6 +42,7 @@ class _Change:
     records: list[r.Record]
     tasks: int = 0
     withdrawn: NDArray[np.int32] | None = None  # an input for each claim that ends
+    reopened: Tasks = field(default_factory=lambda: np.zeros(0, np.int32))
 
 
 class Controls:
@@ -54,18 +54,31 @@ class Controls:
         context = self._context
         change = self._change(command, tasks)
         outcome = self._outcome(change, command.dry_run)
+        if isinstance(command, c.ChangeTasks) and command.verb == "retry" and not command.dry_run:
+            self._retry(request, self._catalog.campaign(command.campaign), change, outcome)
+            return
         if not command.dry_run:
             for record in change.records:
                 context.record(record)
-        answer: Callable[[], None] = partial(self._answer, request, outcome)
         match command:
             case c.ChangeCampaign(verb="resume", dry_run=False):
                 campaign = self._catalog.campaign(command.campaign)
                 self._intake.answer_when_settled(request, campaign, outcome)
-            case c.ChangeTasks(verb="retry", dry_run=False):
-                self._intake.when_claims_bind(self._catalog.campaign(command.campaign), answer)
             case _:
-                answer()
+                self._answer(request, outcome)
+
+    def _retry(self, request: int, campaign: Campaign, change: _Change, outcome: Outcome) -> None:
+        tasks = change.reopened
+
+        def decided() -> None:
+            if waiting := int(np.count_nonzero(campaign.state[tasks] == TaskState.DEFERRED)):
+                outcome.message = (
+                    f"{count(len(tasks), 'task')} of {campaign.name} will run again; "
+                    f"{waiting:,} must wait for room in the buffer, and are deferred until then"
+                )
+            self._intake.when_claims_bind(campaign, partial(self._answer, request, outcome))
+
+        self._scheduler.retry(campaign, tasks, decided)
 
     def redo(self, request: int, redo: c.Redo, tasks: Tasks, blob: str, batch: TaskBatch) -> None:
         context, parent = self._context, self._catalog.campaign(redo.campaign)
@@ -176,7 +189,7 @@ class Controls:
         are = "is" if len(tasks) == 1 else "are"
         what = f"{count(len(tasks), 'task')} of {campaign.name} {are} {state.name.lower()}"
         if state == TaskState.OPEN:
-            return _Change(f"{what} again", [record], len(tasks))
+            return _Change(f"{what} again", [record], len(tasks), reopened=tasks.astype(np.int32))
         withdrawn = campaign.claimed_inputs(tasks if campaign.active else tasks[:0])
         return _Change(what, [record], len(tasks), withdrawn)
 

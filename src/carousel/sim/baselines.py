@@ -141,6 +141,10 @@ class Baseline:
     def deleting_for(self, campaign: int) -> range:
         return range(len(self._context.nodes))
 
+    def retry(self, campaign: Campaign, tasks: NDArray[np.int32], then: Callable[[], None]) -> None:
+        self._context.set_tasks(campaign.id, tasks, r.TaskState.OPEN, "by the owner")
+        then()
+
     def staged(self, files: NDArray[np.int32]) -> NDArray[np.int32]:
         return files[np.isin(files, list(self._copies))]
 

@@ -1,15 +1,17 @@
 """Which cartridge a drive gets next, and which reads may have room in the buffer now."""
 
-from collections.abc import Iterator, Set
+from collections.abc import Iterable, Iterator, Set
 from enum import Enum, auto
 from itertools import islice, takewhile
 
 import numpy as np
 
 from carousel.core.context import Context
+from carousel.core.records import TaskState
 from carousel.core.scheduler.budgets import Budgets
 from carousel.core.scheduler.buffer import ORDERED, Buffer
 from carousel.core.scheduler.demand import JOINED, Ints, meets
+from carousel.core.scheduler.guard import Guard
 from carousel.core.scheduler.itinerary import Itinerary
 from carousel.core.scheduler.lanes import Lanes
 from carousel.core.scheduler.media import Media
@@ -50,6 +52,9 @@ class Admission:
         self._buffer, self._lanes, self._visits, self._media = buffer, lanes, visits, media
         self.budgets = Budgets(lanes)
         self.itinerary: Itinerary | None = None
+        self.guard: Guard | None = None
+        self.unsure = False  # copies have turned up that the guard cannot vouch for
+        self.rescues = 0
         self.frozen = False  # so that the buffer drains for a campaign that waits
         self.lack = Lack.NOTHING  # why a drive is without a visit
         self.obstructed = False  # the plan's order waits for stalled work, and another might not
@@ -58,7 +63,8 @@ class Admission:
         self._bound = False  # the open visits have their files from this itinerary
         self._stuck: dict[int, Visit] = {}  # hungry, and short of room or slack
         self._stuck_for_room = False
-        self._seen: tuple[int, int, int] | None = None
+        self._seen: object = None
+        self._counted_room_bytes = 0  # as it was when the guard last caught up
         self._ahead_bytes = self._start_bytes = self._few_bytes = 0.0
         self._examined = self._allowance = 0
 
@@ -72,10 +78,30 @@ class Admission:
         limit = self._context.catalog.site.drive_limit
         return self._visits.drives_up if limit is None else min(limit, self._visits.drives_up)
 
+    @property
+    def quiet(self) -> bool:
+        """Whether the buffer holds only what will not leave without further reads."""
+        lanes = self._lanes
+        return not (self._visits.reading or self._buffer.deleting) and not any(
+            lane.runs or (lane.id in lanes.waiting and not lane.stalled)
+            for lane in lanes.live.values()
+        )
+
+    def released(self, files: Iterable[int]) -> None:
+        for part in (self.itinerary, self.guard):
+            if part:
+                part.released(files)
+
     def follow(self, itinerary: Itinerary) -> None:
         self.itinerary, self._bound, self.obstructed = itinerary, False, False
         self._lanes.churn_bytes = np.inf
         self._buffer.packing = itinerary.plan.gap_bytes > PACKING_SHARE * self._buffer.room_bytes
+
+    def obey(self, guard: Guard | None) -> None:
+        self.guard, self.unsure = guard, False
+        if guard:
+            guard.forget_unclaimed()
+            self._visits.wait_for_log = True
 
     def reconsider(self) -> None:
         """Something that limits the visits has changed."""
@@ -109,9 +135,12 @@ class Admission:
         if not visits.trusted:
             self._bound = False
             return
+        if self.guard and (not self._bound or buffer.room_bytes != self._counted_room_bytes):
+            self._counted_room_bytes = buffer.room_bytes  # a node that is back may bring copies
+            self.unsure |= not self.guard.catch_up(buffer.files())
         if not self._bound:
             self._bind(itinerary)
-        if self.frozen:
+        if self.frozen or self.unsure:
             return
         if self.budgets.hard and self._resting(itinerary):
             self.lack = Lack.FILES
@@ -119,7 +148,8 @@ class Admission:
         if self.budgets.hard and not self._trimmed:
             self._trim_visits(itinerary)
         if self._stuck or self.lack in (Lack.ROOM, Lack.SLACK):
-            seen = (buffer.used_bytes, itinerary.early_bytes, itinerary.cursor())
+            first = self.guard and self.guard.first_task()
+            seen = (buffer.used_bytes, itinerary.early_bytes, itinerary.cursor(), first)
             if seen != self._seen or visits.changed:
                 self._seen, visits.changed = seen, True
                 visits.hungry.update(self._stuck)
@@ -130,8 +160,24 @@ class Admission:
             self._feed(itinerary)
         if visits.changed:
             self._open_visits(itinerary)
+        if self.lack in (Lack.ROOM, Lack.SLACK) and self.quiet:
+            self._rescue(itinerary)
         if not self._allowance:
             self._context.wake(self._context.now)
+
+    def _rescue(self, itinerary: Itinerary) -> None:
+        """The plan is at a stop, so read for the task that is sure to have room."""
+        first = self.guard.first_task() if self.guard and self.drives else None
+        if first is None or first[0].state_at[first[1]] != TaskState.OPEN:
+            return
+        by_cartridge: dict[int, list[int]] = {}
+        for file in first[0].inputs(first[1]):
+            if file not in self._buffer.by_file:
+                by_cartridge.setdefault(self._media.cartridge(file), []).append(file)
+        self._size_orders()
+        for cartridge in sorted(by_cartridge.keys() - self.closed)[: self.drives]:
+            if self._fetch(itinerary, cartridge, by_cartridge[cartridge]) is Lack.NOTHING:
+                self.rescues, self.obstructed = self.rescues + 1, True
 
     def _account(self) -> None:
         buffer, visits, media = self._buffer, self._visits, self._media
@@ -271,7 +317,7 @@ class Admission:
         some_held = any(lane.held for lane in self._lanes.live.values())
         ahead_bytes = self._ahead_bytes * (1 if visit.mounted else UNMOUNTED_SHARE)
         room_bytes, slack_bytes = self._room_beside_owed(itinerary, visit), self._slack(itinerary)
-        largest_bytes = max(buffer.shares, default=0)
+        largest_bytes, guard = max(buffer.shares, default=0), self.guard
         reads: list[Read] = []
         while files and len(pending) < MAX_READS_AHEAD:
             if visit.pending_bytes >= ahead_bytes and self._has_few(visit):
@@ -288,11 +334,13 @@ class Admission:
                     del files[-1], places[-1]
                     continue
                 early = place >= 0 and joined_todo[place] and place != itinerary.cursor()
-                if early and size > slack_bytes:
+                if (early and size > slack_bytes) or (guard and not guard.grant(file, size)):
                     return reads, Lack.SLACK
                 copy = buffer.reserve(file, size) if size <= room_bytes else None
                 if copy is None:
                     return reads, Lack.ROOM
+                if guard:
+                    guard.count(file, size)
                 if early:
                     itinerary.count_early(file, size, visit.step)
                     slack_bytes -= size
@@ -349,10 +397,7 @@ class Admission:
         busy = {visit.cartridge for visit in self._visits.open.values()} | self.closed
         lacks = set()
         for cartridge, files in self._owed(itinerary, busy):
-            visit = Visit(self._context.new_id(), cartridge, self._context.now)
-            visit.files = sorted(files, key=self._media.position, reverse=True)
-            visit.places = [-1] * len(visit.files)
-            lacks.add(self._begin(itinerary, visit))
+            lacks.add(self._fetch(itinerary, cartridge, files))
             if Lack.NOTHING in lacks:
                 return Lack.NOTHING
         if self._stuck_for_room:
@@ -371,7 +416,14 @@ class Admission:
             # The certificate covers only joined files, so another must never be in their way.
             lack = self._search(itinerary, blocked, JOINED, busy)
             return lack if lack is Lack.NOTHING else Lack.ROOM
-        return Lack.ROOM if lack is Lack.FILES and Lack.ROOM in lacks else lack
+        return Lack.ROOM if lack is Lack.FILES and lacks - {Lack.FILES} else lack
+
+    def _fetch(self, itinerary: Itinerary, cartridge: int, files: list[int]) -> Lack:
+        """Begin a visit that is no step of the plan."""
+        visit = Visit(self._context.new_id(), cartridge, self._context.now)
+        visit.files = sorted(files, key=self._media.position, reverse=True)
+        visit.places = [-1] * len(visit.files)
+        return self._begin(itinerary, visit)
 
     def _owed(self, itinerary: Itinerary, busy: Set[int]) -> list[tuple[int, list[int]]]:
         """The files to read again, by cartridge. Where gaps matter, the largest are placed first:

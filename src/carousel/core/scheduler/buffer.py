@@ -83,6 +83,15 @@ class Buffer:
     def files(self) -> Ints:
         return np.fromiter(self.by_file, np.int32, len(self.by_file))
 
+    def leaving(self) -> Ints:
+        """The files of copies that are being deleted, and that a new leader could yet keep."""
+        files = [
+            copy.file
+            for copy in self.deleting.values()
+            if copy.id >= copy.store.node.facts.copy_floor and 0 <= copy.file < len(self.servable)
+        ]
+        return np.array(files, np.int32)
+
     def fit_inventory(self) -> None:
         servable = np.zeros(len(self._files), np.bool_)
         servable[np.flatnonzero(self.servable)] = True

@@ -13,6 +13,8 @@ from numpy.typing import NDArray
 from carousel.core.scheduler.demand import Ints, sums
 from carousel.core.scheduler.joins import Joins
 
+Split = tuple[int, ...]  # of the cap, into the shares of the nodes
+
 
 @dataclass(frozen=True, slots=True)
 class Certificate:
@@ -25,38 +27,46 @@ class Certificate:
         return int(self.need_bytes.max(initial=0))
 
 
-def certify(joins: Joins, order: Ints, splits: list[tuple[int, ...]]) -> Certificate:
+def certify(joins: Joins, order: Ints, splits: list[Split]) -> Certificate:
     """`order` lists the joined files still to be read. Needs are in terms of the first split."""
     place = np.full(len(joins.files), -1, np.int32)
     place[order] = np.arange(len(order), dtype=np.int32)
     until = joins.latest(np.maximum.reduceat(place[joins.inputs], joins.starts))
     kept = np.flatnonzero(until >= 0)
-    since, until = np.maximum(place[kept], 0), until[kept]
-    held_bytes = overlap(since, until, joins.size[kept], len(order))
-    size = joins.size[order]
+    spans = np.maximum(place[kept], 0), until[kept], joins.size[kept]
+    return _fit(*spans, joins.size[order], splits)
+
+
+def fit_by_turn(joins: Joins, turn: Ints, splits: list[Split]) -> tuple[NDArray[np.int64], bool]:
+    """The room in which the tasks can run one by one from an empty buffer, at each turn, and
+    whether they can from the buffer as it is. No task is counted on to run before its turn, and
+    any of its inputs may be the last to come. So taking files or tasks away spoils neither.
+    """
+    wanted, largest = joins.wanted, np.empty(len(turn), np.int64)
+    largest[turn] = np.maximum.reduceat(joins.size[joins.inputs], joins.starts)
+    since, until = joins.earliest(turn)[wanted], joins.latest(turn)[wanted]
+    proof = empty = _fit(since, until, joins.size[wanted], largest, splits)
+    if joins.maybe_on_disk.any():
+        since[joins.maybe_on_disk[wanted]] = 0
+        proof = _fit(since, until, joins.size[wanted], largest, splits)
+    return empty.need_bytes, proof.holds
+
+
+def _fit(since: Ints, until: Ints, kept: Ints, size: Ints, splits: list[Split]) -> Certificate:
+    """Files of the sizes `kept` stay for their spans. At each point, one of `size` comes last."""
+    held_bytes = overlap(since, until, kept, len(size))
     holds, need_bytes = True, held_bytes
     for shares in splits:
         needed = held_bytes + gap_bytes(size, shares)
         doubtful = np.flatnonzero(needed > sum(shares))
         if len(doubtful):
-            files = overlap(since, until, np.ones(len(kept), np.int64), len(order))[doubtful]
-            largest = int(joins.size[kept].max())
-            holds &= bool((files <= _files_to_block(size[doubtful], largest, shares)).all())
+            files = overlap(since, until, np.ones(len(kept), np.int64), len(size))[doubtful]
+            holds &= bool((files <= _files_to_block(size[doubtful], int(kept.max()), shares)).all())
         need_bytes = np.maximum(need_bytes, needed + (sum(splits[0]) - sum(shares)))
     return Certificate(need_bytes, int(held_bytes.max(initial=0)), holds)
 
 
-def need_from_empty(joins: Joins, turn: Ints, splits: list[tuple[int, ...]]) -> int:
-    """The room in which these tasks can run one by one. Taking tasks away never raises it."""
-    wanted = joins.wanted
-    size = joins.size[wanted]
-    held_bytes = overlap(joins.earliest(turn)[wanted], joins.latest(turn)[wanted], size, len(turn))
-    largest, total_bytes = size.max(keepdims=True), sum(splits[0])
-    gaps = [gap_bytes(largest, shares)[0] + total_bytes - sum(shares) for shares in splits]
-    return int(held_bytes.max() + max(gaps))
-
-
-def gap_bytes(size: Ints, shares: tuple[int, ...]) -> NDArray[np.int64]:
+def gap_bytes(size: Ints, shares: Split) -> NDArray[np.int64]:
     """The most room, beyond its own size, that can be free while a file fits on no node."""
     ordered = np.array(sorted(shares), np.int64)
     smaller = np.searchsorted(ordered, size)
@@ -65,7 +75,7 @@ def gap_bytes(size: Ints, shares: tuple[int, ...]) -> NDArray[np.int64]:
     return gap
 
 
-def _files_to_block(size: Ints, largest: int, shares: tuple[int, ...]) -> Ints:
+def _files_to_block(size: Ints, largest: int, shares: Split) -> Ints:
     """The fewest files that can leave no node with room for one of `size`."""
     files = np.zeros(len(size), np.int64)
     for share, nodes in zip(*np.unique_counts(np.array(shares, np.int64)), strict=True):

@@ -1,7 +1,7 @@
 """What the planner is asked: a still picture of the campaigns, the tapes and the buffer."""
 
 from collections.abc import Iterable
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from typing import Any
 
 import numpy as np
@@ -42,6 +42,7 @@ class Demand:
     drives: int = 1
     spare_shares: tuple[int, ...] = ()  # if nodes that are out of service may come back
     on_disk: Ints = field(default_factory=lambda: np.zeros(0, np.int32))  # or on the way
+    leaving: Ints = field(default_factory=lambda: np.zeros(0, np.int32))  # not yet known to be gone
     closed: frozenset[int] = frozenset()  # cartridges that may not be mounted now
     # Campaigns that have no open task now, but had a part in the fixed orders in force.
     past: list[Want] = field(default_factory=list)
@@ -52,6 +53,9 @@ class Demand:
     def splits(self) -> list[tuple[int, ...]]:
         """More nodes leave more gaps, so a certificate must hold for each of these."""
         return [self.shares, self.spare_shares] if self.spare_shares else [self.shares]
+
+    def emptied(self) -> "Demand":
+        return replace(self, on_disk=self.on_disk[:0], leaving=self.leaving[:0])
 
     @property
     def bits(self) -> dict[int, int]:
@@ -84,6 +88,16 @@ def sums(groups: Ints, values: Ints, count: int) -> NDArray[np.int64]:
     totals = np.zeros(count, np.int64)
     np.add.at(totals, groups, values)
     return totals
+
+
+def middles(groups: Ints, values: Ints, count: int) -> Ints:
+    """The lower median of each group's values, which are not negative; 0 for an empty group."""
+    span = int(values.max(initial=0)) + 1
+    keys = groups.astype(np.int64) * span + values
+    keys.sort()
+    counts = np.bincount(groups, minlength=count)
+    middle = np.cumsum(counts) - (counts + 1) // 2
+    return np.where(counts, np.r_[keys, 0][middle] % span, 0).astype(np.int32)
 
 
 def ranks(order: Ints) -> NDArray[np.int32]:

@@ -8,7 +8,7 @@ import numpy as np
 from scipy.sparse import coo_array
 from scipy.sparse.csgraph import connected_components, reverse_cuthill_mckee
 
-from carousel.core.scheduler.demand import Demand, Flags, Ints, ranks
+from carousel.core.scheduler.demand import Demand, Flags, Ints, middles, ranks
 
 # A file is hot if it has this many times the readers of the typical file. Hot files tie
 # everything to everything, so they say nothing about which tasks belong together.
@@ -23,7 +23,7 @@ class Joins:
     """
 
     def __init__(self, demand: Demand) -> None:
-        counts, inputs, self._open, held = _declared(demand)
+        counts, inputs, self._open, held, campaign, task_id = _declared(demand)
         used = np.zeros(len(demand.size), np.bool_)
         used[inputs] = True
         self.files = np.flatnonzero(used).astype(np.int32)
@@ -41,6 +41,8 @@ class Joins:
 
         self.cluster: Ints = self._cluster[self._open]  # tasks linked by files that are not hot
         self.held: Flags = held[self._open]
+        self.campaign: Ints = campaign[self._open]
+        self.task_id: Ints = task_id[self._open]  # in its campaign
         self.inputs: Ints = inputs[self._open[task]]
         self.counts: Ints = counts[self._open]
         self.starts: Ints = np.cumsum(self.counts) - self.counts
@@ -50,6 +52,8 @@ class Joins:
         used[:] = False
         used[demand.on_disk] = True
         self.on_disk: Flags = used[self.files]
+        used[demand.leaving] = True
+        self.maybe_on_disk: Flags = used[self.files]
         self.wanted: Flags = np.zeros(len(self.files), np.bool_)
         self.wanted[self.inputs] = True
 
@@ -58,12 +62,17 @@ class Joins:
         return np.flatnonzero(self.wanted & ~self.on_disk).astype(np.int32)
 
     def fixed_orders(self) -> Iterator[Ints]:
-        """Each open task's turn: by cluster, by cluster with its band narrowed, and as listed."""
+        """Each open task's turn: by cluster, by cluster with its band narrowed, as listed, and by
+        where most of its inputs are in the inventory.
+        """
         yield self._turns(np.lexsort((self._cluster, self._family)))
         if self._links.nnz:
             banded = ranks(reverse_cuthill_mckee((self._links + self._links.T).tocsr(), True))
             yield self._turns(np.lexsort((banded, self._cluster, self._family)))
         yield np.arange(len(self.counts), dtype=np.int32)
+        cold = ~self.hot[self.inputs]
+        middle = middles(self.task[cold], self.files[self.inputs[cold]], len(self.counts))
+        yield ranks(np.argsort(middle, kind="stable"))
 
     def earliest(self, turn: Ints) -> Ints:
         """For each file, the first turn of a task that reads it."""
@@ -87,8 +96,8 @@ def has_joins(demand: Demand) -> bool:
     )
 
 
-def _declared(demand: Demand) -> tuple[Ints, Ints, Flags, Flags]:
-    counts, inputs, is_open, held = [], [], [], []
+def _declared(demand: Demand) -> tuple[Ints, Ints, Flags, Flags, Ints, Ints]:
+    counts, inputs, is_open, held, campaign, task = [], [], [], [], [], []
     for want in sorted(demand.wants + demand.past, key=lambda want: want.campaign):
         if want.joined:
             count = np.diff(want.tasks.offsets)
@@ -97,8 +106,10 @@ def _declared(demand: Demand) -> tuple[Ints, Ints, Flags, Flags]:
             inputs.append(want.tasks.inputs[np.repeat(several, count)])
             is_open.append(want.open[several])
             held.append(np.zeros_like(is_open[-1]) if want.held is None else want.held[several])
+            task.append(np.flatnonzero(several).astype(np.int32))
+            campaign.append(np.full_like(task[-1], want.campaign))
     join = np.concatenate
-    return join(counts), join(inputs), join(is_open), join(held)
+    return join(counts), join(inputs), join(is_open), join(held), join(campaign), join(task)
 
 
 def _graph(one: Ints, other: Ints, count: int) -> Any:

@@ -9,7 +9,7 @@ from dataclasses import dataclass, replace
 import numpy as np
 from numpy.typing import NDArray
 
-from carousel.core.scheduler.certificate import Certificate, certify, gap_bytes, need_from_empty
+from carousel.core.scheduler.certificate import Certificate, certify, fit_by_turn, gap_bytes
 from carousel.core.scheduler.demand import (
     JOINED,
     Demand,
@@ -21,6 +21,7 @@ from carousel.core.scheduler.demand import (
     run_starts,
     sums,
 )
+from carousel.core.scheduler.guard import Fallback, find_fallback
 from carousel.core.scheduler.joins import Joins, has_joins
 from carousel.core.scheduler.lockstep import lockstep_turns
 from carousel.core.scheduler.lots import Lots
@@ -34,9 +35,9 @@ LEAN_EARLY_SHARE = 0.05
 VISIT_FACTOR = 1.5
 # An order that needs more of its room than this would leave most drives waiting for one.
 MEAN_SHARE, PEAK_SHARE = 0.6, 0.9
-# A fixed order that needs less of the buffer than this is good enough to fall back on.
-SMALL_SHARE = 1 / 8
-SURE_SHARE = 3 / 4
+# Where no fixed order fits, the sweep will do if it needs no more than this, and leaves room for
+# so many files besides.
+SURE_SHARE, SURE_FILES = 3 / 4, 100
 # With less spare room than this many cartridges a drive, they are read in lockstep, in strides
 # that take this share of it.
 LOCKSTEP_CARTRIDGES = 0.8
@@ -64,6 +65,7 @@ class Plan:
     largest_bytes: int  # of the files
     gap_bytes: int  # the most that gaps on the nodes can cost a joined file
     certified: bool
+    fallback: Fallback | None  # none if no task is joined, or no fixed order fits
     joined: Flags  # by file id
     place: Ints  # by file id: its index in `files`, or -1
 
@@ -95,6 +97,7 @@ class Draft:
         wanted[demand.on_disk] = False
         self.files = np.flatnonzero(wanted).astype(np.int32)
         self.joins = Joins(demand) if has_joins(demand) else None
+        self.fallback = find_fallback(demand, self.joins) if self.joins else None
         self.joined = np.zeros(len(demand.size), np.bool_)
         if self.joins:
             self.joined[self.joins.files[self.joins.wanted]] = True
@@ -211,6 +214,7 @@ class Draft:
             largest_bytes=largest_bytes,
             gap_bytes=int(gap_bytes(np.array([largest_joined]), demand.shares)[0]),
             certified=proof.holds and largest_bytes <= max(demand.shares),
+            fallback=self.fallback,
             joined=self.joined,
             place=place,
         )
@@ -232,21 +236,24 @@ def make_plan(demand: Demand) -> Plan:
 
 
 def shortfall(demand: Demand) -> int | None:
-    """The room needed, gaps included, if the demand is not sure of a plan whenever it is asked.
-
-    The sweep changes with the other campaigns, so it counts only with a good margin.
-    """
+    """The room needed, gaps included, if the demand is not sure of a plan whenever it is asked."""
     if not has_joins(demand):
         return None
-    joins, total_bytes = Joins(demand), sum(demand.shares)
-    if need_from_empty(joins, next(joins.fixed_orders()), demand.splits) <= total_bytes:
+    joins = Joins(demand)
+    fallback = find_fallback(demand, joins)
+    if (fallback and fallback.splits == demand.splits) or sweep_is_sure(demand):
         return None
+    return _least_need_bytes(joins, demand.splits)[0]
+
+
+def sweep_is_sure(demand: Demand) -> bool:
+    """The sweep changes with the other campaigns, so it counts only with a good margin."""
     draft = Draft(demand)
-    proofs = [draft.base(joins, order) for order in _exact_orders(draft, joins)]
-    sweep = draft.base(joins, _sweep_order(draft, joins))
-    if any(proof.holds for proof in proofs) or sweep.peak_bytes <= SURE_SHARE * total_bytes:
-        return None
-    return min(proof.peak_bytes for proof in proofs)
+    if not draft.joins:
+        return True
+    sweep = draft.base(draft.joins, _sweep_order(draft, draft.joins))
+    total_bytes, margin_bytes = sum(demand.shares), SURE_FILES * float(draft.joins.size.mean())
+    return sweep.peak_bytes <= min(SURE_SHARE * total_bytes, total_bytes - margin_bytes)
 
 
 def least_buffer_bytes(demand: Demand) -> int:
@@ -257,9 +264,16 @@ def least_buffer_bytes(demand: Demand) -> int:
         return least_bytes
     joins = draft.joins
     wanted_bytes = int(joins.size[joins.wanted].sum())
-    pinned = [need_from_empty(joins, turn, [(wanted_bytes,)]) for turn in joins.fixed_orders()]
-    pinned.append(draft.base(joins, _sweep_order(draft, joins)).pinned_bytes)
-    return max(least_bytes, min(pinned))
+    fixed_bytes = _least_need_bytes(joins, [(wanted_bytes,)])[0]
+    sweep_bytes = draft.base(joins, _sweep_order(draft, joins)).pinned_bytes
+    return max(least_bytes, min(fixed_bytes, sweep_bytes))
+
+
+def _least_need_bytes(joins: Joins, splits: list[tuple[int, ...]]) -> tuple[int, Ints]:
+    needs = [
+        (int(fit_by_turn(joins, turn, splits)[0].max()), turn) for turn in joins.fixed_orders()
+    ]
+    return min(needs, key=lambda pair: pair[0])
 
 
 def _sweep_order(draft: Draft, joins: Joins) -> Order:
@@ -270,34 +284,27 @@ def _sweep_order(draft: Draft, joins: Joins) -> Order:
 def _orders(draft: Draft, joins: Joins) -> Iterator[Order]:
     """The orders to try, the quickest on tape first.
 
-    A plan is soft state, and the sweep depends on how far the work has come. So a plan either
-    follows a fixed order, or leaves free all the room that one needs: whatever is on disk, a new
-    leader can then prove that the work will finish.
+    One that is not the fallback leaves free the room that the fallback needs, or the guard would
+    keep stopping it.
     """
     demand, total_bytes = draft.demand, sum(draft.demand.shares)
-    fixed: list[tuple[int, Ints]] = []
-    for turn in joins.fixed_orders():
-        fixed.append((need_from_empty(joins, turn, demand.splits), turn))
-        if fixed[-1][0] <= SMALL_SHARE * total_bytes:
-            break
-    fixed.sort(key=lambda pair: pair[0])
-    reserve_bytes = fixed[0][0]
-    if reserve_bytes <= SMALL_SHARE * total_bytes:
-        reserve_bytes *= 2  # nodes fill evenly, so this much outlasts the loss of half of them
-    room_bytes = total_bytes - max(reserve_bytes, 1)
+    if (fallback := draft.fallback) and fallback.splits == demand.splits:
+        room_bytes, fixed = int(fallback.spare_bytes.min()), fallback.turn
+    else:
+        reserve_bytes, fixed = _least_need_bytes(joins, demand.splits)
+        room_bytes, fixed = total_bytes - reserve_bytes, fallback.turn if fallback else fixed
     sweep = _sweep_order(draft, joins)
     if room_bytes > 0:
         yield from _lockstep_orders(draft, joins, room_bytes)
         roomy = replace(sweep, room_bytes=room_bytes)
         yield replace(roomy, tiered=True)
         if draft.tier.min() < draft.tier.max():
-            yield Order(fixed[0][1], len(sweep.turn), room_bytes, tiered=True, frugal=True)
+            yield Order(fixed, len(sweep.turn), room_bytes, tiered=True, frugal=True)
             yield roomy
-    for _, turn in fixed:
-        yield Order(turn, len(turn), total_bytes)
+    yield Order(fixed, len(fixed), total_bytes)
     yield from _exact_orders(draft, joins)
     yield sweep
-    yield from _last_resorts(draft, joins, fixed[0][1])
+    yield from _last_resorts(draft, joins, fixed)
 
 
 def _lockstep_orders(draft: Draft, joins: Joins, room_bytes: int) -> Iterator[Order]:

@@ -2,6 +2,7 @@
 
 from collections.abc import Callable
 from functools import partial
+from typing import NamedTuple
 
 import numpy as np
 
@@ -13,11 +14,12 @@ from carousel.core.records import Phase, TaskState
 from carousel.core.scheduler.admission import Admission, Lack
 from carousel.core.scheduler.buffer import Buffer, under_limit
 from carousel.core.scheduler.demand import Demand, Ints, Want
+from carousel.core.scheduler.guard import Guard
 from carousel.core.scheduler.itinerary import Itinerary
 from carousel.core.scheduler.lanes import HELD_STATES, Lane, Lanes
 from carousel.core.scheduler.media import Media
 from carousel.core.scheduler.planner import Plan, Planner
-from carousel.core.scheduler.proposals import Applicants, Proposal, propose, refusal
+from carousel.core.scheduler.proposals import Proposal, propose, refusal
 from carousel.core.scheduler.readers import Readers
 from carousel.core.scheduler.visits import Visits
 from carousel.core.shares import targets
@@ -27,9 +29,19 @@ from carousel.units import size
 
 CAST = "campaigns in the fixed orders"
 LATER_SWEEP = "a later sweep has begun"
+BY_THE_OWNER = "by the owner"
 RETRY_SHARE = 1 / 50  # a campaign that must wait is tried again after so much of the open work
 CROWDED_RETRY_SHARE = 1 / 8
 IDLE_STEPS = 16  # what stalled work pins counts as changed in so many steps of the buffer
+
+
+class _Asked(NamedTuple):
+    """How things stood when a plan was begun."""
+
+    incomplete: bool
+    quiet: bool
+    at_a_stop: bool
+    answers: int
 
 
 class Planning:
@@ -43,10 +55,14 @@ class Planning:
         self._buffer, self._lanes, self._visits, self._media, self._admission = parts
         self.returning: set[int] = set()  # campaigns that stand aside, and may come back
         self.second_sweep: set[int] = set()  # campaigns whose deferred tasks are due
+        self._retried: dict[int, Ints] = {}  # by campaign: tasks that wait to be open again
+        self._answers: list[Callable[[], None]] = []  # to those retries, after the next plan
         self.busy = False
         self._stale = True
         self._incomplete = False  # the plan in force lacks files that are claimed
         self._storage_known = False
+        # An earlier leader's reads may be queued, and no joined task comes in until they count.
+        self._tape_known = not any(c.facts.spans for c in context.catalog.campaigns)
         self._retry_below: int | None = None  # open tasks
         self._drain_to_bytes = 0
         self._planned_obstacles: object = None
@@ -64,10 +80,14 @@ class Planning:
         if self._media.rerouted:
             self._media.rerouted = False
             self.replan(incomplete=True)
+        if self._visits.trusted and not self._tape_known:
+            self._tape_known = True
+            self._stale |= any(self._waits(lane) for lane in lanes.all)
+        self._stale |= admission.unsure
         if self._retry_below is not None and self._open_tasks() < self._retry_below:
             self._stale = True
-        if admission.frozen and (self._buffer.used_bytes <= self._drain_to_bytes or self._quiet()):
-            self._stale = True
+        if admission.frozen:
+            self._stale |= self._buffer.used_bytes <= self._drain_to_bytes or admission.quiet
         self._stale |= self._incomplete and self._at_a_stop()
         if admission.obstructed:
             admission.obstructed = False
@@ -80,6 +100,24 @@ class Planning:
             self._context.run(partial(Readers, batches, self._catalog.files.size), self._indexed)
         elif self._storage_known and any(self._buffer.shares):
             self._start()
+
+    def retry(self, lane: Lane, tasks: Ints, then: Callable[[], None]) -> None:
+        """Tasks that gave up their claims, and their place in the fixed order, must be let in
+        like a new campaign. Until then they are deferred.
+        """
+        context, state = self._context, lane.campaign.state[tasks]
+        waits = (state > LAST_CLAIMING) & (lane.campaign.active and not lane.single)
+        if not waits.all():
+            context.set_tasks(lane.id, tasks[~waits], TaskState.OPEN, BY_THE_OWNER)
+        if len(abandoned := tasks[waits & (state == TaskState.ABANDONED)]):
+            context.set_tasks(lane.id, abandoned, TaskState.DEFERRED, "to be retried")
+        if waits.any():
+            self._retried[lane.id] = np.union1d(self._retried.get(lane.id, tasks[:0]), tasks[waits])
+            self.replan()
+        if waits.any() and any(self._buffer.shares):
+            self._answers.append(then)
+        else:
+            then()
 
     def tasks_withdrawn(self) -> None:
         self._stale |= self._retry_below is not None
@@ -145,26 +183,18 @@ class Planning:
     def _open_tasks(self) -> int:
         return sum([lane.open_tasks for lane in self._lanes.live.values()])
 
-    def _quiet(self) -> bool:
-        """Whether the buffer holds only what will not leave without further reads."""
-        moving = any(
-            lane.runs or (lane.id in self._lanes.waiting and not lane.stalled)
-            for lane in self._lanes.live.values()
-        )
-        return not (moving or self._visits.reading or self._buffer.deleting)
-
     def _obstacles(self) -> object:
         """What a new plan would put last, or work around."""
         held = sum([len(lane.held) for lane in self._lanes.live.values()])
         budgets = self._admission.budgets
         idle = IDLE_STEPS * budgets.idle_bytes // max(self._buffer.room_bytes, 1)
         owed = bool(self._admission.itinerary and self._admission.itinerary.owed_bytes)
-        return budgets.soft, self._admission.closed, held, idle, owed
+        return budgets.soft, self._admission.closed, held, idle, owed, self._admission.rescues
 
     def _at_a_stop(self) -> bool:
         """Whether the plan in force has no more to give, and not for want of drives or slots."""
         admission = self._admission
-        return admission.lack is not Lack.NOTHING and not admission.budgets.soft and self._quiet()
+        return admission.lack is not Lack.NOTHING and not admission.budgets.soft and admission.quiet
 
     def _indexed(self, readers: Readers) -> None:
         self.busy = False
@@ -179,13 +209,15 @@ class Planning:
         active = sorted(
             (lane for lane in lanes.live.values() if lane.open_tasks or lane.held), key=_seniority
         )
+        self._retried = {c: tasks for c, tasks in self._retried.items() if c in lanes.live}
         waiting = [lane for lane in lanes.all if self._waits(lane)]
+        waiting = [lane for lane in waiting if lane.single or self._tape_known]
         waiting.sort(key=lambda lane: -lane.campaign.facts.priority)
         cartridge, position = files.cartridge, files.position
         if detours := self._media.detours:
             cartridge, position = cartridge.copy(), position.copy()
             cartridge[list(detours)], position[list(detours)] = zip(*detours.values(), strict=True)
-        spare = self._nominal_shares(draining=True)
+        spare = self._nominal_shares(draining=True, limit_bytes=self._context.settings.cap_bytes)
         demand = Demand(
             wants=[self._want(lane) for lane in active],
             size=files.size,
@@ -195,22 +227,18 @@ class Planning:
             drives=self._drives(),
             spare_shares=() if sorted(spare) == sorted(self._buffer.shares) else spare,
             on_disk=self._buffer.files(),
+            leaving=self._buffer.leaving(),
             closed=admission.closed,
             idle_bytes=int(admission.budgets.idle_bytes),
             past=[self._past(lane) for lane in self._cast() if lane not in active],
         )
-        joiners = [self._want(lane, deferred=lane.live) for lane in waiting]
+        joiners = [self._want(lane, joining=True) for lane in waiting]
         self._planned_obstacles = self._obstacles()
-        then = partial(self._planned, self._incomplete, self._quiet(), self._at_a_stop())
+        asked = _Asked(self._incomplete, admission.quiet, self._at_a_stop(), len(self._answers))
         self.busy, self._stale, self._incomplete, self._retry_below = True, False, False, None
-        unfinished = [
-            Want(lane.id, lane.campaign.tasks, lane.campaign.state <= TaskState.DEFERRED)
-            for lane in (dict.fromkeys([*lanes.live.values(), *waiting]) if waiting else ())
-            if lane.campaign.unfinished
-        ]
         full_shares = self._nominal_shares(draining=False)
-        applicants = Applicants(joiners, unfinished, set(lanes.live))
-        self._context.run(partial(propose, self._planner, demand, applicants, full_shares), then)
+        work = partial(propose, self._planner, demand, joiners, full_shares)
+        self._context.run(work, partial(self._planned, asked))
 
     def _cast(self) -> list[Lane]:
         """The campaigns over which the fixed orders were last proven."""
@@ -222,15 +250,15 @@ class Planning:
 
     def _waits(self, lane: Lane) -> bool:
         phase = lane.campaign.facts.phase
-        return (
-            phase == Phase.QUEUED
-            or (phase == Phase.ASIDE and lane.id in self.returning)
-            or (phase == Phase.ACTIVE and lane.id in self.second_sweep)
-        )
+        if phase == Phase.ACTIVE:
+            return lane.id in self.second_sweep or lane.id in self._retried
+        return phase == Phase.QUEUED or (phase == Phase.ASIDE and lane.id in self.returning)
 
-    def _want(self, lane: Lane, *, deferred: bool = False) -> Want:
-        campaign = lane.campaign
-        is_open = campaign.state <= (TaskState.DEFERRED if deferred else LAST_CLAIMING)
+    def _want(self, lane: Lane, *, joining: bool = False) -> Want:
+        campaign, swept = lane.campaign, joining and lane.id in self.second_sweep
+        is_open = campaign.state <= (TaskState.DEFERRED if swept else LAST_CLAIMING)
+        if joining and (retried := self._retried.get(lane.id)) is not None:
+            is_open[retried] |= campaign.state[retried] == TaskState.DEFERRED
         return Want(
             campaign=lane.id,
             tasks=campaign.tasks,
@@ -240,32 +268,49 @@ class Planning:
             postponed=lane.id in self._admission.budgets.soft,
         )
 
-    def _planned(
-        self, incomplete: bool, was_quiet: bool, at_a_stop: bool, proposal: Proposal
-    ) -> None:
+    def _planned(self, asked: _Asked, proposal: Proposal) -> None:
         self.busy = False
         admission, lanes, itinerary = self._admission, self._lanes, proposal.itinerary
         plan, old = itinerary.plan, admission.itinerary
+        on_disk = np.r_[self._buffer.files(), self._buffer.leaving()]
+        guard = Guard(plan.fallback, self._catalog, on_disk) if plan.fallback else None
         safe = self._catch_up(itinerary)
+        overtaken = (plan.certified and not safe) or bool(guard and not guard.catch_up(on_disk))
+        if proposal.joiners:
+            overtaken |= not itinerary.proven(self._buffer.shares) or not self._covers(plan)
         # An unproven plan could lead to a dead end, so the old one goes on while it can.
-        if safe or old is None or (incomplete and at_a_stop) or _is_closer(itinerary, old):
+        at_its_end = asked.incomplete and asked.at_a_stop
+        if safe or old is None or at_its_end or _is_closer(itinerary, old):
             admission.follow(itinerary)
         else:
-            self._incomplete |= incomplete
-        overtaken = plan.certified and not safe
-        if safe and proposal.joiners and itinerary.proven(self._buffer.shares):
-            self._let_in(proposal.joiners, plan)
+            self._incomplete |= asked.incomplete
+        if not overtaken:
+            if proposal.joiners:
+                self._let_in(proposal.joiners, plan)
+            admission.obey(guard)
+            for _ in range(asked.answers):
+                self._answers.pop(0)()
         # Files that are pinned now may be all that rules out a better order, and they will go.
         pinned_bytes = itinerary.joined_bytes(plan.demand.on_disk)
         if not safe or any(self._waits(lane) for lane in lanes.all):
             self._retry_after(RETRY_SHARE)
-        elif 2 * pinned_bytes > plan.room_bytes == sum(plan.demand.shares):
+        elif 2 * pinned_bytes > plan.room_bytes == sum(plan.demand.shares) or (
+            plan.pinned_bytes and not guard
+        ):
             self._retry_after(CROWDED_RETRY_SHARE)
         # Admission stops while the buffer drains, or while a plan that was overtaken is made again.
-        admission.frozen = overtaken or (proposal.drain and not was_quiet)
+        admission.frozen = overtaken or (proposal.drain and not asked.quiet)
         self._drain_to_bytes = self._buffer.used_bytes // 2
         self._stale |= overtaken
         admission.reconsider()
+
+    def _covers(self, plan: Plan) -> bool:
+        """Whether no task has been retried since: that takes no plan while its campaign waits."""
+        return not any(
+            ((self._lanes.all[want.campaign].campaign.state <= LAST_CLAIMING) & ~want.open).any()
+            for want in plan.demand.wants
+            if want.joined
+        )
 
     def _retry_after(self, share: float) -> None:
         open_tasks = self._open_tasks()
@@ -282,12 +327,22 @@ class Planning:
                 continue
             self.returning.discard(lane.id)
             if lane.live:
-                self.second_sweep.remove(lane.id)
-                tasks = np.flatnonzero(want.open & (lane.campaign.state == TaskState.DEFERRED))
-                if len(tasks):
-                    context.set_tasks(lane.id, tasks, TaskState.OPEN, LATER_SWEEP)
+                self._reopen(lane, want)
             else:
                 context.set_phase(lane.id, Phase.ACTIVE)
+
+    def _reopen(self, lane: Lane, want: Want) -> None:
+        state = lane.campaign.state
+        left = (state == TaskState.DEFERRED) & ~want.open
+        tasks = np.flatnonzero((state == TaskState.DEFERRED) & want.open)
+        swept = lane.id in self.second_sweep and not left.any()
+        if swept:
+            self.second_sweep.remove(lane.id)
+        if not left[self._retried.get(lane.id, tasks)].any():
+            self._retried.pop(lane.id, None)
+        if len(tasks):
+            reason = LATER_SWEEP if swept else BY_THE_OWNER
+            self._context.set_tasks(lane.id, tasks, TaskState.OPEN, reason)
 
     def _catch_up(self, itinerary: Itinerary) -> bool:
         """Allow for what was ordered and deleted while the plan was made. Is it still proven?"""

@@ -2,12 +2,21 @@
 
 from collections.abc import Callable
 from dataclasses import dataclass, replace
+from functools import partial
 
 import numpy as np
 
 from carousel.core.scheduler.demand import Demand, Want
+from carousel.core.scheduler.guard import find_fallback
 from carousel.core.scheduler.itinerary import Itinerary
-from carousel.core.scheduler.planner import Plan, Planner, least_buffer_bytes, shortfall
+from carousel.core.scheduler.joins import Joins, has_joins
+from carousel.core.scheduler.planner import (
+    Plan,
+    Planner,
+    least_buffer_bytes,
+    shortfall,
+    sweep_is_sure,
+)
 from carousel.errors import CarouselError, TooLarge
 from carousel.units import size
 
@@ -19,19 +28,8 @@ class Proposal:
     drain: bool  # one that it leaves out would fit if the buffer were emptier
 
 
-@dataclass(frozen=True, slots=True)
-class Applicants:
-    """An owner may retry held or deferred tasks at any time, and a node may lose what it holds.
-    So a campaign comes in only if all that is unfinished would also fit from an empty buffer.
-    """
-
-    waiting: list[Want]
-    unfinished: list[Want]  # of the waiting and the active campaigns
-    active: set[int]
-
-
 def propose(
-    planner: Planner, demand: Demand, applicants: Applicants, full_shares: tuple[int, ...]
+    planner: Planner, demand: Demand, waiting: list[Want], full_shares: tuple[int, ...]
 ) -> Proposal:
     """Plan for the active campaigns, and for as many of the waiting ones as fit beside them.
 
@@ -39,17 +37,7 @@ def propose(
     as room allows leaves a way to finish once the other nodes are back.
     """
     demand = replace(demand, cartridge=demand.cartridge.copy())  # a repack writes to this column
-    waiting, unfinished, live = applicants.waiting, applicants.unfinished, applicants.active
-
-    def trial(joiners: list[Want]) -> tuple[Plan | None, bool]:
-        wants = {want.campaign: want for want in demand.wants + joiners}
-        cast = [w for w in unfinished if w.campaign in wants or w.campaign in live]
-        if shortfall(replace(demand, wants=cast, past=[], on_disk=demand.on_disk[:0])):
-            return None, False
-        past = [replace(w, open=np.zeros_like(w.open)) for w in cast if w.campaign not in wants]
-        plan = planner(replace(demand, wants=list(wants.values()), past=past))
-        return (plan, False) if plan.certified else (None, True)
-
+    trial = partial(_trial, planner, demand)
     plan, drain = trial(waiting) if waiting else (None, False)
     joiners = waiting if plan else []
     if not plan and len(waiting) > 1:
@@ -63,6 +51,26 @@ def propose(
     if not plan.certified and sum(full_shares) > sum(demand.shares):
         plan = planner(replace(demand, shares=full_shares))
     return Proposal(Itinerary(plan), [want.campaign for want in joiners], drain)
+
+
+def _trial(planner: Planner, demand: Demand, joiners: list[Want]) -> tuple[Plan | None, bool]:
+    """A plan that lets them in. Failing that, whether a drained buffer would."""
+    wants = list({want.campaign: want for want in demand.wants + joiners}.values())
+    demand, from_empty = replace(demand, wants=wants), None
+    if any(want.joined for want in joiners):
+        demand = replace(demand, past=[])
+        empty = demand.emptied()
+        from_empty = find_fallback(empty, Joins(empty)) if has_joins(empty) else None
+        alone = sum(want.joined for want in wants) == 1  # its review has found it a way
+        if not (from_empty or alone or sweep_is_sure(empty)):
+            return None, False
+    plan = planner(demand)
+    guarded = not from_empty or (
+        plan.fallback and len(plan.fallback.splits) == len(from_empty.splits)
+    )
+    if plan.certified and guarded:
+        return plan, False
+    return None, not shortfall(demand.emptied())
 
 
 def refusal(name: str, demand: Demand, file_name: Callable[[int], str]) -> CarouselError | None:

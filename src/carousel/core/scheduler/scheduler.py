@@ -23,7 +23,7 @@ from carousel.core.scheduler.figures import Figures
 from carousel.core.scheduler.lanes import Lanes
 from carousel.core.scheduler.media import Media
 from carousel.core.scheduler.planner import Planner, make_plan
-from carousel.core.scheduler.planning import LATER_SWEEP, Planning
+from carousel.core.scheduler.planning import BY_THE_OWNER, LATER_SWEEP, Planning
 from carousel.core.scheduler.turns import Turns
 from carousel.core.scheduler.visits import Visits
 from carousel.errors import CarouselError
@@ -102,8 +102,7 @@ class Scheduler:
             unclaimed = self.staged(unclaimed).tolist()
         if unclaimed:
             self.buffer.release(unclaimed)
-            if self.admission.itinerary:
-                self.admission.itinerary.released(unclaimed)
+            self.admission.released(unclaimed)
         if isinstance(record, r.Committed):
             if self.workforce.committed(record.results):
                 self.planning.tasks_withdrawn()
@@ -150,6 +149,17 @@ class Scheduler:
 
     def review_buffer_limit(self, buffer_bytes: int) -> None:
         self.planning.review_buffer_limit(buffer_bytes)
+
+    def retry(self, campaign: Campaign, tasks: NDArray[np.int32], then: Callable[[], None]) -> None:
+        lane = self.lanes.all[campaign.id]
+
+        def decided() -> None:
+            if (campaign.state[tasks] == TaskState.DEFERRED).any():
+                self.turns.deferred(lane, by_owner=True)  # so that the next leader runs them too
+                self._turns_due = True
+            then()
+
+        self.planning.retry(lane, tasks, decided)
 
     def staged(self, files: NDArray[np.int32]) -> NDArray[np.int32]:
         on_disk = np.zeros(len(self._context.catalog.files), np.bool_)
@@ -281,7 +291,7 @@ class Scheduler:
         self.workforce.cancel_hopeless(lane, few or lane.runs)
         self.planning.tasks_withdrawn()
         if record.state == TaskState.DEFERRED:
-            self.turns.deferred(lane, by_owner=record.reason == "by the owner")
+            self.turns.deferred(lane, by_owner=record.reason == BY_THE_OWNER)
 
     def _reopened(self, record: r.TasksChanged) -> None:
         lane, tasks = self.lanes.all[record.campaign], r.unpack(record.tasks)

@@ -4,7 +4,7 @@ import numpy as np
 from numpy.typing import NDArray
 from scipy.sparse import coo_array
 
-from carousel.core.scheduler.demand import Demand, Flags, Ints, Masks, meets, ranks, sums
+from carousel.core.scheduler.demand import Demand, Flags, Ints, Masks, meets, middles, ranks, sums
 from carousel.core.scheduler.joins import Joins
 
 GOLDEN = (5**0.5 - 1) / 2
@@ -49,13 +49,7 @@ def medians(demand: Demand, joins: Joins, place: Ints) -> Ints:
     small = volume <= sum(demand.shares) // (CLUSTERS_PER_DRIVE * demand.drives)
     alone = clusters + np.arange(len(joins.cluster))
     group = np.where(small[joins.cluster], joins.cluster, alone)
-    span = int(place.max()) + 1
-    keys = group[task] * span + place[inputs]
-    keys.sort()
-    counts = np.bincount(group[task], minlength=alone[-1] + 1)
-    middle = np.cumsum(counts) - (counts + 1) // 2
-    turn: Ints = np.where(counts, np.r_[keys, 0][middle] % span, 0)[group].astype(np.int32)
-    return turn
+    return middles(group[task], place[inputs], alone[-1] + 1)[group]
 
 
 def _laps(

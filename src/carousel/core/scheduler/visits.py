@@ -56,6 +56,9 @@ class Visits:
         self.changed = False  # so that a new visit might be possible
         self.low_bytes = 0.0  # a visit with less than this on order is hungry
         self.low_reads = 0
+        # A read that rests on a record which is then lost could leave the next leader no room. Once
+        # set this stays, since an order that did not wait would overtake those that do.
+        self.wait_for_log = False
         self.read_bytes = self.read_files = self.mounts = 0
         self._draining: dict[int, Visit] = {}  # ended, with reads not yet accounted for
         self._take_back: list[int] = []
@@ -138,7 +141,7 @@ class Visits:
             self._stop_feeding(visit)
         linger_s = LINGER_MOUNTS * (self.timing.mount_s + self.timing.unmount_s)
         name = self._files.cartridge_names[visit.cartridge]
-        self._context.send_eager(self.peer, Recall(visit.id, name, reads, last, linger_s))
+        self._send(self.peer, Recall(visit.id, name, reads, last, linger_s))
 
     def close(self, visit: Visit) -> None:
         if visit.id in self.feeding:
@@ -160,7 +163,7 @@ class Visits:
     def send_take_backs(self) -> None:
         if self._take_back:
             if self.peer is not None:
-                self._context.send_eager(self.peer, TakeBack(self._take_back))
+                self._send(self.peer, TakeBack(self._take_back))
             self._take_back = []
 
     @property
@@ -170,6 +173,9 @@ class Visits:
     @property
     def pending_bytes(self) -> int:
         return sum(visit.pending_bytes for visit in (self.open | self._draining).values())
+
+    def _send(self, peer: Peer, order: Recall | TakeBack) -> None:
+        (self._context.send if self.wait_for_log else self._context.send_eager)(peer, order)
 
     def _note_drives(self, drives: list[Drive]) -> None:
         if drives:
