@@ -77,10 +77,8 @@ class Campaign:
         self.state_at = self.state.data
         self.attempt_at = self.attempt.data
         self.holder_at = self.holders.reshape(-1).data
-        self.offset_at: Sequence[int] = tasks.offsets.data
-        if len(tasks.inputs) == tasks.count:  # counting is quicker than reading from memory
-            self.offset_at = range(tasks.count + 1)
-        self.input_at = tasks.inputs.data
+        self._offset_at, self._input_at = tasks.offsets.data, tasks.inputs.data
+        self.single = len(tasks.inputs) == tasks.count  # each task has one input
 
     @property
     def revision(self) -> int:
@@ -101,8 +99,10 @@ class Campaign:
             return 0
         return sum(self.facts.counts[: TaskState.ABANDONED])
 
-    def inputs(self, task: int) -> memoryview:
-        return self.input_at[self.offset_at[task] : self.offset_at[task + 1]]
+    def inputs(self, task: int) -> Sequence[int]:
+        if self.single:  # a slice costs four times as much
+            return (self._input_at[task],)
+        return self._input_at[self._offset_at[task] : self._offset_at[task + 1]]
 
     def can_win(self, task: int, attempt: int) -> bool:
         """Once this is false for an attempt that has been assigned, it is false for good."""
@@ -119,7 +119,7 @@ class Campaign:
         if sum(self.facts.counts[: LAST_CLAIMING + 1]) == self.tasks.count:
             return self.tasks.inputs
         claiming = self.state <= LAST_CLAIMING
-        if len(self.tasks.inputs) != self.tasks.count:
+        if not self.single:
             claiming = np.repeat(claiming, np.diff(self.tasks.offsets))
         return self.tasks.inputs[claiming]
 

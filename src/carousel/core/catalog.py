@@ -1,5 +1,6 @@
 """The durable state. It changes only by `apply`, alike on the leader and on every follower."""
 
+from collections import defaultdict
 from collections.abc import Callable, Sequence
 from typing import Any, Literal
 
@@ -20,6 +21,7 @@ from carousel.core.campaign import (
 from carousel.core.files import Files
 from carousel.core.records import TaskFlag, TaskState
 from carousel.errors import NotFound
+from carousel.protocol.worker import Result
 
 MAX_FAILURE_GROUPS = 100  # of each kind, for each campaign; the rest go under OTHERS
 OTHERS = "(others)"
@@ -215,32 +217,48 @@ class Catalog:
         return self._unclaim(campaign.tasks.inputs_of(tasks[before <= LAST_CLAIMING]))
 
     def _committed(self, record: r.Committed) -> Unclaimed:
-        claims, size, node_ids = self.files.claims.data, self.files.size.data, self.node_ids
-        unclaimed = []
+        by_campaign: defaultdict[int, list[Result]] = defaultdict(list)
         for result in record.results:
-            campaign, task = self.campaigns[result.campaign], result.task
-            facts, before = campaign.facts, campaign.state_at[task]
-            if before > LAST_CLAIMING or not facts.settled:
-                raise ValueError(f"task {task} of {campaign.name} cannot commit")
-            campaign.state_at[task] = COMMITTED
+            by_campaign[result.campaign].append(result)
+        unclaimed: list[int] = []
+        for number, results in by_campaign.items():
+            campaign = self.campaigns[number]
+            self._commit(campaign, results, unclaimed)
+            if not campaign.facts.counts[0] and not campaign.unfinished:
+                campaign.facts.finished_at = record.at
+        return unclaimed
+
+    def _commit(self, campaign: Campaign, results: list[Result], unclaimed: list[int]) -> None:
+        claims, sizes, node_ids = self.files.claims_at, self.files.size.data, self.node_ids
+        facts, states, holders = campaign.facts, campaign.state_at, campaign.holder_at
+        if not facts.settled:
+            raise ValueError(f"tasks of {campaign.name} cannot commit")
+        opened, seconds, input_bytes, output_bytes = len(results), facts.committed_seconds, 0, 0
+        for result in results:
+            task = result.task
+            if before := states[task]:
+                if before > LAST_CLAIMING:
+                    raise ValueError(f"task {task} of {campaign.name} cannot commit")
+                facts.counts[before] -= 1
+                opened -= 1
+            states[task] = COMMITTED
             campaign.attempt_at[task] = result.attempt
             first, second = result.receipts
-            campaign.holder_at[2 * task] = node_ids[first.node]
-            campaign.holder_at[2 * task + 1] = node_ids[second.node]
+            holders[task + task] = node_ids[first.node]
+            holders[task + task + 1] = node_ids[second.node]
             campaign.changed_pages.add(task >> PAGE_SHIFT)
-            counts = facts.counts
-            counts[before] -= 1
-            counts[COMMITTED] += 1
-            facts.committed_seconds += result.seconds
-            facts.output_bytes += result.size
-            for file in campaign.input_at[campaign.offset_at[task] : campaign.offset_at[task + 1]]:
-                facts.committed_input_bytes += size[file]
+            seconds += result.seconds
+            output_bytes += result.size
+            for file in campaign.inputs(task):
+                input_bytes += sizes[file]
                 claims[file] = left = claims[file] - 1
                 if not left:
                     unclaimed.append(file)
-            if not counts[0] and not campaign.unfinished:
-                facts.finished_at = record.at
-        return unclaimed
+        facts.counts[0] -= opened
+        facts.counts[COMMITTED] += len(results)
+        facts.committed_seconds = seconds
+        facts.committed_input_bytes += input_bytes
+        facts.output_bytes += output_bytes
 
     def _failed(self, record: r.Failed) -> None:
         for failure in record.failures:

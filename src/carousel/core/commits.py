@@ -35,12 +35,14 @@ class Judge:
     def report(self, peer: Peer, report: Report) -> None:
         """Take the report's results for `judge`, striking out likewise."""
         known = self._known
-        if not all(map(known, report.ended)):
+        if report.ended:
             report.ended = list(filter(known, report.ended))
-        if not all(map(known, report.results)):
-            foreign = [result.attempt for result in report.results if not known(result)]
-            report.results = list(filter(known, report.results))
-            self._context.send(peer, Verdicts(refused=foreign))
+        for result in report.results:
+            if not known(result):
+                foreign = [result.attempt for result in report.results if not known(result)]
+                report.results = list(filter(known, report.results))
+                self._context.send(peer, Verdicts(refused=foreign))
+                break
         if report.results:
             self._offers.append((peer, self._workers[peer][1], report.results))
 

@@ -1,11 +1,15 @@
 """Hands ready tasks to workers: by priority, and then those that have pinned the buffer longest."""
 
 import math
-from itertools import islice, takewhile
+from itertools import islice
+
+import numpy as np
 
 from carousel.core.context import Context
+from carousel.core.interface import Peer
 from carousel.core.scheduler.buffer import Buffer
 from carousel.core.scheduler.lanes import Lane, Lanes
+from carousel.core.scheduler.runtimes import RunTimes
 from carousel.core.scheduler.workforce import NOT_STARTED, Pool, Run, Worker, Workforce
 from carousel.protocol.worker import Assign, Attempt, Input, Payload
 
@@ -66,12 +70,15 @@ class Dispatcher:
         if lane.breaker.tripped or not lane.campaign.may_run:
             return
         before = now - max(times.least_overdue_s, (times.typical_s or 0) + least_s)
-        old = takewhile(lambda runs: runs[0].started < before, lane.runs.values())
+        old = []
+        for runs in islice(lane.runs.values(), MAX_RUNS_EXAMINED):
+            if runs[0].started >= before:
+                break
+            old.append(runs[0])
         overdue = [
             (lateness, run.task, run)
-            for run in [runs[0] for runs in islice(old, MAX_RUNS_EXAMINED) if len(runs) == 1]
-            if run.in_slot and run.started != NOT_STARTED
-            if (lateness := (now - run.started) / times.overdue_s(run.input_bytes)) > 1
+            for run, lateness in _late(old, times, now)
+            if run.in_slot and run.started != NOT_STARTED and len(lane.runs[run.task]) == 1
         ]
         most = math.ceil(DUPLICATE_SHARE * len(lane.runs))
         if lane.open_tasks <= len(lane.runs):
@@ -118,10 +125,9 @@ class Dispatcher:
         lanes.sort(key=_urgency)
         refusals = 0
         while lanes and backlog > 0 and refusals < len(workers) and self._allowance > 0:
-            worker = next(iter(workers))
+            count = -(-backlog // len(workers))
+            worker, peer = workers.popitem(False)
             room = (worker.most if prefetch else worker.slots) - worker.load
-            count = min(room, -(-backlog // len(workers)))
-            del workers[worker]
             suited = lanes
             if some_needs or worker.host.barred or worker.deadline < math.inf:
                 suited = [lane for lane in lanes if worker.suits(lane, now)]
@@ -130,87 +136,102 @@ class Dispatcher:
                     pool.passed[worker] = None
                     continue
                 suited.sort(key=_urgency)
-            given = self._assign(worker, suited, count)
+            given = self._assign(worker, peer, suited, count if count < room else room)
             backlog, refusals = backlog - given, 0 if given else refusals + 1
             self._workforce.file(worker)
 
-    def _assign(self, worker: Worker, lanes: list[Lane], count: int) -> int:
+    def _assign(self, worker: Worker, peer: Peer, lanes: list[Lane], count: int) -> int:
         """Keep `lanes` in order of urgency, and take out those that run dry."""
         attempts: list[Attempt] = []
-        host, turn = worker.host.name, 0
-        while len(attempts) < count and turn < len(lanes):
+        turn = 0
+        while turn < len(lanes) and (most := count - len(attempts)):
             lane = lanes[turn]
-            if lane.has_needs and not worker.has(lane.needs, worker.taken):
-                break  # taking smaller tasks instead would starve this one
-            entry = self._take(lane, host)
-            if entry is None:
+            ready, breaker = lane.ready, lane.breaker
+            if lane.has_needs:
+                if not worker.has(lane.needs, worker.taken):
+                    break  # taking smaller tasks instead would starve this one
+                most = 1
+            if breaker.tripped:
+                most = min(breaker.probes, 1)
+            if most and lane.again:
+                _advance_retry(lane, worker.host.name)
+            if not (most and ready):
                 turn += 1
                 continue
-            since, task, size = entry
-            if attempt := self._attempt(lane, task, size, worker):
-                attempts.append(attempt)
-            if not (lane.ready or lane.again):
+            since = ready[0][0]
+            if given := self._attempts(lane, worker, most):
+                attempts += given
+                if breaker.probes:
+                    breaker.probes = max(breaker.probes - len(given), 0)
+                if worker.payloads.get(lane.id) != given[0].revision:
+                    worker.payloads[lane.id] = given[0].revision
+                    self._context.send_eager(peer, _payload(lane))
+            if lane.bulk or not ready:
+                self._lanes.settle(lane)
+            if not (ready or lane.again):
                 del lanes[turn]
-            elif not turn and len(lanes) > 1 and (not lane.ready or lane.ready[0][0] != since):
+            elif not turn and len(lanes) > 1 and (not ready or ready[0][0] != since):
                 lanes.sort(key=_urgency)
-        if attempts and worker.peer is not None:
+        if attempts:
             self._allowance -= len(attempts)
-            self._context.send_eager(worker.peer, Assign(attempts))
+            self._context.send_eager(peer, Assign(attempts))
         return len(attempts)
 
-    def _take(self, lane: Lane, host: str) -> tuple[float, int, int] | None:
-        """The next task that this host may run: since when it is ready, its id and input bytes."""
-        if lane.breaker.tripped and not lane.breaker.probes:
-            return None
-        entry = _take_retry(lane, host) if lane.again else None
-        if entry is None:
-            if not lane.ready:
-                return None
-            entry = lane.ready.popleft()
-        _, task, size = entry
-        lane.queued_at[task] = False
-        lane.ready_bytes -= size
-        self._lanes.churn_bytes += size
-        if lane.bulk or not lane.ready:
-            self._lanes.settle(lane)
-        return entry
-
-    def _attempt(self, lane: Lane, task: int, size: int, worker: Worker) -> Attempt | None:
-        """None if the task has no use for one. It is queued again when its inputs are back."""
-        campaign, context = lane.campaign, self._context
-        twins = lane.runs.get(task, ())
-        if campaign.state_at[task] or len(twins) > (task in lane.overdue) or worker.peer is None:
-            return None
+    def _attempts(self, lane: Lane, worker: Worker, most: int) -> list[Attempt]:
+        """Take up to `most` of the lane's next tasks, all equally urgent. Some have no use for an
+        attempt. One that has lost an input is queued again when that is back.
+        """
+        campaign, context, ready, runs = lane.campaign, self._context, lane.ready, lane.runs
         by_file, servable = self._buffer.by_file, self._buffer.servable_at
-        claims = context.catalog.files.claims_at
-        inputs = []
-        for file in campaign.input_at[campaign.offset_at[task] : campaign.offset_at[task + 1]]:
-            if not servable[file]:
-                return None
-            copy = by_file[file]
-            shared = claims[file] >= SHARED_CLAIMS
-            inputs.append(Input(file, copy.id, copy.store.name, copy.size, shared))
-        revision = len(campaign.facts.commands)
-        if worker.payloads.get(lane.id) != revision:
-            worker.payloads[lane.id] = revision
-            context.send_eager(worker.peer, _payload(lane))
-        number = lane.tries.get(task) or lane.failures_at[task]
-        if twins:
-            number += twins[0].started != NOT_STARTED
-        if lane.breaker.probes:
-            lane.breaker.probes -= 1
-        run = Run(context.next_id, lane, task, size, worker)
-        context.next_id += 1
-        return Attempt(run.attempt, lane.id, task, revision, number, inputs)
+        claims, revision = context.catalog.files.claims_at, len(campaign.facts.commands)
+        attempts, attempt, taken_bytes = [], context.next_id, 0
+        while most:
+            since, task, size = ready.popleft()
+            most = most - 1 if ready and ready[0][0] == since else 0
+            lane.queued_at[task] = False
+            taken_bytes += size
+            if campaign.state_at[task]:
+                continue
+            number = lane.tries.get(task) or lane.failures_at[task]
+            if task in runs:
+                if len(runs[task]) > (task in lane.overdue):
+                    continue
+                number += runs[task][0].started != NOT_STARTED
+            inputs = []
+            for file in campaign.inputs(task):
+                if not servable[file]:
+                    break
+                copy = by_file[file]
+                inputs.append(
+                    Input(file, copy.id, copy.store.name, copy.size, claims[file] >= SHARED_CLAIMS)
+                )
+            else:
+                Run(attempt, lane, task, size, worker)
+                attempts.append(Attempt(attempt, lane.id, task, revision, number, inputs))
+                attempt += 1
+        context.next_id = attempt
+        lane.ready_bytes -= taken_bytes
+        self._lanes.churn_bytes += taken_bytes
+        return attempts
 
 
-def _take_retry(lane: Lane, host: str) -> tuple[float, int, int] | None:
+def _advance_retry(lane: Lane, host: str) -> None:
+    """Put a retry that this host may run at the head of the ready tasks."""
     for number in range(min(len(lane.again), MAX_RETRIES_EXAMINED)):
         task, size, avoid = lane.again[number]
         if avoid != host:
             del lane.again[number]
-            return -math.inf, task, size
-    return None
+            lane.ready.appendleft((-math.inf, task, size))
+            return
+
+
+def _late(runs: list[Run], times: RunTimes, now: float) -> list[tuple[Run, float]]:
+    """Those that are overdue, with how many times over."""
+    if not runs:
+        return []
+    ages_s = now - np.array([run.started for run in runs])
+    lateness = ages_s / times.overdue_s(np.array([run.input_bytes for run in runs], np.float64))
+    return [(runs[row], lateness[row]) for row in np.flatnonzero(lateness > 1).tolist()]
 
 
 def _urgency(lane: Lane) -> tuple[int, float]:

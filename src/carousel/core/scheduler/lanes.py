@@ -35,7 +35,7 @@ class Lane:
         self.pools = frozenset(spec.pools or pools)
         self.needs = Resources(spec.cores, spec.memory_bytes, spec.scratch_bytes)
         self.has_needs = self.needs != Resources()
-        self.single = len(campaign.tasks.inputs) == campaign.tasks.count
+        self.single = campaign.single
         self.live = False  # it is active, and its files can be traced to its tasks
         self.distinct = 1.0  # see Readers.distinct
         self.ready: deque[tuple[float, int, int]] = deque()  # since when, task, input bytes

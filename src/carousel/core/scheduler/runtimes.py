@@ -4,6 +4,7 @@ import math
 from collections import deque
 
 import numpy as np
+from numpy.typing import NDArray
 
 SAMPLES = 256
 MIN_SAMPLES = 5
@@ -30,8 +31,8 @@ class RunTimes:
         self._scale = math.inf
         self._power = 0.0
 
-    def overdue_s(self, input_bytes: int) -> float:
-        return max(self._scale * math.pow(input_bytes + 1, self._power), self.least_overdue_s)
+    def overdue_s(self, input_bytes: NDArray[np.float64]) -> NDArray[np.float64]:
+        return np.maximum(self._scale * (input_bytes + 1) ** self._power, self.least_overdue_s)
 
     def observe(self, now: float, running: int) -> None:
         """While fewer and fewer tasks run, those that finish are the slow ones. A fit to them would

@@ -109,14 +109,15 @@ class Visits:
 
     def arrived(self, copies: list[Copy]) -> None:
         for copy in copies:
-            if copy.visit:
+            visit = copy.visit
+            if visit is not None:
                 self.read_bytes += copy.size
                 self.read_files += 1
-                copy.visit.read_bytes += copy.size
-                copy.visit.read_files += 1
-                if copy.visit.read_files == 1:
-                    self._media.worked(copy.visit.cartridge)
-                self.settle(copy, copy.visit)
+                if not visit.read_files:
+                    self._media.worked(visit.cartridge)
+                visit.read_bytes += copy.size
+                visit.read_files += 1
+                self.settle(copy, visit)
 
     def settle(self, copy: Copy, visit: Visit) -> None:
         """The read is over, one way or another."""

@@ -1,6 +1,7 @@
 """The workers, and the attempts that they hold. All of it is learned again from their hellos."""
 
 import math
+from collections import OrderedDict
 from collections.abc import Callable, Iterable
 from functools import partial
 
@@ -31,8 +32,10 @@ class Pool:
         self.name = name
         self.workers: dict[str, Worker] = {}
         self.slots = 0
-        self.idle: dict[Worker, None] = {}  # those with a free slot
-        self.spare: dict[Worker, None] = {}  # those with none, but with room for a waiting attempt
+        # With their connections: those with a free slot; and those with none, but with room for a
+        # waiting attempt. A plain dict steps over all that have left it to find its first.
+        self.idle: OrderedDict[Worker, Peer] = OrderedDict()
+        self.spare: OrderedDict[Worker, Peer] = OrderedDict()
         self.passed: dict[Worker, None] = {}  # taken out of those two: they fit none of `refused`
         self.refused: set[int] = set()
 
@@ -84,16 +87,18 @@ class Run:
 
     def __init__(self, attempt: int, lane: Lane, task: int, size: int, worker: Worker) -> None:
         """Enter the attempt in the books of its lane and of its worker."""
-        self.attempt, self.lane, self.task, self.worker = attempt, lane, task, worker
-        self.input_bytes = size
-        self.started = NOT_STARTED
-        self.in_slot = True
-        self.serial, self.host_serial = lane.assigned, worker.host.assigned
-        lane.assigned += not lane.suspect_at[task]
-        worker.host.assigned += 1
+        self.attempt, self.lane, self.task = attempt, lane, task
+        self.input_bytes, self.worker = size, worker
+        self.started, self.in_slot = NOT_STARTED, True
+        self.serial = serial = lane.assigned
+        if not lane.suspect_at[task]:
+            lane.assigned = serial + 1
+        self.host_serial = serial = worker.host.assigned
+        worker.host.assigned = serial + 1
         worker.runs[attempt] = self
         worker.load += 1
-        lane.runs[task] = (*lane.runs[task], self) if task in lane.runs else (self,)
+        runs = lane.runs
+        runs[task] = (*runs[task], self) if task in runs else (self,)
         if lane.has_needs:
             worker.count(lane.needs, 1)
 
@@ -160,18 +165,7 @@ class Workforce:
             if run := runs.get(attempt):
                 run.started = now
         if report.results:
-            self.offers.append((worker, report.results))
-        for result in report.results:
-            run = runs.get(result.attempt)
-            if run and run.in_slot:
-                self._free_slot(run)
-                lane, breaker = run.lane, worker.host.breaker
-                lane.times.samples.append((run.input_bytes, result.seconds))
-                lane.times.unseen += 1
-                if run.attempt > lane.breaker.won:
-                    lane.breaker.won = run.attempt
-                if run.attempt > breaker.won:
-                    breaker.won = run.attempt
+            self._offered(worker, report.results)
         for ended in report.ended:
             if run := runs.get(ended.attempt):
                 self._forget(run)
@@ -183,6 +177,23 @@ class Workforce:
             worker.leaving = True
             self.review(worker)
         self.file(worker)
+
+    def _offered(self, worker: Worker, results: list[Result]) -> None:
+        self.offers.append((worker, results))
+        runs, breaker = worker.runs, worker.host.breaker
+        for result in results:
+            attempt = result.attempt
+            run = runs.get(attempt)
+            if run is not None and run.in_slot:
+                self._free_slot(run)
+                lane = run.lane
+                times = lane.times
+                times.samples.append((run.input_bytes, result.seconds))
+                times.unseen += 1
+                if attempt > lane.breaker.won:
+                    lane.breaker.won = attempt
+                if attempt > breaker.won:
+                    breaker.won = attempt
 
     def committed(self, results: list[Result]) -> bool:
         """Say whether one of the tasks was held: an attempt from before can still win."""
@@ -251,15 +262,16 @@ class Workforce:
         pool, load = worker.pool, worker.load
         if pool.passed:
             pool.passed.pop(worker, None)
-        if worker.usable and load < worker.slots:
-            pool.idle[worker] = None
+        if not worker.usable or load >= worker.most:
+            pool.idle.pop(worker, None)
             pool.spare.pop(worker, None)
+        elif load < worker.slots:
+            pool.idle[worker] = worker.last_peer
+            if pool.spare:
+                pool.spare.pop(worker, None)
         else:
             pool.idle.pop(worker, None)
-            if worker.usable and load < worker.most:
-                pool.spare[worker] = None
-            else:
-                pool.spare.pop(worker, None)
+            pool.spare[worker] = worker.last_peer
 
     def serves(self, lane: Lane) -> bool:
         """Whether any worker would take the lane's tasks now, given a free slot."""
