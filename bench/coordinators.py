@@ -86,6 +86,10 @@ class Run:
             options = ("--first", part[0], "--task-s", args.slots / args.rate, "--seed", args.seed)
             self.workers.append(f"workers-{part[0]}")
             self.play(self.workers[-1], "workers", *options, "--slots", *slots[part])
+        began = time.time()
+        while sum(pool.slots for pool in self.client.status().pools) < slots.sum():
+            self.hold(0.5)
+        self.figures["connecting_s"] = round(time.time() - began, 1)
 
     def submit(self, name: str, tasks: str) -> None:
         table = selection.from_task_table(self.scenario / f"{tasks}.parquet")
@@ -119,12 +123,18 @@ class Run:
 
     def steady(self) -> None:
         self.hold(self.args.warm_up)
-        pid, began = self.cluster.pid(self.leader()), time.time()
-        print(f"the leader is process {pid}", file=sys.stderr, flush=True)
-        used_s = _cpu_s(pid)
+        leader, began = self.leader(), time.time()
+        print(f"the leader is process {self.cluster.pid(leader)}", file=sys.stderr, flush=True)
+        pids = {x: self.cluster.pid(x) for x in (*self.coordinators, *self.workers, "library")}
+        before = {name: _cpu_s(pid) for name, pid in pids.items()}
         with self.span("steady"):
             self.hold(self.args.seconds)
-        self.figures["leader_cores"] = round((_cpu_s(pid) - used_s) / (time.time() - began), 2)
+        cores = {x: round((_cpu_s(pids[x]) - before[x]) / (time.time() - began), 2) for x in pids}
+        self.figures["cores"] = {
+            "leader": cores.pop(leader),
+            "follower": max(cores.pop(x) for x in self.coordinators if x != leader),
+            "generator": max(cores.values()),  # near 1, the benchmark measures itself
+        }
         times = []
         for _ in range(10):
             began = time.time()
@@ -232,7 +242,7 @@ def main() -> None:
     parser.add_argument("--rate", type=float, default=20_500, help="results offered a second")
     parser.add_argument("--warm-up", type=float, default=30)
     parser.add_argument("--seconds", type=float, default=45)
-    parser.add_argument("--processes", type=int, default=4, help="that play workers")
+    parser.add_argument("--processes", type=int, default=8, help="that play workers")
     parser.add_argument("--commands", action="store_true", help="plan, story and so on under load")
     parser.add_argument("--more", type=int, default=0, help="full passes to submit under load")
     parser.add_argument("--failover", action="store_true", help="kill the leader, then restart it")

@@ -56,6 +56,14 @@ class History:
             tasks = rng.permutation(np.flatnonzero(campaign.state <= 2))[:3].tolist()
             results = [Result(at, campaign.id, t, 1, 1, 1, bytes(32), [], receipts) for t in tasks]
             return self.apply(r.Committed(at, results, ["host"] * len(results)))
+        if rng.random() < 0.5:
+            some, holders = r.pack(rng.permutation(30)[:4]), r.pack(rng.integers(2, size=8))
+            others = [
+                r.Blamed(at, campaign.id, some),
+                r.OutputsMoved(at, campaign.id, some, holders),
+                r.OutputsFlagged(at, campaign.id, some, r.TaskFlag(int(rng.choice([2, 4])))),
+            ]
+            return self.apply(others[rng.integers(3)])
         tasks = rng.permutation(np.flatnonzero(campaign.state < r.TaskState.COMMITTED))[:5]
         state = r.TaskState(rng.integers(r.TaskState.COMMITTED))
         return self.apply(r.TasksChanged(at, campaign.id, r.pack(tasks), state, at, ""))
@@ -98,6 +106,23 @@ def test_pages_of_successive_snapshots_restore_the_catalog(seed):
     assert [c.facts for c in copy.campaigns] == [c.facts for c in history.catalog.campaigns]
     assert copy.files.claims.tolist() == claims_by_hand(history.catalog)
     assert copy.files.names[FILES - 1] == f"/raw/{FILES - 1}"
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_a_snapshot_stays_as_it_was_while_the_catalog_goes_on(seed, monkeypatch):
+    for module in ("snapshot", "catalog", "campaign"):
+        monkeypatch.setattr(f"carousel.core.{module}.PAGE_SHIFT", 3)
+    history = History(seed)
+    for _ in range(40):
+        history.advance()
+    facts, pages = snapshot.take(history.catalog, whole=True)
+    taken = snapshot.Snapshot(history.catalog, whole=True)
+    for _ in range(5):
+        for _ in range(20):
+            history.advance()
+        assert (taken.facts, {key: taken.page(key) for key in taken.keys}) == (facts, pages)
+    taken.close()
+    assert snapshot.take(history.catalog, whole=False)[1] not in ({}, pages)
 
 
 def test_copies_from_before_a_restore_are_void_also_on_a_node_that_the_backup_lacks():

@@ -4,11 +4,11 @@ import asyncio
 import logging
 import time
 from collections.abc import Awaitable, Callable
+from contextlib import closing
 from copy import deepcopy
 from dataclasses import dataclass
 
 import msgspec
-import pyarrow as pa
 
 from carousel.consensus.interface import Checkpoint, Term
 from carousel.coordinator import batches, ledger, tables
@@ -16,6 +16,7 @@ from carousel.coordinator.batches import Segment
 from carousel.coordinator.offload import Offload
 from carousel.coordinator.replica import CheckpointBody, CheckpointHead, Replica
 from carousel.core import snapshot
+from carousel.core.snapshot import PageKey, Snapshot
 from carousel.errors import Unavailable
 
 log = logging.getLogger(__name__)
@@ -28,8 +29,7 @@ RETRY_S = 5
 @dataclass
 class _Cut:
     sequence: int
-    facts: bytes
-    pages: dict[snapshot.PageKey, pa.Table]
+    snapshot: Snapshot
     blobs: list[str]
     span_sequences: dict[int, list[int]]
 
@@ -43,7 +43,7 @@ class Checkpoints:
         seal: Callable[[Segment], Awaitable[None]],
     ) -> None:
         self._replica, self._term, self._offload, self._seal = replica, term, offload, seal
-        self._pages: dict[snapshot.PageKey, str] = {}
+        self._pages: dict[PageKey, str] = {}
         self._whole = True  # an earlier leader's pages may have been replaced since we read them
         self._cut: _Cut | None = None
         self._durable = asyncio.Event()
@@ -55,9 +55,9 @@ class Checkpoints:
             sequence - replica.checkpointed > MAX_TAIL_ENTRIES
         )
         if due and self._cut is None:
-            facts, pages = snapshot.take(replica.catalog, whole=self._whole)
+            taken = Snapshot(replica.catalog, whole=self._whole)
             blobs = snapshot.blobs_of(replica.catalog)
-            self._cut = _Cut(sequence, facts, pages, blobs, deepcopy(replica.span_sequences))
+            self._cut = _Cut(sequence, taken, blobs, deepcopy(replica.span_sequences))
 
     def durable(self, sequence: int) -> None:
         if self._cut and self._cut.sequence == sequence:
@@ -77,14 +77,10 @@ class Checkpoints:
 
     async def _write(self, cut: _Cut) -> None:
         blobs, began = self._replica.blobs, time.monotonic()
-        while cut.pages:
-            key, page = cut.pages.popitem()
-            path = blobs.scratch()
-            await asyncio.to_thread(tables.write, page, path, "zstd")
-            self._pages[key] = await blobs.publish(path)
+        await self._write_pages(cut.snapshot)
         await self._seal(await self._segment(cut.sequence))
-        segments = self._replica.ledger.segments
-        body = CheckpointBody(cut.facts, sorted(self._pages.items()), segments, cut.span_sequences)
+        pages, segments = sorted(self._pages.items()), self._replica.ledger.segments
+        body = CheckpointBody(cut.snapshot.facts, pages, segments, cut.span_sequences)
         path = blobs.scratch()
         await asyncio.to_thread(path.write_bytes, msgspec.msgpack.encode(body))
         head = CheckpointHead(batches.FORMAT, await blobs.publish(path))
@@ -94,6 +90,23 @@ class Checkpoints:
             Checkpoint(cut.sequence, msgspec.msgpack.encode(head), sorted(named))
         )
         log.info("checkpoint", extra={"sequence": cut.sequence, "s": time.monotonic() - began})
+
+    async def _write_pages(self, taken: Snapshot) -> None:
+        """All are written before any is spread, since commits cost more until they are."""
+        paths = {key: self._replica.blobs.scratch() for key in taken.keys}
+
+        def write(key: PageKey) -> None:
+            tables.write(taken.page(key), paths[key], "zstd")
+
+        try:
+            with closing(taken):
+                for key in paths:
+                    await asyncio.to_thread(write, key)
+            for key, path in paths.items():
+                self._pages[key] = await self._replica.blobs.publish(path)
+        finally:
+            for path in paths.values():
+                path.unlink(missing_ok=True)
 
     async def _segment(self, through: int) -> Segment:
         blobs = self._replica.blobs

@@ -65,6 +65,7 @@ class Catalog:
         self.campaigns: list[Campaign] = []
         self.campaign_ids: dict[str, int] = {}
         self.node_ids: dict[str, int] = {}
+        self.before_apply: Callable[[r.Record], None] | None = None  # for a snapshot
         self._attached: dict[str, Bulk] = {}
         self._appliers: dict[type, Callable[[Any], Unclaimed | None]] = {
             r.FilesAdded: self._files_changed,
@@ -97,6 +98,8 @@ class Catalog:
 
     def apply(self, record: r.Record) -> Unclaimed:
         """Return the files, without repeats, whose last claim this record ended."""
+        if self.before_apply:
+            self.before_apply(record)
         unclaimed = self._appliers[type(record)](record)
         return () if unclaimed is None else unclaimed
 

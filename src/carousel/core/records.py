@@ -3,6 +3,7 @@
 Records are stored, so a field is only ever added last and with a default.
 """
 
+from collections import defaultdict
 from enum import IntEnum, IntFlag
 
 import msgspec
@@ -219,3 +220,13 @@ def blobs_of(record: Record) -> list[str]:
     if isinstance(record, Declared):
         return [record.blob, record.skipped_blob] if record.skipped_blob else [record.blob]
     return []
+
+
+def tasks_of(record: Record) -> list[tuple[int, NDArray[np.int32]]]:
+    """The tasks whose columns a record changes, by campaign."""
+    if isinstance(record, TasksChanged | Blamed | OutputsMoved | OutputsFlagged):
+        return [(record.campaign, unpack(record.tasks))]
+    tasks = defaultdict(list)
+    for result in record.results if isinstance(record, Committed) else ():
+        tasks[result.campaign].append(result.task)
+    return [(campaign, np.array(its, np.int32)) for campaign, its in tasks.items()]
