@@ -132,6 +132,8 @@ async def test_a_coordinator_is_replaced_at_a_new_address(tmp_path: Path) -> Non
         )
         cluster.start("c1")
         await cluster.settled()
+        for name in ("c2", "c3"):  # status, relays and hints at the leader all go by this
+            assert cluster.keepers[name].site.coordinator("c1").port == port
         await cluster.kill("c2")
         await cluster.settled()
         members = await cluster.keepers["c3"].log.membership.store.gateway.members()

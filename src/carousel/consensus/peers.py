@@ -9,6 +9,7 @@ from typing import TypeVar
 
 import aiohttp
 import msgspec
+from msgspec.structs import replace
 
 from carousel import config
 from carousel.config import Site
@@ -85,21 +86,29 @@ class Peers:
         return self.site.url(self.site.coordinator(name))
 
     def reload(self) -> None:
-        """Take up new addresses from cluster.toml, so that a replacement needs no restart here."""
+        """Take up new addresses from cluster.toml, so that a replacement needs no restart here.
+
+        The whole process shares the one Site, and so learns them too.
+        """
         changed_ns = self._config_changed_ns()
         if changed_ns == self._changed_ns:
             return
         self._changed_ns = changed_ns
+        cluster = self.site.cluster
         try:
             site = Site(self.site.folder)
-            for name in self.roster.coordinators:
-                site.coordinator(name)
-            for name in self.roster.witnesses:
-                site.storage(name)
+            coordinators = [site.coordinator(node.name) for node in cluster.coordinator]
+            witnesses = {name: site.storage(name) for name in self.roster.witnesses}
         except CarouselError as error:
             log.warning("keeping the addresses that were read before", extra={"cause": error})
-        else:
-            self.site = site
+            return
+        storage = [
+            replace(node, host=new.host, port=new.port)
+            if (new := witnesses.get(node.name))
+            else node
+            for node in cluster.storage
+        ]
+        self.site.cluster = replace(cluster, coordinator=coordinators, storage=storage)
 
     async def standing(self, name: str, timeout_s: float = ANSWER_TIMEOUT_S) -> Standing:
         standing = await self.call(self.url(name) + STANDING_PATH, None, Standing, timeout_s)
