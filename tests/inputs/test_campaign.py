@@ -8,9 +8,10 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
+from carousel.coordinator import tables
 from carousel.errors import BadInput, VersionMismatch
 from carousel.inputs import campaign, inventory, lookup, selection
-from carousel.inputs.resolve import describe_unknown, resolve
+from carousel.inputs.resolve import describe_unknown, resolve, resolve_parts
 from carousel.inputs.sample import sample
 
 TOP = 'name = "reco"\ncommand = ["gzip"]\n'
@@ -48,12 +49,14 @@ def read(tmp_path):
     return read
 
 
-@pytest.fixture
-def run(read):
+@pytest.fixture(params=[tables.UPLOAD_PART_ROWS, 1])
+def run(read, request, monkeypatch):
+    monkeypatch.setattr(tables, "UPLOAD_PART_ROWS", request.param)
+
     def run(inputs, listed="", skip=False):
         upload = io.BytesIO()
         pq.write_table(read(f"{TOP}[inputs]\n{inputs}\n", listed)[1], upload)
-        return resolve(pq.read_table(upload), ARCHIVE, skip)
+        return resolve_parts(tables.upload_parts(upload), ARCHIVE, skip)
 
     return run
 

@@ -29,7 +29,7 @@ async def add_inventory(desk: Desk, request: InventoryRequest) -> Outcome:
     async with desk.inventory_lock:  # new files are numbered from the inventory that they met
         rows = tables.upload_rows(upload) + len(desk.catalog.files)
         with desk.scratch() as added, desk.scratch() as moved:
-            await desk.offload.run(
+            await desk.offload.run_large(
                 rows, preparation.compare_inventory, desk.inventory_paths(), upload, added, moved
             )
             first, second = [
@@ -48,7 +48,7 @@ async def _resolve(desk: Desk, submission: Submission, tasks: Path) -> Submitted
         destination.check(submission.spec.destination)
     upload, unknown = desk.uploads.path(submission.upload), desk.uploads.fresh()
     rows = tables.upload_rows(upload) + len(desk.catalog.files)
-    count, news = await desk.offload.run(
+    count, news = await desk.offload.run_large(
         rows, preparation.resolve_tasks, desk.inventory_paths(), upload, submission, tasks, unknown
     )
     return Submitted(
@@ -90,7 +90,9 @@ async def plan(desk: Desk, submission: Submission) -> Forecast:
         picture = replace(picture, file_name=file_name)
         tasks = await asyncio.to_thread(tables.MappedTasks, path)
         rows = len(desk.catalog.files) + len(tasks.inputs)
-        return await desk.offload.run(rows, forecast.forecast, picture, submission.spec, tasks)
+        return await desk.offload.run_large(
+            rows, forecast.forecast, picture, submission.spec, tasks
+        )
 
 
 async def command(desk: Desk, command: Command) -> Outcome:

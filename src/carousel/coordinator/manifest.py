@@ -16,7 +16,7 @@ from carousel.core.catalog import Catalog
 from carousel.core.records import Phase, TaskFlag, TaskState
 from carousel.protocol.api import ManifestPart
 
-PAGE_ROWS = 2_000_000  # written at a time, which bounds the memory
+PAGE_ROWS = 500_000  # written at a time, which bounds the memory
 
 
 @dataclass(frozen=True)

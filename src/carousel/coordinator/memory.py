@@ -11,6 +11,8 @@ import re
 import sys
 from pathlib import Path
 
+import pyarrow as pa
+
 # Those objects form no cycles, so a search for cycles waits until this many more have been made
 # than freed. In a steady state only real garbage adds up to that.
 GC_THRESHOLDS = (2_000_000, 2**30, 2**30)
@@ -24,6 +26,11 @@ _ANONYMOUS = re.compile(
     rb"\n(\w+)-(\w+) rw-p \w+ 00:00 0 +(?:\[heap\])?\n.*?\nRss: +(\d+).*?\nAnonHugePages: +(\d+)",
     re.DOTALL,
 )
+
+
+def return_freed_columns() -> None:
+    """Arrow's own allocator keeps what it has freed, which adds a tenth to a bulk job's peak."""
+    pa.set_memory_pool(pa.system_memory_pool())
 
 
 async def collect_garbage() -> None:

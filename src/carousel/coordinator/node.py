@@ -75,6 +75,7 @@ class Coordinator:
 
 async def run(site: Site, name: str, data: Path) -> None:
     sys.setswitchinterval(SWITCH_INTERVAL_S)
+    memory.return_freed_columns()
     with files.locked(data):
         await _serve(site, name, data)
 

@@ -4,9 +4,11 @@ import asyncio
 import multiprocessing
 import pickle
 from collections.abc import Callable
+from contextlib import nullcontext
 from multiprocessing.connection import Connection
 from typing import Any, TypeVar, TypeVarTuple
 
+from carousel.coordinator import memory
 from carousel.errors import CarouselError, Unavailable
 
 T = TypeVar("T")
@@ -21,6 +23,14 @@ MAX_PROCESSES = 3
 class Offload:
     def __init__(self) -> None:
         self._processes = asyncio.Semaphore(MAX_PROCESSES)
+        self._large = asyncio.Lock()
+
+    async def run_large(
+        self, rows: int, work: Callable[[*Arguments], T], *arguments: *Arguments
+    ) -> T:
+        """For work whose memory grows with the whole inventory: one at a time bounds it."""
+        async with self._large if rows > THREAD_LIMIT_ROWS else nullcontext():
+            return await self.run(rows, work, *arguments)
 
     async def run(self, rows: int, work: Callable[[*Arguments], T], *arguments: *Arguments) -> T:
         """`rows` says roughly how much there is to do. The work and its result must pickle."""
@@ -53,6 +63,7 @@ def _ask(pipe: Connection, work: Callable[..., Any], arguments: tuple[Any, ...])
 
 
 def _serve(pipe: Connection) -> None:
+    memory.return_freed_columns()
     with open(pipe.fileno(), "rb", closefd=False) as stream:
         work, arguments = pickle.load(stream)
     try:

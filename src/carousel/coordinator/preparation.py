@@ -32,7 +32,7 @@ def resolve_tasks(
 ) -> tuple[int, str]:
     """Write the tasks if they may run, and any unknown inputs. Return their count and the news."""
     held = tables.inventory(known, inventory.SCHEMA)
-    resolved = resolve.resolve(tables.read_upload(upload), held, submission.skip_unknown)
+    resolved = resolve.resolve_parts(tables.upload_parts(upload), held, submission.skip_unknown)
     if len(resolved.tasks):
         count = submission.sample
         tables.write(sample.sample(resolved.tasks, held, count) if count else resolved.tasks, tasks)

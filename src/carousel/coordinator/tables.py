@@ -1,5 +1,7 @@
 """Tables as blobs: Arrow files, which are mapped rather than read."""
 
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 
 import numpy as np
@@ -9,6 +11,8 @@ import pyarrow.parquet as pq
 from carousel.core import bulk
 from carousel.errors import BadInput, TooLarge
 from carousel.protocol.api import MAX_ROWS
+
+UPLOAD_PART_ROWS = 2**20
 
 
 def write(table: pa.Table, path: Path, compression: str | None = None) -> None:
@@ -59,19 +63,32 @@ def inventory(paths: list[Path], schema: pa.Schema) -> pa.Table:
     return pa.concat_tables([whole, moved.drop_columns("id")]).take(rows)
 
 
-def upload_rows(path: Path) -> int:
+@contextmanager
+def _upload(path: Path) -> Iterator[pq.ParquetFile]:
     try:
-        rows: int = pq.read_metadata(path).num_rows
+        with pq.ParquetFile(path) as file:
+            yield file
     except (pa.ArrowException, OSError) as error:
-        raise BadInput(f"the upload is not a Parquet file: {error}") from None
+        raise BadInput(f"the upload is not a Parquet file that can be read: {error}") from None
+
+
+def upload_rows(path: Path) -> int:
+    with _upload(path) as file:
+        rows: int = file.metadata.num_rows
     if rows > MAX_ROWS:
         raise TooLarge(f"the upload has {rows:,} rows; the limit is {MAX_ROWS:,}")
     return rows
 
 
 def read_upload(path: Path) -> pa.Table:
-    try:
-        with pq.ParquetFile(path) as file:
-            return file.read()
-    except (pa.ArrowException, OSError) as error:
-        raise BadInput(f"the upload cannot be read: {error}") from None
+    with _upload(path) as file:
+        return file.read()
+
+
+def upload_parts(path: Path) -> Iterator[pa.Table]:
+    """There is at least one."""
+    with _upload(path) as file:
+        if not file.metadata.num_rows:
+            yield file.read()
+        for batch in file.iter_batches(UPLOAD_PART_ROWS):
+            yield pa.Table.from_batches([batch], file.schema_arrow)

@@ -12,21 +12,29 @@ import polars as pl
 from numpy.typing import NDArray
 
 ABSENT = -1
-_BATCH_ROWS = 1 << 20
+_BATCH_ROWS = 1 << 18
 _THREADS = 4
 # The low bits of a sort key hold the row, and the high bits the hash.
 _ROW_BITS = np.uint64(31)
 _ROW_MASK = np.uint64(2**31 - 1)
 
 
+class Index:
+    def __init__(self, known: pl.Series) -> None:
+        self._known, self._keys = known, _sorted_keys(known)
+
+    def rows_of(self, names: pl.Series) -> NDArray[np.int32]:
+        """For each name, its first row among the known, or ABSENT."""
+        batches = (names.slice(start, _BATCH_ROWS) for start in range(0, len(names), _BATCH_ROWS))
+        with ThreadPoolExecutor(_THREADS) as pool:
+            found = pool.map(partial(_find, self._known, self._keys), batches)
+            return np.concatenate([np.zeros(0, np.int32), *found])
+
+
 def rows_of(names: pl.Series, known: pl.Series) -> NDArray[np.int32]:
-    """For each name, its first row in `known`, or ABSENT."""
     if not len(names) or not len(known):
         return np.full(len(names), ABSENT, dtype=np.int32)
-    keys = _sorted_keys(known)
-    batches = (names.slice(start, _BATCH_ROWS) for start in range(0, len(names), _BATCH_ROWS))
-    with ThreadPoolExecutor(_THREADS) as pool:
-        return np.concatenate(list(pool.map(partial(_find, known, keys), batches)))
+    return Index(known).rows_of(names)
 
 
 def _find(known: pl.Series, keys: NDArray[np.uint64], names: pl.Series) -> NDArray[np.int32]:
@@ -61,4 +69,5 @@ def repeated(names: pl.Series) -> NDArray[np.bool_]:
 def _sorted_keys(names: pl.Series) -> NDArray[np.uint64]:
     keys: NDArray[np.uint64] = names.hash().to_numpy() << _ROW_BITS
     keys |= np.arange(len(names), dtype=np.uint32)
-    return pl.Series(keys).sort().to_numpy()
+    keys.sort()
+    return keys

@@ -6,7 +6,7 @@ import numpy as np
 import polars as pl
 from numpy.typing import NDArray
 
-from carousel.inputs.lookup import ABSENT, repeated, rows_of
+from carousel.inputs.lookup import ABSENT, Index, repeated, rows_of
 from carousel.inputs.source import Source, shown
 
 # Each one is a pass over every name.
@@ -16,13 +16,13 @@ _WILDCARD = re.compile(r"(\*|\?|\[!?[\w.-]+\])")
 _URL_START = r"^[A-Za-z][A-Za-z0-9+.-]*://[^/]*/+"
 
 
-def by_path(names: pl.Series, files: pl.Series) -> NDArray[np.int32]:
+def by_path(names: pl.Series, files: Index) -> NDArray[np.int32]:
     """A URL stands for its path, unless the inventory has the URL itself."""
-    ids = rows_of(names, files)
+    ids = files.rows_of(names)
     missed = np.flatnonzero(ids == ABSENT)
     urls = missed[names.gather(missed).str.contains(_URL_START).to_numpy()]
     if len(urls):
-        ids[urls] = rows_of(names.gather(urls).str.replace(_URL_START, "/"), files)
+        ids[urls] = files.rows_of(names.gather(urls).str.replace(_URL_START, "/"))
     return ids
 
 

@@ -1,6 +1,8 @@
 """Turns a selection into tasks over an inventory. The same two always give the same tables."""
 
 import unicodedata
+from collections.abc import Iterable, Iterator
+from itertools import chain
 from typing import NamedTuple
 
 import numpy as np
@@ -10,7 +12,7 @@ from numpy.typing import NDArray
 
 from carousel.errors import BadInput
 from carousel.inputs import matching
-from carousel.inputs.lookup import ABSENT, rows_of
+from carousel.inputs.lookup import ABSENT, Index, rows_of
 from carousel.inputs.selection import Rules, unpack
 from carousel.inputs.source import Source, shown
 from carousel.protocol.base import NO_CHECKSUM
@@ -33,14 +35,21 @@ class Resolved(NamedTuple):
 
 
 def resolve(selection: pa.Table, inventory: pa.Table, skip_unknown: bool) -> Resolved:
-    rules, source, rows = unpack(selection)
+    return resolve_parts(iter([selection]), inventory, skip_unknown)
+
+
+def resolve_parts(parts: Iterator[pa.Table], inventory: pa.Table, skip_unknown: bool) -> Resolved:
+    """Of a list of whole names, only one part at a time is in memory."""
+    rules, source, rows = unpack(next(parts))
+    frames = chain([rows], (unpack(part)[2] for part in parts))
     shared = _shared_ids(rules, inventory)
     if rules.kind in ("patterns", "datasets"):
+        rows = pl.concat(frames)
         ids, known = _expand(rules, source, rows, inventory)
+        missing = rows.filter(~known)
     else:
-        ids = _look_up(rules, source, rows, inventory)
-        known = ids != ABSENT
-    missing = rows.filter(~known).unique("name", keep="first", maintain_order=True)
+        ids, rows, missing = _look_up(source, _matched(rules, source, frames, inventory), inventory)
+    missing = missing.unique("name", keep="first", maintain_order=True)
     unknown = missing.select("name", source=pl.lit(source.name), line="line").to_arrow()
     unknown = unknown.cast(UNKNOWN_SCHEMA)
     if missing.height and not skip_unknown:
@@ -58,7 +67,11 @@ def resolve(selection: pa.Table, inventory: pa.Table, skip_unknown: bool) -> Res
     if len(shared):
         ids = np.insert(ids, np.repeat(offsets[1:], len(shared)), np.tile(shared, len(names)))
         offsets = offsets + np.arange(len(offsets)) * len(shared)
-    columns = [names.cast(pl.String).to_arrow(), pa.LargeListArray.from_arrays(offsets, ids)]
+    del rows
+    columns = [
+        names.to_arrow().cast(pa.large_string()),
+        pa.LargeListArray.from_arrays(offsets, ids),
+    ]
     return Resolved(pa.table(columns, schema=TASKS_SCHEMA), unknown, skipped)
 
 
@@ -88,32 +101,52 @@ def _shared_ids(rules: Rules, inventory: pa.Table) -> Ids:
     if len(rules.shared) + (rules.files_per_task or 1) > MAX_INPUTS_PER_TASK:
         cause = f"with the shared files, a task would have over {MAX_INPUTS_PER_TASK:,} inputs"
         raise BadInput(f"{rules.shared_place}: {cause}")
-    ids = matching.by_path(pl.Series(rules.shared), _strings(inventory, "file"))
+    ids = matching.by_path(pl.Series(rules.shared), Index(_strings(inventory, "file")))
     if ABSENT in ids:
         name = rules.shared[int(ids.argmin())]
         raise BadInput(f"{rules.shared_place}: shared file {shown(name)} is not in the inventory")
     return _first_mentions(ids)
 
 
-def _look_up(rules: Rules, source: Source, rows: pl.DataFrame, inventory: pa.Table) -> Ids:
+def _matched(
+    rules: Rules, source: Source, frames: Iterable[pl.DataFrame], inventory: pa.Table
+) -> Iterator[tuple[pl.DataFrame, Ids]]:
     files = _strings(inventory, "file")
     if rules.kind == "basenames":
-        ids = matching.by_basename(source, rows, files)
+        rows = pl.concat(frames)
+        yield rows, matching.by_basename(source, rows, files)
     else:
-        ids = matching.by_path(rows["name"], files)
-    for column in ("size", "adler32"):
-        if column in rows.columns:
-            held = inventory[column].take(ids[ids != ABSENT])
-            _verify(source, rows.filter(ids != ABSENT), column, held)
-    return ids
+        index = Index(files)
+        yield from ((rows, matching.by_path(rows["name"], index)) for rows in frames)
 
 
-def _verify(source: Source, rows: pl.DataFrame, column: str, held: pa.ChunkedArray) -> None:
+def _look_up(
+    source: Source, matched: Iterable[tuple[pl.DataFrame, Ids]], inventory: pa.Table
+) -> tuple[Ids, pl.DataFrame, pl.DataFrame]:
+    """Each row's file, the rows with only their line and task, and the rows that name no file."""
+    found, kept, missing = [], [], []
+    doubts: dict[str, list[pl.DataFrame]] = {}
+    for rows, ids in matched:
+        found.append(ids)
+        kept.append(rows.drop("name", "size", "adler32", strict=False))
+        missing.append(rows.filter(ids == ABSENT))
+        for column in filter(rows.columns.__contains__, ("size", "adler32")):
+            held = pl.Series("held", inventory[column].take(ids[ids != ABSENT]))
+            both = rows.filter(ids != ABSENT).with_columns(held)
+            listed, known = pl.col(column), pl.col("held")
+            differs = (listed != known) & (listed != NO_CHECKSUM) & (known != NO_CHECKSUM)
+            doubts.setdefault(column, []).append(both.filter(differs))
+    for column, frames in doubts.items():
+        _verify(source, pl.concat(frames), column)
+    return np.concatenate(found), pl.concat(kept), pl.concat(missing)
+
+
+def _verify(source: Source, rows: pl.DataFrame, column: str) -> None:
     """A listing that disagrees with the inventory is naming some other file."""
-    listed, known, form = pl.col(column), pl.col("held"), "08x" if column == "adler32" else ","
+    form = "08x" if column == "adler32" else ","
     source.refuse(
-        rows.with_columns(held=pl.Series(held)),
-        (listed != known) & (listed != NO_CHECKSUM) & (known != NO_CHECKSUM),
+        rows,
+        pl.lit(True),
         lambda row: (
             f"{shown(row['name'])} has {column} {row[column]:{form}} here, "
             f"but {row['held']:{form}} in the inventory"
@@ -200,8 +233,9 @@ def _table_tasks(
 def _first_rows(task: pl.Series) -> Ids:
     """For each row, the first row of its task."""
     if task.dtype.is_integer() and task.is_sorted():
-        numbers = task.to_numpy()
-        return np.searchsorted(numbers, numbers).astype(np.int32)
+        first = np.arange(len(task), dtype=np.int32)
+        first[1:][(task[1:] == task[:-1]).to_numpy()] = 0
+        return np.maximum.accumulate(first, out=first)
     return rows_of(task, task)
 
 
