@@ -58,10 +58,24 @@ def in_loop(main, *arguments):
 
 
 def usage(pid: int) -> tuple[float, float]:
-    """The CPU seconds and the peak megabytes of a process."""
-    fields = Path(f"/proc/{pid}/stat").read_text().rsplit(")", 1)[1].split()
-    peak_kib = Path(f"/proc/{pid}/status").read_text().split("VmHWM:")[1].split()[0]
-    return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK"), int(peak_kib) / 1e3
+    """The CPU seconds and the peak megabytes of a process, with its children's."""
+    try:
+        ticks = Path(f"/proc/{pid}/stat").read_text().rsplit(")", 1)[1].split()[11:15]
+        peak_kib = Path(f"/proc/{pid}/status").read_text().split("VmHWM:")[1].split()[0]
+        children = Path(f"/proc/{pid}/task/{pid}/children").read_text().split()
+    except (OSError, IndexError):  # it has just ended
+        return 0, 0
+    own = sum(map(int, ticks)) / os.sysconf("SC_CLK_TCK"), int(peak_kib) / 1e3
+    return tuple(map(sum, zip(own, *(usage(int(child)) for child in children), strict=True)))
+
+
+async def peak_mb(pids: list[int], until: float) -> float:
+    """Of one node. Its children come and go, so their number has to be watched."""
+    peak = 0
+    while time.time() < until:
+        peak = max(peak, *(usage(pid)[1] for pid in pids))
+        await asyncio.sleep(0.2)
+    return peak
 
 
 @contextlib.asynccontextmanager
@@ -168,8 +182,9 @@ async def large(site: Site, names: list[str], options, pool) -> dict:
             start(reader, name, pieces, until, options.out_gb * 1e9 / count)
             for name, _ in itertools.product(names, range(count))
         ]
+        peak = await peak_mb(pids, until)
         rates = [sum(await asyncio.gather(*side)) / 1e9 / len(names) for side in (writers, readers)]
-        return {"in_gb_per_s": rates[0], "out_gb_per_s": rates[1]} | cost(pids, cpu_s, began)
+        return {"in_gb_per_s": rates[0], "out_gb_per_s": rates[1]} | cost(pids, cpu_s, began, peak)
 
 
 def buffer_of(site: Site, name: str) -> Path:
@@ -217,25 +232,26 @@ async def on_disk(site: Site, names: list[str], options, pool) -> dict:
         readers = [start(reader, pieces, until, paces[1] / count, copy) for copy in colds]
         shares = [range(count + copy, 10**6, count) for copy in colds]
         writers = [start(drive, copies, pieces, until, paces[0] / count) for copies in shares]
+        peak = await peak_mb(pids, until)
         in_gb, sent_s = sum(await asyncio.gather(*writers)) / 1e9, time.time() - began
         await settled(site, name, "*.new")
         figures = {"in_gb_per_s": in_gb * sent_s / (time.time() - began)}
         figures["out_gb_per_s"] = sum(await asyncio.gather(*readers)) / 1e9
-        figures |= cost(pids, cpu_s, began)
+        figures |= cost(pids, cpu_s, began, peak)
         times = await probe
     figures |= {"output_p50_ms": statistics.median(times) * 1e3, "output_most_ms": max(times) * 1e3}
     shutil.rmtree(site.data(name))
-    alone = disk.measure("direct", site.folder, options.seconds, count)
+    alone = disk.measure("behind", site.folder, options.seconds, count)
     return figures | {
         "disk_in_gb_per_s": alone.in_gb_per_s,
         "disk_out_gb_per_s": alone.out_gb_per_s,
     }
 
 
-def cost(pids: list[int], cpu_s: list[float], began: float) -> dict:
+def cost(pids: list[int], cpu_s: list[float], began: float, peak: float = 0) -> dict:
     now = [usage(pid) for pid in pids]
     cores = (sum(used for used, _ in now) - sum(cpu_s)) / (time.time() - began) / len(pids)
-    return {"cores_a_node": cores, "peak_mb": max(peak for _, peak in now)}
+    return {"cores_a_node": cores, "peak_mb": max(peak, *(mb for _, mb in now))}
 
 
 async def tasks(folder: Path, names: list[str], ids: range, per_s: float, worker_count: int):

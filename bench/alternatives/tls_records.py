@@ -98,10 +98,8 @@ def end(way: str, lines: list[socket.socket], context: ssl.SSLContext, sending: 
         list(threads.map(move, lines))
     gb = len(lines) * PIECES * PIECE_BYTES / 1e9
     cost = f"{(time.process_time() - spent) / gb:.2f} core-s/GB"
-    if sending:
-        print(f"{way:8}send {cost}", end=", ", flush=True)
-    else:
-        print(f"receive {cost}, {gb / (time.perf_counter() - began):.2f} GB/s", flush=True)
+    rate = f"{gb / (time.perf_counter() - began):.2f} GB/s"
+    print(f"{way:8}{'send' if sending else 'receive':8}{cost}, {rate}\n", end="", flush=True)
 
 
 def main(streams: int) -> None:

@@ -15,6 +15,7 @@ from carousel.errors import Corrupt
 from carousel.waits import finish, in_thread
 
 CHUNK_BYTES = 4 * 1024 * 1024  # what the event loop hands to a thread at a time
+MAX_DIRTY_BYTES = 64 * 1024 * 1024  # of one file that is being written
 TINY_BYTES = 64 * 1024  # not worth a thread, or a chunk
 
 Sink = Callable[[bytes | memoryview], object]  # it runs in a thread, and may not keep a view
@@ -70,9 +71,23 @@ def write_new(path: str, data: bytes) -> None:
 
 
 def writer(file: FileIO, digest: Sink) -> Sink:
+    """Keeps the disk close behind. Left alone, the kernel lets gigabytes wait, and then every
+    fsync and every other writer waits for them. What is written stays cached for its readers.
+    """
+    written_bytes = started_bytes = synced_bytes = 0
+
     def write(data: bytes | memoryview) -> None:
+        nonlocal written_bytes, started_bytes, synced_bytes
         digest(data)
         write_all(file, data)
+        written_bytes += len(data)
+        if written_bytes - synced_bytes >= MAX_DIRTY_BYTES:
+            os.fdatasync(file)
+            synced_bytes = started_bytes = written_bytes
+        elif written_bytes - started_bytes >= CHUNK_BYTES:
+            # On dirty pages, this only starts their writeback. `os` has no `sync_file_range`.
+            os.posix_fadvise(file.fileno(), started_bytes, 0, os.POSIX_FADV_DONTNEED)
+            started_bytes = written_bytes
 
     return write
 

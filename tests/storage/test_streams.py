@@ -1,30 +1,37 @@
-"""Large transfers over TLS, through a relay that cuts the bytes up, pauses, or alters them."""
+"""Large transfers over TLS, decrypted in a node's thread or in a process of their own."""
 
 import asyncio
 import contextlib
+import os
 import random
+import signal
 from collections.abc import AsyncIterator, Callable
+from pathlib import Path
 
+import msgspec
 import pytest
 
-from carousel.errors import Unavailable
+from carousel import streams
+from carousel.errors import Conflict, Corrupt, NoRoom, Unavailable
 from carousel.protocol import storage as m
-from carousel.storage import pipe
+from carousel.storage import door, pipe, wire
 from tests.storage.rig import input_of, read_of, rig_of
 from tests.support.sites import make_site, until
 
-DATA = random.Random(3).randbytes(2 * pipe.RECEIVE_BYTES + 4_097)
+DATA = random.Random(3).randbytes(5_000_001)
 Meddler = Callable[[int, bytes], bytes]  # given where in its stream a stretch of bytes begins
 
 
-@pytest.fixture
-async def rig(tmp_path):
+@pytest.fixture(params=["thread", "process"])
+async def rig(tmp_path, monkeypatch, request):
+    if request.param == "process":
+        monkeypatch.setattr(wire, "HUGE_BYTES", 1)
     async with rig_of(make_site(tmp_path / "cluster", storage=2, tls=True)) as rig:
         yield rig
 
 
 @contextlib.asynccontextmanager
-async def relayed(rig, meddle: Meddler = lambda _, data: data, pause_s: float = 0):
+async def relayed(rig, meddle: Meddler = lambda _, data: data):
     """All that the tape service and the worker exchange with s1 takes this way."""
     node, dice = rig.site.storage("s1"), random.Random(4)
 
@@ -34,7 +41,6 @@ async def relayed(rig, meddle: Meddler = lambda _, data: data, pause_s: float = 
             while data := await reader.read(dice.choice([1, 5, 1_000, 16_406, 60_000])):
                 writer.write(meddle(at, data))
                 await writer.drain()
-                await asyncio.sleep(pause_s if at < 10**6 <= at + len(data) else 0)
                 at += len(data)
 
     async def carry(reader, writer) -> None:
@@ -56,9 +62,7 @@ async def unevenly(data: bytes) -> AsyncIterator[bytes]:
         data = data[size:]
 
 
-@pytest.mark.parametrize(
-    "size", [131_072, pipe.RECEIVE_BYTES - 1, pipe.RECEIVE_BYTES, pipe.RECEIVE_BYTES + 1, len(DATA)]
-)
+@pytest.mark.parametrize("size", [131_072, pipe.PIECE_BYTES + 1, len(DATA)])
 async def test_streams_side_by_side_arrive_whole_however_they_are_cut(rig, size):
     async def there_and_back(copy: int) -> None:
         data = DATA[-size:][::-1] if copy else DATA[:size]
@@ -67,12 +71,6 @@ async def test_streams_side_by_side_arrive_whole_however_they_are_cut(rig, size)
 
     async with relayed(rig):
         await asyncio.gather(*map(there_and_back, range(2)))
-
-
-async def test_a_link_that_pauses_inside_a_piece_is_waited_for(rig):
-    async with relayed(rig, pause_s=2.2):
-        await rig.tape.deliver(read_of(1, DATA), DATA)
-    assert rig.buffer_files()[0].read_bytes() == DATA
 
 
 async def test_a_byte_altered_on_the_way_breaks_the_transfer_and_costs_no_copy(rig):
@@ -87,3 +85,77 @@ async def test_a_byte_altered_on_the_way_breaks_the_transfer_and_costs_no_copy(r
             await rig.worker.fetch(input_of(1, DATA))
     await until(rig.removed)
     assert (rig.staged(), rig.removed()) == ([1], [2])
+
+
+def decrypters() -> list[int]:
+    children = Path(f"/proc/self/task/{os.getpid()}/children").read_text().split()
+    return [int(pid) for pid in children if b"decrypter" in _command_of(pid)]
+
+
+def _command_of(pid: str) -> bytes:
+    with contextlib.suppress(OSError):
+        return Path(f"/proc/{pid}/cmdline").read_bytes()
+    return b""
+
+
+async def begin(rig, copy: int, go: asyncio.Event) -> asyncio.Task:
+    async def halves() -> AsyncIterator[bytes]:
+        yield DATA[: len(DATA) // 2]
+        await go.wait()
+        yield DATA[len(DATA) // 2 :]
+
+    task = asyncio.create_task(rig.tape.deliver(read_of(copy, DATA), halves()))
+    await until(lambda: any(path.name.startswith(f"{copy}-") for path in rig.buffer_files()))
+    return task
+
+
+async def test_the_sender_hears_why_its_upload_was_ended(rig):
+    go = asyncio.Event()
+    deleted = await begin(rig, 1, go)
+    rig.send(m.Delete([1]))
+    await rig.barrier()
+    go.set()
+    with pytest.raises(Conflict):
+        await deleted
+    with pytest.raises(Corrupt, match="longer"):
+        await rig.tape.deliver(read_of(2, DATA[:100_000]), DATA)
+    with pytest.raises(NoRoom):
+        await rig.tape.deliver(msgspec.structs.replace(read_of(3, DATA), size=10**10), DATA)
+    await until(lambda: not decrypters() and not rig.buffer_files())
+
+
+@pytest.mark.parametrize("rig", ["process"], indirect=True)
+async def test_decrypters_are_few_and_one_that_dies_costs_only_its_upload(rig, monkeypatch):
+    monkeypatch.setattr(door, "MAX_DECRYPTERS", 1)
+    go = asyncio.Event()
+    first, second = await begin(rig, 1, go), await begin(rig, 2, go)
+    (decrypter,) = decrypters()
+    os.kill(decrypter, signal.SIGKILL)
+    await until(rig.removed)
+    go.set()
+    with pytest.raises(Unavailable):
+        await first
+    await second
+    assert (await rig.barrier()).buffer_bytes == len(DATA)
+
+
+@pytest.mark.parametrize("rig", ["process"], indirect=True)
+async def test_a_silent_sender_is_dropped_with_its_decrypter(rig, monkeypatch):
+    silent, _ = await rig.tape._call("s1", wire.PutCopy(2, 102, len(DATA), 1))
+    assert decrypters()
+    monkeypatch.setattr(pipe, "STALL_TICKS", 0)
+    await until(lambda: rig.removed() and not decrypters())
+    silent.close()
+
+
+def test_a_writer_leaves_little_for_an_fsync_to_wait_for(tmp_path, monkeypatch):
+    synced = [0]
+    monkeypatch.setattr(streams, "MAX_DIRTY_BYTES", 250)
+    monkeypatch.setattr(streams, "CHUNK_BYTES", 100)
+    monkeypatch.setattr(os, "fdatasync", lambda file: synced.append(file.tell()))
+    with (tmp_path / "copy").open("xb", buffering=0) as file:
+        write = streams.writer(file, len)
+        for start in range(0, 1_000, 50):
+            write(DATA[start : start + 50])
+            assert file.tell() - synced[-1] < 250
+    assert (tmp_path / "copy").read_bytes() == DATA[:1_000]

@@ -15,7 +15,7 @@ from carousel.errors import Unavailable, from_code
 from carousel.storage import wire
 from carousel.storage.pipe import Pipe
 
-GATHER_BYTES = 3 << 20  # a source's small chunks go to the thread together
+GATHER_BYTES = 1 << 20  # a source's small chunks go to the thread together
 
 
 class Call:

@@ -9,6 +9,7 @@ import contextlib
 import hashlib
 import logging
 import random
+import ssl
 import time
 import zlib
 from collections.abc import (
@@ -71,8 +72,7 @@ class StorageClient:
     def __init__(self, site: Site, role: Role) -> None:
         self._session = http.session(site, role)
         self._token = security.token(site, role)
-        context = security.client_ssl(site)
-        self._tls = None if isinstance(context, bool) else context
+        self._tls, self._huge_tls = _tls(site), _tls(site, wire.HUGE_UPLOAD)
         self._urls = {node.name: site.url(node) for node in site.cluster.storage}
         self._channels: dict[str, Channel] = {}
         self._nodes: dict[str, Address] = {}
@@ -248,7 +248,8 @@ class StorageClient:
         return channel.ask(request)
 
     async def _call(self, node: str, request: wire.StreamRequest) -> tuple[Call, wire.Reply]:
-        return await Call.open(node, self._url(node), self._tls, self._token, request)
+        tls = self._huge_tls if getattr(request, "size", 0) >= wire.HUGE_BYTES else self._tls
+        return await Call.open(node, self._url(node), tls, self._token, request)
 
     async def _check(self, node: str, request: wire.CheckCopy | wire.CheckOutput) -> wire.Reply:
         call, reply = await self._call(node, request)
@@ -342,6 +343,14 @@ class StorageClient:
                 return await call.upload(data, size)
 
         return asyncio.create_task(upload())
+
+
+def _tls(site: Site, *protocols: str) -> ssl.SSLContext | None:
+    context = security.client_ssl(site)
+    if isinstance(context, bool):
+        return None
+    context.set_alpn_protocols(protocols)
+    return context
 
 
 async def _patiently(call: Callable[[], Awaitable[T]], patience_s: float) -> T:

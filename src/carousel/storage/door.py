@@ -4,21 +4,24 @@ import asyncio
 import contextlib
 import logging
 import socket
+import sys
 from collections.abc import AsyncIterator, Awaitable, Callable
 
 from aiohttp import web
 
 from carousel.config import Listener, Site
 from carousel.net import http, security
-from carousel.storage import wire
+from carousel.storage import decrypter, wire
 from carousel.storage.pipe import Pipe
-from carousel.storage.tls import Tls
 
 log = logging.getLogger(__name__)
 
 FIRST_BYTE_S = 10.0
 ACCEPT_RETRY_S = 0.1
 ACCEPTS_A_TURN = 128  # their handshakes, of up to 2 ms each, hold up everything else
+MAX_DECRYPTERS = 16  # of 12 MB each; further uploads are decrypted in their threads
+HELLO_BYTES = 4_096
+RELAY_BUFFER_BYTES = 1 << 20
 MAX_STREAMS = 2_000  # each has a thread; one more is hung up on, and its client tries again
 
 
@@ -60,7 +63,8 @@ class _Usher:
         self._runner, self._carry = runner, carry
         self._context = security.server_ssl(site, listener.name)
         self._loop = asyncio.get_running_loop()
-        self._streams = 0
+        self._identity = security.node_files(site, listener.name)
+        self._streams = self._decrypters = 0
         self.guests: set[asyncio.Task[None]] = set()
 
     async def accept(self, door: socket.socket) -> None:
@@ -90,7 +94,7 @@ class _Usher:
                     )
             elif self._streams < MAX_STREAMS:
                 connection.recv(1)
-                await self._stream(connection.dup())
+                await self._stream(connection)
 
     async def _readable(self, connection: socket.socket, patience_s: float | None) -> None:
         readable = asyncio.Event()
@@ -102,10 +106,48 @@ class _Usher:
             self._loop.remove_reader(connection)
 
     async def _stream(self, connection: socket.socket) -> None:
-        tls = Tls(connection, self._context) if self._context else None
         self._streams += 1
         try:
-            with contextlib.closing(Pipe(connection, tls, "the client")) as pipe:
-                await self._carry(pipe)
+            async with self._plain(connection) as line:
+                with contextlib.closing(Pipe(line, "the client")) as pipe:
+                    await self._carry(pipe)
         finally:
             self._streams -= 1
+
+    @contextlib.asynccontextmanager
+    async def _plain(self, connection: socket.socket) -> AsyncIterator[socket.socket]:
+        """A socket that gives the stream's plain bytes, for the caller to close."""
+        if not self._context:
+            yield connection.dup()
+            return
+        # TLS cannot change hands once it has begun. A hint that is missed costs only speed.
+        await self._readable(connection, FIRST_BYTE_S)
+        hinted = wire.HUGE_UPLOAD.encode() in connection.recv(HELLO_BYTES, socket.MSG_PEEK)
+        if not hinted or self._decrypters >= MAX_DECRYPTERS:
+            yield self._context.wrap_socket(
+                connection.dup(), server_side=True, do_handshake_on_connect=False
+            )
+            return
+        self._decrypters += 1
+        try:
+            ours, theirs = socket.socketpair()
+            with ours:
+                child = await self._decrypter(connection, theirs)
+                yield ours.dup()
+            await child.wait()
+        finally:
+            self._decrypters -= 1
+
+    async def _decrypter(
+        self, connection: socket.socket, node: socket.socket
+    ) -> asyncio.subprocess.Process:
+        with connection, node:
+            node.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, RELAY_BUFFER_BYTES)
+            ends = connection.fileno(), node.fileno()
+            return await asyncio.create_subprocess_exec(
+                *[sys.executable, "-I", "-S", decrypter.__file__, *map(str, ends)],
+                *[self._identity.certificate, self._identity.key],
+                stdin=asyncio.subprocess.DEVNULL,
+                pass_fds=ends,
+                start_new_session=True,  # an interrupt is for the node alone
+            )

@@ -6,7 +6,6 @@ the cores, and the event loop sees only their beginnings and ends.
 
 import asyncio
 import contextlib
-import mmap
 import os
 import socket
 import ssl
@@ -20,14 +19,11 @@ import msgspec
 
 from carousel.errors import BadInput, Corrupt, Unavailable
 from carousel.storage import disk, wire
-from carousel.storage.tls import Tls
 from carousel.streams import Sink
 
 T = TypeVar("T")
 
-# Each piece costs a few hand-overs of the interpreter lock, and each stream keeps one in memory.
-RECEIVE_BYTES = 4 << 20
-SEND_BYTES = 1 << 20
+PIECE_BYTES = 512 * 1024  # small enough to stay in a core's cache from the socket to the disk
 MAX_MESSAGE_BYTES = 16 * 1024
 CONNECT_S = 5.0
 TICK_S = 1.0
@@ -44,9 +40,8 @@ class Pipe:
     Whatever goes wrong with the connection is Unavailable, so an OSError is a file's.
     """
 
-    def __init__(self, connection: socket.socket, tls: Tls | None, peer: str) -> None:
+    def __init__(self, connection: socket.socket, peer: str) -> None:
         self._socket, self._peer = connection, peer
-        self._line = tls or connection
         self._thread = ThreadPoolExecutor(1, "pipe")
         self._cancelled = False
         self.uploading = False  # while so, a slow source is not taken for a dead sender
@@ -54,18 +49,19 @@ class Pipe:
         self._waiting = False  # the thread is in a call on the socket
         self._still_ticks = 0
         self._timer = self._loop.call_later(TICK_S, self._tick)
+        # With a time limit on the socket, each TLS record would cost a poll as well.
         connection.setblocking(True)
 
     @classmethod
     async def dial(cls, host: str, port: int, context: ssl.SSLContext | None, peer: str) -> "Pipe":
-        def connect() -> tuple[socket.socket, Tls | None]:
+        def connect() -> socket.socket:
             connection = socket.create_connection((host, port), CONNECT_S)
             try:
                 connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
                 connection.sendall(wire.STREAM_MARK)
-                if tls := Tls(connection, context, host) if context else None:
-                    tls.do_handshake()
-                return connection, tls
+                return (
+                    context.wrap_socket(connection, server_hostname=host) if context else connection
+                )
             except OSError:
                 connection.close()
                 raise
@@ -73,7 +69,7 @@ class Pipe:
         # Not the loop's own few threads, which calls to one silent node could all take up.
         thread = ThreadPoolExecutor(1, "dial")
         try:
-            return cls(*await asyncio.wrap_future(thread.submit(connect)), peer)
+            return cls(await asyncio.wrap_future(thread.submit(connect)), peer)
         except OSError as error:
             raise _broken(peer, error) from None
         finally:
@@ -94,8 +90,9 @@ class Pipe:
             raise
 
     def shut(self, how: int) -> None:
+        """Safe from any thread, as a TLS socket's own `shutdown` is not."""
         with contextlib.suppress(OSError):
-            self._socket.shutdown(how)
+            socket.socket.shutdown(self._socket, how)
 
     def close(self) -> None:
         self._timer.cancel()
@@ -128,26 +125,23 @@ class Pipe:
 
     def receive_pieces(self, most_bytes: int, sink: Sink) -> int:
         """No byte past the space that was set aside gets through. Returns the size."""
-        space, size_bytes = _space(most_bytes), 0
+        space, size_bytes = memoryview(bytearray(PIECE_BYTES)), 0
         while length := self._length():
             if length <= _PAUSE:
                 continue
-            if size_bytes + length > most_bytes:
-                self._pour(0, length, space, len)  # closing on unread bytes could lose our answer
-                raise Corrupt(f"the stream is longer than the {most_bytes} bytes declared")
-            self._pour(size_bytes, size_bytes + length, space, sink)
             size_bytes += length
-        sink(space[: size_bytes % len(space)])
+            if size_bytes > most_bytes:
+                self._pour(length, space, len)  # closing on unread bytes could lose our answer
+                raise Corrupt(f"the stream is longer than the {most_bytes} bytes declared")
+            self._pour(length, space, sink)
         return size_bytes
 
     def receive_file(self, size_bytes: int, sink: Sink) -> None:
-        space = _space(size_bytes)
-        self._pour(0, size_bytes, space, sink)
-        sink(space[: size_bytes % len(space)])
+        self._pour(size_bytes, memoryview(bytearray(PIECE_BYTES)), sink)
 
     def send_file(self, file: FileIO) -> None:
-        if isinstance(self._line, Tls):
-            space = memoryview(bytearray(SEND_BYTES))
+        if isinstance(self._socket, ssl.SSLSocket):
+            space = memoryview(bytearray(PIECE_BYTES))
             while count := file.readinto(space):
                 self._send(space[:count])
             return
@@ -180,26 +174,30 @@ class Pipe:
             self._waiting = False
 
     def _send(self, data: bytes | memoryview) -> None:
-        view, send = memoryview(data), self._line.send
+        view, send = memoryview(data), self._socket.send
         with self._on_socket():
+            self._cork(True)
             while view:
-                view = view[send(view[:SEND_BYTES]) :]
+                view = view[send(view[:PIECE_BYTES]) :]
                 self._still_ticks = 0
+            self._cork(False)
+
+    def _cork(self, corked: bool) -> None:
+        """TLS writes each record by itself, and each would be a packet that wakes the other end."""
+        if isinstance(self._socket, ssl.SSLSocket):
+            self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, corked)
 
     def _length(self) -> int:
         return int(_LENGTH.unpack(self.read(_LENGTH.size))[0])
 
-    def _pour(self, start: int, end: int, space: memoryview, sink: Sink) -> None:
-        """Receive that part of a stream. `sink` gets `space` each time that it is full."""
-        while start < end:
-            piece = space[start % len(space) :][: end - start]
+    def _pour(self, size_bytes: int, space: memoryview, sink: Sink) -> None:
+        for start in range(0, size_bytes, len(space)):
+            piece = space[: size_bytes - start]
             self._fill(piece)
-            start += len(piece)
-            if start % len(space) == 0:
-                sink(space)
+            sink(piece)
 
     def _fill(self, space: memoryview) -> None:
-        receive = self._line.recv_into
+        receive = self._socket.recv_into
         with self._on_socket():
             while space:
                 count = receive(space)
@@ -207,11 +205,6 @@ class Pipe:
                     raise ConnectionError("the other end hung up")
                 space = space[count:]
                 self._still_ticks = 0
-
-
-def _space(size_bytes: int) -> memoryview:
-    """It starts on a page, as a write that goes past the page cache must."""
-    return memoryview(mmap.mmap(-1, max(1, min(size_bytes, RECEIVE_BYTES)), mmap.MAP_PRIVATE))
 
 
 def _broken(peer: str, error: OSError | str) -> Unavailable:

@@ -17,6 +17,9 @@ ITEM_BYTES = 256  # what a request or a reply weighs in a batch, beside its data
 
 BATCH_PATH = "/v1/transfers"
 STREAM_MARK = b"\0"  # neither HTTP nor TLS begins with it
+# Offered as the TLS application protocol of an upload that is worth a process to decrypt it.
+HUGE_UPLOAD = "carousel-huge-upload"
+HUGE_BYTES = 64 << 20
 
 Number = Annotated[int, msgspec.Meta(ge=0, le=2**63 - 1)]
 
