@@ -5,11 +5,18 @@ What a verb measures goes into `record`, and `report` reads all machines' record
 
 import argparse
 import importlib
+import re
 from pathlib import Path
 
 
 def _hosts(text: str) -> list[str]:
     return text.split(",")
+
+
+def _row(text: str) -> tuple[int, int, str]:
+    if not (row := re.fullmatch(r"(\d+)x(\d+)(?::(command|far|kill|cut\d+))?", text)):
+        raise argparse.ArgumentTypeError(f"{text} is not STORAGExWORKERS[:WHAT]")
+    return int(row[1]), int(row[2]), row[3] or ""
 
 
 def main() -> None:
@@ -38,7 +45,7 @@ def main() -> None:
     add("pool", choices=["command", "stand-in"])
     add("--workers", type=int, required=True, help="wait until exactly so many have joined")
     add("--tasks", type=int, default=300_000)
-    add("--hold-s", type=float, default=0, help="the least time that a stand-in takes")
+    add("--hold-s", type=float, default=0, help="a stand-in's mean time")
     verb("transfers.lead", "play the leader for `transfer`, until stopped")
     add = verb("transfers.transfer", "move files of 2 GB into and out of one storage node")
     add("node")
@@ -47,6 +54,10 @@ def main() -> None:
     add("--streams", type=int, default=3)
     add("--in-gb", type=float, default=1_000)
     add("--out-gb", type=float, default=1_000)
+    add = verb("local.local", "do all of it on this machine, under `unshare --net`")
+    add("folder", type=Path, help="a new one")
+    add("rows", type=_row, nargs="+", help="such as 3x250, or 12x1000:command|far|kill|cut10")
+    add("--round-trip-ms", type=float, default=50, help="for `far`")
     add = verb("report.report", "print the figures of each campaign")
     add("records", type=Path, help="a folder with every machine's record somewhere under it")
 

@@ -63,6 +63,20 @@ def _timeline(run: dict, joins: set[tuple[float, str]]) -> None:
     print("  limited by:", dict(Counter(row["limit"] for row in steady)))
 
 
+def _recovery(run: dict, fault_at: float, joins: set[tuple[float, str]]) -> None:
+    """From a kill, or from the end of a partition."""
+    first_back = {}
+    for at, worker in sorted(joins):
+        if fault_at <= at <= run["whole"][1]:
+            first_back.setdefault(worker, at - fault_at)
+    if waits_s := list(first_back.values()):
+        print(f"  {len(waits_s)} workers opened a new link, in seconds: {_spread(waits_s)}")
+    commits = dict(run["each_second"])
+    seconds = range(int(fault_at), int(run["whole"][1]) + 1)
+    print(f"  commits from {fault_at % 1:.1f} s before the kill or healing:", end=" ")
+    print(*(commits.get(second, 0) for second in seconds))
+
+
 def report(records: Path) -> None:
     meters, tallies, good = notes(records, "meter"), notes(records, "tally"), True
     joins = {tuple(join) for row in notes(records, "joins") for join in row["joins"]}
@@ -71,6 +85,9 @@ def report(records: Path) -> None:
         print(f"{run['name']}:", ", ".join(f"{key} {run[key]}" for key in keys))
         good &= _workers_agree(run, tallies) and not run["faults"]
         _timeline(run, joins)
+        for fault in notes(records, "fault"):
+            if run["whole"][0] <= fault["at"] <= run["whole"][1]:
+                _recovery(run, fault["at"], joins)
         for label, values in sorted(_costs(meters, *run["steady"]).items()):
             print(f"  {label}: {_spread(values)}")
     transfers = defaultdict(list)

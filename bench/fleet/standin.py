@@ -1,10 +1,11 @@
 """A worker whose payload runs in its own process, so that the cluster is the limit and not fork.
 
-It gives the same output as COMMAND, and holds its slot for as long as the campaign says.
+It gives the same output as COMMAND, and holds its slot for about as long as the campaign says.
 """
 
 import asyncio
 import hashlib
+import random
 import sys
 from functools import partial
 
@@ -29,7 +30,8 @@ def output_of(content: bytes) -> bytes:
 class StandIn:
     async def run(self, job: Job, storage: StorageClient) -> Output:
         loop, contents = asyncio.get_running_loop(), []
-        end = loop.time() + float(job.payload.command[-1])
+        # Equal times would make all slots end together, in waves.
+        end = loop.time() + float(job.payload.command[-1]) * random.uniform(0.5, 1.5)
 
         async def fetch(place: int) -> None:
             contents.append(await storage.fetch(job.attempt.inputs[place], INPUT_PATIENCE_S))
