@@ -1,5 +1,7 @@
 """Which results win. This is the only place that makes a Committed record."""
 
+from collections import defaultdict
+
 from carousel.core import records as r
 from carousel.core.campaign import Campaign
 from carousel.core.catalog import COMMITTED
@@ -57,19 +59,20 @@ class Judge:
             if node.standing == "good" and not node.draining
         }
         record = r.Committed(context.now, [], [])
-        winners: dict[tuple[int, int], int] = {}
+        winners: defaultdict[int, dict[int, int]] = defaultdict(dict)  # by campaign and task
         dismissed, answers = [], []
         for peer, host, results in self._offers:
             verdicts = Verdicts()
             answers.append((peer, verdicts))
             for result in results:
-                campaign, task, attempt = campaigns[result.campaign], result.task, result.attempt
-                if (campaign.id, task) in winners or not campaign.can_win(task, attempt):
-                    won = winners.get((campaign.id, task), _winner(campaign, task)) == attempt
-                    (verdicts.accepted if won else verdicts.refused).append(attempt)
+                task, attempt = result.task, result.attempt
+                campaign, won = campaigns[result.campaign], winners[result.campaign]
+                if task in won or not campaign.can_win(task, attempt):
+                    again = won.get(task, _winner(campaign, task)) == attempt
+                    (verdicts.accepted if again else verdicts.refused).append(attempt)
                     dismissed.append(result)
                 elif campaign.facts.settled and _stored_twice(result, incarnations):
-                    winners[campaign.id, task] = attempt
+                    won[task] = attempt
                     record.results.append(result)
                     record.hosts.append(host)
                     verdicts.accepted.append(attempt)
@@ -85,19 +88,18 @@ class Judge:
         """A deposed leader may have assigned work under records that never became durable, and a
         restored catalog has forgotten some that did.
         """
-        catalog = self._context.catalog
-        if not 0 <= attempt.campaign < len(catalog.campaigns):
+        catalog, number, revision = self._context.catalog, attempt.campaign, attempt.revision
+        if number < 0 or number >= len(catalog.campaigns):
             return False
-        campaign = catalog.campaigns[attempt.campaign]
-        if not 0 <= attempt.task < campaign.tasks.count:
+        campaign = catalog.campaigns[number]
+        if attempt.task < 0 or attempt.task >= campaign.tasks.count:
             return False
         if attempt.attempt < catalog.site.restored_floor:
             return _winner(campaign, attempt.task) == attempt.attempt
+        if revision == 1:
+            return True
         floors = campaign.facts.revision_floors
-        return attempt.revision == 1 or (
-            2 <= attempt.revision <= len(floors) + 1
-            and attempt.attempt >= floors[attempt.revision - 2]
-        )
+        return 2 <= revision <= len(floors) + 1 and attempt.attempt >= floors[revision - 2]
 
 
 def _winner(campaign: Campaign, task: int) -> int | None:

@@ -79,8 +79,11 @@ class Nodes:
         self.farm.advance(now)
 
     def deliver(self, messages: list[tuple[Peer, Message]], now: float) -> None:
+        """This empties the list: each message is freed while it is still in the cache."""
         nodes = self.wire.nodes
-        for peer, message in messages:
+        messages.reverse()
+        while messages:
+            peer, message = messages.pop()
             if node := nodes.get(peer):
                 node.receive(message, now)
 

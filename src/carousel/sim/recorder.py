@@ -52,7 +52,9 @@ class Tally(msgspec.Struct):
 class Recorder(Observer):
     """Rows gather as plain numbers, and get their names a batch at a time, in `flush`."""
 
-    def __init__(self, scenario: Scenario, files: FileBatch, trace: TraceWriter | None) -> None:
+    def __init__(
+        self, scenario: Scenario, files: FileBatch, scripts: list[Script], trace: TraceWriter | None
+    ) -> None:
         self.tally = Tally()
         self.mounts: list[Mount] = []
         self._scenario, self._files, self._trace = scenario, files, trace
@@ -62,7 +64,7 @@ class Recorder(Observer):
         self._loaded_s = self._locating_s = 0.0
         self._buffer_bytes = 0
         self._pools = {pool.name: number for number, pool in enumerate(scenario.pools)}
-        self._scripts: dict[int, Script] = {}
+        self._scripts = scripts
         self._active: dict[str, float] = {}
         self._spans: list[tuple[str, float, float | None]] = []
         self._reads, self._removals, self._attempts = bytearray(), bytearray(), bytearray()
@@ -70,6 +72,10 @@ class Recorder(Observer):
     @property
     def backlog_bytes(self) -> int:
         return len(self._reads) + len(self._removals) + len(self._attempts)
+
+    @property
+    def reads(self) -> int:
+        return self.tally.reads + len(self._reads) // _READ.size
 
     def mounted(self, drive: int, cartridge: str, start_s: float, end_s: float) -> None:
         self.mounts.append((drive, cartridge, start_s, end_s))
@@ -79,13 +85,12 @@ class Recorder(Observer):
         self._heads[drive] = 0
 
     def read(self, drive: int, read: Read, start_s: float, end_s: float, aborted: bool) -> None:
-        self._reads += _READ.pack(drive, read.file, start_s, end_s, read.copy)
-        position, heads, tally = self._position[read.file], self._heads, self.tally
+        file, size, heads = read.file, read.size, self._heads
+        self._reads += _READ.pack(drive, file, start_s, end_s, read.copy)
+        position = self._position[file]
         if position != heads[drive]:
             self._locating_s += travel_s(self._timing, position - heads[drive])
-        heads[drive] = position + read.size
-        tally.reads += 1
-        tally.read_bytes += read.size
+        heads[drive] = position + size
 
     def admitted(self, node: StorageNode, copy: Copy, now: float) -> None:
         self._buffer_bytes += copy.size
@@ -97,7 +102,7 @@ class Recorder(Observer):
         self._removals += _REMOVAL.pack(copy.file, now, reason == "lost", copy.copy)
 
     def settled(self, run: Run, fate: Fate, now: float) -> None:
-        script = self._scripts[run.script.number] = run.script
+        script = run.script
         if fate == "duplicate" and script.name not in self._active:
             fate = "lost"  # nothing beat it: its campaign stood aside
         pool, outcome = self._pools[run.worker.pool], _FATE_NUMBER[fate]
@@ -114,6 +119,8 @@ class Recorder(Observer):
     def flush(self) -> None:
         reads, removals = _drain(self._reads, _READ), _drain(self._removals, _REMOVAL)
         campaign, *attempts = _drain(self._attempts, _ATTEMPT)
+        self.tally.reads += len(reads[1])
+        self.tally.read_bytes += int(self._files.size[reads[1]].sum())
         self.tally.attempts += len(campaign)
         self.tally.slot_s += float((attempts[3] - attempts[2]).sum())
         if self._trace is None:
@@ -127,8 +134,8 @@ class Recorder(Observer):
         self._trace.add(
             "removals", {"file": names.take(file), "at_s": at_s, "reason": reasons, "copy": copy}
         )
-        for number, script in self._scripts.items():
-            its = np.flatnonzero(campaign == number)
+        for script in self._scripts:
+            its = np.flatnonzero(campaign == script.number)
             self._add_attempts(self._trace, script, [column[its] for column in attempts])
 
     def _add_attempts(self, trace: TraceWriter, script: Script, rows: _Columns) -> None:

@@ -81,14 +81,15 @@ class StorageNode(Node):
 
     def admit(self, read: Read, now: float) -> bool:
         """The first byte of a read has come."""
-        known = read.copy in self._refused or read.copy in self.staged or read.copy in self.arriving
+        number, used_bytes = read.copy, self.used_bytes + read.size
+        known = number in self.staged or number in self.arriving or number in self._refused
         if known or not self.reachable:
             return False
-        if self.used_bytes + read.size > self.share_bytes:
-            self._observer.overflowed(self, read.copy)
+        if used_bytes > self.share_bytes:
+            self._observer.overflowed(self, number)
             return False
-        self.used_bytes += read.size
-        copy = self.arriving[read.copy] = Copy(read.copy, read.file, read.size)
+        self.used_bytes = used_bytes
+        copy = self.arriving[number] = Copy(number, read.file, read.size)
         self._observer.admitted(self, copy, now)
         return True
 

@@ -5,6 +5,8 @@ from collections import deque
 from collections.abc import Mapping, Sequence
 from typing import Literal
 
+import msgspec
+
 from carousel.protocol.base import Message
 from carousel.protocol.storage import Directory, OutputKey
 from carousel.protocol.worker import (
@@ -48,25 +50,15 @@ class Script:
         self.starts = array("i", bytes(4 * len(work.seconds)))
 
 
-class Run:
+class Run(msgspec.Struct, eq=False):
     """An attempt that has taken a slot."""
 
-    __slots__ = ("attempt", "end_s", "failing", "result", "script", "start_s", "worker")
-    result: Result  # once it has succeeded
-
-    def __init__(self, attempt: Attempt, worker: "Worker", script: Script, now: float) -> None:
-        self.attempt, self.worker, self.script, self.start_s = attempt, worker, script, now
-        task = attempt.task
-        earlier = script.starts[task]
-        script.starts[task] = earlier + 1
-        seconds = script.seconds[task] * (1 if earlier else script.straggle[task])
-        for from_s, to_s, factor in worker.slowdowns:
-            if from_s <= now < to_s:
-                seconds *= factor
-        self.end_s: float = now + seconds
-        self.failing: bool = earlier < script.fails[task] or worker.faulty
-        for from_s, to_s in script.broken:
-            self.failing |= from_s <= now < to_s
+    attempt: Attempt
+    worker: "Worker"
+    script: Script
+    start_s: float
+    end_s: float
+    failing: bool
 
 
 class Farm:
@@ -102,13 +94,13 @@ class Worker(Node):
     ) -> None:
         super().__init__(wire, observer)
         self.pool, self.host, self.slots, self._farm = pool, host, slots, farm
-        self.slowdowns = [
+        self._slowdowns = [
             (e.from_s, e.to_s, e.factor) for e in farm.events if e.factor and e.pool == pool
         ]
         self.faulty = False  # a machine on which every task fails
         self.running: dict[int, Run] = {}
         self.waiting: deque[Attempt] = deque()
-        self.finished: dict[int, Run] = {}  # with no verdict yet
+        self.finished: dict[int, tuple[Run, Result]] = {}  # with no verdict yet
         self._scripts: dict[int, Script] = {}
         self._targets: list[StorageNode] = []
         self.restart(0)
@@ -123,7 +115,7 @@ class Worker(Node):
         for run in self.running.values():
             run.end_s = now
             self._observer.settled(run, "lost", now)
-        for run in self.finished.values():
+        for run, _ in self.finished.values():
             self._observer.settled(run, "lost", now)
         self.running, self.finished, self.waiting = {}, {}, deque()
 
@@ -134,12 +126,12 @@ class Worker(Node):
         self.kill(now)
 
     def greet(self, now: float) -> None:
-        runs = [*self.running.values(), *self.finished.values()]
+        runs = [*self.running.values(), *(run for run, _ in self.finished.values())]
         ages = [(run.attempt, min(now, run.end_s) - run.start_s) for run in runs]
         ages += [(attempt, -1.0) for attempt in self.waiting]
         held = [Held(a.attempt, a.campaign, a.task, a.revision, age_s) for a, age_s in ages]
         self.send(WorkerHello(self.name, self.host, self.pool, self.slots, Resources(), held))
-        self.send(Report(results=[r.result for r in self.finished.values() if r.result.receipts]))
+        self.send(Report(results=[r for _, r in self.finished.values() if r.receipts]))
 
     def receive(self, message: Message, now: float) -> None:
         if isinstance(message, Assign):
@@ -157,71 +149,83 @@ class Worker(Node):
             self._targets = [self._farm.storage[n.name] for n in message.nodes if n.accepting]
 
     def finish(self, run: Run) -> None:
-        attempt, now = run.attempt, run.end_s
+        attempt = run.attempt
         if self.running.get(attempt.attempt) is not run:
             return
         del self.running[attempt.attempt]
         if run.failing:
-            self._observer.settled(run, "failed", now)
-            self._news().ended.append(_ended(attempt, now - run.start_s, "failed", "exit 1"))
+            self._observer.settled(run, "failed", run.end_s)
+            self._news().ended.append(_ended(attempt, run.end_s - run.start_s, "failed", "exit 1"))
         else:
             if run.script.starts[attempt.task] > 1:  # it must not overtake a twin that ended first
                 self._wire.open_reports.pop(self.peer, None)
-            if self._store(run):
-                self._news().results.append(run.result)
+            if result := self._store(run):
+                self._news().results.append(result)
         if self.waiting:
-            self._fill(now)
+            self._fill(run.end_s)
 
     def offer_again(self, attempt: int) -> None:
-        if (run := self.finished.get(attempt)) and self._store(run):
-            self.send(Report(results=[run.result]))
+        if attempt in self.finished and (result := self._store(self.finished[attempt][0])):
+            self.send(Report(results=[result]))
 
-    def _store(self, run: Run) -> bool:
+    def _store(self, run: Run) -> Result | None:
         """Put the run's output on two nodes. If there are not two now, try again later."""
-        attempt, nodes = run.attempt, self._targets
-        number, campaign, task = attempt.attempt, attempt.campaign, attempt.task
+        a, nodes = run.attempt, self._targets
+        number = a.attempt
         for node in nodes:
             if not node.reachable:
                 nodes = [node for node in nodes if node.reachable]
                 break
-        count, receipts = len(nodes), []
-        if count >= OUTPUT_COPIES:
-            turn = number % count
-            first, second = nodes[turn], nodes[turn + 1 - count]
+        if len(nodes) >= OUTPUT_COPIES:
+            turn = number % len(nodes)
+            first, second = nodes[turn], nodes[(turn + 1) % len(nodes)]
             receipts = [first.receipt, second.receipt]
             if first.keeps_outputs:
-                first.outputs[number] = second.outputs[number] = OutputKey(campaign, task, number)
+                key = OutputKey(a.campaign, a.task, number)
+                first.outputs[number] = second.outputs[number] = key
         else:
+            receipts = []
             self._farm.unstored.append(run)
         seconds = run.end_s - run.start_s
-        run.result = Result(
-            number, campaign, task, attempt.revision, seconds, 1, _SHA256, _OUTPUT, receipts
+        result = Result(
+            number, a.campaign, a.task, a.revision, seconds, 1, _SHA256, _OUTPUT, receipts
         )
-        self.finished[number] = run
-        return count >= OUTPUT_COPIES
+        self.finished[number] = run, result
+        return result if receipts else None
 
     def _fill(self, now: float) -> None:
         """Start waiting attempts in the free slots."""
-        farm, waiting, running = self._farm, self.waiting, self.running
+        storage, waiting, running = self._farm.storage, self.waiting, self.running
+        report = None
         while waiting and len(running) < self.slots:
-            attempt, report = waiting.popleft(), self._news()
+            attempt, report = waiting.popleft(), report or self._news()
             for wanted in attempt.inputs:
-                node = farm.storage[wanted.node]
+                node = storage[wanted.node]
                 if wanted.copy not in node.staged or not node.reachable:
-                    report.ended.append(
-                        _ended(attempt, 0, "input", "an input could not be fetched")
-                    )
+                    cause = "an input could not be fetched"
+                    report.ended.append(_ended(attempt, 0, "input", cause))
                     break
             else:
-                number = attempt.attempt
-                run = running[number] = Run(attempt, self, self._scripts[attempt.campaign], now)
-                farm.agenda.add(run.end_s, number, run)
-                report.started.append(number)
-                self._observer.started(run)
-                # Its inputs are cheap to free now, and would be out of the cache at its end.
-                run.attempt = Attempt(
-                    number, attempt.campaign, attempt.task, attempt.revision, attempt.number, _NONE
-                )
+                self._start(attempt, now)
+                report.started.append(attempt.attempt)
+
+    def _start(self, a: Attempt, now: float) -> None:
+        script, number, task = self._scripts[a.campaign], a.attempt, a.task
+        earlier = script.starts[task]
+        script.starts[task] = earlier + 1
+        seconds = script.seconds[task] if earlier else script.seconds[task] * script.straggle[task]
+        failing = earlier < script.fails[task] or self.faulty
+        if self._slowdowns or script.broken:
+            for from_s, to_s, factor in self._slowdowns:
+                if from_s <= now < to_s:
+                    seconds *= factor
+            for from_s, to_s in script.broken:
+                failing |= from_s <= now < to_s
+        run = self.running[number] = Run(a, self, script, now, now + seconds, failing)
+        self._farm.agenda.add(run.end_s, number, run)
+        self._observer.started(run)
+        # Its inputs are cheap to free now, and would be out of the cache at its end.
+        run.attempt = Attempt(number, a.campaign, task, a.revision, a.number, _NONE)
 
     def _news(self) -> Report:
         """The report that is to go next."""
@@ -233,11 +237,11 @@ class Worker(Node):
 
     def _hear(self, verdicts: Verdicts, now: float) -> None:
         for attempt in verdicts.accepted:
-            if run := self.finished.pop(attempt, None):
-                self._observer.settled(run, "committed", now)
+            if found := self.finished.pop(attempt, None):
+                self._observer.settled(found[0], "committed", now)
         for attempt in verdicts.refused:
-            if run := self.finished.pop(attempt, None):
-                self._observer.settled(run, "duplicate", now)
+            if found := self.finished.pop(attempt, None):
+                self._observer.settled(found[0], "duplicate", now)
         for attempt in verdicts.stale:
             self.offer_again(attempt)
 

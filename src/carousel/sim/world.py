@@ -115,7 +115,7 @@ def simulate(
         coarse = files.size.max() * MIN_FILES_PER_SHARE * STORAGE_NODES > scenario.cap_bytes
         storage_nodes = 1 if coarse else STORAGE_NODES
     with TraceWriter(trace) if trace else nullcontext() as writer, _seldom_collecting():
-        recorder = Recorder(scenario, files, writer)
+        recorder = Recorder(scenario, files, [script for script, _ in plays], writer)
         shares = [scenario.cap_bytes // storage_nodes] * storage_nodes
         nodes = Nodes(scenario, files, recorder, shares, keeps_outputs=False)
         engine = Engine(Catalog(), nodes.settings(seed), 1, 0.0, policy)
@@ -281,8 +281,8 @@ class _World:
                 return True
         if now >= self._next_sample_s:
             self._sample()
-        if recorder.tally.reads > self._reads or self._clock.next_s < math.inf:
-            self._reads, self._progress_s = recorder.tally.reads, now
+        if recorder.reads > self._reads or self._clock.next_s < math.inf:
+            self._reads, self._progress_s = recorder.reads, now
         return now - self._progress_s > MIN_PATIENCE_S and self._hopeless()
 
     def _observe(self, at_s: float) -> Sample:

@@ -206,7 +206,7 @@ class Dispatcher:
                     Input(file, copy.id, copy.store.name, copy.size, claims[file] >= SHARED_CLAIMS)
                 )
             else:
-                Run(attempt, lane, task, size, worker)
+                worker.take(attempt, lane, task, size)
                 attempts.append(Attempt(attempt, lane.id, task, revision, number, inputs))
                 attempt += 1
         context.next_id = attempt

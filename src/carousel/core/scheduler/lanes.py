@@ -140,15 +140,18 @@ class Lanes:
             return
         first_at, task_at, bases = readers.first_at, readers.task_at, readers.bases
         indexed, now, servable = self._indexed, self._context.now, self._buffer.servable_at
+        gained_bytes = 0
         for copy in copies:
             file = copy.file
             if not servable[file]:
                 continue
-            first, end = first_at[file], first_at[file + 1]
-            if end - first > WIDE_READERS:
+            row, end = first_at[file], first_at[file + 1]
+            if end - row > WIDE_READERS:
                 self._staged_wide(readers, file)
                 continue
-            for number in task_at[first:end]:
+            while row < end:  # a slice would cost more than its one or two tasks
+                number = task_at[row]
+                row += 1
                 k = bisect_right(bases, number) - 1
                 lane, task = indexed[k], number - bases[k]
                 taken = lane.queued_at[task] or task in lane.runs
@@ -156,12 +159,14 @@ class Lanes:
                     lane.missing.pop(task, None)  # a count that skips a file would be too high
                     continue
                 size = copy.size if lane.single else self._count_down(lane, task)
-                if size >= 0:
+                if size is not None:
+                    if not lane.ready:
+                        self.waiting[lane.id] = lane
                     lane.queued_at[task] = True
                     lane.ready.append((now, task, size))
                     lane.ready_bytes += size
-                    self.churn_bytes += size
-                    self.waiting[lane.id] = lane
+                    gained_bytes += size
+        self.churn_bytes += gained_bytes
 
     def scan(self, lanes: list[Lane]) -> None:
         """Queue every task of these campaigns whose inputs are staged already."""
@@ -277,8 +282,8 @@ class Lanes:
             self.all[campaign].missing.clear()
             self.offer(self.all[campaign], tasks)
 
-    def _count_down(self, lane: Lane, task: int) -> int:
-        """The task's input bytes if all its inputs are staged, or else -1."""
+    def _count_down(self, lane: Lane, task: int) -> int | None:
+        """The task's input bytes, if all its inputs are staged."""
         left = lane.missing.pop(task, 1) - 1
         if not left:
             servable = self._buffer.servable_at
@@ -286,7 +291,7 @@ class Lanes:
             if not left:
                 return self.input_bytes(lane, task)
         lane.missing[task] = left
-        return -1
+        return None
 
 
 def _starts(lane: Lane, tasks: Ints) -> Ints:

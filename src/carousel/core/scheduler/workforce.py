@@ -5,6 +5,8 @@ from collections import OrderedDict
 from collections.abc import Callable, Iterable
 from functools import partial
 
+import msgspec
+
 from carousel.core.context import Context
 from carousel.core.interface import Peer
 from carousel.core.scheduler.breaker import Breaker
@@ -73,34 +75,37 @@ class Worker:
             )
         )
 
+    def take(self, attempt: int, lane: Lane, task: int, size: int) -> "Run":
+        """Enter the attempt in the books of the worker and of the lane."""
+        host, runs = self.host, lane.runs
+        run = self.runs[attempt] = Run(
+            attempt, lane, task, size, self, lane.assigned, host.assigned
+        )
+        runs[task] = (*runs[task], run) if task in runs else (run,)
+        if not lane.suspect_at[task]:
+            lane.assigned += 1
+        host.assigned += 1
+        self.load += 1
+        if lane.has_needs:
+            self.count(lane.needs, 1)
+        return run
+
     def count(self, needs: Resources, sign: int) -> None:
         self.taken = [
             used + sign * need for used, need in zip(self.taken, _amounts(needs), strict=True)
         ]
 
 
-class Run:
-    __slots__ = (
-        "attempt", "host_serial", "in_slot", "input_bytes", "lane", "serial", "started", "task",
-        "worker",
-    )  # fmt: skip
-
-    def __init__(self, attempt: int, lane: Lane, task: int, size: int, worker: Worker) -> None:
-        """Enter the attempt in the books of its lane and of its worker."""
-        self.attempt, self.lane, self.task = attempt, lane, task
-        self.input_bytes, self.worker = size, worker
-        self.started, self.in_slot = NOT_STARTED, True
-        self.serial = serial = lane.assigned
-        if not lane.suspect_at[task]:
-            lane.assigned = serial + 1
-        self.host_serial = serial = worker.host.assigned
-        worker.host.assigned = serial + 1
-        worker.runs[attempt] = self
-        worker.load += 1
-        runs = lane.runs
-        runs[task] = (*runs[task], self) if task in runs else (self,)
-        if lane.has_needs:
-            worker.count(lane.needs, 1)
+class Run(msgspec.Struct, eq=False):
+    attempt: int
+    lane: Lane
+    task: int
+    input_bytes: int
+    worker: Worker
+    serial: int  # how many of the lane's attempts came before it
+    host_serial: int  # and of the host's
+    started: float = NOT_STARTED
+    in_slot: bool = True
 
 
 class Workforce:
@@ -319,7 +324,7 @@ class Workforce:
             run = worker.runs.get(held.attempt)
             if run is None:
                 size = self._lanes.input_bytes(lane, held.task)
-                run = Run(held.attempt, lane, held.task, size, worker)
+                run = worker.take(held.attempt, lane, held.task, size)
             if held.running_s >= 0:
                 run.started = self._context.now - held.running_s
             if not lane.campaign.can_win(run.task, run.attempt):
