@@ -74,7 +74,7 @@ def test_bad_requests_are_refused(shell):
 
 @pytest.mark.parametrize(
     ("name", "least"),
-    [("helix", 0.95), ("busy", 0.95), ("sparse", 0.95), ("scattered", 0.85), ("urgent", 0.7)],
+    [("helix", 0.95), ("busy", 0.95), ("sparse", 0.95), ("scattered", 0.85), ("urgent", 0.8)],
 )
 def test_the_forecast_is_near_the_simulation_or_says_why_it_is_early(tmp_path, name, least):
     """The last two may be only as early as docs/simulation.md admits."""

@@ -15,7 +15,8 @@ import numpy as np
 import polars as pl
 from numpy.typing import NDArray
 
-from carousel.core.scheduler.demand import Ints, Want, run_starts
+from carousel.core.scheduler.admission import FEW_READS, FILLER_SHARE, START_SHARE
+from carousel.core.scheduler.demand import Flags, Ints, Want, run_starts
 from carousel.core.scheduler.itinerary import LAST_ROUNDS
 from carousel.core.scheduler.planner import Plan
 from carousel.protocol.status import Limiter
@@ -65,11 +66,15 @@ def pace(plan: Plan, loads: list[Load], timing: Timing, slots: Mapping[str, int]
         ready = np.maximum.reduceat(stretch[tasks.inputs], tasks.offsets[:-1])[is_open]
         work_s.append(np.bincount(ready, minlength=count).astype(np.float64) * load.task_s)
 
+    running_byte_s = float(np.sum(demand.size * stay_s))
+    stay_s[plan.files] += _on_order_s(plan, timing)
     needs_s: dict[Limiter, Floats] = {
         "drives": np.full(count, end_s / count),
         "slots": _slot_s(loads, work_s, slots),
         "buffer": np.bincount(stretch, demand.size * stay_s, count) / np.float64(buffer_bytes),
     }
+    if urgent_s := _urgent_s(loads, last_s):
+        _share_drives(needs_s, np.arange(count) + 0.5 < urgent_s * count / end_s)
     table = np.array(list(needs_s.values()))
     length_s = table.max(axis=0)
     edges_s = np.r_[0, np.cumsum(length_s)]
@@ -80,8 +85,39 @@ def pace(plan: Plan, loads: list[Load], timing: Timing, slots: Mapping[str, int]
         for load, last, work in zip(loads, drawn_out_s, work_s, strict=True)
     }
     limit = list(needs_s)[np.bincount(table.argmax(axis=0), length_s).argmax()]
-    used_share = needs_s["buffer"].sum() / edges_s[-1] + plan.pinned_bytes / buffer_bytes
+    used_share = (running_byte_s / edges_s[-1] + plan.pinned_bytes) / buffer_bytes
     return Pace(finish_s, limit, bool(used_share > CRAMPED_SHARE))
+
+
+def _on_order_s(plan: Plan, timing: Timing) -> Floats:
+    """A file has its room from when its read is ordered, which is a few reads before it is due."""
+    demand = plan.demand
+    size = demand.size[plan.files]
+    start_bytes = START_SHARE * sum(demand.shares) / demand.drives
+    ahead_bytes: Floats = np.clip(start_bytes, size, FEW_READS * size)
+    return ahead_bytes / timing.drive_bytes_per_s
+
+
+def _urgent_s(loads: list[Load], last_s: list[float]) -> float:
+    """Until when the drives read for campaigns that outrank some other."""
+    lowest = min(load.want.priority for load in loads)
+    pairs = zip(loads, last_s, strict=True)
+    return max([last for load, last in pairs if load.want.priority > lowest], default=0)
+
+
+def _share_drives(needs_s: dict[Limiter, Floats], urgent: Flags) -> None:
+    """While urgent files bring more work than the slots can do, some drives go on with the sweep:
+    as many as it takes for the slots to keep up. Their part moves into the urgent stretches.
+    """
+    rest = {limit: float(need_s[~urgent].sum()) for limit, need_s in needs_s.items()}
+    over_s = (needs_s["slots"] - needs_s["drives"])[urgent]
+    ease = over_s / max(rest["drives"] - rest["slots"], 1e-9)
+    most = FILLER_SHARE / (1 - FILLER_SHARE) * needs_s["drives"][urgent] / max(rest["drives"], 1e-9)
+    moved = np.clip(ease, 0, most)  # in parts of the whole rest
+    moved /= max(moved.sum(), 1)
+    for limit, need_s in needs_s.items():
+        need_s[urgent] += moved * rest[limit]
+        need_s[~urgent] *= 1 - moved.sum()
 
 
 def _staged_s(plan: Plan, timing: Timing) -> Floats:

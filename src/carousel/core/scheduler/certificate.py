@@ -69,6 +69,8 @@ def _fit(since: Ints, until: Ints, kept: Ints, size: Ints, splits: list[Split]) 
 def gap_bytes(size: Ints, shares: Split) -> NDArray[np.int64]:
     """The most room, beyond its own size, that can be free while a file fits on no node."""
     ordered = np.array(sorted(shares), np.int64)
+    if size.max(initial=0) <= ordered[0]:
+        return (len(ordered) - 1) * np.maximum(size - 1, 0, dtype=np.int64)
     smaller = np.searchsorted(ordered, size)
     free = np.r_[0, np.cumsum(ordered)][smaller] + (len(ordered) - smaller) * (size - 1)
     gap: NDArray[np.int64] = np.maximum(free + 1 - size, 0)

@@ -100,6 +100,16 @@ def middles(groups: Ints, values: Ints, count: int) -> Ints:
     return np.where(counts, np.r_[keys, 0][middle] % span, 0).astype(np.int32)
 
 
+def sorting_order(keys: Ints) -> Ints:
+    """A stable `argsort` of keys that are not negative. NumPy sorts 16 bits by radix, and a few
+    such passes beat one sort by comparison.
+    """
+    order: Ints = np.argsort(keys.astype(np.uint16), kind="stable")
+    for shift in range(16, int(keys.max(initial=0)).bit_length(), 16):
+        order = order[np.argsort((keys >> shift).astype(np.uint16)[order], kind="stable")]
+    return order
+
+
 def ranks(order: Ints) -> NDArray[np.int32]:
     """Where each item comes in `order`."""
     places = np.empty(len(order), np.int32)

@@ -8,7 +8,7 @@ made first, until the room for them is used up.
 import numpy as np
 
 from carousel.core.scheduler.certificate import overlap
-from carousel.core.scheduler.demand import Flags, Ints, sums
+from carousel.core.scheduler.demand import Flags, Ints, run_starts, sorting_order, sums
 
 FIRST_SHARE = 1 / 4  # of the possible merges, tried in one round
 LAST_SHARE = 1 / 16
@@ -20,8 +20,11 @@ class Lots:
 
     def __init__(self, cartridge: Ints, turn: Ints, size: Ints, fence: int) -> None:
         span = int(turn.max(initial=0)) + 1
-        keys, lot = np.unique(cartridge.astype(np.int64) * span + turn, return_inverse=True)
-        self.of_file = lot.astype(np.int32)
+        keys = cartridge.astype(np.int64) * span + turn
+        order = sorting_order(keys)
+        starts = run_starts(keys[order])
+        keys, self.of_file = keys[order[starts]], np.empty(len(order), np.int32)
+        self.of_file[order] = np.repeat(np.arange(len(keys)), np.diff(starts, append=len(order)))
         self.cartridge, self.turn = np.divmod(keys, span)
         self.size = sums(self.of_file, size, len(keys))
         turns, self._slot = np.unique(self.turn, return_inverse=True)

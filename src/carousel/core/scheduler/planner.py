@@ -19,6 +19,7 @@ from carousel.core.scheduler.demand import (
     meets,
     ranks,
     run_starts,
+    sorting_order,
     sums,
 )
 from carousel.core.scheduler.guard import Fallback, find_fallback
@@ -188,10 +189,9 @@ class Draft:
         cartridge = np.r_[cartridge, np.arange(count)]
         turn = np.r_[turn, self.rank.astype(np.int64) * span // count]
         visit = ranks(np.lexsort((self.rank[cartridge], turn)))[visit]
-        if len(joined_visit):
-            files = files[_in_order(visit, demand.position[files])]
-        else:  # a radix sort, so that a new leader has a plan in seconds
-            files = files[np.argsort(visit.astype(np.min_scalar_type(count)), kind="stable")]
+        # With nothing joined, steps are sorted when they begin: a new leader has its plan sooner.
+        joins = len(joined_visit)
+        files = files[_in_order(visit, demand.position[files]) if joins else sorting_order(visit)]
         del visit
         cartridge = demand.cartridge[files]
         starts = run_starts(cartridge)
@@ -398,4 +398,5 @@ def _in_order(visit: Ints, position: Ints) -> Ints:
     bits = 62 - int(visit.max(initial=0)).bit_length()
     key = position >> max(int(position.max(initial=0)).bit_length() - bits, 0)
     key |= visit.astype(np.int64) << bits
-    return np.argsort(key)
+    order = sorting_order(visit)  # most inventories then leave the second sort little to do
+    return order[np.argsort(key[order], kind="stable")]
