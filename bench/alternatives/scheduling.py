@@ -1,7 +1,6 @@
 """Designs for ordering, admission and dispatch that lost. journal/ has their figures.
 
 bench/schedule.py scattered --policy bench.alternatives.scheduling:as_listed
-python -m bench.alternatives.scheduling    gridlocks in tiny buffers, with and without a certificate
 """
 
 import math
@@ -11,10 +10,6 @@ from carousel.core.scheduler.admission import Admission, Lack
 from carousel.core.scheduler.budgets import Budgets
 from carousel.core.scheduler.planner import Draft, Order
 from carousel.core.scheduler.sweep import cartridge_ranks
-from carousel.sim.trials.checks import Violation
-from carousel.sim.trials.trial import Trial
-
-SEEDS = 300
 
 
 def as_listed(context):
@@ -119,19 +114,3 @@ def no_lockstep(context):
     """Ordering: the adjacency sweep, however small the buffer."""
     planner.LOCKSTEP_CARTRIDGES = 0
     return Scheduler(context)
-
-
-def failed_trials():
-    failed = 0
-    for seed in range(SEEDS):
-        try:
-            Trial(seed, ["joins", "strays", "tiny", "late"], []).run()
-        except Violation as violation:
-            failed += violation.rule == "gridlock"
-    return failed
-
-
-if __name__ == "__main__":
-    print(f"with a certificate: {failed_trials()} of {SEEDS} sites gridlock")
-    Admission._slack = _Greedy._slack
-    print(f"without: {failed_trials()}")

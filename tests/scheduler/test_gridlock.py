@@ -11,6 +11,8 @@ from carousel.core.scheduler.admission import Admission
 from carousel.core.scheduler.guard import find_fallback
 from carousel.core.scheduler.joins import Joins
 from carousel.errors import TooLarge
+from carousel.protocol.commands import Limit
+from carousel.protocol.storage import Copy
 from carousel.protocol.tape import Recall
 from carousel.sim.trials.trial import Trial
 from tests.scheduler.rig import FILE_BYTES, Site, each, groups, inventory, tidy
@@ -139,4 +141,42 @@ def test_a_new_leader_lets_no_joined_campaign_in_before_it_knows_what_is_on_orde
     site.nodes.tape.disconnect()
     assert "queued" in site.submit("pairs", groups(range(40), 2)).message
     site.dial()
+    site.finish()
+
+
+def roll_back(site, files):
+    """The only node returns with copies that were deleted long ago."""
+    node = site.nodes.storage["s1"]
+    node.kill(site.now)
+    node.lose([*node.staged, *node.arriving], site.now)
+    for number, file in enumerate(files, 1):
+        node.staged[number] = Copy(number, file, FILE_BYTES)
+        node.used_bytes += FILE_BYTES
+    node.restart(site.now)
+    site.dial()
+
+
+def with_old_copies(tasks, files):
+    site = Site(tidy(20), shares=(6,))
+    site.command(Limit(drives=0))
+    site.submit("late", tasks)
+    roll_back(site, files)
+    site.command(Limit(lift=True))
+    return site
+
+
+def test_copies_that_an_old_disk_brings_back_are_kept_and_worked_off_in_an_order_of_their_own():
+    tasks = [[0, 1, 2, 3, 4], [5, 6], [7, 8, 9, 10, 11, 12], [13, 14, 15]]
+    site = with_old_copies(tasks, [0, 5, 7, 13, 14])
+    site.finish()
+    assert not {0, 5, 7, 13, 14} & site.reads.keys()
+
+
+def test_where_old_copies_leave_no_way_at_all_they_are_still_kept_and_why_names_the_cure():
+    site = with_old_copies(groups(range(18), 6), [0, 6, 12])
+    site.wait(5_000)
+    assert {0, 6, 12} <= {copy.file for copy in site.nodes.storage["s1"].staged.values()}
+    assert site.status("late").why.commands == ["carousel suspend late"]
+    site.tell("late", "suspend")
+    site.tell("late", "resume")
     site.finish()

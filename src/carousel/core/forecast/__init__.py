@@ -164,5 +164,7 @@ def _assumptions(picture: Picture, name: str, new: Pace | None, certified: bool)
     if new and new.cramped:
         found.append("a tight buffer is used perfectly, so the real finish will be later")
     if any(other.want.priority < load.want.priority for other in picture.running.values()):
-        found.append("slots run short evenly, if at all; in bursts they would leave it fewer drives")
+        found.append(
+            "slots run short evenly, if at all; in bursts they would leave it fewer drives"
+        )
     return found

@@ -7,7 +7,7 @@ set, so only a read or a new task can break it, and both must ask first. The inp
 unfinished task are always granted, and so the work can always go on.
 """
 
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 
 import numpy as np
@@ -15,21 +15,23 @@ from numpy.typing import NDArray
 
 from carousel.core.campaign import LAST_CLAIMING, Campaign
 from carousel.core.catalog import Catalog
-from carousel.core.scheduler.certificate import Split, fit_by_turn
+from carousel.core.scheduler.certificate import Split, fit_by_turn, gap_bytes
 from carousel.core.scheduler.demand import Demand, Ints, sums
 from carousel.core.scheduler.joins import Joins
 
 # An order that needs less of the buffer than this is good enough, and gets twice its room: nodes
 # fill evenly, so that outlasts the loss of half of them.
 SMALL_SHARE = 1 / 8
-FRONT_TURNS = 512  # a read is judged against so many unfinished turns, and the worst of the rest
+FRONT_TURNS = 512  # an early read is judged exactly if it is due within so many unfinished turns
+MAX_IMPROVISING_STEPS = 10**8  # tasks times inputs: about a second
 
 
 @dataclass(frozen=True, slots=True)
 class Fallback:
-    """A fixed order for which the invariant holds, given what was on disk."""
+    """An order for which the invariant holds, given what was on disk."""
 
     splits: list[Split]  # on which it holds
+    fixed: bool  # or else improvised, so that the next leader may not find it
     turn: Ints  # by task of the Joins
     campaign: Ints  # this and the next two are by turn
     task: Ints
@@ -39,11 +41,39 @@ class Fallback:
 
 
 def find_fallback(demand: Demand, joins: Joins) -> Fallback | None:
-    """The most frugal one. If the live nodes are too few for any, one for when all are back."""
+    """The most frugal fixed one."""
+    return _best(demand, joins, joins.fixed_orders, fixed=True)
+
+
+def improvise_fallback(demand: Demand, joins: Joins) -> Fallback | None:
+    """For a buffer to which an old disk has brought back copies that no fixed order allows for.
+    Of the tasks that have room, always take the one that leaves the least on disk.
+    """
+    if len(joins.counts) * len(joins.inputs) > MAX_IMPROVISING_STEPS:
+        return None
+    size, inputs, starts = joins.size[joins.inputs], joins.inputs, joins.starts
+    gap = gap_bytes(np.maximum.reduceat(size, starts), demand.splits[-1])
+    readers = np.bincount(inputs, minlength=len(joins.files))
+    on_disk, turn = joins.maybe_on_disk.copy(), np.full(len(starts), -1, np.int32)
+    for number in range(len(turn)):
+        free_bytes = sum(demand.splits[-1]) - joins.size[on_disk & (readers > 0)].sum()
+        new_bytes = np.add.reduceat(size * ~on_disk[inputs], starts)
+        gain_bytes = np.add.reduceat(size * (readers[inputs] == 1), starts) - new_bytes
+        task = np.lexsort((-gain_bytes, np.maximum(new_bytes + gap - free_bytes, 0), turn >= 0))[0]
+        its = inputs[starts[task] : starts[task] + joins.counts[task]]
+        turn[task], on_disk[its] = number, True
+        readers[its] -= 1
+    return _best(demand, joins, lambda: [turn], fixed=False)
+
+
+def _best(
+    demand: Demand, joins: Joins, orders: Callable[[], Iterable[Ints]], *, fixed: bool
+) -> Fallback | None:
+    """If the live nodes are too few for any of the orders, one for when all are back."""
     for first in range(len(demand.splits)):
         splits, found = demand.splits[first:], []
         total_bytes = sum(splits[0])
-        for turn in joins.fixed_orders():
+        for turn in orders():
             need_bytes, holds = fit_by_turn(joins, turn, splits)
             if holds:
                 found.append((int(need_bytes.max()), turn, total_bytes - need_bytes))
@@ -54,10 +84,9 @@ def find_fallback(demand: Demand, joins: Joins) -> Fallback | None:
             spare_bytes -= peak_bytes if peak_bytes <= SMALL_SHARE * total_bytes else 0
             due = np.full(len(demand.size), -1, np.int32)
             due[joins.files[joins.wanted]] = joins.earliest(turn)[joins.wanted]
-            order = np.argsort(turn)
+            order, on_disk = np.argsort(turn), joins.files[joins.maybe_on_disk]
             campaign, task = joins.campaign[order], joins.task_id[order]
-            on_disk = joins.files[joins.maybe_on_disk]
-            return Fallback(splits, turn, campaign, task, spare_bytes, due, on_disk)
+            return Fallback(splits, fixed, turn, campaign, task, spare_bytes, due, on_disk)
     return None
 
 

@@ -5,6 +5,7 @@ This is slow and pure, and runs beside the event loop.
 
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, replace
+from functools import cached_property
 
 import numpy as np
 from numpy.typing import NDArray
@@ -22,7 +23,7 @@ from carousel.core.scheduler.demand import (
     sorting_order,
     sums,
 )
-from carousel.core.scheduler.guard import Fallback, find_fallback
+from carousel.core.scheduler.guard import Fallback, find_fallback, improvise_fallback
 from carousel.core.scheduler.joins import Joins, has_joins
 from carousel.core.scheduler.lockstep import lockstep_turns
 from carousel.core.scheduler.lots import Lots
@@ -44,7 +45,6 @@ SURE_SHARE, SURE_FILES = 3 / 4, 100
 LOCKSTEP_CARTRIDGES = 0.8
 STRIDE_SHARE = 1 / 5
 CHAINED_TURNS = 2
-MAX_RESTARTS = 8
 
 
 @dataclass(frozen=True, slots=True)
@@ -66,7 +66,7 @@ class Plan:
     largest_bytes: int  # of the files
     gap_bytes: int  # the most that gaps on the nodes can cost a joined file
     certified: bool
-    fallback: Fallback | None  # none if no task is joined, or no fixed order fits
+    fallback: Fallback | None  # none if no task is joined, or no order fits
     joined: Flags  # by file id
     place: Ints  # by file id: its index in `files`, or -1
 
@@ -98,7 +98,6 @@ class Draft:
         wanted[demand.on_disk] = False
         self.files = np.flatnonzero(wanted).astype(np.int32)
         self.joins = Joins(demand) if has_joins(demand) else None
-        self.fallback = find_fallback(demand, self.joins) if self.joins else None
         self.joined = np.zeros(len(demand.size), np.bool_)
         if self.joins:
             self.joined[self.joins.files[self.joins.wanted]] = True
@@ -110,6 +109,13 @@ class Draft:
             task_masks = _task_masks(self.joins, self.masks)
             self.tier = _tiers(demand, self.joins, task_masks)
             _widen_gates(self.joins, self.masks, task_masks, single)
+
+    @cached_property
+    def fallback(self) -> Fallback | None:
+        demand, joins = self.demand, self.joins
+        return (
+            (find_fallback(demand, joins) or improvise_fallback(demand, joins)) if joins else None
+        )
 
     def plan(self, orders: Callable[["Draft", Joins], Iterator[Order]]) -> Plan:
         """By the first order that fits. Failing that, by the one that comes closest."""
@@ -304,7 +310,6 @@ def _orders(draft: Draft, joins: Joins) -> Iterator[Order]:
     yield Order(fixed, len(fixed), total_bytes)
     yield from _exact_orders(draft, joins)
     yield sweep
-    yield from _last_resorts(draft, joins, fixed)
 
 
 def _lockstep_orders(draft: Draft, joins: Joins, room_bytes: int) -> Iterator[Order]:
@@ -319,18 +324,8 @@ def _lockstep_orders(draft: Draft, joins: Joins, room_bytes: int) -> Iterator[Or
         yield Order(turn, span, room_bytes, tiered=True, chained_turns=CHAINED_TURNS)
 
 
-def _last_resorts(draft: Draft, joins: Joins, turn: Ints) -> Iterator[Order]:
-    """For a buffer that lost copies, or retried tasks, have left out of step with the fixed order:
-    go on from where there are files on disk, and come back for the earlier tasks.
-    """
-    begun = np.unique(turn[joins.task[(joins.on_disk & ~joins.hot)[joins.inputs]]])
-    for start in begun[:: -(-len(begun) // MAX_RESTARTS) or 1].tolist():
-        wrapped = (turn - start) % len(turn)
-        yield Order(wrapped, len(joins.to_read), sum(draft.demand.shares), by_size=True)
-
-
 def _exact_orders(draft: Draft, joins: Joins) -> Iterator[Order]:
-    """The fixed orders, made independent of where the files are on tape."""
+    """For a campaign that is left with no fallback: its best chance is largest files first."""
     for turn in joins.fixed_orders():
         yield Order(turn, len(joins.to_read), sum(draft.demand.shares), by_size=True)
 

@@ -280,23 +280,24 @@ class Planning:
             overtaken |= not itinerary.proven(self._buffer.shares) or not self._covers(plan)
         # An unproven plan could lead to a dead end, so the old one goes on while it can.
         at_its_end = asked.incomplete and asked.at_a_stop
-        if safe or old is None or at_its_end or _is_closer(itinerary, old):
+        if safe or old is None or at_its_end or admission.unsure or _is_closer(itinerary, old):
             admission.follow(itinerary)
         else:
             self._incomplete |= asked.incomplete
         if not overtaken:
             if proposal.joiners:
                 self._let_in(proposal.joiners, plan)
-            admission.obey(guard)
+            # Where no order can be found again, the one in force is still good.
+            if guard or proposal.joiners or admission.unsure or not plan.joined.any():
+                admission.obey(guard)
             for _ in range(asked.answers):
                 self._answers.pop(0)()
         # Files that are pinned now may be all that rules out a better order, and they will go.
         pinned_bytes = itinerary.joined_bytes(plan.demand.on_disk)
+        improvised = plan.pinned_bytes and not (plan.fallback and plan.fallback.fixed)
         if not safe or any(self._waits(lane) for lane in lanes.all):
             self._retry_after(RETRY_SHARE)
-        elif 2 * pinned_bytes > plan.room_bytes == sum(plan.demand.shares) or (
-            plan.pinned_bytes and not guard
-        ):
+        elif improvised or 2 * pinned_bytes > plan.room_bytes == sum(plan.demand.shares):
             self._retry_after(CROWDED_RETRY_SHARE)
         # Admission stops while the buffer drains, or while a plan that was overtaken is made again.
         admission.frozen = overtaken or (proposal.drain and not asked.quiet)

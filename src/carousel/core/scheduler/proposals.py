@@ -7,7 +7,7 @@ from functools import partial
 import numpy as np
 
 from carousel.core.scheduler.demand import Demand, Want
-from carousel.core.scheduler.guard import find_fallback
+from carousel.core.scheduler.guard import Fallback, find_fallback
 from carousel.core.scheduler.itinerary import Itinerary
 from carousel.core.scheduler.joins import Joins, has_joins
 from carousel.core.scheduler.planner import (
@@ -25,7 +25,7 @@ from carousel.units import size
 class Proposal:
     itinerary: Itinerary
     joiners: list[int]  # the waiting campaigns that it includes
-    drain: bool  # one that it leaves out would fit if the buffer were emptier
+    drain: bool  # an emptier buffer would let in one that it leaves out, or might give it a proof
 
 
 def propose(
@@ -50,6 +50,7 @@ def propose(
     plan = plan or planner(replace(demand, lean=drain))
     if not plan.certified and sum(full_shares) > sum(demand.shares):
         plan = planner(replace(demand, shares=full_shares))
+    drain |= not (plan.certified or plan.fallback) and len(demand.leaving) > 0
     return Proposal(Itinerary(plan), [want.campaign for want in joiners], drain)
 
 
@@ -65,12 +66,13 @@ def _trial(planner: Planner, demand: Demand, joiners: list[Want]) -> tuple[Plan 
         if not (from_empty or alone or sweep_is_sure(empty)):
             return None, False
     plan = planner(demand)
-    guarded = not from_empty or (
-        plan.fallback and len(plan.fallback.splits) == len(from_empty.splits)
-    )
-    if plan.certified and guarded:
+    if plan.certified and _splits(plan.fallback) >= _splits(from_empty):
         return plan, False
     return None, not shortfall(demand.emptied())
+
+
+def _splits(fallback: Fallback | None) -> int:
+    return len(fallback.splits) if fallback and fallback.fixed else 0
 
 
 def refusal(name: str, demand: Demand, file_name: Callable[[int], str]) -> CarouselError | None:
