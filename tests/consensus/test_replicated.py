@@ -15,6 +15,7 @@ from carousel.consensus.gateway import Gateway, connect, get
 from carousel.consensus.interface import MAX_ENTRY_BYTES, Checkpoint, Entry, Lost
 from carousel.consensus.leadership import ReplicatedTerm
 from carousel.consensus.open import open_log
+from carousel.consensus.peers import Peers
 from carousel.consensus.store import Claim, Store
 from carousel.errors import BadInput, NotFound, Unavailable
 from carousel.net import security
@@ -30,8 +31,8 @@ def followers(cluster: Rig, leader: Keeper) -> list[str]:
 async def depose(leader: Keeper) -> None:
     """Win an election behind the leader's back, as while it is paused."""
     store = leader.log.membership.store
-    while not await store.claim(await store.view(), Claim("c9", leader.term.epoch + 1, "x"), 10):
-        pass
+    # The claim alone: a real one also moves the head, which would hide a missing fence.
+    assert await store._put_claim([], Claim("c9", leader.term.epoch + 1, "x"), 10)
 
 
 @pytest.mark.parametrize("fenced", [True, False])
@@ -93,6 +94,30 @@ async def test_a_lost_reply_appends_once(tmp_path: Path, monkeypatch) -> None:
         assert leader.term is term
         assert len(sent) >= 10
         assert len(leader.catalog) == len(cluster.acknowledged) + 1
+
+
+async def test_a_term_begins_with_one_write_and_one_mark(tmp_path: Path, monkeypatch) -> None:
+    """Only a witness that has restarted unseen costs a further round, to confirm the leader."""
+    real, confirmed = ReplicatedTerm._confirm, []
+
+    async def confirm(term):
+        confirmed.append(term.epoch)
+        await real(term)
+
+    monkeypatch.setattr(ReplicatedTerm, "_confirm", confirm)
+    monkeypatch.setattr(Peers, "keep_in_touch", lambda _: asyncio.Event().wait())
+    async with started(tmp_path, storage=2) as cluster:
+        for keeper in cluster.keepers.values():
+            assert len(await keeper.log._peers.testimonies()) == 2
+        await (await cluster.leader()).term.resign()
+        term = (await cluster.leader()).term
+        assert term.epoch not in confirmed
+        assert (await term.store.view()).head.epoch == term.epoch
+
+        await cluster.stop("s1", "s2")
+        await term.resign()
+        cluster.start("s1")
+        assert (await cluster.leader()).term.epoch in confirmed
 
 
 async def test_appends_need_one_of_two_witnesses(tmp_path: Path) -> None:

@@ -1,4 +1,4 @@
-"""etcd's alarms, a damaged member and a full disk all pass with nobody attending."""
+"""etcd's alarms, a damaged or slow member and a full disk all pass with nobody attending."""
 
 import asyncio
 import mmap
@@ -128,6 +128,18 @@ async def test_one_that_gives_up_while_joining_keeps_no_other_out(tmp_path, monk
         await cluster.until(lambda: cluster.waiting()["c2"] is None)
         monkeypatch.setattr(room, "require", real)
         await cluster.settled()
+
+
+@needs_etcd
+async def test_an_etcd_that_is_slow_to_start_is_given_longer(tmp_path: Path, monkeypatch) -> None:
+    slow = tmp_path / "slow-etcd"
+    slow.write_text(f'#!/bin/sh\n[ $1 = --version ] || sleep 1.5\nexec "{member.find_etcd()}" "$@"')
+    slow.chmod(0o700)
+    monkeypatch.setattr(member, "find_etcd", lambda: slow)
+    monkeypatch.setattr(membership, "TROUBLE_S", 0.2)
+    monkeypatch.setattr(membership, "STUCK_S", 0.5)
+    async with started(tmp_path) as cluster:
+        assert (await cluster.leader()).catalog == cluster.acknowledged
 
 
 @pytest.fixture

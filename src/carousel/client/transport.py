@@ -14,6 +14,7 @@ from carousel.errors import CarouselError, TooFast, Unavailable
 from carousel.net import http
 from carousel.net.search import jittered
 from carousel.protocol.status import CoordinatorStatus
+from carousel.waits import first
 
 log = logging.getLogger(__name__)
 
@@ -92,28 +93,29 @@ class Transport:
         except msgspec.DecodeError as error:
             raise CarouselError(f"{url} gave an answer that cannot be read: {error}") from None
 
-    async def _member(self, name: str) -> tuple[str, CoordinatorStatus | CarouselError]:
+    async def _member(self, name: str) -> CoordinatorStatus | CarouselError:
         url = f"{self._members[name]}/v1/member"
         try:
             found = await self.json("GET", url, CoordinatorStatus, timeout=MEMBER_TIMEOUT)
         except CarouselError as error:
-            return name, error
+            return error
         self._has_answered = True
-        return name, found
+        return found
 
     async def _find_leader(self) -> str:
+        """While one hangs, the others are asked again: they may be electing its successor."""
         answers: dict[str, CoordinatorStatus | CarouselError] = {}
-        asked = [asyncio.create_task(self._member(name)) for name in self._members]
-        try:
-            for next_answer in asyncio.as_completed(asked):
-                name, answer = await next_answer
+
+        async def poll(name: str) -> str:
+            while True:
+                answers[name] = answer = await self._member(name)
                 if isinstance(answer, CoordinatorStatus) and answer.role == "leader":
                     return self._members[name]
-                answers[name] = answer
-        finally:
-            for task in asked:
-                task.cancel()
-        raise _no_leader(answers, self._members)
+                if len(answers) == len(self._members):
+                    raise _no_leader(answers, self._members)
+                await asyncio.sleep(jittered(RETRY_S))
+
+        return await first(*map(poll, self._members))
 
     async def _watched(self, attempt: Attempt[T], url: str) -> T:
         """A paused or cut-off leader never answers, and never closes the connection either."""

@@ -60,17 +60,13 @@ class ReplicatedTerm(BaseTerm):
 
     async def begin(self) -> None:
         """Raises Lost if another has won. The epoch is marked before anyone can hear of it."""
-        store, claim = self.store, self._claim
         try:
-            beat = await store.claim(self._seen, claim, ANSWER_TIMEOUT_S)
+            beat = await self.store.claim(self._seen, self._claim, ANSWER_TIMEOUT_S)
         except Unavailable as error:
             raise self.end(str(error)) from None
         if beat is None:
             raise self.end("another coordinator was quicker")
-        opened = asyncio.Event()
-        self._task = asyncio.create_task(self._hold(beat, opened))
-        await self._write(lambda s: store.advance(claim, self._seen.head, self.head, b"", [], s), 0)
-        opened.set()
+        self._task = asyncio.create_task(self._hold(beat))
         await self._marked()
         self._go_on()
         self.begun = True
@@ -125,13 +121,10 @@ class ReplicatedTerm(BaseTerm):
         if (await self.store.open_view()).claim != self._claim:
             raise Unavailable(str(self.end("another coordinator leads")))
 
-    async def _hold(self, beat: int, opened: asyncio.Event) -> None:
-        async def witnesses() -> None:
-            await opened.wait()
-            await first(self._watch_marks(), *map(self._marks.keep, self._peers.roster.witnesses))
-
+    async def _hold(self, beat: int) -> None:
+        marking = map(self._marks.keep, self._peers.roster.witnesses)
         try:
-            await first(self.lost(), self._beat(beat), witnesses())
+            await first(self.lost(), self._beat(beat), self._watch_marks(), *marking)
         except Sealed as error:
             self.end(str(error))
             with suppress(Unavailable):

@@ -22,7 +22,11 @@ class Sealed(Exception):
 
 class Marks:
     def __init__(self, peers: Peers, head: Head, confirm: Callable[[], Awaitable[None]]) -> None:
-        """`confirm` returns only if a majority has since agreed that this leader leads."""
+        """`confirm` returns only if a majority has since agreed that this leader leads.
+
+        Make this before the claim is sent, which then confirms what is known of the witnesses.
+        """
+        self._incarnations = dict(peers.incarnations)
         self._peers, self._head, self._confirm = peers, head, confirm
         self._marked: set[str] = set()  # the witnesses that have `_head`
         self._wakes = {name: asyncio.Event() for name in peers.roster.witnesses}
@@ -44,7 +48,7 @@ class Marks:
 
     async def keep(self, name: str) -> None:
         """Runs for the whole term, unless it raises Sealed."""
-        incarnation, answering, wake = "", True, self._wakes[name]
+        incarnation, answering, wake = self._incarnations.get(name, ""), True, self._wakes[name]
         while True:
             wake.clear()
             head = self._head

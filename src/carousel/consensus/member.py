@@ -22,7 +22,7 @@ LOG_TAIL_BYTES = 600
 EXIT_POLL_S = 0.05
 ROOM_BYTES = 200 * 10**6  # etcd begins by setting aside two files of 64 MB
 QUOTA_BYTES = 8 * 2**30
-QUOTA_PER_SEED_BYTE = 4  # on top, so that a log that has filled one database fits in the next
+QUOTA_PER_SEED_BYTE = 4  # at least, so that a log that has filled one database fits in the next
 FLAGS = (
     "--heartbeat-interval=50",
     "--election-timeout=500",
@@ -65,7 +65,7 @@ class Process:
     @property
     def quota_bytes(self) -> int:
         seed = self._folder.seed
-        return QUOTA_BYTES + QUOTA_PER_SEED_BYTE * (seed.stat().st_size if seed.exists() else 0)
+        return max(QUOTA_BYTES, QUOTA_PER_SEED_BYTE * seed.stat().st_size if seed.exists() else 0)
 
     def check_ports(self) -> None:
         """Raises BadInput, where etcd would only exit."""

@@ -29,6 +29,7 @@ HEALTH_POLL_S = 0.25
 RETRY_S, MAX_RETRY_S = 0.1, 3.0
 TROUBLE_S = 2  # without a quorum for longer than an election of etcd's takes
 STUCK_S = 15  # without one, although a majority of the coordinators is in reach
+MAX_STUCK_S = 120  # it doubles, or a machine that is slow to start etcd would start it for ever
 ABANDONED_S = 60  # a seat whose holder is out of reach; freeing it stops commits for a moment
 CATCH_UP_S = 300
 HAND_OVER_S = 0.5
@@ -43,6 +44,7 @@ class Membership:
         self.term: ReplicatedTerm | None = None  # from when this coordinator stands for election
         self.alarms: Alarms | None = None
         self._damage = asyncio.Queue[Corrupt](1)
+        self._stuck_s: float = STUCK_S
         self._name, self._folder, self._peers, self._blobs = name, folder, peers, blobs
         self._ssl = security.etcd_ssl(peers.site, name)
 
@@ -91,6 +93,7 @@ class Membership:
         self._damage = asyncio.Queue(1)
         self.alarms = Alarms(self._name, self.process.quota_bytes, serving)
         watches = self.alarms.watch(local.gateway), room.watch(self._folder.path), damaged()
+        began = time.monotonic()
         try:
             await first(self.process.watch(), work, *watches)
         except Corrupt as error:
@@ -99,6 +102,10 @@ class Membership:
         except asyncio.CancelledError:
             await self._hand_over(local.gateway)
             raise
+        finally:
+            # Half, since the first to give up takes the others with it.
+            if self.store is None and time.monotonic() - began > self._stuck_s / 2:
+                self._stuck_s = min(2 * self._stuck_s, MAX_STUCK_S)
 
     def _gateway(self, etcd: aiohttp.ClientSession, name: str) -> Gateway:
         return Gateway(etcd, member.client_url(self._peers.site.coordinator(name)))
@@ -152,7 +159,7 @@ class Membership:
             await remote.gateway.promote(my_id)
             return True
 
-        await _until(promoted, STUCK_S, "promotion to a voter")
+        await _until(promoted, self._stuck_s, "promotion to a voter")
         self.gate.standing.phase = Phase.VOTER
         await remote.free_seat(seat)
 
@@ -238,7 +245,7 @@ class Membership:
                 # A restore that the running cluster has overtaken must not come to life later.
                 self._folder.seed.unlink()
         self.store, self.leader = local, view.claim.name or None
-        self.gate.standing.phase = Phase.SERVING
+        self.gate.standing.phase, self._stuck_s = Phase.SERVING, STUCK_S
 
     def _hopeless(self, mine: Generation, others: dict[str, Standing], in_reach_s: float) -> bool:
         serving = [one.generation for one in others.values() if one.phase == Phase.SERVING]
@@ -249,7 +256,7 @@ class Membership:
             one.generation == mine and one.phase != Phase.LEARNER for one in others.values()
         )
         outnumbered = mine not in serving and voters < majority <= 1 + len(others)
-        return outnumbered or in_reach_s > STUCK_S
+        return outnumbered or in_reach_s > self._stuck_s
 
     async def _hand_over(self, local: Gateway) -> None:
         """Spare the others an election, if this member is etcd's leader."""

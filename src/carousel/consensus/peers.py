@@ -25,6 +25,7 @@ log = logging.getLogger(__name__)
 T = TypeVar("T")
 
 ANSWER_TIMEOUT_S = 1.0
+TOUCH_S = 5
 STANDING_PATH = ROUTES_PREFIX + "standing"
 
 
@@ -65,6 +66,7 @@ class Peers:
         self.site = site
         names = [node.name for node in site.cluster.coordinator]
         self.roster = Roster(names, site.cluster.witnesses)
+        self.incarnations: dict[str, str] = {}  # of the witnesses, as each last answered
         self._changed_ns = self._config_changed_ns()
         self._session: aiohttp.ClientSession | None = None
 
@@ -118,7 +120,15 @@ class Peers:
 
     async def ask(self, name: str, ask: Ask, timeout_s: float = 2 * ANSWER_TIMEOUT_S) -> Testimony:
         url = self.site.url(self.site.storage(name)) + witness.PATH
-        return await self.call(url, ask, Testimony, timeout_s)
+        said = await self.call(url, ask, Testimony, timeout_s)
+        self.incarnations[name] = said.incarnation
+        return said
+
+    async def keep_in_touch(self) -> None:
+        """With an open connection and a known incarnation, a term's first mark takes one call."""
+        while True:
+            await self.testimonies()
+            await asyncio.sleep(TOUCH_S)
 
     async def testimonies(self, seal: int = 0) -> dict[str, Testimony]:
         answers, _ = await poll(self.roster.witnesses, lambda name: self.ask(name, Ask(seal)))

@@ -24,6 +24,7 @@ from carousel.consensus.spread import ReplicatedBlobs
 from carousel.consensus.store import Claim, Store, View, next_count
 from carousel.consensus.witness import Ask
 from carousel.errors import CarouselError, Corrupt, Unavailable
+from carousel.waits import first
 
 POLL_S = 0.05
 SUSPECT_S = 2 * BEAT_S  # of silence, before a follower asks the leader whether it is there
@@ -90,7 +91,7 @@ class ReplicatedLog:
             self.blobs.clear_scratch()
             async with self._peers:
                 try:
-                    await self.membership.run()
+                    await first(self.membership.run(), self._peers.keep_in_touch())
                 finally:
                     await self._end_term()
                     await self.blobs.close()

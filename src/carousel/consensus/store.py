@@ -14,6 +14,7 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 
 import msgspec
+from msgspec.structs import replace
 
 from carousel.consensus import frames
 from carousel.consensus.frames import Base, Head
@@ -148,9 +149,13 @@ class Store:
         await self.gateway.txn([holds(self._state, OPEN)], [put(self._state, CLOSED)])
 
     async def claim(self, seen: View, claim: Claim, timeout_s: float) -> int | None:
-        """Take over if nothing has happened since `seen`. Returns the revision of the heartbeat."""
+        """Take over if nothing has happened since `seen`, and give the head the new epoch.
+
+        Returns the revision of the heartbeat.
+        """
         still = [changed_at(self._leader, seen.beat), holds(self._head, seen.head_frame)]
-        return await self._put_claim(still, claim, timeout_s)
+        head = put(self._head, frames.encode_head(replace(seen.head, epoch=claim.epoch)))
+        return await self._put_claim(still, claim, timeout_s, head)
 
     async def beat(self, claim: Claim, last: int, timeout_s: float) -> int | None:
         """None if the claim is no longer the leader's.
@@ -168,9 +173,9 @@ class Store:
     async def advance(
         self, claim: Claim, old: Head, new: Head, link: bytes, blobs: list[str], timeout_s: float
     ) -> bool:
-        """Move the head, over one link or none. False if the claim is no longer the leader's."""
+        """Move the head, over one link. False if the claim is no longer the leader's."""
         frame = frames.encode_head(new)
-        puts = self._puts_for_link(new.sequence, link, blobs) if link else []
+        puts = self._puts_for_link(new.sequence, link, blobs)
         still = [*self._fence(claim), holds(self._head, frames.encode_head(old))]
         reply = await self.gateway.txn(
             still, [*puts, put(self._head, frame)], [get(self._head)], timeout_s
@@ -213,10 +218,14 @@ class Store:
     async def free_seat(self, taken_at: int) -> None:
         await self.gateway.txn([changed_at(self._seat, taken_at)], [delete(self._seat)])
 
-    async def _put_claim(self, still: list[Json], claim: Claim, timeout_s: float) -> int | None:
+    async def _put_claim(
+        self, still: list[Json], claim: Claim, timeout_s: float, *also: Json
+    ) -> int | None:
         value = msgspec.json.encode(claim)
         read = get(self._leader)
-        reply = await self.gateway.txn(still, [put(self._leader, value), read], [read], timeout_s)
+        reply = await self.gateway.txn(
+            still, [put(self._leader, value), *also, read], [read], timeout_s
+        )
         return next((pair.mod_revision for pair in reply.pairs if pair.value == value), None)
 
     def _fence(self, claim: Claim) -> list[Json]:

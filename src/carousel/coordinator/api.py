@@ -44,6 +44,8 @@ class Host(Protocol):
 
     def member(self) -> CoordinatorStatus: ...
 
+    async def wait_to_lead(self) -> None: ...
+
 
 def roles_for(request: web.Request) -> Collection[Role]:
     path = request.path
@@ -142,6 +144,8 @@ class Api:
         return hub.not_leader(self._host.site, self._host.log.leader(), why)
 
     async def _link(self, request: web.Request) -> web.StreamResponse:
+        if wire.WAIT in request.query:
+            await self._host.wait_to_lead()
         desk = self._host.desk
         return await desk.leader.hub.handle(request) if desk else self._not_leader()
 

@@ -31,6 +31,9 @@ log = logging.getLogger(__name__)
 # for a planning thread to hand it back.
 SWITCH_INTERVAL_S = 0.0002
 RESIGN_TIMEOUT_S = 2
+# Enough for commits to resume at once. The rest of a large cluster's nodes poll, and so spread out.
+MAX_WAITING_PROBES = 32
+PROBE_WAIT_S = 1
 
 
 class Coordinator:
@@ -40,6 +43,8 @@ class Coordinator:
         self.watch = Watch(site, name, session)
         self.relay = Relay(site, site.url(site.coordinator(name)))
         self.desk: Desk | None = None
+        self._leading = asyncio.Event()
+        self._waiting_probes = asyncio.Semaphore(MAX_WAITING_PROBES)
         self._uploads, self._offload = Uploads(data / "uploads"), Offload()
         self._replica = Replica(self.log.blobs)
 
@@ -51,6 +56,13 @@ class Coordinator:
             sequence=self._replica.sequence,
             detail=waiting or "",
         )
+
+    async def wait_to_lead(self) -> None:
+        """For a short while at most."""
+        if not self._waiting_probes.locked():
+            with suppress(TimeoutError):
+                async with self._waiting_probes, asyncio.timeout(PROBE_WAIT_S):
+                    await self._leading.wait()
 
     async def take_part(self) -> None:
         while True:
@@ -64,10 +76,12 @@ class Coordinator:
         try:
             leader = Leader(self.site, self._replica, term, self._offload)
             self.desk = Desk(self.site, leader, self._offload, self._uploads)
+            self._leading.set()
             chores = self.watch.record_history(leader), delivery.run(self.desk)
             await first(leader.run(), *chores, memory.keep_pages_huge())
         finally:
             self.desk = None
+            self._leading.clear()
             log.info("no longer leading", extra={"epoch": term.epoch})
             with suppress(Lost, TimeoutError):
                 await asyncio.wait_for(term.resign(), RESIGN_TIMEOUT_S)

@@ -78,7 +78,8 @@ class LeaderLink:
                 url = url or await search.leader(self.epoch)
                 socket = await self._open(session, url)
                 url = await self._carry(socket, search, url) if socket else None
-                await asyncio.sleep(jittered(RECONNECT_PAUSE_S))
+                if url is None:
+                    await asyncio.sleep(jittered(RECONNECT_PAUSE_S))
 
     async def _open(self, session: aiohttp.ClientSession, leader: str) -> Socket | None:
         """A busy leader sends a worker on to a follower. If that fails, the worker insists."""
@@ -120,13 +121,15 @@ class LeaderLink:
         self._silent_ticks = 0
         self.connection += 1
         tasks: list[asyncio.Task[str | None]] = []
+        successor = None
         try:
             outbox.put(self._hello(), first=True)
             watch = self._watch(outbox, search, url)
             parts = (outbox.run(), self._read(socket), watch, search.keep_warm(besides=url))
             tasks = [asyncio.create_task(part) for part in parts]
             done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
-            return max((task.result() for task in done), key=bool)
+            successor = max((task.result() for task in done), key=bool)
+            return successor
         finally:
             self._disconnect()
             for task in tasks:
@@ -134,7 +137,7 @@ class LeaderLink:
             log.info("disconnected", extra={"url": url})
             # A close that finds the reader still waiting could time out with the socket open.
             await asyncio.gather(*tasks, return_exceptions=True)
-            await _close(socket)
+            await _close(socket, 0 if successor else CLOSE_TIMEOUT_S)  # the old leader is silent
 
     def _disconnect(self) -> None:
         if self._outbox:
@@ -184,9 +187,9 @@ class LeaderLink:
                 successor.cancel()
 
 
-async def _close(socket: Socket) -> None:
+async def _close(socket: Socket, timeout_s: float = CLOSE_TIMEOUT_S) -> None:
     with suppress(TimeoutError):
-        async with asyncio.timeout(CLOSE_TIMEOUT_S):
+        async with asyncio.timeout(timeout_s):
             await socket.close()
 
 

@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import random
+import time
 
 import aiohttp
 import msgspec
@@ -69,7 +70,9 @@ class Search:
         async def poll(url: str) -> None:
             probes = 0
             while not found.done():
-                error, hint = await self._probe(url, least_epoch)
+                began = time.monotonic()
+                # Not the first: there may be a leader, and giving up a probe closes its connection.
+                error, hint = await self._probe(url, least_epoch, wait=probes > 0)
                 if found.done():
                     return
                 if error is None:
@@ -81,9 +84,8 @@ class Search:
                     return found.set_exception(error)
                 ask(hint)  # a coordinator may have moved since cluster.toml was copied here
                 probes += 1
-                await asyncio.sleep(
-                    jittered(QUICK_PAUSE_S if probes < QUICK_PROBES else SLOW_PAUSE_S)
-                )
+                pause_s = jittered(QUICK_PAUSE_S if probes < QUICK_PROBES else SLOW_PAUSE_S)
+                await asyncio.sleep(max(0, began + pause_s - time.monotonic()))
 
         for url in self._urls:
             ask(url)
@@ -103,10 +105,12 @@ class Search:
                 if url != besides:
                     await self._probe(url, 0)
 
-    async def _probe(self, url: str, least_epoch: int) -> tuple[CarouselError | None, str | None]:
-        hint = None
+    async def _probe(
+        self, url: str, least_epoch: int, wait: bool = False
+    ) -> tuple[CarouselError | None, str | None]:
+        hint, path = None, f"{wire.PATH}?{wire.WAIT}" if wait else wire.PATH
         try:
-            async with self._session.get(url + wire.PATH, timeout=PROBE_TIMEOUT) as response:
+            async with self._session.get(url + path, timeout=PROBE_TIMEOUT) as response:
                 hint = response.headers.get(wire.LEADER_HEADER)
                 await http.check(response)
                 read_welcome(self._site, url, await response.read(), least_epoch)

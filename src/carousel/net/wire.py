@@ -24,6 +24,7 @@ log = logging.getLogger(__name__)
 PATH = "/v1/link"
 RELAY_PATH = "/v1/relay"  # the same, on a follower, for a worker that the leader sent there
 DIRECT = "direct"  # in the query of a worker that could not use its relay
+WAIT = "wait"  # in the query of a probe that would rather be answered once there is news
 LEADER_HEADER = "Carousel-Leader"  # on a 503: the URL of the coordinator thought to lead
 
 MAX_FRAME_BYTES = 64 * 2**20  # a storage node's hello takes about 25 bytes a copy

@@ -1,0 +1,74 @@
+"""Nodes and clients learn of a new leader as soon as there is one."""
+
+import asyncio
+from contextlib import AsyncExitStack
+
+import aiohttp
+import msgspec
+from aiohttp import web
+
+from carousel.client import AsyncClient, transport
+from carousel.consensus.local import LocalLog
+from carousel.coordinator import node
+from carousel.errors import Unavailable
+from carousel.net import http, wire
+from carousel.protocol.status import CoordinatorStatus
+from tests.support.sites import PATIENCE_S, make_site, running, until
+
+
+async def test_a_few_probes_are_held_until_this_coordinator_leads(tmp_path, monkeypatch):
+    site, elected, real = make_site(tmp_path / "cluster"), asyncio.Event(), LocalLog._open
+    standing = []
+
+    async def open_late(log):
+        standing.append(log)
+        await elected.wait()
+        return await real(log)
+
+    monkeypatch.setattr(LocalLog, "_open", open_late)
+    monkeypatch.setattr(node, "MAX_WAITING_PROBES", 2)
+    monkeypatch.setattr(node, "PROBE_WAIT_S", PATIENCE_S)
+    monkeypatch.setattr(node.Relay, "run", lambda _: asyncio.Event().wait())  # it would take one
+    url = f"{site.url(site.coordinator('c1'))}{wire.PATH}?{wire.WAIT}"
+    async with (
+        running(node.run(site, "c1", site.data("c1"))),
+        http.session(site, "node") as session,
+    ):
+
+        async def probe():
+            async with session.get(url) as response:
+                return response.status
+
+        await until(lambda: standing)
+        probes = asyncio.as_completed([probe() for _ in range(3)])
+        assert await next(probes) == Unavailable.http_status
+        elected.set()
+        assert [await answer for answer in probes] == [200, 200]
+
+
+async def test_a_client_does_not_wait_out_a_paused_leader(tmp_path, monkeypatch):
+    monkeypatch.setattr(transport, "MEMBER_TIMEOUT", aiohttp.ClientTimeout())
+    site, resumed = make_site(tmp_path / "cluster", coordinators=3), asyncio.Event()
+    roles = {"c1": [], "c2": ["follower"] * 3 + ["leader"], "c3": ["follower"] * 1_000}
+
+    def serve(name):
+        async def member(_):
+            if not roles[name]:
+                await resumed.wait()
+                raise Unavailable("it was paused")
+            status = CoordinatorStatus(name=name, role=roles[name].pop(0), sequence=0)
+            return web.Response(body=msgspec.json.encode(status))
+
+        app = http.application(site, lambda _: {"operator"})
+        app.router.add_get("/v1/member", member)
+        return http.serve(app, site, site.coordinator(name))
+
+    async def where(url):
+        return url
+
+    async with AsyncExitStack() as stack, asyncio.timeout(PATIENCE_S):
+        for name in roles:
+            await stack.enter_async_context(serve(name))
+        stack.callback(resumed.set)
+        client = await stack.enter_async_context(AsyncClient(site))
+        assert await client._transport.with_leader(where) == site.url(site.coordinator("c2"))
