@@ -176,11 +176,16 @@ class Model:
         return state._replace(generations=(*state.generations, opening))
 
     def _check_liveness(self, state: State) -> None:
-        """Everyone together always resumes. With three witnesses, so do the sound ones alone."""
-        everyone = tuple(range(self.coordinators))
-        sound = [everyone[self.coordinators // 2 :]] if self.witnesses > 2 else []
-        hearings = list(_possible_testimonies(state, tuple(range(self.witnesses))))
-        for present in (everyone, *sound):
+        """Everyone together always resumes, also without the witness that may lose its disk.
+        With three witnesses, so do the sound coordinators alone; with five, also without that one.
+        """
+        everyone, witnesses = tuple(range(self.coordinators)), tuple(range(self.witnesses))
+        sound = everyone[self.coordinators // 2 :]
+        cases = [(everyone, witnesses), (everyone, witnesses[1:])]
+        cases += [(sound, witnesses)] * (self.witnesses >= 3)
+        cases += [(sound, witnesses[1:])] * (self.witnesses >= 5)
+        for present, asked in cases:
+            hearings = list(_possible_testimonies(state, asked))
             for disks, heard in product(self._possible_disks(state, present), hearings):
                 if obstacle := _obstacle(self, disks, heard):
                     raise Violation(f"{present} wait for {obstacle}")

@@ -106,6 +106,22 @@ async def test_an_old_witness_cannot_vouch_for_an_old_coordinator(tmp_path: Path
         await cluster.settled()
 
 
+@pytest.mark.parametrize("witnesses", [3, 5])
+async def test_a_blackout_that_takes_a_coordinator_and_a_witness_loses_nothing(
+    tmp_path: Path, witnesses: int
+) -> None:
+    """With three it looks just like the test above, until an empty disk shows which was lost."""
+    async with started(tmp_path, storage=witnesses) as cluster:
+        await cluster.write(10)
+        await cluster.kill(*cluster.coordinators, *cluster.witnesses)
+        cluster.wipe("c1")
+        cluster.start("c2", "c3", *cluster.witnesses[1:])
+        if witnesses == 3:
+            await cluster.all_wait_for("gone for good on an empty one")
+            cluster.start("c1")
+        await cluster.settled()
+
+
 async def test_a_wiped_witness_counts_again(tmp_path: Path) -> None:
     async with started(tmp_path) as cluster:
         await cluster.stop("s1")

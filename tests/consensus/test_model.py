@@ -6,7 +6,9 @@ from tests.consensus.model import Model, Violation
 
 
 @pytest.mark.parametrize(
-    "model", [Model(3, 3, 1), Model(3, 2, 1), Model(3, 0, 2), Model(5, 0, 1)], ids=repr
+    "model",
+    [Model(3, 3, 1), Model(3, 2, 1), Model(3, 5, 1), Model(3, 0, 2), Model(5, 0, 1)],
+    ids=repr,
 )
 def test_no_acknowledged_entry_is_lost_and_the_gate_opens(model: Model) -> None:
     assert model.explore() > 20

@@ -88,7 +88,10 @@ def obstacle(
         return f"{absent}: after a change of coordinators or witnesses, all must start together"
     if not vouch(roster, testimonies):
         others = f", or for the witnesses {silent}" if silent else ""
-        return f"{absent}{others}: nothing else can show that the logs here are not old copies"
+        return (
+            f"{absent}{others}: nothing else can show that the logs here are not old copies. "
+            "Start a coordinator whose disk is gone for good on an empty one, or replace it"
+        )
     return None
 
 
