@@ -10,9 +10,11 @@ import sys
 import tempfile
 import time
 from pathlib import Path
+from unittest import mock
 
 import uvloop
 
+from carousel.consensus import member
 from carousel.consensus.interface import Checkpoint
 from tests.consensus import faults
 from tests.consensus.farm import farm
@@ -21,6 +23,7 @@ from tests.consensus.rig import Keeper, started
 from tests.consensus.test_gate import lose_entries
 
 HOGS = 30
+SNAPSHOT_ENTRIES = 7_000  # so many that a joining member is sent the database, not the log
 SIZES_BYTES = {1_000: 1_000, 20_000: 500, 200_000: 100, 1_000_000: 30}  # and how many of each
 
 
@@ -114,6 +117,30 @@ async def together(folder: Path, options: argparse.Namespace) -> None:
         print(f"{options.runs} starts; all {len(cluster.acknowledged)} entries were kept")
 
 
+async def upgrade(folder: Path, options: argparse.Namespace) -> None:
+    """Move from each `--etcd` program to the next, one coordinator at a time, under writes."""
+    with mock.patch.object(member, "find_etcd", return_value=options.etcd[0]) as find:
+        async with started(folder, options.coordinators) as cluster:
+            for find.return_value in options.etcd[1:]:
+                await cluster.write(SNAPSHOT_ENTRIES)
+                began, longest_s = time.monotonic(), 0.0
+                for name in cluster.coordinators:
+                    await cluster.stop(name)
+                    cluster.start(name)
+                    while any(cluster.waiting().values()):
+                        asked = time.monotonic()
+                        await cluster.write(1)
+                        longest_s = max(longest_s, time.monotonic() - asked)
+                await cluster.settled()
+                store = (await cluster.leader()).log.membership.store
+                print(
+                    f"{find.return_value}: {time.monotonic() - began:.1f} s, the longest write "
+                    f"{longest_s:.2f} s, generation {store.generation.number}, "
+                    f"all {len(cluster.acknowledged)} entries kept",
+                    flush=True,
+                )
+
+
 async def chaos(folder: Path, options: argparse.Namespace) -> None:
     """Overlapping faults of every kind, with no wait for recovery. `--runs` is the seed count."""
     for seed in range(options.seed, options.seed + options.runs):
@@ -141,11 +168,12 @@ async def model(_: Path, options: argparse.Namespace) -> None:
 if __name__ == "__main__":
     figures = {
         figure.__name__: figure
-        for figure in (append, soak, failover, starved, together, chaos, model)
+        for figure in (append, soak, failover, starved, together, upgrade, chaos, model)
     }
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("figure", choices=figures)
     parser.add_argument("--coordinators", type=int, default=3)
+    parser.add_argument("--etcd", type=Path, nargs="+", help="programs, for `upgrade`")
     parser.add_argument("--runs", type=int, default=5)
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--seconds", type=float, default=60)

@@ -50,12 +50,12 @@ def fail_over(cluster: LocalCluster, client: Client, journal: Path) -> list[floa
     leader = next(member.name for member in members if member.role == "leader")
     parent = cluster.pid(leader)
     with ExitStack() as stack:
-        for pid in (parent, *children_of(parent)):
-            handle = os.pidfd_open(pid)
+        handles = [os.pidfd_open(pid) for pid in (parent, *children_of(parent))]
+        began = time.time()  # not after, since a signal may cost this process its turn
+        for handle in handles:
             stack.callback(os.close, handle)
             signal.pidfd_send_signal(handle, signal.SIGSTOP)
             stack.callback(signal.pidfd_send_signal, handle, signal.SIGCONT)
-        began = time.time()
         client.status()
         answered = time.time()
         time.sleep(max(0, began + PAUSE_S - answered))
