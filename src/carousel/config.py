@@ -96,7 +96,8 @@ class RestConfig(TapeConfig, frozen=True, kw_only=True, tag="rest"):
     key_file: str | None = None  # if the key is not in `certificate_file`
     authorities: str | None = None  # a PEM file or a hashed folder; default: the system's
     activity: str | None = None  # passed to the site as `targetedMetadata`
-    movers: Annotated[int, Meta(ge=0, le=256)] = 16  # the most processes that copy large files
+    movers: Annotated[int, Meta(ge=0, le=256)] = 16  # the most that copy large files, a host
+    mover_hosts: list[Host] | None = None  # further machines for movers, reached by ssh
     request_files: Positive = 200
     poll_s: Seconds = 60  # at full scale
     disk_lifetime_s: Positive = 14_400  # a copy waits minutes; a pin that we lost stays this long

@@ -412,6 +412,41 @@ async def test_large_files_go_through_child_processes_that_may_die(tmp_path, mon
     assert_clean(rig)
 
 
+FAKE_SSH = """#!/bin/sh
+while [ "$1" != -- ]; do shift; done
+echo "$2" >> "$(dirname "$0")/asked"
+[ "$2" = down ] && exit 255
+echo "Welcome to $2"
+exec sh -c "exec $3"
+"""
+
+
+async def test_movers_run_on_other_hosts_and_one_that_is_down_costs_no_read(
+    tmp_path, monkeypatch, caplog
+):
+    folder = tmp_path / "a b's"
+    folder.mkdir()
+    (folder / "ssh").write_text(FAKE_SSH)
+    (folder / "ssh").chmod(0o755)
+    monkeypatch.setenv("PATH", f"{folder}:{os.environ['PATH']}")
+    monkeypatch.setattr(movers, "LARGE_BYTES", LARGE // SCALE)
+    monkeypatch.setattr(movers, "SHUN_S", 3_600)
+    site = connected(folder, "dcache", [LARGE] * 6, movers=1, mover_hosts=["down", "up"])
+    async with site as rig:
+        async with rig.tape():
+            await rig.check_bytes(rig.recall(1, "T0") + rig.recall(2, "T1"))
+        assert not movers_of(os.getpid())
+    assert (folder / "asked").read_text().split() in (["down", "up"], ["up", "down"])
+    assert "failed on down" in caplog.text and "failed on up" not in caplog.text
+    kinds = [
+        {row[0] for batch in eventlog.batches(path) for row in batch}
+        for path in eventlog.files(rig.journal, logs.GATEWAY_LOG)
+    ]
+    assert sum("copying" in found for found in kinds) == 2  # the mover here, and the one on `up`
+    assert len(rig.trace()[1]) == 12
+    assert_clean(rig)
+
+
 async def test_a_mover_ends_with_its_input(tmp_path):
     async with connected(tmp_path, "dcache") as rig:
         mover = await asyncio.create_subprocess_exec(

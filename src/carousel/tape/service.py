@@ -64,7 +64,7 @@ class _Service:
             stack.push_async_callback(remote.aclose)
             record = stack.enter_context(contextlib.closing(Record(data)))
             arguments = [site.folder, journal.resolve()] if journal else [site.folder]
-            movers = Movers(tape.movers, arguments, remote, courier, events, tasks)
+            movers = Movers(tape, arguments, remote, courier, events, tasks)
             self._backend = Gateway(tape, remote, record, events, movers, send, tasks)
 
     async def run(self, tasks: asyncio.TaskGroup) -> None:

@@ -1,12 +1,15 @@
 """Copies staged files from the site to storage nodes.
 
-One process moves about a gigabyte a second, and a library gives several, so large files go to
-child processes that run this module. They take orders and answer in JSON lines, and end when their
-input does, so that none outlives the gateway.
+One process moves about half a gigabyte a second, and a library gives several, so large files go to
+child processes that run this module, on this machine and over ssh on others. They say that they are
+ready, take orders and answer in JSON lines, and end when their input does, so that none outlives
+the gateway.
 """
 
 import asyncio
 import contextlib
+import logging
+import shlex
 import sys
 import time
 from collections.abc import AsyncIterator
@@ -26,8 +29,14 @@ from carousel.tape.courier import Courier
 from carousel.tape.logs import GATEWAY_LOG
 from carousel.tape.rest.client import SiteClient, SourceBroke
 
+log = logging.getLogger(__name__)
+
 LARGE_BYTES = 16 * 2**20
 MAX_LINE_BYTES = 2**20
+SHUN_S = 30.0  # another machine gets no copy for this long after it has failed one
+START_S = 30.0
+SSH = ["ssh", "-T", "-oBatchMode=yes", "-oConnectTimeout=5", "-oServerAliveInterval=5", "--"]
+_READY = b'"ready"\n'
 
 
 class _Order(Message):
@@ -77,6 +86,17 @@ class _Child:
         self.orders: asyncio.Queue[Message] = asyncio.Queue()  # bounded by the gateway's copies
         self.answers: dict[int, asyncio.Future[_Answer]] = {}
         self.directory: Directory | None = None
+        self.ready = False  # until then, no order has left
+
+
+class _Host:
+    def __init__(self, name: str, command: list[str]) -> None:
+        self.name, self.command = name, command
+        self.children: list[_Child] = []
+        self.shunned_until = 0.0
+
+    def copies(self) -> int:
+        return sum(len(child.answers) for child in self.children)
 
 
 class Movers:
@@ -84,16 +104,20 @@ class Movers:
 
     def __init__(
         self,
-        most: int,
+        config: RestConfig,
         arguments: list[Path],
         client: SiteClient,
         courier: Courier,
         events: EventLog,
         tasks: asyncio.TaskGroup,
     ) -> None:
-        self._most, self._arguments, self._tasks = most, arguments, tasks
+        self._most, self._tasks = config.movers, tasks
         self._client, self._courier, self._events = client, courier, events
-        self._children: list[_Child] = []
+        command = [sys.executable, "-P", "-m", __name__, *(str(a.absolute()) for a in arguments)]
+        self._here = _Host("", command)
+        self._hosts = [self._here] + [
+            _Host(name, [*SSH, name, shlex.join(command)]) for name in config.mover_hosts or []
+        ]
 
     async def copy(self, read: Read, path: str) -> ReadFailure | None:
         """As `download`."""
@@ -102,40 +126,70 @@ class Movers:
             return await self._courier.deliver(read, b"")
         if read.size < LARGE_BYTES or not self._most:
             return await download(order, self._client, self._courier, self._events)
-        if len(self._children) < self._most and all(child.answers for child in self._children):
-            self._children.append(_Child())
-            self._tasks.create_task(self._keep(self._children[-1]))
-        child = min(self._children, key=lambda child: len(child.answers))
-        if child.directory is not self._courier.directory:
-            child.directory = self._courier.directory
-            child.orders.put_nowait(child.directory)
-        child.orders.put_nowait(order)
-        waiting = child.answers[read.copy] = asyncio.get_running_loop().create_future()
-        answer: _Answer = await waiting
+        while True:
+            now = time.monotonic()
+            host = min((h for h in self._hosts if h.shunned_until <= now), key=_Host.copies)
+            child = self._child_on(host)
+            answer = await self._ask(child, order)
+            trouble = answer.broke or (answer.failure and answer.failure.detail)
+            if host is self._here or not trouble:
+                break
+            # With nothing to do, a machine that fails at once would draw every copy.
+            host.shunned_until = time.monotonic() + SHUN_S
+            log.warning("a copy failed on %s, which gets none for a while: %s", host.name, trouble)
+            if child.ready:
+                break
         if answer.broke is not None:
             raise SourceBroke(answer.broke)
         return answer.failure
 
-    async def _keep(self, child: _Child) -> None:
-        mover = await asyncio.create_subprocess_exec(
-            *[sys.executable, "-P", "-m", __name__, *map(str, self._arguments)],
-            stdin=PIPE,
-            stdout=PIPE,
-            start_new_session=True,  # an interrupt is the gateway's, which lets copies finish
-        )
-        writing = asyncio.create_task(_write(child.orders, mover.stdin))
+    def _child_on(self, host: _Host) -> _Child:
+        if len(host.children) < self._most and all(child.answers for child in host.children):
+            host.children.append(_Child())
+            self._tasks.create_task(self._keep(host, host.children[-1]))
+        return min(host.children, key=lambda child: len(child.answers))
+
+    def _ask(self, child: _Child, order: _Order) -> asyncio.Future[_Answer]:
+        if child.directory is not self._courier.directory:
+            child.directory = self._courier.directory
+            child.orders.put_nowait(child.directory)
+        child.orders.put_nowait(order)
+        waiting = child.answers[order.read.copy] = asyncio.get_running_loop().create_future()
+        return waiting
+
+    async def _keep(self, host: _Host, child: _Child) -> None:
         try:
-            while mover.stdout and (line := await mover.stdout.readline()).endswith(b"\n"):
-                answer = msgspec.json.decode(line, type=_Answer)
-                child.answers.pop(answer.copy).set_result(answer)
-            self._children.remove(child)
-            for copy, waiting in child.answers.items():
-                waiting.set_result(_Answer(copy, ReadFailure(copy, "drive", "its mover died")))
-        finally:
+            await _run(host.command, child)
+            why = "its mover died"
+        except (OSError, ValueError) as error:
+            why = f"its mover failed: {str(error) or 'it did not start in time'}"
+        host.children.remove(child)
+        for copy, waiting in child.answers.items():
+            waiting.set_result(_Answer(copy, ReadFailure(copy, "drive", why)))
+
+
+async def _run(command: list[str], child: _Child) -> None:
+    # An interrupt is the gateway's, which lets copies finish.
+    mover = await asyncio.create_subprocess_exec(
+        *command, stdin=PIPE, stdout=PIPE, start_new_session=True
+    )
+    writing = None
+    try:
+        async with asyncio.timeout(START_S):
+            while mover.stdout and (line := await mover.stdout.readline()) != _READY:
+                if not line:  # any other is a login script's
+                    return
+        child.ready = True
+        writing = asyncio.create_task(_write(child.orders, mover.stdin))
+        while mover.stdout and (line := await mover.stdout.readline()).endswith(b"\n"):
+            answer = msgspec.json.decode(line, type=_Answer)
+            child.answers.pop(answer.copy).set_result(answer)
+    finally:
+        if writing:
             writing.cancel()
-            with contextlib.suppress(ProcessLookupError):
-                mover.kill()
-            await mover.wait()
+        with contextlib.suppress(ProcessLookupError):
+            mover.kill()
+        await mover.wait()
 
 
 async def _write(orders: asyncio.Queue[Message], pipe: asyncio.StreamWriter | None) -> None:
@@ -145,6 +199,11 @@ async def _write(orders: asyncio.Queue[Message], pipe: asyncio.StreamWriter | No
             pipe.write(line)
 
 
+def _say(line: bytes) -> None:
+    sys.stdout.buffer.write(line)
+    sys.stdout.buffer.flush()
+
+
 async def _work(site: Site, config: RestConfig, journal: Path | None) -> None:
     lines = asyncio.StreamReader(MAX_LINE_BYTES)
     protocol = asyncio.StreamReaderProtocol(lines)
@@ -152,14 +211,14 @@ async def _work(site: Site, config: RestConfig, journal: Path | None) -> None:
     client, storage = SiteClient(config, site.folder), StorageClient(site, "node")
     courier, events = Courier(storage), EventLog(journal, GATEWAY_LOG)
     decoder = msgspec.json.Decoder(_Order | Directory)
+    _say(_READY)
 
     async def carry_out(order: _Order) -> None:
         try:
             answer = _Answer(order.read.copy, await download(order, client, courier, events))
         except SourceBroke as error:
             answer = _Answer(order.read.copy, broke=str(error))
-        sys.stdout.buffer.write(msgspec.json.encode(answer) + b"\n")
-        sys.stdout.buffer.flush()
+        _say(msgspec.json.encode(answer) + b"\n")
 
     try:
         async with asyncio.TaskGroup() as tasks:
