@@ -36,13 +36,12 @@ class Judge:
 
     def report(self, peer: Peer, report: Report) -> None:
         """Take the report's results for `judge`, striking out likewise."""
-        known = self._known
         if report.ended:
-            report.ended = list(filter(known, report.ended))
+            report.ended = list(filter(self._known, report.ended))
         for result in report.results:
-            if not known(result):
-                foreign = [result.attempt for result in report.results if not known(result)]
-                report.results = list(filter(known, report.results))
+            if not self._known(result):
+                foreign = [other.attempt for other in report.results if not self._known(other)]
+                report.results = list(filter(self._known, report.results))
                 self._context.send(peer, Verdicts(refused=foreign))
                 break
         if report.results:

@@ -67,7 +67,8 @@ class Engine(Generic[S]):
         self.context.now = now
         for message in messages:
             if peer not in self._dropped:
-                self._routes.get(type(message), self.custody.receive)(peer, message)
+                route = self._routes.get(type(message)) or self.custody.receive
+                route(peer, message)
 
     def gone(self, now: float, peer: Peer) -> None:
         self.context.now = now
@@ -171,7 +172,8 @@ class Engine(Generic[S]):
         self.context.ready.drops.append(peer)
 
     def _report(self, peer: Peer, report: worker.Report) -> None:
-        self._judge.report(peer, report)
+        if report.results or report.ended:
+            self._judge.report(peer, report)
         self.scheduler.receive(peer, report)
 
     def _worker_hello(self, peer: Peer, hello: worker.WorkerHello) -> None:

@@ -1,6 +1,8 @@
 """A priority queue for many things that are due far ahead."""
 
 import math
+from bisect import insort
+from collections import deque
 from collections.abc import Iterator
 from heapq import heappop, heappush
 from itertools import chain
@@ -17,7 +19,7 @@ class Calendar(Generic[T]):
     """
 
     def __init__(self) -> None:
-        self._first: list[tuple[float, int, T]] = []  # a heap; empty only if all the pages are
+        self._first: deque[tuple[float, int, T]] = deque()  # empty only if all the pages are
         self._first_number = -math.inf
         self._pages: dict[float, list[tuple[float, int, T]]] = {}
         self._numbers: list[float] = []  # of those, as a heap
@@ -35,7 +37,7 @@ class Calendar(Generic[T]):
         if not self._first:
             self._first_number = number
         if number <= self._first_number:
-            heappush(self._first, entry)
+            insort(self._first, entry)
         elif page := self._pages.get(number):
             page.append(entry)
         else:
@@ -46,7 +48,7 @@ class Calendar(Generic[T]):
         """Take out what is due by `now`, in order, with whatever is added meanwhile."""
         first = self._first
         while first and first[0][0] <= now:
-            item = heappop(first)[2]
+            item = first.popleft()[2]
             if not first and self._numbers:
                 self._first_number = heappop(self._numbers)
                 first += sorted(self._pages.pop(self._first_number))

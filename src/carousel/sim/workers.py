@@ -134,12 +134,12 @@ class Worker(Node):
         self.send(Report(results=[r for _, r in self.finished.values() if r.receipts]))
 
     def receive(self, message: Message, now: float) -> None:
-        if isinstance(message, Assign):
+        if type(message) is Assign:  # a failed `isinstance` of a struct costs as much as two calls
             self.waiting.extend(message.attempts)
             self._fill(now)
             if not message.attempts:
                 self.send(Report())
-        elif isinstance(message, Verdicts):
+        elif type(message) is Verdicts:
             self._hear(message, now)
         elif isinstance(message, Cancel):
             self._cancel(message, now)
@@ -239,11 +239,12 @@ class Worker(Node):
         for attempt in verdicts.accepted:
             if found := self.finished.pop(attempt, None):
                 self._observer.settled(found[0], "committed", now)
-        for attempt in verdicts.refused:
-            if found := self.finished.pop(attempt, None):
-                self._observer.settled(found[0], "duplicate", now)
-        for attempt in verdicts.stale:
-            self.offer_again(attempt)
+        if verdicts.refused or verdicts.stale:
+            for attempt in verdicts.refused:
+                if found := self.finished.pop(attempt, None):
+                    self._observer.settled(found[0], "duplicate", now)
+            for attempt in verdicts.stale:
+                self.offer_again(attempt)
 
     def _cancel(self, order: Cancel, now: float) -> None:
         unwanted = set(order.attempts)

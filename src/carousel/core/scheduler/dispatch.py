@@ -124,9 +124,12 @@ class Dispatcher:
         ids, some_needs = {lane.id for lane in lanes}, any(lane.has_needs for lane in lanes)
         lanes.sort(key=_urgency)
         refusals = 0
+        turns: list[Worker] = []
         while lanes and backlog > 0 and refusals < len(workers) and self._allowance > 0:
-            count = -(-backlog // len(workers))
-            worker, peer = workers.popitem(False)
+            # To find its first, a dict steps over all that have left it. So take many at a time.
+            turns = turns or list(islice(workers, backlog))[::-1]
+            worker, count = turns.pop(), -(-backlog // len(workers))
+            peer = workers.pop(worker)
             room = (worker.most if prefetch else worker.slots) - worker.load
             suited = lanes
             if some_needs or worker.host.barred or worker.deadline < math.inf:

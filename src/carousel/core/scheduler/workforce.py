@@ -1,7 +1,6 @@
 """The workers, and the attempts that they hold. All of it is learned again from their hellos."""
 
 import math
-from collections import OrderedDict
 from collections.abc import Callable, Iterable
 from functools import partial
 
@@ -34,10 +33,9 @@ class Pool:
         self.name = name
         self.workers: dict[str, Worker] = {}
         self.slots = 0
-        # With their connections: those with a free slot; and those with none, but with room for a
-        # waiting attempt. A plain dict steps over all that have left it to find its first.
-        self.idle: OrderedDict[Worker, Peer] = OrderedDict()
-        self.spare: OrderedDict[Worker, Peer] = OrderedDict()
+        # These two have each worker's connection.
+        self.idle: dict[Worker, Peer] = {}  # those with a free slot
+        self.spare: dict[Worker, Peer] = {}  # those with none, but with room for a waiting attempt
         self.passed: dict[Worker, None] = {}  # taken out of those two: they fit none of `refused`
         self.refused: set[int] = set()
 
@@ -161,8 +159,8 @@ class Workforce:
         worker = self._by_peer.get(peer)
         if worker is None:
             return
-        runs, now = worker.runs, self._context.now
-        worker.heard_at = now
+        worker.heard_at = now = self._context.now
+        runs, load = worker.runs, worker.load
         if worker.silent:
             worker.silent = False
             self.review(worker)
@@ -171,17 +169,22 @@ class Workforce:
                 run.started = now
         if report.results:
             self._offered(worker, report.results)
+        if report.ended or report.cramped or report.draining:
+            self._troubled(worker, report)
+        if worker.load != load or worker.pool.passed:
+            self.file(worker)
+
+    def _troubled(self, worker: Worker, report: Report) -> None:
         for ended in report.ended:
-            if run := runs.get(ended.attempt):
+            if run := worker.runs.get(ended.attempt):
                 self._forget(run)
                 self._ended(run, ended)
         for waiting in report.cramped:
-            if run := runs.get(waiting.attempt):
+            if run := worker.runs.get(waiting.attempt):
                 run.lane.cramped[run] = waiting.size
         if report.draining and not worker.leaving:
             worker.leaving = True
             self.review(worker)
-        self.file(worker)
 
     def _offered(self, worker: Worker, results: list[Result]) -> None:
         self.offers.append((worker, results))
