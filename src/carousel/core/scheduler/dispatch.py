@@ -115,7 +115,7 @@ class Dispatcher:
             self._workforce.cancel(waiting[:free], only_waiting=True)
 
     def _serve(self, pool: Pool, lanes: list[Lane], *, prefetch: bool) -> None:
-        """Go round the workers, giving each its part of what is ready."""
+        """Go round the workers, giving each its whole part of what is ready in one message."""
         workers, now = pool.spare if prefetch else pool.idle, self._context.now
         keep = int(PREFETCH_BACKLOG * pool.slots) if prefetch else 0
         backlog = sum([len(lane.ready) + len(lane.again) for lane in lanes]) - keep
@@ -128,7 +128,7 @@ class Dispatcher:
         while lanes and backlog > 0 and refusals < len(workers) and self._allowance > 0:
             # To find its first, a dict steps over all that have left it. So take many at a time.
             turns = turns or list(islice(workers, backlog))[::-1]
-            worker, count = turns.pop(), -(-backlog // len(workers))
+            count, worker = -(-backlog // len(turns)), turns.pop()
             peer = workers.pop(worker)
             room = (worker.most if prefetch else worker.slots) - worker.load
             suited = lanes
