@@ -30,8 +30,9 @@ Three edges had to be settled on the way.
 
 **When does it start?** Not when the record is written: a delete sent a moment before may still be on
 its way. A campaign's claims take effect in the core at once, but it is *settled*, acknowledged and
-dispatched only after every storage node has answered a barrier or been written off. The span that
-the catalog reports starts there.
+dispatched only after every storage node that could still delete one of its files has answered a
+barrier or been written off ([absent-nodes.md](absent-nodes.md)). The span that the catalog reports
+starts there.
 
 **A queued campaign has no claims.** If it had, a late campaign with several inputs a task could trap
 a buffer that has no room for its missing halves. `submit` says so when that is the outcome. The first
