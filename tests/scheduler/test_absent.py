@@ -8,15 +8,15 @@ from carousel.core.scheduler.blame import PATIENCE_RUNS
 from carousel.protocol.commands import ChangeNode
 from carousel.protocol.storage import Delete
 from carousel.sim.scenario import Event
-from tests.scheduler.rig import Site, each, tidy
+from tests.scheduler.rig import Site, each, groups, tidy
 
 GRACE_S = 5_000  # in which the buffer turns over many times
 
 
-def four_nodes(files, **site):
-    site = Site(tidy(files), shares=(10, 10, 10, 10), **site)
+def four_nodes(files, share=10, grace_s=GRACE_S, per_cartridge=20, **site):
+    site = Site(tidy(files, per_cartridge), shares=[share] * 4, **site)
     context = site.engine.context
-    context.settings = replace(context.settings, storage_grace_s=GRACE_S)
+    context.settings = replace(context.settings, storage_grace_s=grace_s)
     return site
 
 
@@ -133,7 +133,7 @@ def test_a_new_leader_waits_for_a_node_whose_deletes_it_cannot_know():
 
 
 def test_the_readers_of_a_hot_file_that_is_away_do_not_fill_the_buffer():
-    site = four_nodes(400)
+    site = four_nodes(400, grace_s=10 * GRACE_S)
     site.submit("hot", [[0, file] for file in range(1, 200)])
     site.submit("other", each(range(200, 400)))
     site.until(lambda: site.status("hot").committed)
@@ -145,6 +145,33 @@ def test_the_readers_of_a_hot_file_that_is_away_do_not_fill_the_buffer():
     assert site.status("hot").why.blockers == [node.name]
     bring_back(site, node)
     site.finish()
+
+
+def test_a_hot_file_is_read_again_before_its_node_is_written_off_but_not_for_a_restart():
+    site = four_nodes(400)
+    site.submit("hot", [[0, file] for file in range(1, 400)])
+    site.until(lambda: site.status("hot").committed)
+    node = holder(site, 0)
+    for away_s, reads in ((GRACE_S / 8, 1), (GRACE_S / 4, 2)):
+        node.kill(site.now)
+        site.wait(away_s)
+        assert site.reads[0] == reads
+        bring_back(site, node)
+        site.wait(100)
+    assert holder(site, 0) is not node
+    site.finish()
+    assert site.reads[0] == 2
+
+
+def test_tasks_that_wait_for_a_node_do_not_stop_those_that_share_their_files():
+    site = four_nodes(600, 30, 10 * GRACE_S, per_cartridge=50, drives=4, pools={"grid": (2, 8)})
+    site.submit("fours", groups(range(600), 4), seconds=200)
+    site.submit("ones", each(range(600)))
+    site.wait(600)
+    node = site.nodes.storage["s1"]
+    node.kill(site.now)
+    site.wait(2 * GRACE_S)
+    assert site.status("ones").committed >= 600 - len(node.staged)
 
 
 def pause(worker):

@@ -48,7 +48,7 @@ class LiveNode:
     # It has passed a barrier in this term, so no earlier leader's delete can still take effect.
     fenced: bool = False
     waits: dict[int, Wait] = field(default_factory=dict)  # by the token of a barrier that it owes
-    write_off_at: float = 0.0  # while it is away
+    away_since: float = 0.0
 
     @property
     def away(self) -> bool:

@@ -132,8 +132,11 @@ class Roster:
 
     def _start_grace(self, node: LiveNode) -> None:
         context = self._context
-        node.write_off_at = context.now + context.settings.storage_grace_s
-        context.at(node.write_off_at, partial(self._grace_over, node, node.last_peer))
+        node.away_since = context.now
+        context.at(
+            context.now + context.settings.storage_grace_s,
+            partial(self._grace_over, node, node.last_peer),
+        )
 
     def _grace_over(self, node: LiveNode, last_peer: Peer) -> None:
         context = self._context

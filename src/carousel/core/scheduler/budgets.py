@@ -39,7 +39,7 @@ class Budgets:
             return False
         lanes.churn_bytes, self._pool_bytes = 0, pool_bytes
         live = lanes.live.values()
-        pinned_bytes = sum([lane.backlog_bytes + lane.held_bytes for lane in live])
+        pinned_bytes = sum([lane.pinned_bytes for lane in live])
         left_bytes = pool_bytes - pinned_bytes
         running = max(sum([not lane.stalled for lane in live]), 1)
         floor_bytes = FLOOR_SHARE * max(room_bytes - pinned_bytes, 0) / running
@@ -48,7 +48,7 @@ class Budgets:
             backlog_bytes = lane.backlog_bytes
             least_bytes = -1 if lane.stalled else floor_bytes
             if (
-                backlog_bytes + lane.held_bytes > max(HARD_FACTOR * left_bytes, least_bytes)
+                lane.pinned_bytes > max(HARD_FACTOR * left_bytes, least_bytes)
                 or len(lane.ready) >= MAX_READY
             ):
                 hard.append(lane.id)

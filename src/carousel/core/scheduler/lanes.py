@@ -69,8 +69,13 @@ class Lane:
 
     @property
     def backlog_bytes(self) -> float:
-        """About what its ready and its stranded tasks pin."""
-        return self.ready_bytes * self.distinct + self.stranded_bytes
+        """About what its ready tasks pin."""
+        return self.ready_bytes * self.distinct
+
+    @property
+    def pinned_bytes(self) -> float:
+        """By all its tasks that are not running."""
+        return self.backlog_bytes + self.held_bytes + self.stranded_bytes
 
     @property
     def stalled(self) -> bool:

@@ -93,6 +93,8 @@ class Scheduler:
         if peer in self._context.node_at:
             self.buffer.away(self._store(peer))
             self.visits.divert_from(self._store(peer))
+            context = self._context
+            context.at(context.now + stranded.restart_s(context), self._review_stranded)
 
     def dismissed(self, results: list[worker.Result]) -> None:
         self.workforce.dismissed(results)
@@ -115,7 +117,7 @@ class Scheduler:
         self.workforce.offers.clear()
         if buffer.measure():
             admission.reconsider()
-            stranded.weigh(self.buffer, self.lanes)
+            self._review_stranded()
             if buffer.shares != shares:
                 self.planning.replan()
         if self._inherited:
@@ -194,6 +196,9 @@ class Scheduler:
         """Those that have a worker connected."""
         return list(self.workforce.hosts)
 
+    def _review_stranded(self) -> None:
+        stranded.review(self._context, self.buffer, self.lanes)
+
     def _store(self, peer: Peer) -> Store:
         return self.buffer.store(self._context.node_at[peer].facts.id)
 
@@ -237,7 +242,7 @@ class Scheduler:
                 self.workforce.changed = True
                 self.planning.replan()
             case r.Settled():
-                stranded.weigh(self.buffer, self.lanes)
+                self._review_stranded()
             case r.PhaseChanged():
                 self._phase_changed(record)
             case r.TasksChanged():
@@ -354,6 +359,6 @@ class Scheduler:
             if lane.held:
                 self.lanes.weigh_held(lane)
             lane.review_cramped()
-        stranded.weigh(self.buffer, self.lanes)
+        self._review_stranded()
         self.planning.review_postponed()
         self.figures.mark()

@@ -1,20 +1,42 @@
 """Tasks that wait for a storage node which is away.
 
 What they pin on the other nodes counts against their campaign's budget. Otherwise the readers of
-one hot file would fill those nodes, and stop every other campaign.
+one hot file would fill those nodes, and stop every other campaign. Since that still stops those
+which share its inputs, such a file is soon read again.
 """
 
 import math
 
 import numpy as np
 
+from carousel.core.context import Context
 from carousel.core.records import TaskState
 from carousel.core.scheduler.buffer import STAGED, Buffer
 from carousel.core.scheduler.demand import Ints
+from carousel.core.scheduler.dispatch import SHARED_CLAIMS
 from carousel.core.scheduler.lanes import WIDE_READERS, Lanes
 
+RESTART_SHARE = 1 / 6  # of the storage grace: a node that only restarts is back by then
+HARMFUL_SHARE = 1 / 8  # of the live buffer
 
-def weigh(buffer: Buffer, lanes: Lanes) -> None:
+
+def review(context: Context, buffer: Buffer, lanes: Lanes) -> None:
+    _weigh(buffer, lanes)
+    live, claims = lanes.live.values(), context.catalog.files.claims.data
+    if sum([lane.stranded_bytes for lane in live]) <= HARMFUL_SHARE * buffer.room_bytes:
+        return
+    for store in buffer.stores:
+        if store.node.away and context.now >= store.node.away_since + restart_s(context):
+            staged = [copy for copy in store.copies.values() if copy.state is STAGED]
+            # Forgotten, not deleted: the node's hello will offer them again.
+            buffer.removed(store, [c.id for c in staged if claims[c.file] >= SHARED_CLAIMS])
+
+
+def restart_s(context: Context) -> float:
+    return RESTART_SHARE * context.settings.storage_grace_s
+
+
+def _weigh(buffer: Buffer, lanes: Lanes) -> None:
     """Bring each lane's `awaited` and `stranded_bytes` up to date."""
     away = {
         store.node.facts.id: [c.file for c in store.copies.values() if c.state is STAGED]

@@ -109,7 +109,7 @@ def _by_storage(context: Context, of: "Scheduler", lane: Lane) -> Why | None:
 def absence(context: Context, node: LiveNode) -> str:
     if not node.away:
         return f"storage node {node.facts.name}"
-    left = duration(max(node.write_off_at - context.now, 0))
+    left = duration(max(node.away_since + context.settings.storage_grace_s - context.now, 0))
     return f"storage node {node.facts.name}, which is written off in {left} unless it returns"
 
 

@@ -9,7 +9,7 @@ from carousel.core.catalog import Catalog
 from carousel.core.interface import Ready
 from carousel.core.records import Phase, TaskState
 from carousel.protocol.base import EPOCH_SHIFT, Message
-from carousel.protocol.storage import Copy, Delete, Staged, StorageHello
+from carousel.protocol.storage import Copy, Delete, Directory, Staged, StorageHello
 from carousel.protocol.worker import Assign, Report
 from carousel.sim.storage import StorageNode
 from carousel.sim.trials.books import CLAIMING, Account, Books
@@ -18,6 +18,7 @@ from carousel.sim.wire import Fate, Node, Observer, Reason
 from carousel.sim.workers import OUTPUT_COPIES, Run
 
 RELEASE_LIMIT_S = 300
+HOT_READERS = 8
 
 
 class Violation(Exception):
@@ -39,8 +40,8 @@ class _Stay:
     node: StorageNode
     idle_since_s: float | None = None  # unclaimed, with a leader in reach all the while
     rivalled: bool = False  # another copy of the file was on a disk at the same time
-    # Released or brought back while its node was away. The leader is excused for not counting on
-    # it only until the node has listed it: by then it has either kept it or ordered its delete.
+    # Released, brought back, or hot while its node was away. The leader is excused for not counting
+    # on it only until the node has listed it: by then it has either kept it or ordered its delete.
     out_of_sight: bool = False
     known_whole: set[int] = field(default_factory=set)  # to the leaders of these epochs
 
@@ -157,13 +158,21 @@ class Checker(Observer):
             if isinstance(record, r.WrittenOff) and record.node < len(self.books.nodes):
                 self._floors[self.books.nodes[record.node]] = record.floor
         for _, message in ready.eager + ready.sends:
-            if isinstance(message, Assign):
+            if isinstance(message, Directory):
+                self._excuse_hot({node.name for node in message.nodes if not node.accepting})
+            elif isinstance(message, Assign):
                 self._inputs |= {a.attempt: [i.copy for i in a.inputs] for a in message.attempts}
             elif isinstance(message, Delete):
                 self._condemned.update(message.copies)
                 for copy in message.copies:
                     if copy not in self._stays or epoch not in self._stays[copy].known_whole:
                         self._doubted.add(copy)
+
+    def _excuse_hot(self, absent: set[str]) -> None:
+        for stay in self._stays.values():
+            if stay.node.name in absent:
+                readers = (a.readers.get(stay.copy.file, ()) for a in self.books.accounts)
+                stay.out_of_sight |= sum(map(len, readers)) >= HOT_READERS
 
     def durable(self, record: r.Record) -> None:
         self.seen[type(record).__name__] += 1
