@@ -68,7 +68,7 @@ def fail_over(cluster: LocalCluster, client: Client, journal: Path) -> list[floa
 
 
 def main(folder: Path, hogs: int, runs: int) -> None:
-    os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[-2:])
+    os.sched_setaffinity(0, cores := sorted(os.sched_getaffinity(0))[-2:])
     (raw := folder / "raw").mkdir()
     for number in range(FILES_PER_RUN * runs):
         (raw / str(number)).write_bytes(b"%d" % number)
@@ -85,7 +85,8 @@ def main(folder: Path, hogs: int, runs: int) -> None:
         client.add_inventory(inventory)
         client.submit(folder / "nap.toml")
         for number in range(hogs):
-            cluster.add(f"hog{number}", ["sh", "-c", HOG])
+            # Each on one core, or they may all gather on one and leave the other free.
+            cluster.add(f"hog{number}", ["taskset", "-c", cores[number % 2], "sh", "-c", HOG])
         cluster.start()
         print("seconds until: led, linked, committed, answered")
         found = []

@@ -165,6 +165,7 @@ class Site:
     def __init__(self, folder: Path) -> None:
         self.folder = folder.resolve()
         self.cluster = _load(folder / FILE_NAME)
+        self.proxy: str | None = None  # see `net.proxy`
 
     @property
     def secrets(self) -> Path:

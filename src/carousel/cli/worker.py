@@ -48,6 +48,9 @@ def worker(
     idle_timeout: Annotated[
         str | None, _option("DURATION", "Leave after this long without work.", "never")
     ] = None,
+    proxy: Annotated[
+        str | None, _option("URL", "Reach the cluster through this HTTP proxy.", "none")
+    ] = None,
     hide_secrets: Annotated[
         bool, typer.Option(help="Hide `secrets/` from commands. Setuid programs then do not work.")
     ] = True,
@@ -59,11 +62,14 @@ def worker(
     """
     from carousel.config import Site
     from carousel.net import process
+    from carousel.net.proxy import use as use_proxy
     from carousel.protocol.worker import Resources
     from carousel.worker import machine, pilot
     from carousel.worker.node import Offer
 
     site, scratch = Site(cluster), scratch or Path(tempfile.gettempdir())
+    if proxy:
+        use_proxy(site, proxy)
     if pool is None and len(site.cluster.pools) > 1:
         raise BadInput(f"choose a pool with --pool: {', '.join(site.cluster.pools)}")
     disk_bytes = units.parse_size(scratch_size) if scratch_size else machine.free_bytes(scratch)

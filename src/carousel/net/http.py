@@ -56,15 +56,22 @@ class RateLimit:
 
 def session(site: Site, role: Role) -> aiohttp.ClientSession:
     """Callers bound their own concurrency. There is no total time limit, since files stream."""
-    headers = {
-        "Authorization": f"Bearer {security.token(site, role)}",
-        PROTOCOL_HEADER: str(protocol.VERSION),
-    }
+    bearer = f"Bearer {security.token(site, role)}"
+
+    # Not among the session's headers, which aiohttp also shows to a proxy.
+    async def sign(
+        request: aiohttp.ClientRequest, send: aiohttp.ClientHandlerType
+    ) -> aiohttp.ClientResponse:
+        request.headers.setdefault("Authorization", bearer)
+        return await send(request)
+
     return aiohttp.ClientSession(
         connector=aiohttp.TCPConnector(
             ssl=security.client_ssl(site), limit=0, keepalive_timeout=KEEP_ALIVE_S
         ),
-        headers=headers,
+        headers={PROTOCOL_HEADER: str(protocol.VERSION)},
+        middlewares=[sign],
+        proxy=site.proxy,
         timeout=aiohttp.ClientTimeout(sock_connect=CONNECT_TIMEOUT_S, sock_read=READ_TIMEOUT_S),
         cookie_jar=aiohttp.DummyCookieJar(),
         skip_auto_headers=("User-Agent", "Accept", "Accept-Encoding"),
@@ -103,6 +110,8 @@ def explain(url: str, error: Exception) -> CarouselError:
     """One of UNREACHABLE, in an operator's words."""
     if isinstance(error, aiohttp.ClientConnectorCertificateError):
         return Forbidden(f"the certificate of {url} is not trusted: {error.certificate_error}")
+    if isinstance(error, aiohttp.ClientProxyConnectionError):
+        return errors.Unavailable(f"nothing answers at the proxy {error.host}:{error.port}")
     if isinstance(error, aiohttp.ClientConnectorError):
         return errors.Unavailable(f"nothing answers at {url}")
     return errors.Unavailable(f"no answer from {url}: {str(error) or 'timed out'}")

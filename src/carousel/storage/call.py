@@ -24,12 +24,18 @@ class Call:
 
     @classmethod
     async def open(
-        cls, node: str, url: str, tls: ssl.SSLContext | None, token: str, ask: wire.StreamRequest
+        cls,
+        node: str,
+        url: str,
+        tls: ssl.SSLContext | None,
+        token: str,
+        ask: wire.StreamRequest,
+        proxy: str | None,
     ) -> tuple["Call", wire.Reply]:
         """The call, for the caller to close, and the node's first reply. Raises its refusal."""
         address = urlsplit(url)
         pipe = await Pipe.dial(
-            str(address.hostname), address.port or 0, tls, f"storage node {node}"
+            str(address.hostname), address.port or 0, tls, f"storage node {node}", proxy
         )
         call = cls(pipe)
 

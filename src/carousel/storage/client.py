@@ -71,7 +71,7 @@ class StorageClient:
 
     def __init__(self, site: Site, role: Role) -> None:
         self._session = http.session(site, role)
-        self._token = security.token(site, role)
+        self._token, self._proxy = security.token(site, role), site.proxy
         self._tls, self._huge_tls = _tls(site), _tls(site, wire.HUGE_UPLOAD)
         self._urls = {node.name: site.url(node) for node in site.cluster.storage}
         self._channels: dict[str, Channel] = {}
@@ -249,7 +249,7 @@ class StorageClient:
 
     async def _call(self, node: str, request: wire.StreamRequest) -> tuple[Call, wire.Reply]:
         tls = self._huge_tls if getattr(request, "size", 0) >= wire.HUGE_BYTES else self._tls
-        return await Call.open(node, self._url(node), tls, self._token, request)
+        return await Call.open(node, self._url(node), tls, self._token, request, self._proxy)
 
     async def _check(self, node: str, request: wire.CheckCopy | wire.CheckOutput) -> wire.Reply:
         call, reply = await self._call(node, request)

@@ -18,6 +18,7 @@ from typing import TypeVar
 import msgspec
 
 from carousel.errors import BadInput, Corrupt, Unavailable
+from carousel.net import proxy
 from carousel.storage import disk, wire
 from carousel.streams import Sink
 
@@ -53,9 +54,11 @@ class Pipe:
         connection.setblocking(True)
 
     @classmethod
-    async def dial(cls, host: str, port: int, context: ssl.SSLContext | None, peer: str) -> "Pipe":
+    async def dial(
+        cls, host: str, port: int, context: ssl.SSLContext | None, peer: str, via: str | None = None
+    ) -> "Pipe":
         def connect() -> socket.socket:
-            connection = socket.create_connection((host, port), CONNECT_S)
+            connection = proxy.connect(host, port, CONNECT_S, via)
             try:
                 connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
                 connection.sendall(wire.STREAM_MARK)
