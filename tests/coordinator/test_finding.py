@@ -6,13 +6,16 @@ from contextlib import AsyncExitStack
 import aiohttp
 import msgspec
 from aiohttp import web
+from msgspec.structs import replace
 
 from carousel.client import AsyncClient, transport
+from carousel.config import Site
 from carousel.consensus.local import LocalLog
 from carousel.coordinator import node
 from carousel.errors import Unavailable
-from carousel.net import http, wire
+from carousel.net import http, ports, wire
 from carousel.protocol.status import CoordinatorStatus
+from tests.consensus.rig import needs_etcd, serve_witness
 from tests.support.sites import PATIENCE_S, make_site, running, until
 
 
@@ -72,3 +75,27 @@ async def test_a_client_does_not_wait_out_a_paused_leader(tmp_path, monkeypatch)
         stack.callback(resumed.set)
         client = await stack.enter_async_context(AsyncClient(site))
         assert await client._transport.with_leader(where) == site.url(site.coordinator("c2"))
+
+
+@needs_etcd
+async def test_a_client_follows_a_leader_that_has_moved(tmp_path):
+    site = make_site(tmp_path / "cluster", coordinators=3)
+    async with AsyncExitStack() as stack:
+        for name in site.cluster.witnesses:
+            await stack.enter_async_context(running(serve_witness(site, name)))
+        for name in ("c1", "c2", "c3"):
+            await stack.enter_async_context(running(node.run(site, name, site.data(name))))
+        client = await stack.enter_async_context(AsyncClient(site))
+        await until(lambda: (site.data("c3") / "consensus/generation").exists())
+        [leader] = [
+            one.name for one in (await client.status()).coordinators if one.role == "leader"
+        ]
+
+        old = Site(site.folder)
+        members = [
+            replace(one, port=ports.free_port()) if one.name == leader else one
+            for one in site.cluster.coordinator
+        ]
+        old.cluster = replace(site.cluster, coordinator=members)
+        client = await stack.enter_async_context(AsyncClient(old))
+        assert len((await client.status()).coordinators) == 3

@@ -11,7 +11,7 @@ import msgspec
 
 from carousel.config import Role, Site
 from carousel.errors import CarouselError, TooFast, Unavailable
-from carousel.net import http
+from carousel.net import http, wire
 from carousel.net.search import jittered
 from carousel.protocol.status import CoordinatorStatus
 from carousel.waits import first
@@ -88,19 +88,20 @@ class Transport:
 
     async def json(self, method: str, url: str, kind: type[T], **options: Any) -> T:
         data = await self.request(method, url, aiohttp.ClientResponse.read, **options)
-        try:
-            return msgspec.json.decode(data, type=kind)
-        except msgspec.DecodeError as error:
-            raise CarouselError(f"{url} gave an answer that cannot be read: {error}") from None
+        return _decode(url, data, kind)
 
-    async def _member(self, name: str) -> CoordinatorStatus | CarouselError:
-        url = f"{self._members[name]}/v1/member"
+    async def _member(self, url: str) -> tuple[CoordinatorStatus | CarouselError, str | None]:
+        """With the URL that it gives for the leader."""
+
+        async def read(response: aiohttp.ClientResponse) -> tuple[CoordinatorStatus, str | None]:
+            found = _decode(url, await response.read(), CoordinatorStatus)
+            self._has_answered = True
+            return found, response.headers.get(wire.LEADER_HEADER)
+
         try:
-            found = await self.json("GET", url, CoordinatorStatus, timeout=MEMBER_TIMEOUT)
+            return await self.request("GET", f"{url}/v1/member", read, timeout=MEMBER_TIMEOUT)
         except CarouselError as error:
-            return error
-        self._has_answered = True
-        return found
+            return error, None
 
     async def _find_leader(self) -> str:
         """While one hangs, the others are asked again: they may be electing its successor."""
@@ -108,9 +109,15 @@ class Transport:
 
         async def poll(name: str) -> str:
             while True:
-                answers[name] = answer = await self._member(name)
+                answer, hint = await self._member(self._members[name])
                 if isinstance(answer, CoordinatorStatus) and answer.role == "leader":
                     return self._members[name]
+                if hint and hint not in self._members.values():  # moved since cluster.toml was read
+                    moved, _ = await self._member(hint)
+                    if isinstance(moved, CoordinatorStatus) and moved.role == "leader":
+                        self._members[moved.name] = hint
+                        return hint
+                answers[name] = answer
                 if len(answers) == len(self._members):
                     raise _no_leader(answers, self._members)
                 await asyncio.sleep(jittered(RETRY_S))
@@ -143,6 +150,13 @@ class Transport:
                 stood_down = isinstance(error, _NoLeader) and url in error.answering
                 if stood_down or time.monotonic() - seen_at > self._patience_s:
                     return error
+
+
+def _decode(url: str, data: bytes, kind: type[T]) -> T:
+    try:
+        return msgspec.json.decode(data, type=kind)
+    except msgspec.DecodeError as error:
+        raise CarouselError(f"{url} gave an answer that cannot be read: {error}") from None
 
 
 def _no_leader(

@@ -150,7 +150,10 @@ class Api:
         return await desk.leader.hub.handle(request) if desk else self._not_leader()
 
     async def _member(self, request: web.Request) -> web.Response:
-        return _json(self._host.member())
+        response = _json(self._host.member())
+        if leader := self._not_leader().headers.get(wire.LEADER_HEADER):
+            response.headers[wire.LEADER_HEADER] = leader
+        return response
 
     async def _metrics(self, request: web.Request) -> web.Response:
         host = self._host
