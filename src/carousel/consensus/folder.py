@@ -56,14 +56,17 @@ class Folder:
 
     def settle(self, history: History | None) -> None:
         """Keep this log as the seed, and clear the way for a new member or a new segment."""
-        for draft in self._drafts():  # first, since a full disk needs their room
-            draft.unlink()
+        self.clear_drafts()
         if history:
             with files.replacing(self.seed) as file:
                 file.writelines(history.frames())
         if self.live.exists():
             shutil.rmtree(self.live)
         files.make_folder(self.live, 0o700)
+
+    def clear_drafts(self) -> None:
+        for draft in self._drafts():
+            draft.unlink()
 
     def _drafts(self) -> list[Path]:
         """etcd too renames a file before it relies on it. Its spare is 64 MB of zeros."""

@@ -42,6 +42,8 @@ POLL_S = 0.1
 # Without it, two that each see a different majority arrive form rival generations. That is safe,
 # but each undoes the other.
 SETTLE_S = 0.5
+# etcd's database ends in a hole of up to 16 MiB. On a full tmpfs, to map that is to die of SIGBUS.
+READING_ROOM_BYTES = 20 * 10**6
 INVITE_PATH = ROUTES_PREFIX + "invite"
 
 
@@ -206,6 +208,8 @@ class Gate:
         return standing
 
     def _read_disk(self) -> Disk:
+        self._folder.clear_drafts()
+        room.require(self._folder.path, READING_ROOM_BYTES)
         self._history = history = self._folder.salvage().history
         self._folder.settle(history)
         room.require(self._folder.path, member.ROOM_BYTES)
