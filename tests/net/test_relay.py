@@ -4,7 +4,8 @@ from contextlib import AsyncExitStack, asynccontextmanager
 
 import pytest
 
-from carousel.net import http, relay, wire
+from carousel.errors import Unavailable
+from carousel.net import http, link, relay, wire
 from carousel.net.hub import LINK_ROLES
 from carousel.net.link import LeaderLink
 from carousel.protocol.worker import Report, Resources, Verdicts, WorkerHello
@@ -90,5 +91,23 @@ async def test_a_worker_that_cannot_reach_its_relay_stays_with_the_leader(site):
     nowhere = site.url(site.coordinator("c3"))
     async with fake_leader(site) as leader, follower(site, nowhere), workers(site, 5):
         links = leader.hub._connections
-        await until(lambda: len(leader.peers) == 5 and sum(c.insists for c in links.values()) >= 3)
+        await until(
+            lambda: len(leader.peers) == 5 and sum(c.stay_ticks > 0 for c in links.values()) >= 3
+        )
         assert not relayed(leader)
+
+
+async def test_a_worker_whose_relay_failed_once_is_sent_to_it_again(site, monkeypatch):
+    monkeypatch.setattr(link, "FIRST_STAY_S", 1)
+    handle, refused = relay.Relay.handle, []
+
+    async def swamped(carrier, request):
+        if len(refused) < 5:
+            refused.append(request)
+            raise Unavailable("swamped")
+        return await handle(carrier, request)
+
+    monkeypatch.setattr(relay.Relay, "handle", swamped)
+    async with fake_leader(site) as leader, follower(site), workers(site, 5):
+        await until(lambda: len(relayed(leader)) == 5)
+    assert len(refused) == 5

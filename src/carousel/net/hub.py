@@ -3,6 +3,7 @@
 import asyncio
 import itertools
 import logging
+import math
 from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass
@@ -44,7 +45,7 @@ class _Connection:
     outbox: wire.Outbox
     silent_ticks: int = 0
     greeted: bool = False
-    insists: bool = False  # on not being relayed
+    stay_ticks: float = 0  # for which it is not to be moved to a relay
 
 
 class Hub:
@@ -77,7 +78,7 @@ class Hub:
             return web.Response(body=self._welcome(), content_type="application/json")
         self._ticker = self._ticker or asyncio.create_task(self._tick())
         peer, connection = new_peer(), _Connection(request.transport, wire.Outbox(socket))
-        connection.insists = wire.DIRECT in request.query
+        connection.stay_ticks = _stay_s(request) / wire.TICK_S
         self._connections[peer] = connection
         try:
             opened = await self._carry(request, socket, peer, connection)
@@ -176,9 +177,17 @@ class Hub:
             for peer, connection in list(self._connections.items()):
                 connection.outbox.tick(HEARTBEAT_TICKS)
                 connection.silent_ticks += 1
+                connection.stay_ticks -= 1
                 if connection.silent_ticks > self._lease_ticks:
                     log.warning("dropping a silent peer", extra={"peer": peer})
                     self.drop(peer)
+
+
+def _stay_s(request: web.Request) -> float:
+    try:
+        return float(request.query.get(wire.DIRECT, 0))
+    except ValueError:  # it names no time
+        return math.inf
 
 
 def _check_opening(role: Role, messages: list[Message]) -> Forbidden | None:

@@ -25,6 +25,7 @@ HEARTBEATS_PER_LEASE = 5
 OPEN_TIMEOUT_S = 3
 CLOSE_TIMEOUT_S = 0.1
 RECONNECT_PAUSE_S = 0.05
+FIRST_STAY_S, STAY_GROWTH, MAX_STAY_S = 4, 3, 86_400
 
 _DECODER = wire.decoder(wire.protocol_messages())
 
@@ -49,7 +50,7 @@ class LeaderLink:
         self._lease_ticks = site.cluster.timers.link_lease_s / wire.TICK_S
         self._outbox: wire.Outbox | None = None
         self._silent_ticks = 0
-        self._relayed = False
+        self._relayed, self._stay_s = False, FIRST_STAY_S
         self.heartbeat_ticks = self._lease_ticks / HEARTBEATS_PER_LEASE
         self.epoch = 0
         self.connection = 0  # rises just before each call of `hello`
@@ -82,13 +83,19 @@ class LeaderLink:
                     await asyncio.sleep(jittered(RECONNECT_PAUSE_S))
 
     async def _open(self, session: aiohttp.ClientSession, leader: str) -> Socket | None:
-        """A busy leader sends a worker on to a follower. If that fails, the worker insists."""
+        """A busy leader sends a worker on to a follower. If that fails, the worker asks to stay:
+        briefly at first, since a follower may only be swamped by everyone's handshakes.
+        """
         socket, via = await self._dial(session, leader + wire.PATH)
         if via:
             socket, _ = await self._dial(session, via + wire.RELAY_PATH)
         self._relayed = bool(via and socket)
-        if via and not socket:
-            socket, _ = await self._dial(session, f"{leader}{wire.PATH}?{wire.DIRECT}")
+        if self._relayed:
+            self._stay_s = FIRST_STAY_S
+        elif via:
+            query = f"{wire.DIRECT}={self._stay_s}"
+            self._stay_s = min(STAY_GROWTH * self._stay_s, MAX_STAY_S)
+            socket, _ = await self._dial(session, f"{leader}{wire.PATH}?{query}")
         return socket
 
     async def _dial(

@@ -138,7 +138,8 @@ class RelayingHub(Hub):
         workers = len(self._direct) + len(self._relayed)
         if self._direct and workers > 2 * DIRECT_WORKERS and self._fresh_followers():
             here = (peer for peer in self._direct if peer in self._connections)
-            for peer in [p for p in here if not self._connections[p].insists][:MOVED_PER_TICK]:
+            due = [peer for peer in here if self._connections[peer].stay_ticks <= 0]
+            for peer in due[:MOVED_PER_TICK]:
                 self.drop(peer)
 
     def _fresh_followers(self) -> list[_Follower]:

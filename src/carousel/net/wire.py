@@ -23,7 +23,7 @@ log = logging.getLogger(__name__)
 
 PATH = "/v1/link"
 RELAY_PATH = "/v1/relay"  # the same, on a follower, for a worker that the leader sent there
-DIRECT = "direct"  # in the query of a worker that could not use its relay
+DIRECT = "direct"  # in the query of a worker that could not use its relay: seconds to let it be
 WAIT = "wait"  # in the query of a probe that would rather be answered once there is news
 LEADER_HEADER = "Carousel-Leader"  # on a 503: the URL of the coordinator thought to lead
 
