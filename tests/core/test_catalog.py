@@ -35,7 +35,10 @@ class History:
     def apply(self, record, table=None):
         if table is not None:
             self.tables[record.blob] = table
-            self.catalog.attach(record.blob, prepare(table))
+            batch = prepare(table)
+            if isinstance(record, r.Declared) and self.step % 2:
+                self.catalog.files.tally(batch)
+            self.catalog.attach(record.blob, batch)
         return self.catalog.apply(record)
 
     def advance(self):
@@ -89,6 +92,7 @@ def test_claims_follow_from_task_states(seed):
         assert after.tolist() == claims_by_hand(history.catalog)
         assert sorted(unclaimed) == np.flatnonzero((before > 0) & (after == 0)).tolist()
     for campaign in history.catalog.campaigns:
+        assert campaign.facts.input_bytes == history.catalog.files.size[campaign.tasks.inputs].sum()
         assert campaign.facts.counts == np.bincount(campaign.state, minlength=7).tolist()
 
 

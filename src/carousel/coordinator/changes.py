@@ -64,7 +64,7 @@ async def submit(desk: Desk, submission: Submission) -> Submitted:
         answer = await _resolve(desk, submission, tasks)
         if not answer.accepted:
             return answer
-        blob, batch = await _publish(desk, tasks, tables.MappedTasks)
+        blob, batch = await _publish_tasks(desk, tasks)
     skipped = None
     if answer.unknown_upload:
         with desk.scratch() as path:
@@ -138,7 +138,7 @@ async def _redo(desk: Desk, redo: Redo) -> Outcome:
     with desk.scratch() as path:
         source = desk.blobs.path(parent.facts.declared.blob)
         await desk.offload.run(len(tasks), preparation.copy_tasks, source, tasks, path)
-        blob, batch = await _publish(desk, path, tables.MappedTasks)
+        blob, batch = await _publish_tasks(desk, path)
     return await desk.leader.ask(desk.engine.redo, redo, tasks, blob, batch)
 
 
@@ -155,3 +155,9 @@ async def _redone_before(desk: Desk, redo: Redo, parent: int) -> Outcome:
 async def _publish(desk: Desk, path: Path, load: Callable[[Path], B]) -> tuple[str, B]:
     blob = await desk.blobs.publish(path)
     return blob, await asyncio.to_thread(load, desk.blobs.path(blob))
+
+
+async def _publish_tasks(desk: Desk, path: Path) -> tuple[str, tables.MappedTasks]:
+    blob, tasks = await _publish(desk, path, tables.MappedTasks)
+    await asyncio.to_thread(desk.catalog.files.tally, tasks)
+    return blob, tasks

@@ -85,6 +85,9 @@ class TaskBatch:
         self.names = Texts(table["task"])
         self.offsets = offsets - offsets[0] if offsets[0] else offsets
         self.inputs: NDArray[np.int32] = files.flatten().to_numpy()
+        # Known only after `Files.tally`. The readers of each file are kept until they are claims.
+        self.input_bytes: int | None = None
+        self.readers: NDArray[np.integer] | None = None
 
     def inputs_of(self, tasks: NDArray[Any]) -> NDArray[np.int32]:
         """The inputs of these tasks, one task's after another's."""

@@ -18,7 +18,7 @@ from carousel.core.campaign import (
     Facts,
     FailureGroup,
 )
-from carousel.core.files import Files
+from carousel.core.files import Files, count_into
 from carousel.core.records import TaskFlag, TaskState
 from carousel.errors import NotFound
 from carousel.protocol.worker import Result
@@ -113,7 +113,7 @@ class Catalog:
         claims = np.zeros(len(self.files), np.int32)
         for campaign in self.campaigns:
             if campaign.active:
-                np.add.at(claims, campaign.claimed_inputs(), np.int32(1))
+                count_into(claims, campaign.claimed_inputs())
         return claims
 
     def add_campaign(self, facts: Facts, tasks: TaskBatch) -> Campaign:
@@ -138,13 +138,17 @@ class Catalog:
             priority=record.spec.priority,
             commands=[record.spec.command],
             counts=[tasks.count] + [0] * (len(TaskState) - 1),
-            input_bytes=self.files.bytes_of(tasks.inputs),
+            input_bytes=tasks.input_bytes or self.files.bytes_of(tasks.inputs),
         )
         facts.floor = self.site.restored_floor
         _decided(self.add_campaign(facts, tasks), record, "submitted")
 
-    def _claim(self, inputs: NDArray[np.int32]) -> None:
-        np.add.at(self.files.claims, inputs, np.int32(1))
+    def _claim(self, tasks: TaskBatch, inputs: NDArray[np.int32]) -> None:
+        if inputs is tasks.inputs and tasks.readers is not None:
+            self.files.claims[: len(tasks.readers)] += tasks.readers
+        else:
+            count_into(self.files.claims, inputs)
+        tasks.readers = None
 
     def _unclaim(self, inputs: NDArray[np.int32]) -> Unclaimed:
         claims = self.files.claims
@@ -162,7 +166,7 @@ class Catalog:
             return None
         facts.floor = max(facts.floor, record.floor)
         if campaign.active:
-            self._claim(campaign.claimed_inputs())
+            self._claim(campaign.tasks, campaign.claimed_inputs())
             return None
         if facts.settled:
             facts.spans[-1] = (facts.spans[-1][0], record.at)
@@ -215,7 +219,7 @@ class Catalog:
         if not campaign.active:
             return None
         if state <= LAST_CLAIMING:
-            self._claim(campaign.tasks.inputs_of(tasks[before > LAST_CLAIMING]))
+            self._claim(campaign.tasks, campaign.tasks.inputs_of(tasks[before > LAST_CLAIMING]))
             return None
         return self._unclaim(campaign.tasks.inputs_of(tasks[before <= LAST_CLAIMING]))
 

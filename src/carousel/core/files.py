@@ -1,15 +1,26 @@
 """The inventory, as columns indexed by file id."""
 
+from collections.abc import Iterator
 from copy import copy
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
-from carousel.core.bulk import NO_CARTRIDGE, FileBatch, Places, Texts
+from carousel.core.bulk import NO_CARTRIDGE, FileBatch, Places, TaskBatch, Texts
 
 MAX_FILES = 2**31 - 1
-SUM_ROWS = 2**16  # at a time: touching fresh memory for millions would stall the loop
+PART_ROWS = 2**16  # at a time: a thread gives up the interpreter lock in between
+TALLIED_SHARE = 1 / 4  # of the files: a list with fewer inputs is not worth a count for each file
+
+
+def _parts(files: NDArray[np.int32]) -> Iterator[NDArray[np.int32]]:
+    return (files[at : at + PART_ROWS] for at in range(0, len(files), PART_ROWS))
+
+
+def count_into(counts: NDArray[np.int32], files: NDArray[np.int32]) -> None:
+    for part in _parts(files):
+        np.add.at(counts, part, np.int32(1))
 
 
 def _extended(column: NDArray[Any], count: int) -> NDArray[Any]:
@@ -44,8 +55,15 @@ class Files:
         return len(self.size)
 
     def bytes_of(self, files: NDArray[np.int32]) -> int:
-        starts = range(0, len(files), SUM_ROWS)
-        return sum(int(self.size.take(files[at : at + SUM_ROWS]).sum()) for at in starts)
+        return sum(int(self.size.take(part).sum()) for part in _parts(files))
+
+    def tally(self, tasks: TaskBatch) -> None:
+        """Make beforehand, on a thread, the passes over a task list that would stall the loop."""
+        tasks.input_bytes = self.bytes_of(tasks.inputs)
+        if len(tasks.inputs) > TALLIED_SHARE * len(self):
+            readers = np.zeros(int(tasks.inputs.max()) + 1, np.int32)
+            count_into(readers, tasks.inputs)
+            tasks.readers = readers.astype(np.uint8) if readers.max() < 2**8 else readers
 
     def second_copy(self, file: int) -> tuple[int, int] | None:
         """The cartridge and position of a file's second copy on tape."""

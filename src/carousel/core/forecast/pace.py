@@ -16,7 +16,7 @@ import polars as pl
 from numpy.typing import NDArray
 
 from carousel.core.scheduler.admission import FEW_READS, FILLER_SHARE, START_SHARE
-from carousel.core.scheduler.demand import Flags, Ints, Want, run_starts
+from carousel.core.scheduler.demand import Demand, Flags, Ints, Want, run_starts
 from carousel.core.scheduler.itinerary import LAST_ROUNDS
 from carousel.core.scheduler.planner import Plan
 from carousel.protocol.status import Limiter
@@ -25,6 +25,7 @@ from carousel.protocol.tape import Timing
 Floats = NDArray[np.float64]
 
 MAX_STRETCHES = 10_000
+PART_FILES = 2**18  # whose reads are timed at once, which bounds the memory
 CRAMPED_SHARE = 1 / 3  # of the buffer, held by running tasks and by inputs that wait for others
 
 
@@ -45,6 +46,8 @@ class Pace:
 
 
 def open_inputs(want: Want) -> Ints:
+    if len(want.tasks.inputs) == want.tasks.count:
+        return want.tasks.inputs[want.open]
     return want.tasks.inputs[np.repeat(want.open, np.diff(want.tasks.offsets))]
 
 
@@ -127,8 +130,28 @@ def _staged_s(plan: Plan, timing: Timing) -> Floats:
     if not len(files):
         return staged_s
     first = run_starts(demand.cartridge[files])
-    last = np.r_[first[1:], len(files)] - 1
-    visit = np.repeat(np.arange(len(first), dtype=np.int32), last + 1 - first)
+    counts = np.diff(first, append=len(files))
+    lengths_s, visit_bytes = np.zeros(len(first)), np.zeros(len(first), np.int64)
+    for visits in np.split(np.arange(len(first)), run_starts(first // PART_FILES)[1:]):
+        begin, sizes = first[visits[0]], counts[visits]
+        part = files[begin : begin + sizes.sum()]
+        visit_bytes[visits] = np.add.reduceat(demand.size[part], first[visits] - begin)
+        ordered, into_visit_s, lengths_s[visits] = _visits_s(demand, timing, part, sizes)
+        staged_s[ordered] = into_visit_s
+    free_s = [0.0] * demand.drives
+    start_s, ahead = np.zeros(len(first)), int(np.searchsorted(first, fixed))
+    for turn in chain(range(ahead), _last_rounds(visit_bytes, ahead, len(free_s))):
+        start_s[turn] = heapreplace(free_s, free_s[0] + float(lengths_s[turn]))
+    np.add.at(staged_s, files, np.repeat(start_s, counts))
+    return staged_s
+
+
+def _visits_s(
+    demand: Demand, timing: Timing, files: Ints, counts: Ints
+) -> tuple[Ints, Floats, Floats]:
+    """The files as they are read, how far into its visit each is, and the visits' lengths."""
+    last = np.cumsum(counts) - 1
+    first, visit = last + 1 - counts, np.repeat(np.arange(len(counts), dtype=np.int32), counts)
     # A plan may leave the order within a mount to the time of the mount.
     reads = pl.DataFrame({"visit": visit, "position": demand.position[files], "file": files})
     files = reads.sort("visit", "position")["file"].to_numpy()
@@ -138,15 +161,9 @@ def _staged_s(plan: Plan, timing: Timing) -> Floats:
     own_s = _travel_s(timing, gap) + size / timing.drive_bytes_per_s
     own_s[first] += timing.mount_s
     elapsed_s = np.cumsum(own_s)
-    before_s = elapsed_s[first] - own_s[first]
+    elapsed_s -= (elapsed_s[first] - own_s[first])[visit]
     leave_s = _travel_s(timing, -position[last] - size[last]) + timing.unmount_s
-    free_s = [0.0] * demand.drives
-    lengths_s = (elapsed_s[last] - before_s + leave_s).tolist()
-    start_s, ahead = np.zeros(len(first)), int(np.searchsorted(first, fixed))
-    for turn in chain(range(ahead), _last_rounds(np.add.reduceat(size, first), ahead, len(free_s))):
-        start_s[turn] = heapreplace(free_s, free_s[0] + lengths_s[turn])
-    staged_s[files] = elapsed_s + (start_s - before_s)[visit]
-    return staged_s
+    return files, elapsed_s, elapsed_s[last] + leave_s
 
 
 def _in_turn(plan: Plan) -> tuple[Ints, int]:
