@@ -7,7 +7,7 @@ import msgspec
 
 from carousel.core.scheduler.blame import MAX_DEATHS
 from carousel.protocol.commands import Amend, DrainWorker
-from carousel.protocol.worker import Resources, WorkerHello
+from carousel.protocol.worker import Assign, Resources, WorkerHello
 from carousel.sim.scenario import Event
 from tests.scheduler.rig import FOR_GOOD, Site, each, tidy
 
@@ -271,3 +271,17 @@ def test_a_held_task_whose_straggler_fails_last_can_still_be_retried():
     site.until(lambda: site.fates["all", "failed"] == 3 and site.status("all").state == "held")
     site.tell("all", "retry")
     site.finish()
+
+
+def test_tasks_that_are_ready_together_go_out_evenly_in_one_message_a_worker(monkeypatch):
+    site, sizes = Site(tidy(1, 1), pools={"grid": (5, 20)}), []
+    deliver = site.nodes.deliver
+
+    def counting(messages, now):
+        sizes.extend(len(m.attempts) for _, m in messages if isinstance(m, Assign))
+        deliver(messages, now)
+
+    monkeypatch.setattr(site.nodes, "deliver", counting)
+    site.submit("all", [[0]] * 23)
+    site.until(lambda: len(site.runs) == 23)
+    assert sizes == [5, 5, 5, 4, 4]

@@ -13,11 +13,12 @@ from carousel.sim.wire import Node, Observer, Wire
 from carousel.sim.workers import OUTPUT_COPIES, Farm, Worker
 
 MAX_WORKERS_PER_POOL = 50
+WORKERS_PER_LARGE_POOL = 8
 
 
 def _slots_of_workers(pool: Pool) -> list[int]:
     """In a large pool one worker stands for several nodes, so that its messages come in batches."""
-    count = min(pool.nodes, MAX_WORKERS_PER_POOL)
+    count = pool.nodes if pool.nodes <= MAX_WORKERS_PER_POOL else WORKERS_PER_LARGE_POOL
     return [len(range(first, pool.nodes, count)) * pool.slots_per_node for first in range(count)]
 
 

@@ -2,6 +2,7 @@
 
 import struct
 from collections.abc import Sequence
+from concurrent.futures import Executor, Future
 from typing import Any
 
 import msgspec
@@ -53,8 +54,14 @@ class Recorder(Observer):
     """Rows gather as plain numbers, and get their names a batch at a time, in `flush`."""
 
     def __init__(
-        self, scenario: Scenario, files: FileBatch, scripts: list[Script], trace: TraceWriter | None
+        self,
+        scenario: Scenario,
+        files: FileBatch,
+        scripts: list[Script],
+        trace: TraceWriter | None,
+        scribe: Executor,
     ) -> None:
+        """The `scribe` writes the trace beside the simulation."""
         self.tally = Tally()
         self.mounts: list[Mount] = []
         self._scenario, self._files, self._trace = scenario, files, trace
@@ -64,7 +71,8 @@ class Recorder(Observer):
         self._loaded_s = self._locating_s = 0.0
         self._buffer_bytes = 0
         self._pools = {pool.name: number for number, pool in enumerate(scenario.pools)}
-        self._scripts = scripts
+        self._scripts, self._scribe = scripts, scribe
+        self._writing: Future[None] | None = None
         self._active: dict[str, float] = {}
         self._spans: list[tuple[str, float, float | None]] = []
         self._reads, self._removals, self._attempts = bytearray(), bytearray(), bytearray()
@@ -118,25 +126,34 @@ class Recorder(Observer):
 
     def flush(self) -> None:
         reads, removals = _drain(self._reads, _READ), _drain(self._removals, _REMOVAL)
-        campaign, *attempts = _drain(self._attempts, _ATTEMPT)
+        attempts = _drain(self._attempts, _ATTEMPT)
         self.tally.reads += len(reads[1])
         self.tally.read_bytes += int(self._files.size[reads[1]].sum())
-        self.tally.attempts += len(campaign)
-        self.tally.slot_s += float((attempts[3] - attempts[2]).sum())
-        if self._trace is None:
-            return
+        self.tally.attempts += len(attempts[0])
+        self.tally.slot_s += float((attempts[4] - attempts[3]).sum())
+        if self._trace is not None:
+            self._finish_writing()
+            self._writing = self._scribe.submit(self._write, self._trace, reads, removals, attempts)
+
+    def _finish_writing(self) -> None:
+        if self._writing:
+            self._writing.result()
+
+    def _write(
+        self, trace: TraceWriter, reads: _Columns, removals: _Columns, attempts: _Columns
+    ) -> None:
         names = self._files.names
         drive, file, start_s, end_s, copy = reads
         times = {"start_s": start_s, "end_s": end_s}
-        self._trace.add("reads", {"drive": drive, "file": names.take(file), "copy": copy} | times)
+        trace.add("reads", {"drive": drive, "file": names.take(file), "copy": copy} | times)
         file, at_s, lost, copy = removals
         reasons = pa.array(_REASONS).take(lost)
-        self._trace.add(
+        trace.add(
             "removals", {"file": names.take(file), "at_s": at_s, "reason": reasons, "copy": copy}
         )
         for script in self._scripts:
-            its = np.flatnonzero(campaign == script.number)
-            self._add_attempts(self._trace, script, [column[its] for column in attempts])
+            its = np.flatnonzero(attempts[0] == script.number)
+            self._add_attempts(trace, script, [column[its] for column in attempts[1:]])
 
     def _add_attempts(self, trace: TraceWriter, script: Script, rows: _Columns) -> None:
         task, pool, start_s, end_s, outcome, heard_s = rows
@@ -153,6 +170,7 @@ class Recorder(Observer):
 
     def close(self) -> None:
         self.flush()
+        self._finish_writing()
         if self._trace is not None:
             spans = self._spans + [(name, since, None) for name, since in self._active.items()]
             self._trace.add("active", _columns(("campaign", "from_s", "to_s"), spans))

@@ -8,6 +8,7 @@ import gc
 import math
 from collections import Counter
 from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, nullcontext
 from dataclasses import dataclass
 from functools import partial
@@ -114,8 +115,12 @@ def simulate(
     if storage_nodes is None:
         coarse = files.size.max() * MIN_FILES_PER_SHARE * STORAGE_NODES > scenario.cap_bytes
         storage_nodes = 1 if coarse else STORAGE_NODES
-    with TraceWriter(trace) if trace else nullcontext() as writer, _seldom_collecting():
-        recorder = Recorder(scenario, files, [script for script, _ in plays], writer)
+    with (
+        TraceWriter(trace) if trace else nullcontext() as writer,
+        ThreadPoolExecutor(1) as scribe,
+        _seldom_collecting(),
+    ):
+        recorder = Recorder(scenario, files, [script for script, _ in plays], writer, scribe)
         shares = [scenario.cap_bytes // storage_nodes] * storage_nodes
         nodes = Nodes(scenario, files, recorder, shares, keeps_outputs=False)
         engine = Engine(Catalog(), nodes.settings(seed), 1, 0.0, policy)
