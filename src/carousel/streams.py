@@ -20,6 +20,7 @@ TINY_BYTES = 64 * 1024  # not worth a thread, or a chunk
 
 Sink = Callable[[bytes | memoryview], object]  # it runs in a thread, and may not keep a view
 Source = Callable[[Sink], Awaitable[int]]  # passes all its bytes to a sink, and says how many
+ReadInto = Callable[[memoryview], int]  # it blocks, and gives 0 at the end
 
 
 class Adler32:

@@ -2,9 +2,11 @@
 
 import asyncio
 import contextlib
+import io
 import os
 import random
 import signal
+import threading
 from collections.abc import AsyncIterator, Callable
 from pathlib import Path
 
@@ -146,6 +148,27 @@ async def test_a_silent_sender_is_dropped_with_its_decrypter(rig, monkeypatch):
     monkeypatch.setattr(pipe, "STALL_TICKS", 0)
     await until(lambda: rig.removed() and not decrypters())
     silent.close()
+
+
+async def test_a_source_that_blocks_is_waited_for_and_its_size_is_judged(rig, monkeypatch):
+    monkeypatch.setattr(pipe, "TICK_S", 0.05)
+    file, go = io.BytesIO(DATA), threading.Event()
+
+    def read_into(space: memoryview) -> int:
+        assert not file.tell() or go.wait(60)
+        return file.readinto(space)
+
+    slow = asyncio.create_task(rig.tape.deliver(read_of(1, DATA), read_into))
+    await until(file.tell)
+    silent, _ = await rig.tape._call("s1", wire.PutCopy(2, 102, len(DATA), 1))
+    await until(rig.removed)
+    silent.close()
+    go.set()
+    await slow
+    assert await rig.worker.fetch(input_of(1, DATA)) == DATA
+    for copy, wrong in [(3, DATA[:-1]), (4, DATA * 2)]:
+        with pytest.raises(Corrupt):
+            await rig.tape.deliver(read_of(copy, DATA), io.BytesIO(wrong).readinto)
 
 
 def test_a_writer_leaves_little_for_an_fsync_to_wait_for(tmp_path, monkeypatch):

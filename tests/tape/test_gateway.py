@@ -3,6 +3,7 @@ import contextlib
 import os
 import shutil
 import signal
+import ssl
 import sys
 import time
 from pathlib import Path
@@ -10,6 +11,9 @@ from subprocess import PIPE
 
 import msgspec
 import pytest
+from aiohttp import web
+from aiohttp.test_utils import RawTestServer
+from yarl import URL
 
 from carousel import eventlog
 from carousel.config import LibraryConfig, RestConfig
@@ -19,6 +23,7 @@ from carousel.protocol.tape import Read, Recall, TakeBack, TapeHello, TapeReport
 from carousel.tape import conditions, logs
 from carousel.tape.rest import gateway, movers, record, rehearsal, schema, server
 from carousel.tape.rest.dialects import DIALECTS
+from carousel.tape.rest.download import Download, SourceBroke
 from carousel.tape.rest.site import TapeSite
 from tests.support.sites import make_site, until
 from tests.tape.rig import archive, rigged, violations
@@ -290,8 +295,13 @@ async def test_failures_are_told_apart(tmp_path, dialect):
     assert_clean(rig)
 
 
-@pytest.mark.parametrize(("size", "outcome"), [(SMALL, "staged"), (LARGE, "drive")])
-async def test_a_download_that_breaks_off_stages_nothing_short(tmp_path, size, outcome):
+@pytest.mark.parametrize(
+    ("size", "outcome"), [(SMALL, "staged"), (LARGE, "drive"), (2 * LARGE, "drive")]
+)
+async def test_a_download_that_breaks_off_stages_nothing_short(
+    tmp_path, monkeypatch, size, outcome
+):
+    monkeypatch.setattr(movers, "LARGE_BYTES", 2 * LARGE // SCALE)
     async with connected(tmp_path, "dcache", [size]) as rig, rig.tape():
         inject(rig, conditions.BadReads(1, "short"))
         assert await rig.outcomes(rig.recall(1, "T0")) == [outcome]
@@ -410,6 +420,40 @@ async def test_large_files_go_through_child_processes_that_may_die(tmp_path, mon
         assert not movers_of(os.getpid())
     assert len(rig.trace()[1]) == 6
     assert_clean(rig)
+
+
+@every_dialect
+async def test_a_mover_checks_a_file_against_the_sites_own_checksum(tmp_path, dialect, monkeypatch):
+    monkeypatch.setattr(movers, "LARGE_BYTES", LARGE // SCALE)
+    async with connected(tmp_path, dialect, [LARGE]) as rig, rig.tape():
+        await rig.check_bytes(rig.recall(1, "T0"))
+        inject(rig, conditions.BadReads(1, "corrupt"))
+        unchecked = msgspec.structs.replace(rig.reads("T1")[0], adler32=-1)
+        assert await rig.outcomes(rig.recall(2, "T1", [unchecked])) == ["media"]
+    assert_clean(rig)
+
+
+async def test_a_large_download_takes_the_token_to_no_other_host_and_names_no_redirect():
+    seen, door, pool = [], free_port(), free_port()
+    onward = {"/a": "/b", "/b": f"http://127.0.0.1:{pool}/c?key=secret", "/gone": "/d?key=secret"}
+
+    async def answer(request):
+        seen.append((request.path, "Authorization" in request.headers))
+        if request.path in onward:
+            raise web.HTTPTemporaryRedirect(onward[request.path])
+        return web.Response(body=b"bytes", status=200 if request.path == "/c" else 503)
+
+    def fetch(path: str) -> bytes:
+        url, space = URL(f"http://127.0.0.1:{door}{path}"), memoryview(bytearray(9))
+        file = Download(url, {"Authorization": "Bearer x"}, ssl.create_default_context())
+        with contextlib.closing(file):
+            return space[: file.read_into(space)].tobytes()
+
+    async with RawTestServer(answer, port=door), RawTestServer(answer, port=pool):
+        assert await asyncio.to_thread(fetch, "/a") == b"bytes"
+        assert seen == [("/a", True), ("/b", True), ("/c", False)]
+        with pytest.raises(SourceBroke, match=r"/gone answered 503$"):
+            await asyncio.to_thread(fetch, "/gone")
 
 
 FAKE_SSH = """#!/bin/sh

@@ -13,7 +13,7 @@ import msgspec
 from carousel import protocol, streams
 from carousel.errors import Unavailable, from_code
 from carousel.storage import wire
-from carousel.storage.pipe import Pipe
+from carousel.storage.pipe import PIECE_BYTES, Pipe
 
 GATHER_BYTES = 1 << 20  # a source's small chunks go to the thread together
 
@@ -87,19 +87,42 @@ class Call:
         await pipe.run(partial(self._send, gathered))
         if total_bytes <= size_bytes:
             await pipe.run(lambda: self._send_piece(b""))
-        return await pipe.run(self._reply)
+        return await pipe.run(self._last_reply)
+
+    async def upload_from(self, read_into: streams.ReadInto, size_bytes: int) -> wire.Reply:
+        """As `upload`, with one thread that reads and sends."""
+
+        def pour() -> wire.Reply:
+            space, total_bytes = memoryview(bytearray(PIECE_BYTES)), 0
+            self._pipe.uploading = True
+            try:
+                while total_bytes <= size_bytes and (count := read_into(space)):
+                    self._send_piece(space[:count])
+                    total_bytes += count
+            finally:
+                self._pipe.uploading = False
+            if total_bytes <= size_bytes:
+                self._send_piece(b"")
+            return self._last_reply()
+
+        return await self._pipe.run(pour)
 
     def _send(self, chunks: list[bytes]) -> None:
         if data := b"".join(chunks):
             self._send_piece(data)
 
-    def _send_piece(self, data: bytes) -> None:
-        try:
-            self._pipe.send_piece(data)
-        except Unavailable:
-            self._pipe.shut(socket.SHUT_RD)
-            self._reply()  # raises the node's reason for hanging up, if it gave one
-            raise
+    def _send_piece(self, data: bytes | memoryview) -> None:
+        with self._pipe.speaking:
+            try:
+                self._pipe.send_piece(data)
+            except Unavailable:
+                self._pipe.shut(socket.SHUT_RD)
+                self._reply()  # raises the node's reason for hanging up, if it gave one
+                raise
+
+    def _last_reply(self) -> wire.Reply:
+        with self._pipe.speaking:  # the last sign of life may still be on its way out
+            return self._reply()
 
     def _reply(self) -> wire.Reply:
         while (reply := self._pipe.receive(wire.Reply)).busy:

@@ -44,11 +44,12 @@ from carousel.storage.call import Call
 from carousel.storage.channel import Channel
 from carousel.storage.wire import SMALL_BYTES
 
-__all__ = ["SMALL_BYTES", "StorageClient", "Stored"]
+__all__ = ["SMALL_BYTES", "Content", "StorageClient", "Stored"]
 
 log = logging.getLogger(__name__)
 
 T = TypeVar("T")
+Content = bytes | AsyncIterable[bytes] | streams.ReadInto
 
 COPIES = 2
 FIRST_RETRY_S = 0.02
@@ -111,9 +112,7 @@ class StorageClient:
             channel is None or not channel.closed or time.monotonic() > channel.closed_at + SHUN_S
         )
 
-    async def deliver(
-        self, read: Read, data: bytes | AsyncIterable[bytes], patience_s: float = 0
-    ) -> None:
+    async def deliver(self, read: Read, data: Content, patience_s: float = 0) -> None:
         """Stage a copy on `read.node`, waiting up to `patience_s` for a node that is away.
 
         Raises Corrupt if the bytes are short or wrong, NoRoom past the share, Conflict if the
@@ -127,7 +126,11 @@ class StorageClient:
         put = wire.PutCopy(read.copy, read.file, read.size, read.adler32)
         call, reply = await _patiently(lambda: self._call(read.node, put), patience_s)
         with contextlib.closing(call):
-            if not reply.held:
+            if reply.held:
+                return
+            if callable(data):
+                await call.upload_from(data, read.size)
+            else:
                 await call.upload(
                     streams.once(data) if isinstance(data, bytes) else data, read.size
                 )

@@ -10,6 +10,7 @@ import os
 import socket
 import ssl
 import struct
+import threading
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from io import FileIO
@@ -24,7 +25,7 @@ from carousel.streams import Sink
 
 T = TypeVar("T")
 
-PIECE_BYTES = 512 * 1024  # small enough to stay in a core's cache from the socket to the disk
+PIECE_BYTES = 1 << 20  # few hand-overs of the interpreter lock, and still within a core's cache
 MAX_MESSAGE_BYTES = 16 * 1024
 CONNECT_S = 5.0
 TICK_S = 1.0
@@ -46,6 +47,7 @@ class Pipe:
         self._thread = ThreadPoolExecutor(1, "pipe")
         self._cancelled = False
         self.uploading = False  # while so, a slow source is not taken for a dead sender
+        self.speaking = threading.Lock()  # held by an upload's calls, against those signs of life
         self._loop = asyncio.get_running_loop()
         self._waiting = False  # the thread is in a call on the socket
         self._still_ticks = 0
@@ -99,8 +101,12 @@ class Pipe:
 
     def close(self) -> None:
         self._timer.cancel()
-        self._thread.submit(self._socket.close)
+        self._thread.submit(self._close)
         self._thread.shutdown(wait=False)
+
+    def _close(self) -> None:
+        with self.speaking:
+            self._socket.close()
 
     def send(self, message: wire.Opening | wire.Reply) -> None:
         data = wire.encode(message)
@@ -121,10 +127,11 @@ class Pipe:
         self._fill(data)
         return data.tobytes()
 
-    def send_piece(self, data: bytes) -> None:
+    def send_piece(self, data: bytes | memoryview) -> None:
         """An upload is pieces, each after its length, and an empty one is its end."""
-        self._send(_LENGTH.pack(len(data)))
-        self._send(data)
+        with self._corked():
+            self._send(_LENGTH.pack(len(data)))
+            self._send(data)
 
     def receive_pieces(self, most_bytes: int, sink: Sink) -> int:
         """No byte past the space that was set aside gets through. Returns the size."""
@@ -145,8 +152,9 @@ class Pipe:
     def send_file(self, file: FileIO) -> None:
         if isinstance(self._socket, ssl.SSLSocket):
             space = memoryview(bytearray(PIECE_BYTES))
-            while count := file.readinto(space):
-                self._send(space[:count])
+            with self._corked():
+                while count := file.readinto(space):
+                    self._send(space[:count])
             return
         try:
             self._waiting = True
@@ -162,8 +170,15 @@ class Pipe:
         if self._still_ticks > STALL_TICKS:
             self.shut(socket.SHUT_RDWR)
         if self.uploading and not self._waiting:
-            self._thread.submit(self._send, _LENGTH.pack(_PAUSE))
+            self._loop.run_in_executor(None, self._pause)  # our thread may wait for the source
         self._timer = self._loop.call_later(TICK_S, self._tick)
+
+    def _pause(self) -> None:
+        if self.speaking.acquire(blocking=False):
+            with contextlib.suppress(Unavailable):  # the upload will find out by itself
+                if self.uploading:
+                    self._send(_LENGTH.pack(_PAUSE))
+            self.speaking.release()
 
     @contextlib.contextmanager
     def _on_socket(self) -> Iterator[None]:
@@ -179,16 +194,16 @@ class Pipe:
     def _send(self, data: bytes | memoryview) -> None:
         view, send = memoryview(data), self._socket.send
         with self._on_socket():
-            self._cork(True)
             while view:
                 view = view[send(view[:PIECE_BYTES]) :]
                 self._still_ticks = 0
-            self._cork(False)
 
-    def _cork(self, corked: bool) -> None:
+    @contextlib.contextmanager
+    def _corked(self) -> Iterator[None]:
         """TLS writes each record by itself, and each would be a packet that wakes the other end."""
-        if isinstance(self._socket, ssl.SSLSocket):
-            self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, corked)
+        self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, True)
+        yield
+        self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, False)
 
     def _length(self) -> int:
         return int(_LENGTH.unpack(self.read(_LENGTH.size))[0])
@@ -201,9 +216,11 @@ class Pipe:
 
     def _fill(self, space: memoryview) -> None:
         receive = self._socket.recv_into
+        # Each return needs the interpreter lock. A TLS socket takes no flags.
+        flags = 0 if isinstance(self._socket, ssl.SSLSocket) else socket.MSG_WAITALL
         with self._on_socket():
             while space:
-                count = receive(space)
+                count = receive(space, len(space), flags)
                 if not count or self._cancelled:
                     raise ConnectionError("the other end hung up")
                 space = space[count:]

@@ -1,12 +1,11 @@
 """Takes copies to storage nodes, and remembers which of them could not be reached."""
 
 import time
-from collections.abc import AsyncIterable
 
 from carousel.errors import CarouselError, Corrupt, Unavailable
 from carousel.protocol.storage import Directory
 from carousel.protocol.tape import Read, ReadFailure
-from carousel.storage.client import StorageClient
+from carousel.storage.client import Content, StorageClient
 
 PATIENCE_S = 5.0  # enough for a node to restart, which then costs no second read
 SHUN_S = 1.0
@@ -38,7 +37,7 @@ class Courier:
             return False
         return node not in self._accepting or time.monotonic() < failed_at + SHUN_S
 
-    async def deliver(self, read: Read, data: bytes | AsyncIterable[bytes]) -> ReadFailure | None:
+    async def deliver(self, read: Read, data: Content) -> ReadFailure | None:
         try:
             patience_s = 0 if read.node in self._failed_at else PATIENCE_S
             await self._client.deliver(read, data, patience_s)

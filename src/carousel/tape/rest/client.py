@@ -24,14 +24,16 @@ from carousel.config import Listener, RestConfig
 from carousel.errors import BadInput, CarouselError, Forbidden, TooFast, TooLarge, Unavailable
 from carousel.net import http
 from carousel.protocol.base import NO_CHECKSUM
+from carousel.streams import ReadInto
 from carousel.tape.rest import schema
 from carousel.tape.rest.credentials import Credentials
+from carousel.tape.rest.download import SILENCE_S, Download, SourceBroke
 
 T = TypeVar("T")
 log = logging.getLogger(__name__)
 
 CALL_TIMEOUT = aiohttp.ClientTimeout(total=300, sock_connect=30)
-COPY_TIMEOUT = aiohttp.ClientTimeout(sock_connect=30, sock_read=300)
+COPY_TIMEOUT = aiohttp.ClientTimeout(sock_connect=30, sock_read=SILENCE_S)
 # Less than servers keep an idle connection: a POST on one that is closing is a lost reply.
 KEEPALIVE_S = 4
 LONGEST_PAUSE_POLLS = 5
@@ -40,6 +42,7 @@ WARN_EVERY_S = 30
 _DENIED = (401, 403)
 _TOO_MANY_FILES = (403, 413)  # an older dCache answers with the first
 _SCHEMES = {"https": "https", "davs": "https", "http": "http", "dav": "http"}
+_WANT_DIGEST = {"Want-Digest": "adler32"}
 _ADLER32 = re.compile(r"(?:^|,)\s*adler32=([0-9a-f]{1,8})\s*(?:,|$)", re.IGNORECASE)
 
 
@@ -53,10 +56,6 @@ class Refused(Exception):
     def __init__(self, status: int, detail: str) -> None:
         super().__init__(detail)
         self.status = status
-
-
-class SourceBroke(Exception):
-    """A download failed. Not a CarouselError, so that it is never put down to a storage node."""
 
 
 class _NotDone(Exception):
@@ -160,7 +159,7 @@ class SiteClient:
         try:
             response = await self._session.get(
                 url,
-                headers=self._credentials.headers() | {"Want-Digest": "adler32"},
+                headers=self._credentials.headers() | _WANT_DIGEST,
                 ssl=self._credentials.context(),
                 timeout=COPY_TIMEOUT,
             )
@@ -170,8 +169,19 @@ class SiteClient:
         async with response:
             if response.status != 200:
                 raise SourceBroke(f"GET {url} answered {response.status} {response.reason}")
-            digest = _ADLER32.search(",".join(response.headers.getall("Digest", [])))
-            yield _chunks(response, url), int(digest[1], 16) if digest else NO_CHECKSUM
+            yield _chunks(response, url), _adler32(response.headers.getall("Digest", []))
+
+    @contextlib.asynccontextmanager
+    async def download_large(self, path: str) -> AsyncIterator[tuple[ReadInto, int]]:
+        """As `download`, for a thread to read."""
+        try:
+            headers, context = self._credentials.headers(), self._credentials.context()
+        except BadInput as error:
+            raise SourceBroke(str(error)) from None
+        url = self._root.with_path(path)
+        file = await asyncio.to_thread(Download, url, headers | _WANT_DIGEST, context)
+        with contextlib.closing(file):
+            yield file.read_into, _adler32(file.headers.get_all("Digest", []))
 
     def _url(self, resource: str, request: str) -> URL:
         return (self.base / resource).joinpath(quote(request, safe=""), encoded=True)
@@ -286,6 +296,11 @@ def _decode(data: bytes, kind: type[T], url: URL) -> T:
         return msgspec.json.decode(data, type=kind, strict=False)
     except (msgspec.DecodeError, UnicodeDecodeError) as error:
         raise ReplyLost(f"the answer of {url} makes no sense: {error}") from None
+
+
+def _adler32(digests: list[str]) -> int:
+    found = _ADLER32.search(",".join(digests))
+    return int(found[1], 16) if found else NO_CHECKSUM
 
 
 async def _chunks(response: aiohttp.ClientResponse, url: URL) -> AsyncIterator[bytes]:

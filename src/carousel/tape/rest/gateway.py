@@ -22,7 +22,8 @@ from carousel.protocol.tape import Drive, Read, ReadFailure, Recall, TapeHello, 
 from carousel.tape.backend import Send, hello_of, wait_until
 from carousel.tape.machine import timing_of
 from carousel.tape.rest import schema
-from carousel.tape.rest.client import Refused, ReplyLost, SiteClient, SourceBroke
+from carousel.tape.rest.client import Refused, ReplyLost, SiteClient
+from carousel.tape.rest.download import SourceBroke
 from carousel.tape.rest.holds import Hold, Holds, by_request
 from carousel.tape.rest.movers import Movers
 from carousel.tape.rest.record import Record

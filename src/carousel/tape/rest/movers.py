@@ -9,6 +9,7 @@ the gateway.
 import asyncio
 import contextlib
 import logging
+import os
 import shlex
 import sys
 import time
@@ -27,7 +28,8 @@ from carousel.protocol.tape import Read, ReadFailure
 from carousel.storage.client import SMALL_BYTES, StorageClient
 from carousel.tape.courier import Courier
 from carousel.tape.logs import GATEWAY_LOG
-from carousel.tape.rest.client import SiteClient, SourceBroke
+from carousel.tape.rest.client import SiteClient
+from carousel.tape.rest.download import SourceBroke
 
 log = logging.getLogger(__name__)
 
@@ -51,7 +53,7 @@ class _Answer(Message):
 
 
 async def download(
-    order: _Order, client: SiteClient, courier: Courier, events: EventLog
+    order: _Order, client: SiteClient, courier: Courier, events: EventLog, in_mover: bool = False
 ) -> ReadFailure | None:
     """The storage node checks the size, and the inventory's checksum or else the site's.
 
@@ -60,14 +62,16 @@ async def download(
     read = order.read
     if courier.is_down(read.node):
         return ReadFailure(read.copy, "node", f"storage node {read.node} is out of reach")
-    async with client.download(order.path) as (chunks, adler32):
+    # A thread that waits for the site cannot be cancelled, so only a mover may have one.
+    opened = client.download_large(order.path) if in_mover else client.download(order.path)
+    async with opened as (data, adler32):
         if read.adler32 == NO_CHECKSUM:
             read = msgspec.structs.replace(read, adler32=adler32)
         events.add("copying", time.time(), read.copy, read.file, order.path)
-        if read.size <= SMALL_BYTES:
-            return await courier.deliver(read, await _head(chunks, read.size + 1))
+        if read.size <= SMALL_BYTES and not callable(data):
+            return await courier.deliver(read, await _head(data, read.size + 1))
         try:
-            return await courier.deliver(read, chunks)
+            return await courier.deliver(read, data)
         except SourceBroke as error:
             return ReadFailure(read.copy, "drive", str(error))
 
@@ -215,24 +219,19 @@ async def _work(site: Site, config: RestConfig, journal: Path | None) -> None:
 
     async def carry_out(order: _Order) -> None:
         try:
-            answer = _Answer(order.read.copy, await download(order, client, courier, events))
+            answer = _Answer(order.read.copy, await download(order, client, courier, events, True))
         except SourceBroke as error:
             answer = _Answer(order.read.copy, broke=str(error))
         _say(msgspec.json.encode(answer) + b"\n")
 
-    try:
-        async with asyncio.TaskGroup() as tasks:
-            while (line := await lines.readline()).endswith(b"\n"):
-                match decoder.decode(line):
-                    case Directory() as directory:
-                        courier.update(directory)
-                    case order:
-                        tasks.create_task(carry_out(order))
-            raise EOFError
-    except* EOFError:
-        pass  # the gateway has gone, and what was under way is dropped
-    finally:
-        await asyncio.gather(client.aclose(), storage.close())
+    async with contextlib.aclosing(client), storage, asyncio.TaskGroup() as tasks:
+        while (line := await lines.readline()).endswith(b"\n"):
+            match decoder.decode(line):
+                case Directory() as directory:
+                    courier.update(directory)
+                case order:
+                    tasks.create_task(carry_out(order))
+        os._exit(0)  # the gateway has gone: wait for no thread, and drop what is under way
 
 
 def _main(folder: str, journal: str = "") -> None:
