@@ -285,3 +285,15 @@ def test_tasks_that_are_ready_together_go_out_evenly_in_one_message_a_worker(mon
     site.submit("all", [[0]] * 23)
     site.until(lambda: len(site.runs) == 23)
     assert sizes == [5, 5, 5, 4, 4]
+
+
+def test_a_large_worker_is_topped_up_several_attempts_at_a_time_and_never_idles():
+    site = Site(tidy(600), shares=(200, 200, 200), drives=8, pools={"grid": (1, 80)})
+    site.submit("all", each(range(600)), seconds=[20_000 + 7 * task for task in range(600)])
+    site.until(lambda: site.status("all").committed)
+    (worker,) = site.engine.scheduler.workforce.pools["grid"].workers.values()
+    loads = set()
+    while site.status("all").committed < 200:
+        site.wait(3 if len(loads) < 5 else 200)
+        loads.add(worker.load)
+    assert loads == {86, 87, 88, 89, 90}

@@ -45,6 +45,8 @@ class Worker:
         self.name, self.host, self.pool = hello.worker, host, pool
         self.slots, self.resources = hello.slots, hello.resources
         self.most = hello.slots + max(hello.slots // SLOTS_PER_WAITING, 1)
+        # Waiting attempts are topped up once half are used, so that one message carries several.
+        self.top_up_at = (self.slots + self.most) // 2
         self.peer: Peer | None = None
         self.last_peer: Peer = -1
         self.leaving = False
@@ -270,7 +272,7 @@ class Workforce:
         pool, load = worker.pool, worker.load
         if pool.passed:
             pool.passed.pop(worker, None)
-        if not worker.usable or load >= worker.most:
+        if not worker.usable or load > worker.top_up_at:
             pool.idle.pop(worker, None)
             pool.spare.pop(worker, None)
         elif load < worker.slots:
