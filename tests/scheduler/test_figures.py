@@ -106,3 +106,17 @@ def test_a_host_is_not_quarantined_for_a_campaign_that_has_ended():
     site.tell("all", "cancel")
     site.wait(100)
     assert not site.status().pools[0].quarantined
+
+
+def test_a_large_buffer_can_be_counted_ahead_of_status(monkeypatch):
+    site = Site(tidy(30))
+    site.submit("all", each(range(30)), seconds=50_000)
+    site.submit("some", each(range(10)), seconds=50_000)
+    site.wait(5_000)
+    counter, inline = site.engine.scheduler.figures, site.status().buffer
+    assert counter.slow_count() is None
+    monkeypatch.setattr("carousel.core.scheduler.figures.FILES_PER_COUNT_S", 10)
+    job = counter.slow_count()
+    job.then(job.work())
+    assert counter.slow_count() is None
+    assert site.status().buffer == inline and inline.shared_bytes == 10 * FILE_BYTES

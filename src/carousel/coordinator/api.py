@@ -158,12 +158,12 @@ class Api:
     async def _metrics(self, request: web.Request) -> web.Response:
         host = self._host
         me = host.member()
-        status = host.watch.status(host.desk.leader) if host.desk and not me.detail else None
+        status = await host.watch.status(host.desk.leader) if host.desk and not me.detail else None
         body = metrics.render(status, me)
         return web.Response(body=body, headers={"Content-Type": metrics.CONTENT_TYPE})
 
     async def _status(self, desk: Desk, request: web.Request) -> object:
-        status = self._host.watch.status(desk.leader)
+        status = await self._host.watch.status(desk.leader)
         await desk.leader.confirm()  # a commit is not reported before it is durable
         return status
 

@@ -23,9 +23,11 @@ class Watch:
     def __init__(self, site: Site, name: str, session: aiohttp.ClientSession) -> None:
         self._site, self._name, self._session = site, name, session
         self._others: dict[str, CoordinatorStatus] = {}
+        self._counting = asyncio.Lock()
         self.history: list[Sample] = []
 
-    def status(self, leader: Leader) -> Status:
+    async def status(self, leader: Leader) -> Status:
+        await self._count_buffer(leader)
         engine = leader.engine
         status = engine.scheduler.status()
         for row in status.campaigns:
@@ -64,6 +66,7 @@ class Watch:
         )
         await asyncio.sleep(POLL_S)  # for the nodes to find this leader
         while True:
+            await self._count_buffer(leader)
             sample = leader.engine.scheduler.sample()
             sample.read_bytes += read_bytes
             sample.mounts += mounts
@@ -81,6 +84,11 @@ class Watch:
             if data:
                 self.history = msgspec.json.decode(data, type=list[Sample])
                 await asyncio.sleep(HISTORY_COPY_S)
+
+    async def _count_buffer(self, leader: Leader) -> None:
+        async with self._counting:
+            if job := leader.engine.scheduler.figures.slow_count():
+                job.then(await asyncio.to_thread(job.work))
 
     async def _member(self, node: CoordinatorConfig) -> CoordinatorStatus:
         data = await self._get(node, "/v1/member")

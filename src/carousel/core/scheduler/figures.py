@@ -2,12 +2,14 @@
 
 from collections import deque
 from dataclasses import dataclass
+from functools import partial
 from typing import TYPE_CHECKING, Literal
 
 import numpy as np
 
 from carousel.core.campaign import LAST_CLAIMING
 from carousel.core.context import Context, LiveNode
+from carousel.core.interface import Job
 from carousel.core.records import Phase, TaskState
 from carousel.core.scheduler.buffer import ORDERED
 from carousel.core.scheduler.demand import Ints, meets, sums
@@ -183,21 +185,36 @@ class Figures:
         itinerary = self._of.admission.itinerary
         return itinerary.left_bytes() if itinerary else np.zeros(0, np.int64)
 
+    def slow_count(self) -> Job | None:
+        """Counting a large buffer would stall a busy leader, so it may do that beforehand."""
+        due = self._context.now >= self._count.until
+        return self._recount() if due and len(self._of.buffer.by_file) > FILES_PER_COUNT_S else None
+
     def _counted(self) -> _Count:
-        now, readers, sizes = self._context.now, self._of.lanes.readers, self._catalog.files.size
-        if now < self._count.until:
-            return self._count
-        on_disk, by_campaign, claimed = self._of.buffer.files(), {}, [np.zeros(0, np.int32)]
-        for campaign, file, tasks in readers.of(on_disk, MAX_READERS_SAMPLED) if readers else ():
-            lane = self._of.lanes.all[campaign]
-            if lane.live:
-                file = file[lane.campaign.state[tasks] <= LAST_CLAIMING]
-                claimed.append(file[np.diff(file, prepend=-1) != 0])
-                by_campaign[campaign] = int(sizes[claimed[-1]].sum())
-        files, campaigns = np.unique_counts(np.concatenate(claimed))
-        shared_bytes = int(sizes[files[campaigns > 1]].sum())
-        self._count = _Count(now + len(on_disk) // FILES_PER_COUNT_S, by_campaign, shared_bytes)
+        if self._context.now >= self._count.until:
+            job = self._recount()
+            job.then(job.work())
         return self._count
+
+    def _recount(self) -> Job:
+        """The work reads states as they change, which blurs the count by a moment's commits."""
+        readers, sizes = self._of.lanes.readers, self._catalog.files.size
+        states = {lane.id: lane.campaign.state for lane in self._of.lanes.live.values()}
+        on_disk = self._of.buffer.files()
+        until = self._context.now + len(on_disk) // FILES_PER_COUNT_S
+
+        def count() -> _Count:
+            by_campaign, claimed = {}, [np.zeros(0, np.int32)]
+            found = readers.of(on_disk, MAX_READERS_SAMPLED) if readers else ()
+            for campaign, file, tasks in found:
+                if campaign in states:
+                    file = file[states[campaign][tasks] <= LAST_CLAIMING]
+                    claimed.append(file[np.diff(file, prepend=-1) != 0])
+                    by_campaign[campaign] = int(sizes[claimed[-1]].sum())
+            files, campaigns = np.unique_counts(np.concatenate(claimed))
+            return _Count(until, by_campaign, int(sizes[files[campaigns > 1]].sum()))
+
+        return Job(count, partial(setattr, self, "_count"))
 
     def _rate(self, now_count: int, then_count: int) -> float:
         elapsed_s = self._context.now - self._marks[0].at

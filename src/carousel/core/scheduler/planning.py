@@ -350,13 +350,14 @@ class Planning:
         plan, buffer, sizes = itinerary.plan, self._buffer, self._catalog.files.size.data
         on_disk = buffer.files()
         places = plan.place[on_disk[on_disk < len(plan.place)]]
-        for place in places[places >= 0].tolist():
-            file, step = int(plan.files[place]), itinerary.step_of(place)
+        places = places[places >= 0]
+        steps = np.searchsorted(plan.starts, places, "right") - 1
+        for place, file, step in np.c_[places, plan.files[places], steps].tolist():
             if itinerary.joined_todo[place]:
                 itinerary.count_early(file, sizes[file], step)
             itinerary.strike(place)
             itinerary.touch(step)
-        gone = plan.demand.on_disk[~np.isin(plan.demand.on_disk, on_disk)]
+        gone = plan.demand.on_disk[~np.isin(plan.demand.on_disk, on_disk, kind="table")]
         for file in _still_wanted(plan, gone, self._lanes).tolist():
             itinerary.give_back(file, sizes[file], self._media.cartridge(file))
         total_bytes, safe = sum(plan.demand.shares), plan.certified
