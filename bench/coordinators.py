@@ -246,7 +246,7 @@ def main() -> None:
     parser.add_argument("--commands", action="store_true", help="plan, story and so on under load")
     parser.add_argument("--more", type=int, default=0, help="full passes to submit under load")
     parser.add_argument("--failover", action="store_true", help="kill the leader, then restart it")
-    parser.add_argument("--tls", action="store_true")
+    parser.add_argument("--tls", action="store_true", help="on every link, as a real site has")
     parser.add_argument("--seed", type=int, default=secrets.randbelow(10**6))
     parser.add_argument("--keep", type=Path, help="a new folder for the cluster and its logs")
     args = parser.parse_args()

@@ -123,18 +123,13 @@ def _overlap(row: Row) -> str:
 
 
 def _to_arrow(files: pl.DataFrame) -> pa.Table:
-    # A column at a time, and in pieces that fit `string`'s 32-bit offsets.
-    rows = 2**31 // values.MAX_DATASET_BYTES - 1
-    columns = [
-        pa.chunked_array(
-            [
-                files[field.name].slice(start, rows).to_arrow().cast(field.type)
-                for start in range(0, files.height, rows)
-            ],
-            field.type,
-        )
-        for field in SCHEMA
-    ]
+    """It empties `files`, so that only one column at a time is in memory twice."""
+    rows, columns = 2**31 // values.MAX_DATASET_BYTES - 1, []  # what fits 32-bit offsets
+    for field in SCHEMA:
+        column = files.drop_in_place(field.name)
+        pieces = (column.slice(start, rows) for start in range(0, len(column), rows))
+        arrays = [piece.to_arrow().cast(field.type) for piece in pieces]
+        columns.append(pa.chunked_array(arrays, field.type))
     return pa.table(columns, schema=SCHEMA)
 
 
@@ -143,6 +138,8 @@ def compare(known: pa.Table, offered: pa.Table) -> tuple[pa.Table, pa.Table]:
 
     A file may move, or gain a checksum, a dataset or a second copy. Its content may not change.
     """
+    # Estimates from different listings may well overlap, and do no harm.
+    estimated = _ESTIMATED.items() <= (offered.schema.metadata or {}).items()
     offer = _checked(offered)
     held = pl.DataFrame(known.select(SCHEMA.names))
     ids = pl.Series("id", rows_of(offer["file"], held["file"]))
@@ -150,8 +147,8 @@ def compare(known: pa.Table, offered: pa.Table) -> tuple[pa.Table, pa.Table]:
     if held.height + new.height > MAX_FILES:
         raise TooLarge(f"an inventory holds {MAX_FILES:,} files at most")
     moved = _changes(held, offer.with_columns(ids).filter(ids != ABSENT))
-    # Estimates from different listings may well overlap, and do no harm.
-    if not _ESTIMATED.items() <= (offered.schema.metadata or {}).items():
+    del offered, offer
+    if not estimated:
         _refuse_overlaps(held, new, moved)
     return _to_arrow(new), _to_arrow(moved).add_column(0, "id", moved["id"].to_arrow())
 
