@@ -48,10 +48,8 @@ was right and the code was not. Seeded trials found these gridlocks, one in a fe
 - Lost copies were read again in any order, and then a large one fitted on no node. The largest now
   goes first.
 
-A few in 10,000 seeds remain, all with a cap of a few files, barely above the need. A rolled-back disk or
-a deposed leader can leave good copies that no plan asked for, and promise 1 protects them. And after
-a node loses part of the buffer, neither the order from a full disk nor the one from an empty disk
-need hold. The owner must then suspend a campaign.
+A few in 10,000 seeds remained, all with a cap of a few files. Patching them one by one had run its
+course, and [gridlock.md](gridlock.md) tells what replaced it. The table above is from before that.
 
 One seed in 10,000 broke promise 1. A new leader heard of a queued read before it heard of a staged
 copy of the same file, and deleted the staged one as the spare. A whole copy now always wins.

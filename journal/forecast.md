@@ -32,6 +32,14 @@ simulation it is within about 3% on nine of twelve sites (`bench/forecast.py`).
   2% late.
 - The test once let any flagged forecast be 50% early. Each case now has its own bound. That of
   `urgent`, 30%, records the miss above and does not excuse it.
+- Both misses were later narrowed with rules that the scheduler has and the model lacked, and no
+  fitted constant. While urgent files bring more work than the slots can do, just enough drives go
+  on with the sweep for the slots to keep up, half at most: `urgent` went from 28% early to 10% (9%
+  and 10% on seeds 71 and 72). A file has its room from when its read is ordered, three reads ahead:
+  `cramped` went from 11% to 5%. The test's bound for `urgent` is now 20%; its miniature is 16% early.
+- To speed up the planner's sorts I packed each index into its key, expecting a plain sort to be five
+  times quicker than `argsort`. On this processor it was no quicker (4.8 s of CPU at 2 million files
+  either way). Radix passes of 16 bits gave 4.1 s, with a short cut in the sum for gaps.
 - The planner later stopped sorting files within a mount, to make a new leader quicker. The forecast
   had relied on that order, and drifted 1.7% on `helix` with every test passing, because the test's
   inventory happened to be in order of position. It sorts for itself now, and the test shuffles.
