@@ -174,3 +174,18 @@ def test_a_worker_that_keeps_changing_its_link_does_not_keep_a_new_leader_waitin
         site.nodes.workers[0].disconnect()
         site.dial()
     assert any(run.attempt.attempt >> EPOCH_SHIFT == context.epoch for run in site.runs)
+
+
+def test_a_read_that_one_step_hears_of_as_broken_and_as_queued_is_settled_once():
+    site = Site(tidy(40), drives=1)
+    site.submit("all", each(range(40)))
+    tape = site.nodes.tape
+    site.until(lambda: tape.reading)
+    site.wait(1)
+    (read,) = tape.reading.values()
+    site.nodes.storage[read.node].lose([read.copy], site.now)
+    tape.disconnect()
+    site.dial()
+    tape.drives.fail(site.now, tape.drives.visit_in(0), ReadFailure(read.copy, "media", "short"))
+    site.finish()
+    assert site.status("all").committed == 40

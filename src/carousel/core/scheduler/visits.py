@@ -190,7 +190,8 @@ class Visits:
             self._take_back.append(read.copy)
             return
         store = self._buffer.store(node)
-        copy = store.copies.get(read.copy)
+        # One that its node has just removed is still pending, and must not be counted again.
+        copy = store.copies.get(read.copy) or visit.pending.get(read.copy)
         copy = copy or self._buffer.adopt(store, read.copy, read.file, read.size)
         if copy.state is DELETING or not self._files.claims[copy.file]:
             self._take_back.append(copy.id)
