@@ -165,6 +165,10 @@ class Machine:
     def remount(self) -> None:
         umount = ["umount", str(self.disk)]
         until(lambda: not subprocess.run(umount, capture_output=True).returncode, "an idle disk")
+        # A worker's mount namespace may still hold the dead file system, and so its image.
+        dead = self._image.rename(self._image.with_suffix(".dead"))
+        call("cp", "--sparse=always", dead, self._image)
+        dead.unlink()
         self._mount()
 
     def save(self, label: str) -> None:
