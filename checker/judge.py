@@ -250,15 +250,19 @@ def free_tasks(h: History, away: set[str], start: float, end: float) -> int:
 
 def goes_on(h: History) -> Found:
     """With a storage node, a worker or one of each away, tasks that need neither still commit."""
+
+    def needless(start: float) -> bool:
+        faults = h.during(start, start + GO_ON_S, *FAULTS)
+        return (
+            Counter(f.fault for f in faults) <= Counter(["storage", "worker"])
+            and free_tasks(h, {f.node for f in faults}, start, start + GO_ON_S) > FREE_TASKS
+        )
+
     for fault in h.during(0, math.inf, "storage", "worker"):
         for start, end in silences(h, fault):
-            faults = h.during(start, start + GO_ON_S, *FAULTS)
-            kinds = Counter(f.fault for f in faults)
-            if end - start <= GO_ON_S or not kinds <= Counter(["storage", "worker"]):
-                continue
-            free = free_tasks(h, {f.node for f in faults}, start, start + GO_ON_S)
-            if free > FREE_TASKS:
-                yield f"no commit for {end - start:.1f} s in {fault}, with {free} tasks to do"
+            # Work may have come, or another fault ended, after the silence began.
+            if any(needless(start + n) for n in range(math.ceil(end - start - GO_ON_S))):
+                yield f"no commit from {start} to {end} in {fault}, with tasks to do"
 
 
 def no_repeats(h: History) -> Found:
@@ -378,6 +382,8 @@ def figures(h: History) -> Found:
     )
     slowest_s = max((unclaimed_s(h, copy) for copy in h.copies), default=0)
     yield f"peak buffer {peak_bytes(h):,} bytes; slowest removal {slowest_s:.1f} s"
+    answer_s = max((row["at"] - row["asked"] for row in h.rows["request"]), default=0)
+    yield f"slowest answer to a command {answer_s:.1f} s"
     for fault in h.faults if h.rows["status"] else []:
         epochs = {row["epoch"] for row in h.between("status", fault.start - 1, fault.end + 1)}
         after_s = next((r["at"] for r in rises(h) if r["at"] > fault.end), math.inf) - fault.end

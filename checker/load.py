@@ -23,6 +23,8 @@ from checker.poll import winners
 from checker.record import Recorder
 
 AT_ONCE = 5
+# Once all of those wait for a node that is away, only a further one can show that others go on.
+AT_MOST, FURTHER_AFTER_S = 8, 20
 SHARED_FILE = 0
 SHAPES = ["single", "several", "single", "shared", "long"]
 SCRIPTS = [[], ["suspend", "resume"], ["cancel"], ["pause", "resume", "abandon"]]
@@ -171,12 +173,14 @@ def run(recorder: Recorder, record: Path, cluster: Path, files: int, seed: int) 
     with Client(cluster) as client, ThreadPoolExecutor(100) as pool:
         load = Load(recorder, client, record, files)
         fetcher, owners = pool.submit(load.fetch_now_and_then), []
-        numbers = itertools.count()
+        numbers, added_at = itertools.count(), time.monotonic()
         while not (record / "stop").exists():
             if any(owner.done() and owner.exception() for owner in owners):
                 break
-            if sum(not owner.done() for owner in owners) < AT_ONCE:
+            most = AT_MOST if time.monotonic() > added_at + FURTHER_AFTER_S else AT_ONCE
+            if sum(not owner.done() for owner in owners) < most:
                 owners.append(pool.submit(load.campaign, seed, next(numbers)))
+                added_at = time.monotonic()
             time.sleep(0.5)
         load.ending.set()
         load.settle(owners)
