@@ -1,0 +1,74 @@
+# One absent node, one paused worker
+
+## The problem, and two wrong guesses
+
+The [check from outside](independent-check.md) saw no commit for 21 to 71 s while one of four storage
+nodes was cut off, and for 31 and 35 s while one of two workers was paused. We blamed the small buffer
+both times. The records said otherwise.
+
+**The node.** In the worst cut, all five campaigns had been submitted or resumed within six seconds of
+it, and had no commit. A campaign ran only once every node had passed a barrier. In other cuts the
+campaigns had simply run all but the tasks with an input on that node.
+
+**The worker.** The other worker was connected, and started nothing for 34 s. Its disk had been full
+for 7 s, two faults earlier. Each campaign that barred it had doubled the next one's bar, and a bar
+held although nobody else was left. The statuses were not recorded in enough detail to show the bars;
+a scripted site gave the same stop.
+
+## New claims
+
+| option | verdict |
+| --- | --- |
+| Run the campaign at once, and hold back only the answer | Safe, since the core has already given those copies up. But the campaign's active span must begin before its first attempt and after the last such delete, and cannot do both. Not built |
+| Have the node ignore deletes on a connection that has been silent | Rests on clocks, and a process can be paused between the check and the unlink. Not built |
+| Keep one delete in flight for each node, so that few are in doubt | Would slow every release, and tasks cannot fetch from a node that is cut off, so few are in doubt anyway. Not built |
+| Wait only for nodes that owe an answer about one of the campaign's own files, and decide no delete for a node that is away | Chosen. A new leader knows neither, so it waits for every node once |
+
+A test for this found a breach of promise 1. On a new connection the barrier went out ahead of the
+deletes that were sent again, so a submission could be answered just before one took effect. Two
+trials of a search for gridlock hit it within minutes of that; 10,000 ordinary seeds never had.
+
+## What stranded tasks pin
+
+A task with one input on the absent node keeps its others on the rest. With a hot file there, its
+readers filled them. Sixty scripted sites like the check's (five overlapping campaigns, room for a
+fifth of the files, a grace too long to matter) counted the tasks left undone that had no input there:
+
+| what those tasks pin | hot file away, 17 sites | the other 43 | a campaign that shares nothing with the hot one |
+| --- | --- | --- | --- |
+| is not counted | 13,328 | 0 | stops |
+| counts as backlog | 14,403 | 3,338 | goes on |
+| counts as held tasks do | 14,459 | 0 | goes on |
+| the same, and the hot file is read again: chosen | 0 | 0 | goes on |
+
+The second was tried first, and the check caught it: 48 s of silence with 279 tasks free to run.
+Backlog has a lower limit, meant for busy campaigns, which stopped the others with most of the buffer
+empty. No budget helps those that share inputs with the hot file's readers, since promise 1 keeps what
+they stage. Reading every file of the node again that early would make a slow restart cost mounts.
+
+## Silent workers
+
+Lifting the cap on duplicates for any worker that has been quiet would also lift it for a slow pool of
+one-slot pilots. So a quiet worker is polled. The poll is an `Assign` with no attempts, which an older
+worker ignores; it then only rests until its next report. If most workers are silent, nothing is done,
+since a leader that is behind with its inbox would look the same.
+
+## Rehearsals that end late
+
+Two rehearsals at time scales of 1,500 and 2,000 ended 5% after their simulations. We took the cause
+to be the least wait for a duplicate, a quarter of `worker_grace_s`, which does not shrink below 0.5 s.
+A tenth of that workload, on three drives, does not bear it out:
+
+| | median wait for a straggler's duplicate | last read | last commit |
+| --- | --- | --- | --- |
+| simulated | 7,233 s | 230,554 s | 244,912 s |
+| at scale 2,000, where that wait is 1,000 s | 7,155 s | 232,303 s | 251,115 s |
+| at scale 8,000, where it is 4,000 s | 7,770 s | 233,099 s | 251,976 s |
+
+Both rehearsals end on the same task, which is large and fails once. The simulation ends on others. The
+cartridges are equally long, so rounding the sizes changes which are read last, and the end is set by
+the unluckiest task among them. Eight simulations of a million files, whose sizes differed by under
+0.2% on average, ended between 3.71 and 3.78 days.
+
+So the wait stays. It is what keeps a failed relay, or a hiccup among short tasks, from causing
+duplicates, and no run time or round trip foretells those.
