@@ -95,14 +95,20 @@ def test_a_campaign_that_reads_a_file_with_an_unanswered_delete_waits_and_says_f
     site.finish("second")
 
 
-def test_a_campaign_that_waits_to_start_leaves_room_for_one_that_runs():
+@pytest.mark.parametrize("first", [200, 1], ids=["other files", "the same files"])
+def test_a_campaign_that_waits_to_start_does_not_stop_one_that_runs(first):
     site = four_nodes(400)
-    lose_a_delete(site)
-    began = site.now
-    site.offer("waiting", each(range(200)))
-    site.submit("other", each(range(200, 400)))
+    node, began = lose_a_delete(site), site.now
+    request = site.offer("waiting", each(range(200)))
+    site.submit("other", each(range(first, first + 200)))
     site.finish("other")
-    assert site.now < began + GRACE_S
+    assert site.now < began + GRACE_S and request not in site.replies
+    assert site.status("waiting").why.blockers == [node.name]
+    site.until(lambda: request in site.replies)
+    assert (
+        site.status("waiting").state == "running" and "queued" not in site.replies[request].message
+    )
+    site.finish("waiting")
 
 
 def test_the_answer_waits_for_a_delete_that_is_sent_again():

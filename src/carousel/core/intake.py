@@ -80,7 +80,10 @@ class Intake:
         for waiter in waiters:
             facts = waiter.campaign.facts
             queued = facts.phase == r.Phase.QUEUED
-            if queued and planning() and context.now < waiter.until:
+            if queued and any(node.waits for node in context.nodes):
+                waiter.until = context.now + context.settings.storage_grace_s
+                self._waiters.append(waiter)
+            elif queued and planning() and context.now < waiter.until:
                 context.wake(waiter.until)
                 self._waiters.append(waiter)
             elif waiter.campaign.active and not facts.settled:

@@ -53,7 +53,7 @@ class Lane:
         self.held: set[int] = set()
         self.held_bytes = 0
         self.awaited: list[int] = []  # the nodes that are away with inputs of its open tasks
-        self.stranded_bytes = 0  # what those tasks pin on the other nodes
+        self.stranded_bytes = 0  # pinned elsewhere by those that wait for a hot file
         # Tasks that are known to fail say nothing about a release, so the breaker leaves them out.
         self.suspect = np.zeros(campaign.tasks.count, np.bool_)
         self.suspect_at = self.suspect.data

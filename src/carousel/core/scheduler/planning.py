@@ -54,6 +54,7 @@ class Planning:
         self._context, self._catalog, self._planner = context, context.catalog, planner
         self._buffer, self._lanes, self._visits, self._media, self._admission = parts
         self.returning: set[int] = set()  # campaigns that stand aside, and may come back
+        self.held_back: set[int] = set()  # queued until a storage node has passed a barrier
         self.second_sweep: set[int] = set()  # campaigns whose deferred tasks are due
         self._retried: dict[int, Ints] = {}  # by campaign: tasks that wait to be open again
         self._answers: list[Callable[[], None]] = []  # to those retries, after the next plan
@@ -252,7 +253,9 @@ class Planning:
         phase = lane.campaign.facts.phase
         if phase == Phase.ACTIVE:
             return lane.id in self.second_sweep or lane.id in self._retried
-        return phase == Phase.QUEUED or (phase == Phase.ASIDE and lane.id in self.returning)
+        if phase == Phase.QUEUED:
+            return lane.id not in self.held_back
+        return phase == Phase.ASIDE and lane.id in self.returning
 
     def _want(self, lane: Lane, *, joining: bool = False) -> Want:
         campaign, swept = lane.campaign, joining and lane.id in self.second_sweep

@@ -197,7 +197,7 @@ class Scheduler:
         return list(self.workforce.hosts)
 
     def _review_stranded(self) -> None:
-        stranded.review(self._context, self.buffer, self.lanes)
+        stranded.review(self._context, self.buffer, self.lanes, self.admission.budgets.soft)
 
     def _store(self, peer: Peer) -> Store:
         return self.buffer.store(self._context.node_at[peer].facts.id)
@@ -268,6 +268,7 @@ class Scheduler:
         if record.phase == Phase.ACTIVE:
             self.lanes.start(lane)
             self.lanes.scan([lane])
+            self.turns.activated(lane)
             lane.breaker.probe_at, self.media.recheck = record.at, True
         else:
             self.lanes.stop(lane)

@@ -1,5 +1,7 @@
 """Campaigns that give way and come back: standing aside, and the later sweep for deferred tasks."""
 
+from functools import partial
+
 from carousel.core import records as r
 from carousel.core.context import Context
 from carousel.core.records import Phase, TaskState
@@ -12,6 +14,7 @@ from carousel.core.scheduler.visits import Visits
 # A campaign that is only slow stands aside if it keeps more than this share of the drives idle
 # for as long as they would take to fill the buffer. Less is cheaper than reading its files again.
 IDLE_SHARE = 1 / 2
+SETTLING_SHARE = 1 / 20  # of the storage grace: a barrier that takes longer may take until its end
 SWEPT = b"swept"
 
 
@@ -32,6 +35,11 @@ class Turns:
         self._deferred_at[lane.id] = self._context.now
         if by_owner:
             self._asked.add(lane.id)
+
+    def activated(self, lane: Lane) -> None:
+        context = self._context
+        again_at = context.now + SETTLING_SHARE * context.settings.storage_grace_s
+        context.at(again_at, partial(self._consider_holding_back, lane, lane.campaign.facts.floor))
 
     def mended(self, lane: Lane) -> None:
         self._back_at.pop(lane.id, None)
@@ -67,6 +75,25 @@ class Turns:
             for lane in self._lanes.live.values()
             if lane is not but and lane.open_tasks and not lane.stalled and lane.id not in blocked
         ]
+
+    def _consider_holding_back(self, lane: Lane, floor: int) -> None:
+        """A campaign that is not settled cannot run, and would stop those that share its files. It
+        has been promised nothing yet, so it goes back to the queue while it waits.
+        """
+        context, facts = self._context, lane.campaign.facts
+        if facts.settled or facts.floor != floor:
+            return
+        if lane.id not in self._admission.budgets.soft:
+            self.activated(lane)
+            return
+        self._planning.held_back.add(lane.id)
+        context.set_phase(lane.id, Phase.QUEUED)
+        late = [node.facts.id for node in context.nodes if node.waits]
+        context.barrier(partial(self._let_go, lane), f"the campaign {lane.campaign.name}", late)
+
+    def _let_go(self, lane: Lane) -> None:
+        self._planning.held_back.discard(lane.id)
+        self._planning.replan()
 
     def _consider_stepping_aside(self, lane: Lane, elapsed_s: float) -> None:
         admission, itinerary = self._admission, self._admission.itinerary

@@ -19,10 +19,11 @@ LASTING_RUNS = 4
 
 def why(context: Context, of: "Scheduler", lane: Lane) -> Why:
     return (
-        _by_phase(lane)
+        _by_barrier(context, of, lane)
+        or _by_phase(lane)
         or _by_owner(context, of, lane)
         or _by_outputs(lane)
-        or _by_storage(context, of, lane)
+        or _by_storage(context, lane)
         or _by_workers(context, of, lane)
         or _by_others(context, of, lane)
         or _by_tape(context, of, lane)
@@ -90,16 +91,23 @@ def _by_outputs(lane: Lane) -> Why | None:
     return Why(limit="outputs", message=message)
 
 
-def _by_storage(context: Context, of: "Scheduler", lane: Lane) -> Why | None:
-    if lane.campaign.active and not lane.campaign.facts.settled:
-        deleting = of.deleting_for(lane.id)
-        nodes = [n for n in context.nodes if n.waits and (n.facts.id in deleting or not n.fenced)]
-        what = "it starts once no earlier delete can take its files, and waits for"
-    elif not lane.runs and lane.id not in of.lanes.waiting:
-        nodes = [context.nodes[node] for node in lane.awaited if context.nodes[node].away]
-        what = "some of its inputs are out of reach, on"
-    else:
+def _by_barrier(context: Context, of: "Scheduler", lane: Lane) -> Why | None:
+    facts = lane.campaign.facts
+    held_back = facts.phase == Phase.QUEUED and lane.id in of.planning.held_back
+    if not held_back and (facts.settled or not lane.campaign.active):
         return None
+    what = "it starts once no earlier delete can take its files, and waits for"
+    return _waiting_for(context, what, [node for node in context.nodes if node.waits])
+
+
+def _by_storage(context: Context, lane: Lane) -> Why | None:
+    if lane.runs or lane.ready_tasks():
+        return None
+    nodes = [context.nodes[node] for node in lane.awaited if context.nodes[node].away]
+    return _waiting_for(context, "some of its inputs are out of reach, on", nodes)
+
+
+def _waiting_for(context: Context, what: str, nodes: list[LiveNode]) -> Why | None:
     if not nodes:
         return None
     message = f"{what} {'; and '.join(absence(context, node) for node in nodes[:MAX_BLOCKERS])}"
