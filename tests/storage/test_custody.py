@@ -216,10 +216,10 @@ async def test_a_corrupt_copy_is_replaced(cluster):
     for task in (3, 10):
         spoil_output(cluster.site, "s2", int(cluster.campaign.attempt[task]))
     moves = []
-    cluster.context.observers.append(lambda record, _: moves.append(record))
+    cluster.context.observers.append(lambda record, _: moves.extend(r.unpack(record.tasks)))
     attempts = cluster.campaign.attempt[:12].tolist()
     cluster.hub.send(cluster.live("s2").peer, m.CheckOutputs(-1, attempts, deep=True))
-    await until(lambda: len(moves) >= 4)
+    await until(lambda: sorted(moves) == [3, 3, 10, 10])  # each struck out, and then replaced
     await cluster.healthy(range(12))
 
 
