@@ -7,9 +7,11 @@ import os
 import shutil
 import signal
 import sys
+from unittest.mock import AsyncMock
 
 import pytest
 
+from carousel.worker import processes
 from carousel.worker.command import CommandRunner, payload_environment
 from carousel.worker.job import Job, NoResult
 from tests.support.payloads import MemoryStorage, alive, attempt, payload
@@ -153,6 +155,15 @@ async def test_a_killed_keeper_leaves_nothing_and_spares_other_attempts(bench, t
     assert not bench.daemon_alive()
     go.touch()
     assert await other == {}
+
+
+async def test_commands_run_where_an_attempt_to_hide_is_fatal(bench, tmp_path, monkeypatch, caplog):
+    with monkeypatch.context() as patch:
+        killed = AsyncMock(return_value=b"")
+        patch.setattr(processes, "_read_line", killed)
+        await bench.runner.hide(tmp_path)
+    assert "commands can read the cluster's secrets" in caplog.text
+    assert await bench.run("cat", "{input}", ">", "x") == {"x": b"data"}
 
 
 async def test_a_killed_warden_is_replaced(bench):

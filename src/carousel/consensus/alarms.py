@@ -38,7 +38,7 @@ class Alarms:
             except Unavailable:
                 continue
             if CORRUPT in said:
-                # Before 3.6 the alarm does not say which member is wrong. The log's checksums do.
+                # The alarm need not say which member is wrong, but the log's checksums do.
                 log.error("etcd's members disagree, so each is rebuilt", extra={"alarm": said})
                 raise Unavailable(f"a new generation: etcd raised its {CORRUPT} alarm")
             if NO_SPACE not in said:

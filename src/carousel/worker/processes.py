@@ -45,8 +45,11 @@ class Processes:
     async def hide(self, paths: Sequence[Path]) -> None:
         """From every later command, if this machine allows it."""
         self._hidden = [str(path) for path in paths]
-        answer = await self.run(Order(["/bin/sh", "-c", ":"], "/", {}, None, None, None))
-        if answer.status != 0:
+        try:
+            answer = await self.run(Order(["/bin/true"], "/", {}, None, None, None))
+        except ChildProcessError as error:  # a filter of system calls may kill rather than refuse
+            answer = Answer(str(error), errno=warden.CANNOT_HIDE)
+        if answer.errno == warden.CANNOT_HIDE:
             self._hidden = []
             log.warning("commands can read the cluster's secrets", extra={"cause": answer.tail})
 

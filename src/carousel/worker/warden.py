@@ -26,6 +26,7 @@ from typing import Any
 LOG_TAIL_BYTES = 4_096
 READ_BYTES = 1 << 16
 LONGEST_POLL_S = 3_600
+CANNOT_HIDE = errno.EAGAIN  # whatever the cause: it is the machine's trouble, not the task's
 PR_SET_CHILD_SUBREAPER = 36
 CLONE_NEWNS, CLONE_NEWUSER = 0x2_0000, 0x1000_0000
 MS_RDONLY, MS_BIND, MS_REC, MS_SLAVE = 0x1, 0x1000, 0x4000, 0x8_0000
@@ -157,8 +158,8 @@ def _watch(order: dict[str, Any], channel: socket.socket) -> dict[str, Any]:
     try:
         if order["hidden"]:
             _hide(order["hidden"], order["label"])
-    except OSError as error:  # the machine's trouble, whatever its number
-        return {"errno": errno.EAGAIN, "tail": str(error)}
+    except OSError as error:
+        return {"errno": CANNOT_HIDE, "tail": str(error)}
     os.chdir(order["cwd"])
     try:
         command = _start(order, log_end)
