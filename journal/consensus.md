@@ -47,6 +47,65 @@ Three seconds proved too much of the five allowed. In a whole cluster on a starv
 on 32 cores) a muted leader was replaced after 3.7 s, and the first commit was seen after 5.1 s. The
 wait is now 2.6 s, about the least that outlasts a stall of 2 s between two heartbeats.
 
+## From the lease to the first commit
+
+A shorter lease did nothing for the 2.1 s that came after it. `bench/failover.py` times each step with
+a whole cluster on two cores beside busy loops. With 20 loops, all that follows the lease took about
+0.55 s, since the kernel favours processes that sleep. With 100, the first two runs took 5.2 and 5.3 s.
+
+| step | before | now |
+| --- | --- | --- |
+| beginning a term | claim; move the head; ask each witness who it is; confirm the claim; mark | claim and head in one write; mark. Followers ask the witnesses beforehand, so the claim is the confirmation |
+| a node finds the leader | a probe every 0.3 s | the probe is held until the coordinator leads |
+| it leaves the old one | 0.1 s for a polite close, and a pause of 0.05 s | at once |
+| a client finds the leader | asks all, and waits 3 s for the paused one before asking again | keeps asking those that answer |
+
+| seconds from the pause: median (worst) | led | linked | committed | `status` answered |
+| --- | --- | --- | --- | --- |
+| 50 loops, 20 runs, before | 2.94 (3.20) | 3.25 (3.74) | 3.47 (3.90) | 5.78 (6.74) |
+| now | 2.70 (2.86) | 2.80 (2.98) | 3.08 (3.37) | 3.52 (4.24) |
+| 80 loops, 8 runs, before | 3.15 (3.47) | 3.59 (4.01) | 3.92 (4.27) | 6.14 (6.42) |
+| now | 2.67 (2.86) | 2.79 (2.93) | 3.22 (3.42) | 3.59 (3.81) |
+
+The largest gain was the client's, which nobody had suspected, since the log's own benchmark has no
+client. Only 32 probes are held, so that a thousand workers do not all arrive in one instant and
+ahead of the followers that should carry their links.
+
+The benchmark's first version let the loops move between the two cores, and its results swung from
+2.8 s to, three times on the old code, 11 to 20 s. Those three were not explained. With 140 pinned
+loops the new code took 4.2 to 11.6 s, and changed leaders unprovoked.
+
+The run with 100 loops also found a livelock. The cluster lost its quorum and formed anew, but did
+not open within the 15 s allowed, so it was killed and formed again, three times until the run ended.
+That allowance now doubles with each try.
+
+## Alarms, and a full disk
+
+Under either of etcd's alarms every write is refused for good, while reads go on. So each coordinator
+took itself for healthy, and none could lead.
+
+For `NOSPACE` there were three ways. Turning the quota off leaves the disk as the only bound. Forming
+a new generation is a compaction and a defragmentation in one, but the gate may then wait for a
+coordinator or a witness that the running cluster could do without. So etcd's own recipe comes first,
+run by one coordinator for all members in turn. It cannot help if the log itself fills the quota,
+since the checkpoint that would trim it is a write. Only then is a new generation formed, with a quota
+to fit.
+
+For `CORRUPT` we meant to rebuild the member named. But etcd 3.4's check names none, as its source
+says, so all are rebuilt, from frames whose checksums settle who is right.
+
+A full disk used to end the coordinator at the gate, where it writes its seed. It now waits there.
+Writing that showed a second fault: a coordinator that had taken the joiner's seat and then given up
+kept it for as long as it answered at all, and with five that shut out every other.
+
+## Other versions of etcd
+
+The tests of consensus and the coordinator passed unchanged on 3.5.30, and a rolling upgrade from 3.4.16
+through 3.4.23 and 3.5.16 to it kept one generation throughout. The new test of a full disk then died of `SIGBUS` on both 3.5 releases,
+as it read the database through a map on a full tmpfs. We take the cause to be a hole at the file's end,
+which tmpfs must fill to map. The gate now waits for 20 MB before it reads, and the test passes.
+Neither Debian nor conda-forge had a build of 3.6, so the docs no longer claim it.
+
 ## No watches
 
 etcd 3.4 has known bugs that lose watch events, and a watch needs code for compaction and for

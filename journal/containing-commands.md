@@ -35,6 +35,24 @@ lost because it changes what the command sees: it needs unprivileged user namesp
 may turn off; the command becomes process 1; and setuid programs stop working inside it. A command
 that behaves differently under the worker than in a terminal seemed the worse risk.
 
+## When all of ours are killed at once
+
+That left one hole: the worker, the warden and the keepers killed together, as by a
+`pkill -9 python`. Once commands ran in a namespace to
+[hide the secrets](hiding-secrets.md), a PID namespace with the warden as process 1 looked free. It is
+exact, and the command is no longer process 1. But two workers on one machine then hand out the same
+process ids, as `bench/alternatives/hiding.py` shows. Two scripts that write `/tmp/x.$$` would share
+a file, and could commit each other's bytes. A stray process is the smaller harm.
+
+So there are two smaller means. The command inherits one end of a pipe, set with `F_SETOWN` and
+`F_SETSIG` to send `SIGKILL` to its process group when the keeper's end closes. The kernel does that
+with none of our processes alive, and it holds the group itself, not a number that could be reused.
+
+A daemon that left the group waits for the next worker's start. A list of process ids would not be
+safe to kill from, and an environment variable can be dropped by a daemon or copied by a stranger.
+The mount that hides the secrets can be neither: it is named after the cluster and the keeper, and
+`/proc/PID/mountinfo` shows it for that keeper's descendants alone.
+
 ## A case that the design missed
 
 The first version counted any death by signal as the task's failure. A batch system signals every

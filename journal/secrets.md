@@ -25,5 +25,9 @@ in each coordinator's data folder. If `bundle` copied it, reinstalling the coord
 bundles would found a second, empty cluster with the same id. So the first bundle takes the mark
 away with it.
 
-**Not done: a sandbox.** The worker keeps its token out of a payload's environment and arguments,
-but both run as one user, because a pilot has no root. `docs/security.md` says so.
+**A payload runs as the worker's user**, because a pilot has no root.
+[hiding-secrets.md](hiding-secrets.md) says how it is kept from the token's file all the same.
+
+**A proxy must not see the token.** The first version of `--proxy` only set aiohttp's `proxy`. Its
+test looks for the token in all that the proxy was sent, and found it: aiohttp copies a session's
+`Authorization` header into the `CONNECT`. The token is now added to each request instead.

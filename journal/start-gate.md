@@ -48,8 +48,27 @@ wiped one. Working it through added three things.
 - **Half is enough to write.** With two storage nodes, a majority would stop all appends when one is
   lost. One of two is enough, and reading then takes both, or all the coordinators.
 
-One case cannot be won. If three machines each hold a coordinator and a witness, "one machine never
-returned from a power cut" and "one is down and another was rolled back" look the same. We wait.
+## The case that cannot be won
+
+With three coordinators and three witnesses, take two histories.
+
+1. All lose power at some moment. c1 and s1 are destroyed. The other four start, with sound disks.
+2. At that same moment only c3 and s3 lose power. The other four go on, and acknowledge more. Then
+   they lose power too, and c2 and s2 are rolled back to that moment. c1 and s1 are slow to start.
+
+Each loses the disks of one coordinator and one storage node, so both are within the promises. In
+both, c2, c3, s2 and s3 start with the very same bytes, and hear nothing from the other two. To resume
+in the first is to lose acknowledged entries in the second, and the model finds that loss when doubt
+of restarted witnesses is left out. No other rule helps. The second history needs only that commits go
+on without one coordinator and one witness, which is just what resuming in the first asks for.
+
+So the four wait, with nothing lost. We had written that the way on was a restore. It is simpler: an
+empty c1 is the missing evidence. It shows which disk was the lost one, and the rule for "all present"
+then opens the gate. The message now says so, and the model checks that this always opens, and that
+five witnesses need no such help.
+
+Four witnesses could do without help too, if a mark needed three of them rather than two. That was not
+built: marks already stored were made on two, and reading them by the new rule would be unsafe.
 
 ## The model
 
