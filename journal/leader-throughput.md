@@ -1,9 +1,9 @@
 # How many commits one leader can make
 
 The aim was 20,000 a second with a p99 wait under 250 ms, from 1,000 connections and 200,000 slots
-(`bench/coordinators.py`). The rate was reached and the p99 was not. Current figures are in
-docs/performance.md. Each figure below is one run. "Busy" is a 32-core VM at a load of 30 to 120, and
-"quiet" a like one with nothing else on it.
+(`bench/coordinators.py`). Current figures are in docs/performance.md, and the work on a full-size
+archive is in [full-size.md](full-size.md). Each figure below is one run. "Busy" is a 32-core VM at a
+load of 30 to 120, and "quiet" a like one with nothing else on it.
 
 ## Staying the leader
 
@@ -61,19 +61,55 @@ A thread that sampled the loop whenever it was late found what made the tail:
 
 After these, no gap at 20,500 a second was longer than 161 ms. But the leader is then 90 to 100% busy,
 and whenever the VM slows by a tenth a backlog builds that takes many seconds to drain. Two longer
-runs, of 45 and 35 s, had p99s of 837 and 1,952 ms. Holding the p99 needs perhaps a fifth more
-capacity. What is left to try: followers adding the names of tasks and files (6% of the leader),
-and merging many workers' reports into one.
+runs, of 45 and 35 s, had p99s of 837 and 1,952 ms.
 
-## Full size
+## Counting messages
 
-We expected stalls that would cost the lease, and saw none that did. The longest was 1.4 s, on a
-follower, copying 20 million files into fresh memory. It is still there.
+The next idea was for followers to add the names of tasks and files, and to merge workers' reports.
+Before building either, we wrapped the leader's methods in timers and counted what crossed its
+sockets. Saturated (busy, Debian's Python), a commit took 35 µs: 22 in the core, 3 for names, and
+most of the rest for frames that the relays had been thought to have removed.
 
-`plan` ran on a thread of the leader and took its memory from 2.8 to 6.0 GB. It now runs in a bulk
-process, which maps the task lists for itself, and the leader stays at 2.9 GB. The machine needs as
-much as before.
+| a second, saturated | before | after | change |
+| --- | --- | --- | --- |
+| `Staged` from 12 storage nodes | 4,000 | 600 | a node that keeps sending gathers its news for 20 ms (`NewsPace`) |
+| frames out | 1,000 | 340 | the 64 workers that stayed with the leader, 6% of all, now go to relays too |
+| µs a commit for names and routing | 2.9 | 2.1 | names are looked up once a step |
+| µs a commit in all | 35 | 28 | the last with TLS, the first without |
 
-Cost does grow with size: saturated, 16,138 a second with 20 million files and 21,826 with 2 million.
-The likely cause is again cold memory, in columns ten times as long and names mapped in small
-pages. That was not confirmed.
+A fixed delay at the storage nodes would have been simpler, but it would slow every rehearsal with a
+small buffer. A quiet node still sends at once.
+
+For names, µs a look-up among 10 million, by the size of the batch:
+
+| | 1 | 10 | 50 | 400 |
+| --- | --- | --- | --- | --- |
+| one at a time, from Arrow's buffers | 4.3 (cold) | 1.1 | 0.60 | 0.59 |
+| NumPy gathers the offsets | 3.7 | 0.45 | 0.28 | 0.24 |
+| Arrow's `take`, which runs | 10.6 | 0.87 | 0.24 | 0.11 |
+
+`take` loses when the leader is idle and wins when it matters. So names never moved to the followers,
+where they would have needed a way to wait for a follower whose catalog is behind.
+
+## A report costs as much as its results
+
+On the quiet VM, which was slower that day, these changes saturated at 24,334 a second with TLS, and
+20,500 offered still filled the core. Saturation flatters: at 40,000 offered a report carries about
+four results, and at 20,500 under three, and about a third of the profile was work for each report.
+
+A longer gap between reports would trade the p99 for capacity. But each report also drew an `Assign`,
+to refill a queue of waiting attempts that was still nearly full. A worker is now topped up when half
+of them are used. At 12,000 commits and 5,050 reports a second, that left 925 `Assign`s, and relays
+write that many fewer frames. Workers with under 24 slots are served as before.
+
+The count of the buffer by campaign, for `status` and the charts, held the loop for 0.1 to 0.2 s with
+800,000 files staged. Near saturation such a stall takes seconds to drain, so it now runs on a thread.
+
+## TLS
+
+A handshake costs 2 ms on each side here, and the first runs with TLS were far worse than that
+explains: 8,464 a second in one, and in another a tenth of the leader went to writing small frames.
+1,000 workers that start together take 8 to 27 s to connect, and our reading is that many timed out
+at their relay, fell back to the leader, and were never moved again. A worker now asks to stay for
+4 s, and three times longer after each further failure. The benchmark also waits for every worker
+before it warms up, and prints how long that took.
