@@ -99,8 +99,9 @@ four results, and at 20,500 under three, and about a third of the profile was wo
 
 A longer gap between reports would trade the p99 for capacity. But each report also drew an `Assign`,
 to refill a queue of waiting attempts that was still nearly full. A worker is now topped up when half
-of them are used. At 12,000 commits and 5,050 reports a second, that left 925 `Assign`s, and relays
-write that many fewer frames. Workers with under 24 slots are served as before.
+of them are used. At 12,000 commits and 5,080 reports a second, `Assign`s fell from 5,090 to 925, and
+the leader's µs a commit from 38-49 to 39-45 (busy, so within the noise). Relays write that many
+fewer frames. Workers with under 24 slots are served as before.
 
 The count of the buffer by campaign, for `status` and the charts, held the loop for 0.1 to 0.2 s with
 800,000 files staged. Near saturation such a stall takes seconds to drain, so it now runs on a thread.
