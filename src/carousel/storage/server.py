@@ -109,7 +109,8 @@ class Server:
         finally:
             pump.cancel()
             self._transports.discard(transport)
-        return socket
+        # aiohttp logs a traceback for a socket whose caller gave up during the handshake.
+        return socket if socket.prepared else web.Response(status=Unavailable.http_status)
 
     async def _batch(
         self, requests: list[tuple[int, wire.Request]], role: Role, outbox: Outbox
