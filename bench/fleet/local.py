@@ -16,6 +16,8 @@ from carousel.client import Client
 
 FLEET = [sys.executable, "-m", "bench.fleet"]
 COORDINATORS = ("c1", "c2", "c3")
+# At equal priority, a thousand workers that start together starve the leader out of its lease.
+MEEK = ["nice", "-n", "19"]
 SLOTS = {"stand-in": 20, "command": 2}
 TASKS_PER_WORKER = {"stand-in": 300, "command": 60}
 FAULT_AT = 0.35  # the share of a campaign's commits
@@ -62,7 +64,8 @@ class Fleet:
                 groups.pop()[1].terminate()
         if more := workers - sum(count for count, _ in self._workers[pool]):
             command = [*FLEET, "workers", pool, str(more), "--slots", str(SLOTS[pool])]
-            self._workers[pool].append((more, self._start("worker", self._wire.far_side + command)))
+            group = self._start("worker", [*self._wire.far_side, *MEEK, *command])
+            self._workers[pool].append((more, group))
 
     def row(self, name: str, storage: int, workers: int, what: str) -> None:
         pool = "command" if what == "command" else "stand-in"
