@@ -180,6 +180,45 @@ def test_tasks_that_wait_for_a_node_do_not_stop_those_that_share_their_files():
     assert site.status("ones").committed >= 600 - len(node.staged)
 
 
+def mute(site, node):
+    """Only the leader is out of its reach, and finds that out late."""
+    node.send = node.receive = lambda *_: None
+    site.wait(100)
+    node.disconnect()
+
+
+def test_a_buffer_that_drains_for_a_new_plan_does_not_wait_for_an_absent_node():
+    site = four_nodes(100)
+    site.submit("all", each(range(100)))
+    site.wait(150)
+    node = site.nodes.storage["s1"]
+    mute(site, node)
+    scheduler = site.engine.scheduler
+    assert scheduler.buffer.deleting
+    scheduler.admission.frozen = True
+    site.wait(GRACE_S / 2)
+    assert site.status("all").committed >= 100 - len(node.staged)
+
+
+def test_reads_that_an_absent_node_never_reported_are_not_said_to_stop_the_tape():
+    site = four_nodes(100)
+    site.submit("all", each(range(100)))
+    site.wait(150)
+    mute(site, site.nodes.storage["s1"])
+    site.wait(GRACE_S * 0.9)
+    (alarm,) = site.status().alarms
+    assert alarm.startswith("a read that may be lost waits for storage node s1")
+
+
+def test_a_hot_file_whose_arrival_was_never_reported_is_read_again_too():
+    site = four_nodes(200)
+    site.submit("hot", [[0, file] for file in range(1, 200)])
+    site.until(lambda: 0 in site.engine.scheduler.buffer.by_file)
+    mute(site, site.nodes.storage[site.engine.scheduler.buffer.by_file[0].store.name])
+    site.wait(GRACE_S / 2)
+    assert site.reads[0] == 2 and site.status("hot").committed
+
+
 def pause(worker):
     """Its connection stays open, but it does nothing and says nothing."""
     worker.receive = worker.finish = lambda *_: None

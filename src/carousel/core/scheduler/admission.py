@@ -2,7 +2,7 @@
 
 from collections.abc import Iterable, Iterator, Set
 from enum import Enum, auto
-from itertools import islice, takewhile
+from itertools import chain, islice, takewhile
 
 import numpy as np
 
@@ -80,12 +80,15 @@ class Admission:
 
     @property
     def quiet(self) -> bool:
-        """Whether the buffer holds only what will not leave without further reads."""
+        """Whether the buffer holds only what will not leave without further reads, or a node."""
         lanes = self._lanes
-        return not (self._visits.reading or self._buffer.deleting) and not any(
+        if self._visits.open or any(
             lane.runs or (lane.id in lanes.waiting and not lane.stalled)
             for lane in lanes.live.values()
-        )
+        ):
+            return False
+        unanswered = chain(self._buffer.deleting.values(), self._visits.strays())
+        return all(copy.store.node.away for copy in unanswered)
 
     def released(self, files: Iterable[int]) -> None:
         for part in (self.itinerary, self.guard):

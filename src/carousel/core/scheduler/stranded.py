@@ -12,7 +12,7 @@ import numpy as np
 
 from carousel.core.context import Context
 from carousel.core.records import TaskState
-from carousel.core.scheduler.buffer import STAGED, Buffer, Copy
+from carousel.core.scheduler.buffer import DELETING, Buffer, Copy
 from carousel.core.scheduler.demand import Ints
 from carousel.core.scheduler.dispatch import SHARED_CLAIMS
 from carousel.core.scheduler.lanes import WIDE_READERS, Lanes
@@ -24,7 +24,7 @@ HARMFUL_SHARE = 1 / 8  # of the live buffer
 def review(context: Context, buffer: Buffer, lanes: Lanes, over_budget: Set[int]) -> None:
     """Bring each lane's `awaited` and `stranded_bytes` up to date, and act on them."""
     stores = [store for store in buffer.stores if store.node.away]
-    away = [copy for store in stores for copy in store.copies.values() if copy.state is STAGED]
+    away = [copy for store in stores for copy in store.copies.values() if _may_be_there(copy)]
     claims, live = context.catalog.files.claims.data, lanes.live.values()
     hot = [copy for copy in away if claims[copy.file] >= SHARED_CLAIMS]
     awaited = _awaited(buffer, lanes, away)
@@ -42,6 +42,11 @@ def review(context: Context, buffer: Buffer, lanes: Lanes, over_budget: Set[int]
 
 def restart_s(context: Context) -> float:
     return RESTART_SHARE * context.settings.storage_grace_s
+
+
+def _may_be_there(copy: Copy) -> bool:
+    """A node that has lost only the leader still takes copies, and cannot report them."""
+    return copy.state is not DELETING and (copy.visit is None or copy.visit.ended)
 
 
 def _awaited(buffer: Buffer, lanes: Lanes, away: list[Copy]) -> dict[int, list[int]]:

@@ -1,6 +1,6 @@
 """The library as the leader sees it: its drives, and the visits and reads ordered from it."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from functools import partial
 from itertools import chain
 
@@ -178,6 +178,10 @@ class Visits:
     def _send(self, peer: Peer, order: Recall | TakeBack) -> None:
         (self._context.send if self.wait_for_log else self._context.send_eager)(peer, order)
 
+    def strays(self) -> Iterator[Copy]:
+        """Those whose visit has ended, and of which no node has spoken yet."""
+        return chain.from_iterable(visit.pending.values() for visit in self._draining.values())
+
     def _note_drives(self, drives: list[Drive]) -> None:
         if drives:
             self.drives.update({drive.drive: (self._context.now, drive) for drive in drives})
@@ -265,7 +269,11 @@ class Visits:
         """A node can lose a copy in a restart before it has told anyone. Nothing else finds it."""
         if visit.ended and visit.pending:
             self._take_back += visit.pending
-            self._later(partial(self._context.barrier, partial(self._drop_strays, visit)), visit)
+            nodes = {copy.store.node.facts.id for copy in visit.pending.values()}
+            drop = partial(self._drop_strays, visit)
+            self._later(
+                partial(self._context.barrier, drop, "a read that may be lost", nodes), visit
+            )
 
     def _drop_strays(self, visit: Visit) -> None:
         if visit.ended and self.trusted:

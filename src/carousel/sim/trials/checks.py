@@ -10,6 +10,7 @@ from carousel.core.interface import Ready
 from carousel.core.records import Phase, TaskState
 from carousel.protocol.base import EPOCH_SHIFT, Message
 from carousel.protocol.storage import Copy, Delete, Directory, Staged, StorageHello
+from carousel.protocol.tape import Recall
 from carousel.protocol.worker import Assign, Report
 from carousel.sim.storage import StorageNode
 from carousel.sim.trials.books import CLAIMING, Account, Books
@@ -58,6 +59,7 @@ class Checker(Observer):
         self._stays: dict[int, _Stay] = {}
         self._newest: dict[int, int] = {}  # copy, by file
         self._listed: defaultdict[int, list[_Stay]] = defaultdict(list)  # since each epoch's step
+        self._absent: set[str] = set()  # the storage nodes that the latest directory left unused
         self._doubted: set[int] = set()  # copies that a leader had reason to give up
         self._condemned: set[int] = set()  # copies that a leader has decided to delete
         self._floors: Counter[str] = Counter()  # of write-offs, durable or not
@@ -159,7 +161,9 @@ class Checker(Observer):
                 self._floors[self.books.nodes[record.node]] = record.floor
         for _, message in ready.eager + ready.sends:
             if isinstance(message, Directory):
-                self._excuse_hot({node.name for node in message.nodes if not node.accepting})
+                self._absent = {node.name for node in message.nodes if not node.accepting}
+            elif isinstance(message, Recall) and self._absent:
+                self._excuse_hot({read.file for read in message.reads})
             elif isinstance(message, Assign):
                 self._inputs |= {a.attempt: [i.copy for i in a.inputs] for a in message.attempts}
             elif isinstance(message, Delete):
@@ -168,9 +172,9 @@ class Checker(Observer):
                     if copy not in self._stays or epoch not in self._stays[copy].known_whole:
                         self._doubted.add(copy)
 
-    def _excuse_hot(self, absent: set[str]) -> None:
+    def _excuse_hot(self, files: set[int]) -> None:
         for stay in self._stays.values():
-            if stay.node.name in absent:
+            if stay.copy.file in files and stay.node.name in self._absent:
                 readers = (a.readers.get(stay.copy.file, ()) for a in self.books.accounts)
                 stay.out_of_sight |= sum(map(len, readers)) >= HOT_READERS
 
