@@ -53,6 +53,9 @@ class Obliging:
     def staged(self, files):
         return files
 
+    def making_way(self):
+        return False
+
     def deleting_for(self, campaign):
         return range(len(self.context.nodes))
 

@@ -107,6 +107,9 @@ class Scheduling(Part, Protocol):
     def staged(self, files: NDArray[np.int32]) -> NDArray[np.int32]:
         """Those of these files that take space in the buffer now."""
 
+    def making_way(self) -> bool:
+        """Whether a queued campaign may be let in before any running one has gone further."""
+
     def deleting_for(self, campaign: int) -> Collection[int]:
         """The nodes that have yet to answer a delete of a file which the campaign claims."""
 

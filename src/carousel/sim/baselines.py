@@ -138,6 +138,9 @@ class Baseline:
     def review_buffer_limit(self, buffer_bytes: int) -> None:
         """Nothing is checked in advance."""
 
+    def making_way(self) -> bool:
+        return False
+
     def deleting_for(self, campaign: int) -> range:
         return range(len(self._context.nodes))
 

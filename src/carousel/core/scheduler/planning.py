@@ -69,6 +69,11 @@ class Planning:
         self._planned_obstacles: object = None
         context.barrier(self._storage_is_known)
 
+    @property
+    def making_way(self) -> bool:
+        """The library has yet to say what is on order, or reads have stopped for a new plan."""
+        return not self._tape_known or self._admission.frozen
+
     def replan(self, *, incomplete: bool = False) -> None:
         self._stale = True
         self._incomplete |= incomplete

@@ -168,6 +168,9 @@ class Scheduler:
         on_disk[self.buffer.files()] = True
         return files[on_disk[files]]
 
+    def making_way(self) -> bool:
+        return self.planning.making_way
+
     def deleting_for(self, campaign: int) -> set[int]:
         readers, live = self.lanes.readers, self.lanes.all[campaign].live
         nodes: set[int] = set()
