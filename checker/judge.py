@@ -16,6 +16,8 @@ REMOVAL_S = 300
 RESUME_S = 5
 CATCH_UP_S = 60
 GO_ON_S = 10
+# The default link_lease_s. Until a silent storage node is noticed, it may hold up every commit.
+NOTICE_S = 15
 # More than a worker can hold, running and waiting.
 FREE_TASKS = 50
 # Answers and deletes that were already on their way when the majority went.
@@ -252,10 +254,12 @@ def goes_on(h: History) -> Found:
     """With a storage node, a worker or one of each away, tasks that need neither still commit."""
 
     def needless(start: float) -> bool:
-        faults = h.during(start, start + GO_ON_S, *FAULTS)
+        end = start + GO_ON_S
+        faults = h.during(start, end, *FAULTS)
         return (
             Counter(f.fault for f in faults) <= Counter(["storage", "worker"])
-            and free_tasks(h, {f.node for f in faults}, start, start + GO_ON_S) > FREE_TASKS
+            and all(f.start + NOTICE_S + RESUME_S < end for f in faults if f.fault == "storage")
+            and free_tasks(h, {f.node for f in faults}, start, end) > FREE_TASKS
         )
 
     for fault in h.during(0, math.inf, "storage", "worker"):
