@@ -106,6 +106,9 @@ fewer frames. Workers with under 24 slots are served as before.
 The count of the buffer by campaign, for `status` and the charts, held the loop for 0.1 to 0.2 s with
 800,000 files staged. Near saturation such a stall takes seconds to drain, so it now runs on a thread.
 
+The pause after an append also ends 40 ms from its start, since a slow append is pause enough. On the
+busy VM, whose p99 at 20,500 a second then ranged from 227 to 349 ms, no gain could be shown.
+
 ## TLS
 
 A handshake costs 2 ms on each side here, and the first runs with TLS were far worse than that

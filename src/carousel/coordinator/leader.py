@@ -46,6 +46,7 @@ MAX_INTAKE_S = 0.003
 # An append costs as much as fifty commits, so a busy leader pauses after each, by its size.
 APPEND_PAUSE_S_PER_BYTE = 1e-6
 MIN_APPEND_PAUSE_S, MAX_APPEND_PAUSE_S = 0.002, 0.02
+SLOW_APPEND_S = 0.04  # no pause goes on past this from the append's start: commits wait for both
 
 
 @dataclass(slots=True)
@@ -253,7 +254,7 @@ class Leader:
                 await self.ended
             self._append_due.clear()
             self._in_flight = pending = self._next
-            self._next = _Pending()
+            self._next, began = _Pending(), self.now()
             data = batches.encode(pending.batch)
             entries = batches.to_entries(pending.batch, data, replica.sequence)
             sequence = entries[-1].sequence
@@ -267,8 +268,10 @@ class Leader:
             self._send(pending.sends)
             for then in pending.then:
                 then()
-            if (pause_s := len(data) * APPEND_PAUSE_S_PER_BYTE) >= MIN_APPEND_PAUSE_S:
-                await asyncio.sleep(min(pause_s, MAX_APPEND_PAUSE_S))
+            left_s = began + SLOW_APPEND_S - self.now()
+            pause_s = min(len(data) * APPEND_PAUSE_S_PER_BYTE, MAX_APPEND_PAUSE_S, left_s)
+            if pause_s >= MIN_APPEND_PAUSE_S:
+                await asyncio.sleep(pause_s)
 
 
 def _add_names(catalog: Catalog, sends: list[tuple[Peer, Message]]) -> None:
