@@ -69,6 +69,7 @@ class History:
         self.runs: dict[tuple[str, str], list[dict]] = defaultdict(list)
         for row in self.rows["started"]:
             self.runs[row["campaign"], row["task"]].append(row | {"end": ended.get(row["nonce"])})
+        self.closed_at = min((row["at"] for row in self.rows["audit"]), default=math.inf)
         self.faults = self._faults()
         self.copies = self._copies()
         self.copies_of: dict[int, list[Copy]] = defaultdict(list)
@@ -134,7 +135,8 @@ class History:
         ]
 
     def possible_claims(self, file: int) -> list[Span]:
-        return [
+        # A restore makes committed tasks run again, after the books were closed.
+        return [(self.closed_at, row["at"]) for row in self.rows["restore"]] + [
             (low, min(high, self.committed_at(*reader)))
             for reader in self.readers[file]
             for low, high in self.wanted(*reader, surely=False)

@@ -70,9 +70,8 @@ def claims(h: History) -> Found:
 
 def no_rereads(h: History) -> Found:
     """A file is staged again only for a new claim, or after a fault of the node that had it."""
-    closed_at = min((row["at"] for row in h.rows["audit"]), default=math.inf)
     for file, copies in h.copies_of.items():
-        for first, second in itertools.pairwise(c for c in copies if c.came < closed_at):
+        for first, second in itertools.pairwise(c for c in copies if c.came < h.closed_at):
             faults = h.during(first.came, second.came, "storage")
             if any(
                 f.node in (first.node, second.node, "all") and f.how != "restart" for f in faults
