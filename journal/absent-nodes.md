@@ -28,6 +28,10 @@ A test for this found a breach of promise 1. On a new connection the barrier wen
 deletes that were sent again, so a submission could be answered just before one took effect. Two
 trials of a search for gridlock hit it within minutes of that; 10,000 ordinary seeds never had.
 
+That was not enough. A campaign that still had to wait kept its claims, filled its budget, and stopped
+all that shared its files: the check saw 49 and 52 s of silence with over a thousand tasks free to
+run. It has been promised nothing yet, so it now goes back to the queue until the barrier passes.
+
 ## What stranded tasks pin
 
 A task with one input on the absent node keeps its others on the rest. With a hot file there, its
@@ -39,12 +43,22 @@ fifth of the files, a grace too long to matter) counted the tasks left undone th
 | is not counted | 13,328 | 0 | stops |
 | counts as backlog | 14,403 | 3,338 | goes on |
 | counts as held tasks do | 14,459 | 0 | goes on |
-| the same, and the hot file is read again: chosen | 0 | 0 | goes on |
+| the same, and the hot file is read again | 0 | 0 | goes on |
 
 The second was tried first, and the check caught it: 48 s of silence with 279 tasks free to run.
 Backlog has a lower limit, meant for busy campaigns, which stopped the others with most of the buffer
 empty. No budget helps those that share inputs with the hot file's readers, since promise 1 keeps what
 they stage. Reading every file of the node again that early would make a slow restart cost mounts.
+
+The last row then failed on real processes too. The scripted files were all small, and the check has
+some of a tenth of the buffer: one of those, stranded, spent a whole budget. So only the readers of a
+hot file are counted, which is what stands. Scripts with such files, late campaigns and a node that
+had lost only the leader found two more stops in 50 sites: a drain for a new plan waited for the
+absent node's answers, and a hot file whose arrival it never reported was not read again.
+
+In the check's next seven cuts of 80 s, no silence over 10 s had more than 50 tasks free to run. The
+longest silences were still 4, 8, 16, 16, 21, 43 and 60 s. In the last, a `cancel` just after the cut
+left 82 deletes unanswered, and every new campaign read one of those files.
 
 ## Silent workers
 
@@ -52,6 +66,9 @@ Lifting the cap on duplicates for any worker that has been quiet would also lift
 one-slot pilots. So a quiet worker is polled. The poll is an `Assign` with no attempts, which an older
 worker ignores; it then only rests until its next report. If most workers are silent, nothing is done,
 since a leader that is behind with its inbox would look the same.
+
+With the other worker's disk filled shortly before, five pauses of 35 s cost at most 0.9 s without a
+commit. The old code lost 0.6 and 8.7 s in two such tries, so the 35 s was not seen again there.
 
 ## Rehearsals that end late
 
