@@ -66,7 +66,10 @@ class Planning:
         self._tape_known = not any(c.facts.spans for c in context.catalog.campaigns)
         self._retry_below: int | None = None  # open tasks
         self._drain_to_bytes = 0
+        # Planned around since a task last ended. A plan can itself change what is in the way.
+        self._tried_obstacles: set[object] = set()
         self._planned_obstacles: object = None
+        self._planned_tasks = 0
         context.barrier(self._storage_is_known)
 
     @property
@@ -97,7 +100,7 @@ class Planning:
         self._stale |= self._incomplete and self._at_a_stop()
         if admission.obstructed:
             admission.obstructed = False
-            self._stale |= self._obstacles() != self._planned_obstacles
+            self._stale |= self._has_new_obstacles()
         if not self._stale:
             return
         batches = {lane.id: lane.campaign.tasks for lane in lanes.all if _may_read(lane)}
@@ -197,6 +200,11 @@ class Planning:
         owed = bool(self._admission.itinerary and self._admission.itinerary.owed_bytes)
         return budgets.soft, self._admission.closed, held, idle, owed, self._admission.rescues
 
+    def _has_new_obstacles(self) -> bool:
+        if self._planned_tasks == self._open_tasks():
+            return self._obstacles() not in self._tried_obstacles
+        return self._obstacles() != self._planned_obstacles
+
     def _at_a_stop(self) -> bool:
         """Whether the plan in force has no more to give, and not for want of drives or slots."""
         admission = self._admission
@@ -239,7 +247,10 @@ class Planning:
             past=[self._past(lane) for lane in self._cast() if lane not in active],
         )
         joiners = [self._want(lane, joining=True) for lane in waiting]
-        self._planned_obstacles = self._obstacles()
+        if self._planned_tasks != self._open_tasks():
+            self._tried_obstacles.clear()
+        self._planned_obstacles, self._planned_tasks = self._obstacles(), self._open_tasks()
+        self._tried_obstacles.add(self._planned_obstacles)
         asked = _Asked(self._incomplete, admission.quiet, self._at_a_stop(), len(self._answers))
         self.busy, self._stale, self._incomplete, self._retry_below = True, False, False, None
         full_shares = self._nominal_shares(draining=False)
