@@ -167,7 +167,8 @@ class Worker:
         held += [w.Held(*_names(result), result.seconds) for result, _ in self.kept.values()]
         self.team.unsent.pop(self, None)
         self.link.send(w.Report(results=[result for result, _ in self.kept.values()]))
-        return w.WorkerHello(self.name, self.name, "grid", self.slots, w.Resources(), held)
+        place = (self.name, "grid", self.slots, w.Resources())
+        return w.WorkerHello(self.name, *place, held, answers_polls=True)
 
     def receive(self, message: object) -> None:
         now = time.time()

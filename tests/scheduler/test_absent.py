@@ -7,6 +7,8 @@ import pytest
 from carousel.core.scheduler.blame import PATIENCE_RUNS
 from carousel.protocol.commands import ChangeNode
 from carousel.protocol.storage import Delete
+from carousel.protocol.worker import Assign, WorkerHello
+from carousel.sim import workers
 from carousel.sim.scenario import Event
 from tests.scheduler.rig import Site, each, groups, tidy
 
@@ -255,6 +257,19 @@ def test_nothing_is_duplicated_for_silence_when_most_workers_are_silent():
         pause(worker)
     site.wait(100)
     assert all(w.usable for w in site.engine.scheduler.workforce.pools["grid"].workers.values())
+
+
+def test_a_worker_that_answers_no_polls_is_not_taken_for_silent(monkeypatch):
+    """As the first release's, which may serve a newer leader until its pilot ends."""
+    monkeypatch.setattr(workers, "WorkerHello", lambda *first, **_: WorkerHello(*first))
+    site = Site(tidy(10), pools={"old": (1, 4), "other": (2, 1)})
+    worker = site.nodes.workers[0]
+    receive = worker.receive
+    worker.receive = lambda message, now: message == Assign([]) or receive(message, now)
+    site.submit("long", each([0]), 5_000, pools=["old"])
+    site.wait(1_000)
+    site.submit("short", each([1]), pools=["old"])
+    site.until(lambda: site.status("short").committed, within_s=1_000)
 
 
 def bad_host_and_five_campaigns():

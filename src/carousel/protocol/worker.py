@@ -132,6 +132,7 @@ class WorkerHello(Message):
     attempts: list[Held]  # waiting, running, or with a result that has no verdict yet
     seconds_left: float | None = None  # until the pilot's deadline
     draining: bool = False
+    answers_polls: bool = False  # if not, its silence means nothing until its lease is over
 
 
 class Cramped(Row):

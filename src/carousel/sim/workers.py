@@ -130,7 +130,8 @@ class Worker(Node):
         ages = [(run.attempt, min(now, run.end_s) - run.start_s) for run in runs]
         ages += [(attempt, -1.0) for attempt in self.waiting]
         held = [Held(a.attempt, a.campaign, a.task, a.revision, age_s) for a, age_s in ages]
-        self.send(WorkerHello(self.name, self.host, self.pool, self.slots, Resources(), held))
+        place = (self.host, self.pool, self.slots, Resources())
+        self.send(WorkerHello(self.name, *place, held, answers_polls=True))
         self.send(Report(results=[r for _, r in self.finished.values() if r.receipts]))
 
     def receive(self, message: Message, now: float) -> None:

@@ -182,7 +182,7 @@ class Worker:
         offer = self.offer
         left_s = None if offer.deadline is None else offer.deadline - now
         place = (offer.host, offer.pool, offer.slots, offer.resources)
-        return WorkerHello(self._id, *place, attempts, left_s, self.draining)
+        return WorkerHello(self._id, *place, attempts, left_s, self.draining, answers_polls=True)
 
     def _receive(self, message: Message) -> None:
         if self._closed:

@@ -17,7 +17,8 @@ QUIET_SHARE = 1 / 4  # of the patience: a worker that has said nothing for so lo
 def review(context: Context, lanes: Lanes, workforce: Workforce, patience_s: float) -> None:
     """`patience_s` is how long an answer may take."""
     now, unanswered = context.now, []
-    workers = [worker for pool in workforce.pools.values() for worker in pool.workers.values()]
+    everyone = (worker for pool in workforce.pools.values() for worker in pool.workers.values())
+    workers = [worker for worker in everyone if worker.answers_polls]
     for worker in workers:
         if worker.polled_at > worker.heard_at:
             if now - worker.polled_at > patience_s:

@@ -52,7 +52,7 @@ class Worker:
         self.leaving = False
         self.usable = False  # connected, not silent, not leaving, and its host is not drained
         self.heard_at = self.polled_at = -math.inf
-        self.silent = False
+        self.answers_polls, self.silent = hello.answers_polls, False
         self.deadline = math.inf
         self.runs: dict[int, Run] = {}  # by attempt, until each has ended or has a verdict
         self.load = 0  # of those, the ones that hold a slot or wait for one
