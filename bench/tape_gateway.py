@@ -144,6 +144,6 @@ if __name__ == "__main__":
     parser.add_argument("--drives", type=int, default=8)
     parser.add_argument("--at-once", type=int, default=32, help="files that the site may hold")
     parser.add_argument("--tls", action="store_true", help="from the site, and to the nodes")
-    parser.add_argument("--files", type=int, default=320, help="of 500 MB")
+    parser.add_argument("--files", type=int, default=80, help="of 500 MB")
     with tempfile.TemporaryDirectory() as scratch:
         print(json.dumps(measure(Path(scratch), parser.parse_args())))
