@@ -140,6 +140,19 @@ def test_a_new_leader_waits_for_a_node_whose_deletes_it_cannot_know():
     assert request not in site.replies
 
 
+def test_a_retry_waits_for_a_node_whose_deletes_a_new_leader_cannot_know():
+    """A submission also waits for the first plan. Only the barrier holds back a retry."""
+    site = four_nodes(10)
+    node = stage_one_file(site)
+    node.receive = lambda *_: None
+    site.tell("first", "abandon", [0])
+    node.kill(site.now)
+    site.fail_over()
+    began = site.now
+    site.tell("first", "retry", [0])
+    assert site.now >= began + site.engine.context.settings.storage_grace_s
+
+
 def test_the_readers_of_a_hot_file_that_is_away_do_not_fill_the_buffer():
     site = four_nodes(400, grace_s=10 * GRACE_S)
     site.submit("hot", [[0, file] for file in range(1, 200)])
@@ -169,6 +182,15 @@ def test_a_hot_file_is_read_again_before_its_node_is_written_off_but_not_for_a_r
     assert holder(site, 0) is not node
     site.finish()
     assert site.reads[0] == 2
+
+
+def test_a_hot_file_is_not_read_again_while_its_readers_pin_little():
+    site = four_nodes(20, share=100)
+    site.submit("hot", [[0, file] for file in range(1, 20)], seconds=GRACE_S)
+    site.until(lambda: len(site.reads) == 20)
+    holder(site, 0).kill(site.now)
+    site.wait(GRACE_S * 0.9)
+    assert site.reads[0] == 1
 
 
 def test_tasks_that_wait_for_a_node_do_not_stop_those_that_share_their_files():
