@@ -1,5 +1,6 @@
 """Each checker catches the bug that it is there for, planted in the real core."""
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
@@ -11,11 +12,11 @@ from carousel.core.custody import Custody
 from carousel.core.engine import Engine
 from carousel.core.roster import Roster
 from carousel.core.scheduler import Scheduler
-from carousel.core.scheduler.buffer import Buffer
+from carousel.core.scheduler.buffer import STAGED, Buffer
 from carousel.core.scheduler.planning import Planning
 from carousel.errors import TooLarge
 from carousel.protocol.storage import CollectOutputs, Delete, OutputKey, OutputsLost
-from carousel.sim.trials.checks import Violation
+from carousel.sim.trials.checks import HOT_READERS, Violation
 from carousel.sim.trials.trial import Trial
 
 MAX_SEEDS = 150
@@ -72,6 +73,18 @@ def no_fencing(patch):
 
 def no_barrier_before_new_claims(patch):
     patch.setattr(Context, "barrier", lambda context, then, *_: context.at(context.now, then))
+
+
+def a_file_that_was_once_hot_is_read_again(patch):
+    def review(real, scheduler):
+        real()
+        buffer, readers = scheduler.buffer, scheduler.lanes.readers
+        for copy in list(buffer.by_file.values()) if readers else ():
+            ever = sum(len(tasks) for *_, tasks in readers.of(np.array([copy.file])))
+            if copy.store.node.away and copy.state is STAGED and ever >= HOT_READERS:
+                buffer.removed(copy.store, [copy.id])
+
+    wrap(patch, Scheduler, "_review_stranded", review)
 
 
 def every_result_wins(patch):
@@ -189,6 +202,7 @@ BUGS = [
     (deletes_before_the_commit_is_durable, [], ["deposed"], "early delete"),
     (no_fencing, [], ["deposed"], "accepted but not durable"),
     (no_barrier_before_new_claims, ["late", "crowd"], ["late"], "early delete"),
+    (a_file_that_was_once_hot_is_read_again, ["hot", "split"], ["node_restart"], "recalled twice"),
     (every_result_wins, [], ["repeats", "worker_pause"], "two winners"),
     (every_node_gets_all_it_can_hold, ["split"], [], "over the cap"),
     (space_is_credited_twice, ["tiny"], [], "space credited twice"),

@@ -47,6 +47,10 @@ class Books:
     def claimed(self, file: int) -> bool:
         return any(account.claimants(file) for account in self.accounts)
 
+    def readers_to_come(self, file: int) -> int:
+        """In any phase, since a leader counts a claim before it is durable."""
+        return sum(task not in a.winners for a in self.accounts for task in a.readers.get(file, ()))
+
     def promised_to(self, file: int) -> str | None:
         """A task that promise 1 says the file must be kept for."""
         for account in self.accounts:

@@ -162,8 +162,9 @@ class Checker(Observer):
         for _, message in ready.eager + ready.sends:
             if isinstance(message, Directory):
                 self._absent = {node.name for node in message.nodes if not node.accepting}
-            elif isinstance(message, Recall) and self._absent:
-                self._excuse_hot({read.file for read in message.reads})
+                self._excuse_hot()
+            elif isinstance(message, Recall):
+                self._excuse_hot()
             elif isinstance(message, Assign):
                 self._inputs |= {a.attempt: [i.copy for i in a.inputs] for a in message.attempts}
             elif isinstance(message, Delete):
@@ -172,11 +173,10 @@ class Checker(Observer):
                     if copy not in self._stays or epoch not in self._stays[copy].known_whole:
                         self._doubted.add(copy)
 
-    def _excuse_hot(self, files: set[int]) -> None:
-        for stay in self._stays.values():
-            if stay.copy.file in files and stay.node.name in self._absent:
-                readers = (a.readers.get(stay.copy.file, ()) for a in self.books.accounts)
-                stay.out_of_sight |= sum(map(len, readers)) >= HOT_READERS
+    def _excuse_hot(self) -> None:
+        for stay in self._stays.values() if self._absent else ():
+            if stay.node.name in self._absent and not stay.out_of_sight:
+                stay.out_of_sight = self.books.readers_to_come(stay.copy.file) >= HOT_READERS
 
     def durable(self, record: r.Record) -> None:
         self.seen[type(record).__name__] += 1
@@ -198,6 +198,7 @@ class Checker(Observer):
                 self._check_holds(
                     self.books.accounts[record.campaign], r.unpack(record.tasks).tolist()
                 )
+        self._excuse_hot()
         self.books.apply(record)
         for stay in self._stays.values():
             if not stay.node.peer and not self.books.claimed(stay.copy.file):
