@@ -42,13 +42,13 @@ ran another Python. Both are kept.
 
 No run lost or changed a commit, passed the cap, or gave a wrong output.
 
-One cost is left. While one of four storage nodes was out of reach, all commits soon stopped,
-until its write-off: 21 to 71 s of silence in twelve tries. The load's buffer turns over in
-seconds, so it soon has only work that waits for that node. Five submissions made in one such cut
-were answered only at the write-off, up to 74 s later. A paused worker stopped all commits too, in
-two of the last four runs, for 31 and 35 s. The causes were not pursued further.
+One cost was left at first. While one of four storage nodes was out of reach, all commits soon
+stopped, until its write-off: 21 to 71 s of silence in twelve tries. A paused worker stopped them
+too, in two of four runs, for 31 and 35 s. The checker blamed the small buffer for both, and was
+wrong about the worker: the other one was still barred after its full disk.
+[absent-nodes.md](absent-nodes.md) has the causes and the cure.
 
-## The repeat on the finished code
+## The failover on a starved machine
 
 All six parts ran on each of three revisions, with the same schedule and seed. Other work shared the
 32 cores.
@@ -64,7 +64,30 @@ linked by 4.4 s, the first commit was proposed at 4.8 s, and a client saw it at 
 stuck: a status had taken 2.1 s just before the fault. The shorter lease explains only 0.4 s of the
 gain. The rest came with a quieter machine, and the fix was not tried on one as starved.
 
-The repeat on separate machines was not done: none could be had, in two tries.
+## Widening the check
+
+The manual's promises were listed again and set against the 16 checks and the faults played. Nothing
+that an operator does on purpose was covered, nor five coordinators, nor the silences above, which
+were only a figure. That gave two more parts, `five` and `upkeep`, and three more checks. This time no
+source was read at all.
+
+| finding | revision | how it showed | outcome |
+| --- | --- | --- | --- |
+| A coordinator moved to a new address voted at once, and `status` called it unreachable for good | `ad374cb` | `upkeep`, on its first run | The whole process now takes up the new address |
+| Once that coordinator led, a client opened before the move never reached it | `ebddee3` | the same step, replayed | The client follows the leader's address, as the nodes did |
+| With a storage node away, a campaign that did not need it stood still for 25 s | `d391bf3` | `goes_on` | Four campaigns whose `submit` waited for the node had filled the buffer. Such campaigns are now queued again |
+| Before a silent storage node was noticed, all commits stopped for 8.5 to 10.0 s | `d391bf3`, `5137bcd` | `goes_on`, which the 10.0 s broke | Not fixed. The manual states it, and the check now excuses a fault's first 20 s |
+| A campaign that fitted was answered "queued", and 11 to 62 files that it read were deleted | `124058d`, `5137bcd` | `claims`, in 4 of 10 runs of a part | The answer now waits while a plan or a drain makes way |
+
+The last was a regression, as far as the numbers go: `claims` had held through over 250 campaigns
+before, and there were five such answers in about 290 then. A short replay of one case queued nothing
+on either the old code or the new, so it proved nothing.
+
+**How to judge a silence.** A bound on the time without a commit would be wrong: the load keeps five
+campaigns going, and in one cut all five had only tasks that needed the absent node, for 67 s. So
+`goes_on` counts the tasks that could have run. Its first form passed that cut for want of any, and
+looked only at a silence's start. The load now adds campaigns when none has begun for 20 s, and every
+second of a silence is looked at. The 25 s standstill showed only with both changes.
 
 ## Mistakes of the check itself
 
@@ -80,9 +103,16 @@ The repeat on separate machines was not done: none could be had, in two tries.
   it away: the failures had tripped the campaigns' breakers. The command now waits with `select`.
   That part was run again on `70b5423`: all kept, with runs completing in all 32 slots of both
   workers under either date, and no gap there over 0.5 s.
+- In the schedule for separate machines, the client had no fault of its own to play, so it went on
+  to its next step and stopped the load before the first fault. That is why those faults had never
+  been seen under load. Playing the same scripts on one machine showed it.
+- Once workers gave their commands a mount namespace, a disk that had lost power stayed alive in it,
+  and mounting the image again gave only I/O errors. The lab now mounts a copy.
+- A status that said "queued" just after a plain "accepted" was reported as a breach. It had been
+  asked before that answer came.
 
 ## A disagreement, left strict
 
 A queued campaign has no claims yet, though the design's words are "every accepted campaign". The
-judge keeps to those words. Its load always fits, so that costs nothing, and it is how the second
-finding was made.
+judge keeps to those words. Its load always fits, so that costs nothing, and it is how both
+findings about queued campaigns were made.
