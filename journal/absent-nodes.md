@@ -63,9 +63,10 @@ left 82 deletes unanswered, and every new campaign read one of those files.
 ## Silent workers
 
 Lifting the cap on duplicates for any worker that has been quiet would also lift it for a slow pool of
-one-slot pilots. So a quiet worker is polled. The poll is an `Assign` with no attempts, which an older
-worker ignores; it then only rests until its next report. If most workers are silent, nothing is done,
-since a leader that is behind with its inbox would look the same.
+one-slot pilots. So a quiet worker is polled. The poll is an `Assign` with no attempts. We thought it
+harmless that an older worker ignores it, but one with a long task then got no work for its free
+slots. A worker now says in its hello that it answers polls. If most workers are silent, nothing is
+done, since a leader that is behind with its inbox would look the same.
 
 With the other worker's disk filled shortly before, five pauses of 35 s cost at most 0.9 s without a
 commit. The old code lost 0.6 and 8.7 s in two such tries, so the 35 s was not seen again there.
