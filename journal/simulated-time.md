@@ -40,9 +40,8 @@ passing.
 | With 1,000 workers, nearly every message carried one task. | A worker's news within a tick goes in one report, and past 50 a pool one worker stands for several nodes. A result whose task has a twin starts a new report, or the later twin could be heard first and win. |
 | At full size the profile's top lines were those that allocate: the garbage collector. | A high threshold during a run. A tenth of Helix in full went from about 140 s of CPU to about 100 s, on a busy machine. |
 
-After that the profile is flat, and about 36% of it is the world and 64% the core. Helix in full
-misses its ten minutes (docs/simulation.md has the figure), and would still miss them if the world
-cost nothing. Going further means a core that handles tasks as arrays rather than as messages.
+After that the profile was flat: about 36% the world and 64% the core. I concluded that going further
+meant a core that handles tasks as arrays. [cost-of-a-task.md](cost-of-a-task.md) has what came of that.
 
 ## The baselines
 
