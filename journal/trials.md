@@ -57,10 +57,7 @@ bug planted, none of 150 seeds reported an early delete. Such a copy now counts 
 the file has another or a later copy. The excuse for a second read, there and for a copy released on
 an absent node, ends once the node has listed the copy to the leader.
 
-## What is left
+## What was left
 
-With that fixed, 10,000 seeds break no promise and three still gridlock (997, 2266, 3799). A
-campaign is let in if one order fits from the disk as it is and one fits from an empty disk. They
-need not be the same order, and after part of the disk is lost neither may fit. Requiring one order
-for both should close two of the three; it has not been tried. The seeds are the same ones that
-found the earlier bugs, so 5,000 fresh ones were run too (from 100000), and all passed.
+With that fixed, 10,000 seeds broke no promise and three still gridlocked (997, 2266, 3799). They
+needed another design, not another patch: see [gridlock.md](gridlock.md).
