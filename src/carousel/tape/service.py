@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import gc
 from pathlib import Path
 
 from carousel import files
@@ -24,10 +25,14 @@ from carousel.tape.rest.record import Record
 
 FORMAT = 1
 FLUSH_S = 1.0
+# Each read that waits for its node is a task. At Python's 700, the collector walks them all again
+# and again, just when slow nodes have made them many.
+ALLOCATIONS_PER_COLLECTION = 100_000
 
 
 async def run(site: Site, data: Path, journal: Path | None) -> None:
     """Until cancelled. The queue outlives any leader, and each new one learns it from the hello."""
+    gc.set_threshold(ALLOCATIONS_PER_COLLECTION)
     with files.locked(data):
         files.check_format(data, "tape", FORMAT, f"{site.cluster.id}/tape")
         try:
