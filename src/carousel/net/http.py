@@ -1,6 +1,8 @@
 """HTTP with a token on every request, and errors that keep their type across the network."""
 
+import asyncio
 import errno
+import socket
 import time
 from collections.abc import AsyncIterator, Callable, Collection
 from contextlib import asynccontextmanager
@@ -13,7 +15,7 @@ from aiohttp.typedefs import Handler
 from carousel import errors, protocol
 from carousel.config import ROLES, Listener, Role, Site
 from carousel.errors import BadInput, CarouselError, Forbidden, TooFast, VersionMismatch
-from carousel.net import security
+from carousel.net import lobby, security
 
 PROTOCOL_HEADER = "Carousel-Protocol"
 MAX_BODY_BYTES = 64 * 2**20  # for a body that is read whole; streams have limits of their own
@@ -23,7 +25,6 @@ READ_TIMEOUT_S = 60
 KEEP_ALIVE_S = 45
 SHUTDOWN_TIMEOUT_S = 1
 READ_BUFFER_BYTES = 2**18
-BACKLOG = 4_096  # every node may reconnect at once
 
 ROLE: web.RequestKey[Role] = web.RequestKey("role")
 # For `roles_for` to return, this very object, when a request needs no token: the page's own code.
@@ -171,13 +172,19 @@ def cannot_listen(name: str, host: str, port: int, error: OSError) -> BadInput:
     )
 
 
+def listen(site: Site, listener: Listener) -> socket.socket:
+    site.cluster.require_tls(listener)
+    host = listener.listen or listener.host
+    try:
+        return lobby.listen(host, listener.port)
+    except OSError as error:
+        raise cannot_listen(listener.name, host, listener.port, error) from None
+
+
 @asynccontextmanager
 async def serve(
     app: web.Application, site: Site, listener: Listener, read_bufsize: int = READ_BUFFER_BYTES
 ) -> AsyncIterator[None]:
-    site.cluster.require_tls(listener)
-    context = security.server_ssl(site, listener.name)
-    host = listener.listen or listener.host
     runner = web.AppRunner(
         app,
         access_log=None,
@@ -185,13 +192,16 @@ async def serve(
         auto_decompress=False,
         read_bufsize=read_bufsize,
     )
-    await runner.setup()
-    try:
-        socket = web.TCPSite(runner, host, listener.port, ssl_context=context, backlog=BACKLOG)
+
+    async def admit(connection: socket.socket) -> None:
+        if server := runner.server:
+            await loop.connect_accepted_socket(server, connection.dup(), ssl=context)
+
+    with listen(site, listener) as door:
+        loop, context = asyncio.get_running_loop(), security.server_ssl(site, listener.name)
+        await runner.setup()
         try:
-            await socket.start()
-        except OSError as error:
-            raise cannot_listen(listener.name, host, listener.port, error) from None
-        yield
-    finally:
-        await runner.cleanup()
+            async with lobby.admitting(door, admit):
+                yield
+        finally:
+            await runner.cleanup()

@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import logging
 import socket
 import sys
 from collections.abc import AsyncIterator, Awaitable, Callable
@@ -10,15 +9,11 @@ from collections.abc import AsyncIterator, Awaitable, Callable
 from aiohttp import web
 
 from carousel.config import Listener, Site
-from carousel.net import http, security
+from carousel.net import http, lobby, security
 from carousel.storage import decrypter, wire
 from carousel.storage.pipe import Pipe
 
-log = logging.getLogger(__name__)
-
 FIRST_BYTE_S = 10.0
-ACCEPT_RETRY_S = 0.1
-ACCEPTS_A_TURN = 128  # their handshakes, of up to 2 ms each, hold up everything else
 MAX_DECRYPTERS = 16  # of 18 MB each; further uploads are decrypted in their threads
 HELLO_BYTES = 4_096
 RELAY_BUFFER_BYTES = 1 << 20
@@ -29,27 +24,19 @@ MAX_STREAMS = 2_000  # each has a thread; one more is hung up on, and its client
 async def serve(
     app: web.Application, site: Site, listener: Listener, carry: Callable[[Pipe], Awaitable[None]]
 ) -> AsyncIterator[None]:
-    site.cluster.require_tls(listener)
-    host = listener.listen or listener.host
-    try:
-        family = socket.AF_INET6 if ":" in host else socket.AF_INET
-        door = socket.create_server((host, listener.port), family=family, backlog=http.BACKLOG)
-    except OSError as error:
-        raise http.cannot_listen(listener.name, host, listener.port, error) from None
     runner = web.AppRunner(app, access_log=None, shutdown_timeout=http.SHUTDOWN_TIMEOUT_S)
-    with door:
-        door.setblocking(False)
+    with http.listen(site, listener) as door:
         await runner.setup()
-        usher = _Usher(runner, site, listener, carry)
-        accepting = asyncio.create_task(usher.accept(door))
         try:
-            yield
+            async with lobby.admitting(door, _Usher(runner, site, listener, carry).admit):
+                yield
         finally:
-            for task in (accepting, *usher.guests):
-                task.cancel()
-            await asyncio.wait([accepting, *usher.guests])
-            door.close()
             await runner.cleanup()
+
+
+async def _first_bytes(connection: socket.socket) -> None:
+    async with asyncio.timeout(FIRST_BYTE_S):
+        await lobby.readable(connection)
 
 
 class _Usher:
@@ -65,45 +52,17 @@ class _Usher:
         self._loop = asyncio.get_running_loop()
         self._identity = security.node_files(site, listener.name)
         self._streams = self._decrypters = 0
-        self.guests: set[asyncio.Task[None]] = set()
 
-    async def accept(self, door: socket.socket) -> None:
-        """A busy loop has few turns a second, and `sock_accept` takes one connection in each."""
-        while True:
-            await self._readable(door, None)
-            try:
-                for _ in range(ACCEPTS_A_TURN):
-                    guest = asyncio.create_task(self._admit(door.accept()[0]))
-                    self.guests.add(guest)
-                    guest.add_done_callback(self.guests.discard)
-            except BlockingIOError:
-                pass
-            except OSError as error:
-                log.warning("cannot accept a connection", extra={"cause": str(error)})
-                await asyncio.sleep(ACCEPT_RETRY_S)
-
-    async def _admit(self, connection: socket.socket) -> None:
-        with connection, contextlib.suppress(OSError):
-            connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-            connection.setblocking(False)
-            await self._readable(connection, FIRST_BYTE_S)
-            if connection.recv(1, socket.MSG_PEEK) != wire.STREAM_MARK:
-                if server := self._runner.server:
-                    await self._loop.connect_accepted_socket(
-                        server, connection.dup(), ssl=self._context
-                    )
-            elif self._streams < MAX_STREAMS:
-                connection.recv(1)
-                await self._stream(connection)
-
-    async def _readable(self, connection: socket.socket, patience_s: float | None) -> None:
-        readable = asyncio.Event()
-        self._loop.add_reader(connection, readable.set)
-        try:
-            async with asyncio.timeout(patience_s):
-                await readable.wait()
-        finally:
-            self._loop.remove_reader(connection)
+    async def admit(self, connection: socket.socket) -> None:
+        await _first_bytes(connection)
+        if connection.recv(1, socket.MSG_PEEK) != wire.STREAM_MARK:
+            if server := self._runner.server:
+                await self._loop.connect_accepted_socket(
+                    server, connection.dup(), ssl=self._context
+                )
+        elif self._streams < MAX_STREAMS:
+            connection.recv(1)
+            await self._stream(connection)
 
     async def _stream(self, connection: socket.socket) -> None:
         self._streams += 1
@@ -121,7 +80,7 @@ class _Usher:
             yield connection.dup()
             return
         # TLS cannot change hands once it has begun. A hint that is missed costs only speed.
-        await self._readable(connection, FIRST_BYTE_S)
+        await _first_bytes(connection)
         hinted = wire.HUGE_UPLOAD.encode() in connection.recv(HELLO_BYTES, socket.MSG_PEEK)
         if not hinted or self._decrypters >= MAX_DECRYPTERS:
             yield self._context.wrap_socket(
