@@ -23,7 +23,8 @@ Admit = Callable[[socket.socket], Awaitable[object]]
 
 
 def listen(host: str, port: int) -> socket.socket:
-    family = socket.AF_INET6 if ":" in host else socket.AF_INET
+    """On one address of `host`: its IPv4 one, if it has both kinds."""
+    family = min(found[0] for found in socket.getaddrinfo(host, port, type=socket.SOCK_STREAM))
     door = socket.create_server((host, port), family=family, backlog=BACKLOG)
     door.setblocking(False)
     return door
