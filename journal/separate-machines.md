@@ -18,34 +18,77 @@ Neither can say what separate processes cost, or what a network adds.
 
 Both pools give the same output, so one check serves both.
 
-## What happened
+## First, on one machine
 
-The run was not made. Machines were asked for twice, 28 with 164 cores and then 12 with 80, and none
-could be started either time. Asking for the full size first may have been the mistake: it took one of
-the two tries that there was time for.
-
-Instead the same processes ran on one machine for five minutes; [docs/scaling.md](../docs/scaling.md)
-has the figures. The first cluster was founded with 6 storage nodes by mistake, so the 12-node rows
-come from a second. Stopping the first cut short the read-back of a run with a killed leader, which
-then counted 46,004 faults; those looked at all named a node that was stopping. That run is left out.
-It had made 10,600 tasks/s, and its longest silence was 1.9 s.
-
-## Found on the way
+For hours no machines could be had, so the same processes ran on one VM of 32 cores (`43b9668`). With 1,000
+workers they made 11,000, 12,600 and 14,700 tasks/s on 3, 6 and 12 storage nodes, and 2,400 with real commands.
 
 - The first plan was to list 12 storage nodes and start 3, then 6, then 12. But a listed node has its
   share of the cap before it ever starts, so 3 nodes would have had a quarter of the buffer. The
   coordinators now list three, and the others join as added nodes do.
-- With five workers and tasks of 0.5 s, killing the leader gave 0.86 s without a commit, and then a
-  second silence of 3.7 s. All had reconnected 1.1 s after the kill. A new leader cannot know how many
-  workers there are, so it starts nothing until none has said hello for a fifth of `worker_grace_s`.
-  No attempt was repeated. Tasks of an hour would not notice, but with short ones the time to the first
-  commit understates the pause.
-- With 1,000 workers that second silence was 8.0 s. The logs have 1,500 connections for 1,000 workers:
-  the extra 500 came at 80 a second, which is the pace at which a leader moves workers to a follower.
-  Each was a hello, and began the wait again. In the run that was left out, only 60 were moved. Neither
-  rule is wrong alone. Counting only a worker's first hello should cure it; that has not been tried.
-- More storage nodes cost more CPU in all: 0.34 core-seconds for 1,000 tasks
-  over 3 nodes, 0.44 to 0.53 over 6, and 0.53 over 12. With 500 workers and 12 nodes it was 1.1, at
-  a lower rate. Smaller batches are the guess; no profile was taken.
-- Of the first fetches from 3 and 6 nodes, 2,918 timed out while connecting; with 12, none did. Each
-  node has 1,000 TLS handshakes to make at once, but the cause was not looked into.
+- Killing the leader gave a short silence and then one of 8.0 s. A new leader starts nothing that it found
+  staged until no worker has said hello for a fifth of `worker_grace_s`, and each worker that it moved to a
+  follower, at 80 a second, began the wait again. Now only a first hello counts.
+- 2,918 first fetches timed out while connecting. uvloop accepts one connection in each turn of its loop:
+  200 that waited took 201 turns, and asyncio's own loop 1 to 3. With 1,000 clients at one busy node, the last
+  was served after 8.5, 10.3 and 14.0 s, and after 2.9, 3.9 and 3.6 s once it accepted in batches.
+- Those stand-ins all held their slots for exactly 1 s, so a worker's 20 tasks ended together and shared their
+  frames. That flatters the cluster, and made one run read 131 tasks/s of a possible 120. The times are now random.
+- `fleet local` was written as a substitute, with a namespace that can be cut or delayed. With random times, and
+  one disk for all, 12 nodes and 1,000 workers made only 5,100 to 8,400 tasks/s on `ad374cb` and 5,400 and 9,500
+  on `33f44ef`, with the VM nearly full. In a third run no coordinator answered while the workers started. That
+  was put down to a lack of CPU, and the workers got a low priority. It may as well have been the collapse below.
+- Its partition made servers log over 1,000 tracebacks. A storage node did so for each caller that had left in
+  mid-handshake, and no longer does. Both of those runs reached their time limit before they ended, and that
+  was not looked into.
+
+## Then on 26 machines
+
+They were had for half an hour. [docs/scaling.md](../docs/scaling.md) has the figures.
+
+### A leader that never answered again
+
+The workers were cut off for 35 s. When the network healed, 296 got a link in the first 10 s, and no other did.
+Three minutes later `carousel status` still said that no coordinator led, though the leader held its term. Its
+listen queue had 3,458 connections, 2,723 sockets had been closed by their callers, and over 80% of a profile was
+in the TLS handshake. That run was abandoned, so its outputs were not checked.
+
+A probe gives up after 3 s and is tried again. Once the queue is 3 s long, every handshake is with a caller who has
+left, and 700 workers refill it as fast as a slow core empties it. Nothing ends that state.
+
+It had been looked for, and missed. On one machine, 1,000 links that met a busy leader were all in after 6 s,
+so the coordinator's port was left as it was. That leader's core was faster than the one that failed.
+
+| option | |
+| --- | --- |
+| Accept in batches, as storage nodes did | Not tried alone. The core was already full of handshakes, so accepting faster has nothing to give |
+| Skip callers that have hung up | Chosen; it costs one `poll`. Alone, it would still serve those who are about to |
+| Serve the newest first | Chosen with it: whoever is served has the whole timeout left. An old caller can starve during a flood, and then calls again |
+| A longer timeout, or more back-off | Not tried. Either slows every failover, and only moves the size at which it collapses |
+
+`net/lobby.py` does both, 32 to a turn, for coordinators and storage nodes alike. With the same cut and the same slow
+machine leading, all 1,000 were back in 4.7 s. That is one run each way, and the two halves were not measured apart.
+The price is that a coordinator now listens on one address of its name, as storage nodes always have.
+
+### The tape service
+
+It used 0.16 of a core at 5,000 tasks/s, and 0.86 at 6,700 once three storage nodes had fallen behind. The first
+guess was that a held drive, which resumes after each delivery, cost a round of the library for each read. Making it
+wait for half its backlog changed nothing: 17,200 tasks/s before and 17,500 after, at 0.95 and 0.96 of a core.
+
+The profile's time was on lines that allocate, which suggested the garbage collector, walking up to 49,000 waiting
+tasks. With a higher threshold the process took 0.61 in place of 0.95 at 12 nodes and 0.29 in place of 0.86 at 3,
+but still 0.93 at 6. The rate hardly moved, since the coordinators and storage nodes were full too.
+
+### Left as found
+
+- After a failover one follower relays all the workers for good, and the rate halves. Moving some to the follower
+  that returns is the obvious cure. But the leader was also full, at 9,500 tasks/s where it had used 0.64 of a core
+  for 17,200, with much the same profile. So that may not be all.
+- The first run at 50 ms came after such a failover, and made 9,800 tasks/s. Without the delay the same cluster made
+  9,500, so the run was repeated on a fresh one.
+- In the first failover, commits stayed under 1,700 a second for 8 s, while 900 workers were moved from the new
+  leader to a follower. In the second only 120 were moved, and there was no such dip. The cause was not found.
+- Real bytes were to be measured on ten of the large storage machines. A module was left out of the copy, and the
+  machines were released before the error was read. Four small ones stood in. The large ones' bare network, at
+  50 to 290 MB/s, would have been the limit too, or else their disks, at 180 to 300 MB/s.
