@@ -116,7 +116,7 @@ once copies that are being deleted have gone, those 3 seeds finish. The fourth h
         --faults commands node_rollback node_wipe rot failover
 
 So the rate is about 1 in 5,000 on sites chosen to provoke it, though these are the seeds that the
-cure was made on. None of 20,000 fresh ordinary seeds gridlocked.
+cure was made on.
 
 ## What the last runs found
 
@@ -126,5 +126,8 @@ and the read was settled twice. That is fixed, with a test.
 
 One of the 20,000 fresh seeds, 2018963, was flagged as "recalled twice". The leader read a file again
 while its node was away, as it means to for a file with many readers. The checker's excuse for that
-was later reworked, with other changes to the core, and the seed now passes. The 20,000 have not been
-run again since.
+was later reworked, with other changes to the core, and the seed now passes.
+
+Another 20,000, from 3,000,000, then had one gridlock. In seed 3013116 a rollback brought back seven
+deleted copies, which filled the only node: the case above, at about the rate that we had guessed for
+ordinary seeds, one in 50,000.
