@@ -38,3 +38,7 @@ On an earlier revision, scales of 1,500 and 2,000 had ended 5% late, and we blam
 duplicate. [That was wrong](absent-nodes.md#rehearsals-that-end-late). With a cheaper core and cores of
 their own, the same scales ended 0.3% and 1.9% late. Both things changed at once, and the seeds too, so
 we cannot say which it was.
+
+A scale of 3,000 was 1% late. Its seed has a long tail, which could hide a delay, but the two campaigns
+without that tail were under 1.5% late too. At 4,000, which asks for about 20,000 commits a second, all
+three were 8 to 13% late. We did not profile it.
