@@ -58,3 +58,10 @@ The leader kept the whole inventory mapped for the sake of its names, so the col
 copied stayed resident. The names now have a mapping of their own. That lowers the figure, not the
 need: such pages are the kernel's to drop either way. Unmapping the rest now and then would only have
 hidden them, and was not done.
+
+## Growth
+
+A commit once cost a third more with 20 million files than with 2 million, and we blamed cold
+memory. After the changes above, 16,000 commits a second took 0.79 of a core with 1 million files and
+0.78 with 8 million, and saturated runs show no difference at 20 million. So the checkpoints' copying
+is the likelier cause, but the changes were not measured one by one.

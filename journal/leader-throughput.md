@@ -117,3 +117,11 @@ explains: 8,464 a second in one, and in another a tenth of the leader went to wr
 at their relay, fell back to the leader, and were never moved again. A worker now asks to stay for
 4 s, and three times longer after each further failure. The benchmark also waits for every worker
 before it warms up, and prints how long that took.
+
+## Where it ended
+
+On quiet VMs, five runs of six held the p99 at 20,500 a second, with the leader 81 to 88% busy. We had
+hoped to saturate at 28,000. The busy VM once made 33,783, but the quiet ones, overloaded and with
+TLS, made 19,800 to 24,300, and their followers were then 84 to 93% busy too. Under such overload
+the last of 1,000 workers took up to 75 s to connect. uvloop accepts one connection in each turn of
+a loop, which is the first suspect, and was not tried.
