@@ -124,4 +124,4 @@ On quiet VMs, five runs of six held the p99 at 20,500 a second, with the leader 
 hoped to saturate at 28,000. The busy VM once made 33,783, but the quiet ones, overloaded and with
 TLS, made 19,800 to 24,300, and their followers were then 84 to 93% busy too. Under such overload
 the last of 1,000 workers took up to 75 s to connect. uvloop accepts one connection in each turn of
-a loop, which is the first suspect, and was not tried.
+a loop, which is the first suspect. These runs predate `net/lobby.py`, which changed how servers accept.
