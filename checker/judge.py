@@ -221,9 +221,14 @@ def rises(h: History) -> list[dict]:
 
 
 def silences(h: History, fault: Fault) -> Iterator[Span]:
-    """The times in the fault for which clients saw no new commit."""
-    end = min(fault.end, h.rows["status"][-1]["at"])
-    times = [fault.start, *(r["at"] for r in rises(h) if fault.start < r["at"] < end), end]
+    """The times in the fault for which clients saw no new commit.
+
+    The last runs on past the fault's end, until a commit or the next fault.
+    """
+    shown = [row["at"] for row in rises(h)]
+    later = [at for at in shown + [f.start for f in h.faults] if at >= fault.end]
+    end = min(later, default=min(fault.end, h.rows["status"][-1]["at"]))
+    times = [fault.start, *(at for at in shown if fault.start < at < end), end]
     return itertools.pairwise(times)
 
 

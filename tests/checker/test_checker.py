@@ -126,6 +126,17 @@ def a_slow_failover(rows):
     ]
 
 
+def a_standstill_that_outlasts_its_fault(rows):
+    end, status = rows[-1]["at"], copy.deepcopy(of(rows, "status")[-1])
+    status["campaigns"]["later"] = ["running", 1]
+    rows[:] = [row for row in rows if row["kind"] not in ("begin", "end")]
+    rows += [
+        {"kind": "begin", "at": end + 1, "fault": "coordinator", "node": "c1", "how": "kill"},
+        {"kind": "end", "at": end + 4, "node": "c1"},
+        status | {"at": end + 7},
+    ]
+
+
 def a_repeated_attempt(rows):
     run, _ = longest_run(rows)
     note = {"fault": "coordinator", "node": "c9", "how": "kill"}
@@ -249,7 +260,7 @@ DOCTORED = {
     "cap": [a_byte_over_the_cap],
     "removal": [a_slow_removal, bytes_left_behind],
     "tapes": [a_changed_cartridge],
-    "resumes": [a_slow_failover],
+    "resumes": [a_slow_failover, a_standstill_that_outlasts_its_fault],
     "no_repeats": [a_repeated_attempt],
     "stops_without_majority": [a_delete_with_no_majority, a_commit_with_no_majority],
     "catches_up": [a_coordinator_left_behind],
