@@ -115,11 +115,13 @@ def _health(now: Status) -> list[str]:
         f"; {n.name} is {n.state.replace('_', ' ')}" for n in now.storage if n.state != "up"
     ]
     in_service = [node for node in now.storage if node.state != "drained"]
+    names = ", ".join(node.name for node in now.storage if node.checking)
+    checking = f"; still counting missing copies on {names}" if names else ""
     members = [f"{c.name} {c.role} ({c.detail})".removesuffix(" ()") for c in now.coordinators]
     return [
         f"Storage       {len(now.storage) - len(troubled)} of {len(now.storage)} nodes up, outputs "
         f"{size(sum(node.output_bytes for node in in_service))} of "
-        f"{size(sum(node.output_limit_bytes for node in in_service))}{''.join(troubled)}",
+        f"{size(sum(node.output_limit_bytes for node in in_service))}{''.join(troubled)}{checking}",
         f"Coordinators  {', '.join(members)}",
     ]
 

@@ -34,7 +34,9 @@ class Watch:
             campaign = leader.catalog.campaign_ids[row.name]
             row.outputs_lost = engine.custody.lost(campaign)
             row.outputs_degraded = engine.custody.degraded(campaign)
+        unchecked = engine.custody.unchecked()
         for node in status.storage:
+            node.checking = node.name in unchecked
             emptied = node.state == "draining" and not node.buffer_bytes
             if emptied and not engine.custody.holds_outputs(leader.catalog.node_ids[node.name]):
                 node.state = "drained"

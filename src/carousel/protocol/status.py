@@ -126,6 +126,7 @@ class NodeStatus(View, kw_only=True):
     buffer_bytes: int
     output_bytes: int
     output_limit_bytes: int
+    checking: bool = False  # its outputs, so more may be degraded or lost than are counted yet
 
 
 class CoordinatorStatus(View, kw_only=True):

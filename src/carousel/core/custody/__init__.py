@@ -151,6 +151,10 @@ class Custody:
         """While this is true, the catalog may still count a copy that a node has lost."""
         return self._reconciler.busy
 
+    def unchecked(self) -> set[str]:
+        """While there are any such nodes, `lost` and `degraded` may be too low."""
+        return self._reconciler.unchecked()
+
     def lost(self, campaign: int) -> int:
         """Committed outputs with no good copy, though a written-off node may bring one back."""
         return self._count(campaign, Need.STRANDED, Need.LOST)

@@ -51,6 +51,10 @@ class Reconciler:
     def busy(self) -> bool:
         return bool(self._passes)
 
+    def unchecked(self) -> set[str]:
+        """The nodes that have yet to be asked for every output that they should have."""
+        return {its.node.facts.name for its in self._passes.values() if its.check or its.checking}
+
     def start(self, peer: Peer, check: bool, urgent: bool = False) -> None:
         """List the node's outputs. With `check`, first look for those it should have."""
         current = self._passes.get(peer)
@@ -109,8 +113,7 @@ class Reconciler:
 
     def _holders_in_doubt(self) -> bool:
         """A node that is away or unchecked may have lost what a draining node still holds."""
-        away = any(node.away for node in self._context.nodes)
-        return away or any(other.check or other.checking for other in self._passes.values())
+        return any(node.away for node in self._context.nodes) or bool(self.unchecked())
 
     def _find_extra(self, node: LiveNode, peer: Peer) -> Steps:
         context, after_attempt = self._context, -1

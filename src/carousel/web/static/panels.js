@@ -257,7 +257,7 @@ function storageCards({ storage }) {
       el(
         "div.pair",
         el("b", node.name),
-        el(`span.${toneOf(node.state)}`, node.state.replace("_", " ")),
+        el(`span.${toneOf(node.state)}`, node.state.replace("_", " ") + (node.checking ? ", checking" : "")),
       ),
       el(
         "div.pair.quiet",
