@@ -89,6 +89,19 @@ campaigns going, and in one cut all five had only tasks that needed the absent n
 looked only at a silence's start. The load now adds campaigns when none has begun for 20 s, and every
 second of a silence is looked at. The 25 s standstill showed only with both changes.
 
+## The repeat on separate machines
+
+[docs/promises.md](../docs/promises.md#on-separate-machines) has the verdicts on `a41738e`. The `lab`
+waits for each repair, and a schedule fixed in advance cannot: gaps that were ample on one machine
+were too short on one-core machines with 28,000 outputs, so two faults overlapped, twice. The second
+run widened the gaps and left out the partitions, so it is the easier test. The first showed two things
+that the `lab` never had:
+
+- Repairing a wiped node took about a minute, and `outputs_degraded` never passed 823 meanwhile, where
+  about 14,000 outputs had one copy. It counts only what has been found so far.
+- Manifests asked one at a time, and given up after 2 s, kept the leader busy starting child
+  processes. None was answered in time for nine minutes. Not fixed.
+
 ## Mistakes of the check itself
 
 - The first schedule on separate machines let each round its own start time. Some started 10 s late,
@@ -108,6 +121,10 @@ second of a silence is looked at. The 25 s standstill showed only with both chan
   been seen under load. Playing the same scripts on one machine showed it.
 - Once workers gave their commands a mount namespace, a disk that had lost power stayed alive in it,
   and mounting the image again gave only I/O errors. The lab now mounts a copy.
+- A silence was counted only until its fault's note ended, so 10.5 s passed as 3.8. It now runs on
+  to the next commit.
+- The first run's closing books were too large to be copied with the other machines' records, and
+  the machines were cleared before that was noticed.
 - A status that said "queued" just after a plain "accepted" was reported as a breach. It had been
   asked before that answer came.
 
