@@ -133,3 +133,12 @@ that the `lab` never had:
 A queued campaign has no claims yet, though the design's words are "every accepted campaign". The
 judge keeps to those words. Its load always fits, so that costs nothing, and it is how both
 findings about queued campaigns were made.
+
+## A queued answer, again
+
+After three needless "queued" answers, the answer was made to wait while the library is unheard or the
+buffer drains. Two runs of `crowd` then passed, and we took it for cured. The third, with all eight parts
+and the test suite on one machine, did not: `resume` of a campaign with a shared file was answered as
+queued after 2.8 s, the campaign ran within 5 s more, and the checker counted 70 deletes of its files.
+A campaign with several inputs a task was running, and another had just been submitted. So it may
+really not have fitted beside them, or a third passing state is not waited for. That is not settled.
