@@ -143,8 +143,11 @@ class Engine(Generic[S]):
         self._roster.send_barriers()
         self._jobs_running += len(context.ready.jobs)
         # No plan can tell whether there is room for a campaign until the shares are known.
-        self._intake.answer(planning=lambda: self._jobs_running > 0 or self._roster.unsettled)
+        self._intake.answer(planning=self._may_let_in_soon)
         return context.take_ready()
+
+    def _may_let_in_soon(self) -> bool:
+        return self._jobs_running > 0 or self._roster.unsettled or self.scheduler.making_way()
 
     @contextmanager
     def _answering(self, now: float, request: int) -> Iterator[None]:

@@ -77,14 +77,13 @@ class Intake:
 
     def answer(self, *, planning: Callable[[], bool]) -> None:
         context, waiters, self._waiters = self._context, self._waiters, []
-        making_way = self._scheduler.making_way
         for waiter in waiters:
             facts = waiter.campaign.facts
             queued = facts.phase == r.Phase.QUEUED
             if queued and any(node.waits for node in context.nodes):
                 waiter.until = context.now + context.settings.storage_grace_s
                 self._waiters.append(waiter)
-            elif queued and context.now < waiter.until and (planning() or making_way()):
+            elif queued and context.now < waiter.until and planning():
                 context.wake(waiter.until)
                 self._waiters.append(waiter)
             elif waiter.campaign.active and not facts.settled:
