@@ -135,12 +135,18 @@ class History:
         ]
 
     def possible_claims(self, file: int) -> list[Span]:
-        # A restore makes committed tasks run again, after the books were closed.
-        return [(self.closed_at, row["at"]) for row in self.rows["restore"]] + [
+        spans = [
             (low, min(high, self.committed_at(*reader)))
             for reader in self.readers[file]
             for low, high in self.wanted(*reader, surely=False)
         ]
+        # A restore makes some tasks run again, after the books were closed.
+        for restore in self.rows["restore"]:
+            for campaign, task in self.readers[file]:
+                winner = restore["campaigns"].get(campaign, {"winners": {}})["winners"].get(task)
+                if winner and winner["committed_at"] > self.closed_at:
+                    spans.append((self.closed_at, winner["committed_at"]))
+        return spans
 
     def during(self, start: float, end: float, *kinds: str) -> list[Fault]:
         return [f for f in self.faults if f.fault in kinds and f.overlaps(start, end)]

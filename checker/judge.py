@@ -16,8 +16,6 @@ REMOVAL_S = 300
 RESUME_S = 5
 CATCH_UP_S = 60
 GO_ON_S = 10
-# The default link_lease_s. Until a silent storage node is noticed, it may hold up every commit.
-NOTICE_S = 15
 # More than a worker can hold, running and waiting.
 FREE_TASKS = 50
 # Answers and deletes that were already on their way when the majority went.
@@ -262,7 +260,6 @@ def goes_on(h: History) -> Found:
         faults = h.during(start, end, *FAULTS)
         return (
             Counter(f.fault for f in faults) <= Counter(["storage", "worker"])
-            and all(f.start + NOTICE_S + RESUME_S < end for f in faults if f.fault == "storage")
             and free_tasks(h, {f.node for f in faults}, start, end) > FREE_TASKS
         )
 

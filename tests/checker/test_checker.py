@@ -206,15 +206,19 @@ def a_recall_that_nobody_wants(rows):
     rows.append(sample(start + 1, node="s9", went=[file]))
 
 
-def a_standstill_beside_a_paused_worker(rows):
+def a_standstill_beside_a_paused_worker(rows, fault="worker", node="w1"):
     end, name = rows[-1]["at"], {"campaign": "waiting"}
     tasks = {f"t{n}": [n] for n in range(FREE_TASKS + 1)}
     rows += [
         of(rows, "declared")[0] | name | {"tasks": tasks},
         of(rows, "request")[0] | name,
-        {"kind": "begin", "at": end + 1, "fault": "worker", "node": "w1", "how": "pause"},
+        {"kind": "begin", "at": end + 1, "fault": fault, "node": node, "how": "pause"},
         of(rows, "status")[-1] | {"at": end + GO_ON_S + 2},
     ]
+
+
+def a_standstill_before_a_storage_node_is_noticed(rows):
+    a_standstill_beside_a_paused_worker(rows, "storage", "s1")
 
 
 def a_restore(rows, backup_at, loses=False, **changes):
@@ -242,9 +246,14 @@ def an_output_collected_after_a_restore(rows):
     a_restore(rows, 0, collected=["outputs/large/1"])
 
 
+def a_slow_removal_during_a_restore(rows):
+    a_slow_removal(rows)
+    a_restore(rows, 0)
+
+
 DOCTORED = {
     "no_rereads": [a_second_recall, a_recall_that_nobody_wants],
-    "goes_on": [a_standstill_beside_a_paused_worker],
+    "goes_on": [a_standstill_beside_a_paused_worker, a_standstill_before_a_storage_node_is_noticed],
     "restores": [
         a_backup_that_lacks_commits,
         a_restore_that_hides_its_loss,
@@ -258,7 +267,7 @@ DOCTORED = {
     "never_backwards": [a_stale_answer, a_forgotten_campaign],
     "decisions_hold": [a_commit_after_a_cancel],
     "cap": [a_byte_over_the_cap],
-    "removal": [a_slow_removal, bytes_left_behind],
+    "removal": [a_slow_removal, a_slow_removal_during_a_restore, bytes_left_behind],
     "tapes": [a_changed_cartridge],
     "resumes": [a_slow_failover, a_standstill_that_outlasts_its_fault],
     "no_repeats": [a_repeated_attempt],
@@ -282,7 +291,8 @@ def test_a_real_record_passes_and_every_doctored_one_fails(tmp_path):
         for doctor in DOCTORED[check.__name__]:
             doctored = copy.deepcopy(rows)
             doctor(doctored)
-            if not any(check(History(sorted(doctored, key=lambda row: row["at"])))):
+            found = set(check(History(sorted(doctored, key=lambda row: row["at"]))))
+            if found <= set(verdict.violations.get(check.__name__, [])):
                 missed.append(doctor.__name__)
     assert missed == []
 
