@@ -1,7 +1,6 @@
 """A cluster's folder: `cluster.toml`, its secrets, and by default the nodes' data."""
 
 import ipaddress
-import re
 from collections import Counter
 from contextlib import suppress
 from pathlib import Path
@@ -199,15 +198,6 @@ def _is_loopback(host: str) -> bool:
         return host == "localhost"
 
 
-def _located(path: Path, cause: str) -> BadInput:
-    from carousel.inputs.document import Document  # slow to import, and only an error needs it
-
-    what, _, where = cause.partition(" - at ")
-    unknown = re.findall(r"unknown field `(.+)`", what)
-    keys = [key or int(index) for key, index in re.findall(r"\.(\w+)|\[(\d+)]", where)]
-    return Document(path).error((*keys, *unknown), cause)
-
-
 def _read_sizes(table: object) -> None:
     """Turn each `..._bytes = "40 TB"` into a number. Other text is left, to be refused."""
     if isinstance(table, list):
@@ -235,6 +225,8 @@ def _load(path: Path) -> Cluster:
     except (FileNotFoundError, NotADirectoryError):
         raise NotFound(f"{path} does not exist: run `carousel init`, or pass --cluster") from None
     except msgspec.ValidationError as error:
-        raise _located(path, str(error)) from None
+        from carousel.inputs.document import Document  # slow to import, and only an error needs it
+
+        raise Document(path).invalid(error) from None
     except (msgspec.DecodeError, UnicodeDecodeError, BadInput) as error:
         raise BadInput(f"{path}: {error}") from None

@@ -52,7 +52,7 @@ def event(kind: str, from_s: int = 1, to_s: int = 9, **keys: object) -> str:
 @pytest.mark.parametrize(
     ("more", "cause"),
     [
-        ("prioirty = 1\n", "line 25.*prioirty"),
+        ("prioirty = 1\n", "line 29.*prioirty"),
         ('pools = ["moon"]\n', "line 25.*unknown pool 'moon'"),
         ('[[pool]]\nname = "grid"\nnodes = 1\nslots_per_node = 1\n', "two pools are named 'grid'"),
         (event("pool_slow", pool="grid"), "line 29.*takes exactly factor and pool"),

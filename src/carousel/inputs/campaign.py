@@ -165,7 +165,7 @@ def _read_inputs(document: Document) -> _Inputs:
     if isinstance(size := table.get("bytes_per_task"), str):
         keys = ("inputs", "bytes_per_task")
         table["bytes_per_task"] = _parsed(document, keys, size, units.parse_size)
-    inputs = document.convert(("inputs",), table, _Inputs, {})
+    inputs = document.convert(("inputs",), table, _Inputs)
     allowed = {"name", "scope", "hash"} if inputs.rucio else {"name"}
     if inputs.path is not None:
         used = set(listings.PLACEHOLDER.findall(inputs.path))

@@ -20,7 +20,7 @@ T = TypeVar("T")
 
 
 def _dotted(keys: Keys) -> str:
-    return ".".join(map(str, keys))
+    return "".join(f".{key}" if isinstance(key, str) else f"[{key}]" for key in keys)[1:]
 
 
 class Document:
@@ -71,15 +71,30 @@ class Document:
                 raise self.error((*keys, key), f"unknown key {shown(key)}{section}; {hint}")
 
     def convert(
-        self, keys: Keys, table: Mapping[str, Any], kind: type[T], written: Mapping[str, str]
+        self,
+        keys: Keys,
+        table: Mapping[str, Any],
+        kind: type[T],
+        written: Mapping[str, str] | None = None,
     ) -> T:
         """`written` gives the key in the file for each field that was renamed on the way."""
         try:
             return msgspec.convert(table, kind)
         except msgspec.ValidationError as error:
-            cause, _, where = str(error).partition(" - at `$")
-            inner = tuple(written.get(key, key) for key in re.findall(r"\.(\w+)", where))
-            cause = cause.replace("Object missing required field", "missing key")
-            cause = cause.replace(" | null", "")
-            name = f"{_dotted(keys + inner)}: " if keys + inner else ""
-            raise self.error(keys + inner, name + cause) from error
+            raise self.invalid(error, keys, written) from error
+
+    def invalid(
+        self,
+        error: msgspec.ValidationError,
+        keys: Keys = (),
+        written: Mapping[str, str] | None = None,
+    ) -> BadInput:
+        """msgspec's complaint about the table at `keys`, at the line of the key that it means."""
+        cause, _, where = str(error).partition(" - at `$")
+        for key, index in re.findall(r"\.(\w+)|\[(\d+)]", where):
+            keys += ((written or {}).get(key, key) if key else int(index),)
+        unknown = re.findall(r"unknown field `(.+)`", cause)
+        cause = cause.replace("Object missing required field", "missing key")
+        cause = cause.replace("Object contains unknown field", "unknown field")
+        name = f"{_dotted(keys)}: " if keys else ""
+        return self.error((*keys, *unknown), name + cause.replace(" | null", ""))

@@ -1,12 +1,10 @@
 """A site and the campaigns run on it, as bench/FORMAT.md describes them."""
 
-import re
 from collections.abc import Iterable
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Annotated, Literal
 
-import msgspec
 import numpy as np
 import numpy.typing as npt
 import polars as pl
@@ -141,25 +139,13 @@ def load(folder: Path) -> Scenario:
     path = folder / FILE_NAME
     if not path.is_file():
         raise NotFound(f"{path} does not exist: name the folder that holds {FILE_NAME}")
-    try:
-        spec = msgspec.convert(Document(path).data, Spec)
-    except msgspec.ValidationError as error:
-        where = re.search(r" - at `\$\.(\w+)(?:\[(\d+)\])?", str(error))
-        place = _place(path, where[1], int(where[2] or 0)) if where else path
-        raise BadInput(f"{place}: {error}") from None
+    document = Document(path)
+    spec = document.convert((), document.data, Spec)
     for section, number, problem in _problems(spec):
-        raise BadInput(f"{_place(path, section, number)}: {problem}")
+        raise document.error((section, number), problem)
     return Scenario(
         folder, spec.library, spec.buffer.cap_bytes, spec.pool, spec.campaign, spec.event
     )
-
-
-def _place(path: Path, section: str, number: int) -> str:
-    """The line on which one of the sections of that name begins."""
-    header = re.compile(rf"\s*\[\[?\s*{section}\s*\]")
-    texts = path.read_text("utf-8-sig").split("\n")
-    lines = [line for line, text in enumerate(texts, 1) if header.match(text)]
-    return f"{path}, line {lines[number]}" if number < len(lines) else str(path)
 
 
 def _problems(spec: Spec) -> Iterable[tuple[str, int, str]]:
