@@ -13,17 +13,12 @@ from msgspec import Meta
 
 from carousel.config import Positive
 from carousel.errors import BadInput, NotFound
+from carousel.inputs import grouping
 from carousel.inputs.document import Document
 from carousel.inputs.lookup import ABSENT, rows_of
 from carousel.inputs.resolve import TASKS_SCHEMA
-from carousel.protocol.commands import (
-    MAX_INPUTS_PER_TASK,
-    Count,
-    Name,
-    Priority,
-    Seconds,
-    Strict,
-)
+from carousel.inputs.source import Source
+from carousel.protocol.commands import Count, Name, Priority, Seconds, Strict
 from carousel.protocol.tape import Timing
 
 FILE_NAME = "scenario.toml"
@@ -206,19 +201,11 @@ def _finite_from_zero(column: str) -> pl.Expr:
 
 
 def _group(path: Path, rows: pl.DataFrame) -> Work:
-    """Rows that are in order of task already are spared a hash table of every task."""
     if rows.is_empty():
         raise BadInput(f"{path} has no tasks")
-    if not rows["task"].is_sorted():
-        first_row = pl.col("index").min().over("task")
-        rows = rows.with_row_index().sort(first_row, maintain_order=True)
-    if rows["task"].rle_id()[-1] + 1 < len(rows):
-        rows = rows.filter(pl.struct(pl.col("task").rle_id(), "id").is_first_distinct())
-    first = (rows["task"] != rows["task"].shift()).fill_null(True)
-    offsets, tasks = np.append(first.arg_true().to_numpy(), len(rows)), rows.filter(first)
-    for row in np.flatnonzero(np.diff(offsets) > MAX_INPUTS_PER_TASK).tolist():
-        raise BadInput(f"{path}: task {tasks['task'][row]!r} has over {MAX_INPUTS_PER_TASK} inputs")
-    files = pa.LargeListArray.from_arrays(offsets, rows["id"].to_numpy())
+    source, ids = Source(str(path), "row"), rows["id"].to_numpy()
+    heads, offsets, ids, _ = grouping.by_table(source, rows.with_row_index("line", 1), ids, ids[:0])
+    tasks, files = rows.drop("id")[heads], pa.LargeListArray.from_arrays(offsets, ids)
     return Work(
         pa.table([tasks["task"].cast(pl.String).to_arrow(), files], schema=TASKS_SCHEMA),
         tasks["seconds"].cast(pl.Float64).to_numpy(),
