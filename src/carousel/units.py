@@ -32,10 +32,10 @@ def parse_size(text: str, bare: bool = True) -> int:
     return int(_parse(text, _BYTES, bare, 'a size with a unit, such as "500 MB" or "2 GiB"'))
 
 
-def parse_duration(text: str, bare: bool = True) -> float:
-    """In seconds, as is a `bare` number, where allowed."""
+def parse_duration(text: str) -> float:
+    """In seconds, as is a bare number."""
     wanted = 'a time with a unit, such as "90 s", "30 min" or "2 h"'
-    return float(_parse(text, _SECONDS, bare, wanted))
+    return float(_parse(text, _SECONDS, True, wanted))
 
 
 def _parse(text: str, units: dict[str, int], bare: bool, wanted: str) -> Decimal:

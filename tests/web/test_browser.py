@@ -53,7 +53,7 @@ def served(site):
             raise Unavailable("there is no leader")
         return web.Response(body=msgspec.json.encode(getattr(state, request.match_info["view"])))
 
-    app = http.application(site, lambda r: http.PUBLIC if r.path in page.PATHS else list(ROLES))
+    app = http.application(site, lambda r: list(ROLES) if "/v1/" in r.path else http.PUBLIC)
     app.add_routes([*page.routes(), web.get("/v1/{view}", answer)])
     loop, runner = asyncio.new_event_loop(), web.AppRunner(app)
     loop.run_until_complete(runner.setup())

@@ -14,7 +14,7 @@ from carousel import units
 from carousel.errors import BadInput
 from carousel.inputs import listings, selection, values
 from carousel.inputs.document import Document, Keys
-from carousel.inputs.selection import FilesPerTask, Rules
+from carousel.inputs.selection import BytesPerTask, FilesPerTask, Rules
 from carousel.inputs.source import Source, shown
 from carousel.protocol import destination, template
 from carousel.protocol.commands import CampaignSpec, Destination, Strict
@@ -50,7 +50,7 @@ class _Inputs(Strict, frozen=True, kw_only=True):
     tasks: str | None = None
     path: str | None = None
     files_per_task: FilesPerTask | None = None
-    bytes_per_task: Annotated[int, msgspec.Meta(ge=1, le=2**62)] | None = None
+    bytes_per_task: BytesPerTask | None = None
 
 
 def read(path: Path, pools: Collection[str] | None = None) -> tuple[CampaignSpec, pa.Table]:

@@ -10,7 +10,6 @@ from carousel.inputs import cta, layout, values
 from carousel.inputs.lookup import ABSENT, repeated, rows_of
 from carousel.inputs.source import Row, Source, quoted, shown
 from carousel.inputs.tables import FILE_NAMES, Columns, read_table
-from carousel.protocol.base import NO_CHECKSUM
 
 MAX_FILES = 2**31 - 1  # a file's id is an int32
 
@@ -179,12 +178,12 @@ def _changes(held: pl.DataFrame, offer: pl.DataFrame) -> pl.DataFrame:
     facts = SCHEMA.names[1:]
     both = offer.hstack(held.select(pl.col(facts).name.prefix("old_"))[offer["id"]])
     kept = []
-    for column, absent in (("size", -1), ("adler32", NO_CHECKSUM), ("dataset", "")):
+    for column, absent in layout.FIXED.items():
         now, old = pl.col(column), pl.col(f"old_{column}")
         clash = both.filter((now != old) & (now != absent) & (old != absent))
         if clash.height:
             file, *pair = clash.select("file", now, old).row(0)
-            here, there = (f"{x:08x}" if column == "adler32" else shown(x) for x in pair)
+            here, there = (layout.shown_fact(column, value) for value in pair)
             more = f" ({clash.height - 1:,} more like it)" if clash.height > 1 else ""
             raise Conflict(
                 f"{shown(file)} is in the inventory with {column} {there}, not {here}{more}. "

@@ -8,12 +8,18 @@ from carousel.protocol.base import NO_CHECKSUM
 
 # Keeps estimates sane when an order counts blocks rather than files.
 LARGE_CARTRIDGE_BYTES = 20 * 10**12
+# What cannot change about a file, and the value that stands for not known.
+FIXED = {"size": -1, "adler32": NO_CHECKSUM, "dataset": ""}
+
+
+def shown_fact(column: str, value: object) -> str:
+    return f"{value:08x}" if column == "adler32" else shown(value)
 
 
 def without_repeats(source: Source, copies: pl.DataFrame) -> pl.DataFrame:
     """Drop rows that only repeat a copy, and refuse rows that contradict another."""
     again = copies.with_row_index("row").filter(repeated(copies["file"]))
-    for column, absent in (("size", -1), ("adler32", NO_CHECKSUM), ("dataset", "")):
+    for column, absent in FIXED.items():
         _refuse_change(source, again.filter(pl.col(column) != absent), column, "file")
     _refuse_change(source, again, "at", "file", "cartridge")
     _refuse_change(source, again.drop_nulls("copy"), "cartridge", "file", "copy")
@@ -30,10 +36,7 @@ def without_repeats(source: Source, copies: pl.DataFrame) -> pl.DataFrame:
 
 def _refuse_change(source: Source, rows: pl.DataFrame, column: str, *keys: str) -> None:
     def cause(row: Row) -> str:
-        here, there = (
-            f"{value:08x}" if column == "adler32" else shown(value)
-            for value in (row[column], row["first"])
-        )
+        here, there = shown_fact(column, row[column]), shown_fact(column, row["first"])
         what = "position" if column == "at" else column
         return (
             f"{shown(row['file'])} has {what} {here} here, "

@@ -23,6 +23,7 @@ _VERSION_KEY, _RULES_KEY = b"carousel.selection.version", b"carousel.selection"
 # patterns of datasets, or whole names beside a column `task`.
 Kind = Literal["paths", "basenames", "patterns", "datasets", "tasks"]
 FilesPerTask = Annotated[int, msgspec.Meta(ge=1, le=MAX_INPUTS_PER_TASK)]
+BytesPerTask = Annotated[int, msgspec.Meta(ge=1, le=2**62)]
 TASK_COLUMNS = Columns(
     {"task": ("task", "taskid", "taskname", "job"), "file": (*FILE_NAMES, "input")},
     required=("task", "file"),
@@ -34,7 +35,7 @@ class Rules(Strict, frozen=True, kw_only=True):
     source: str
     unit: str = "line"
     files_per_task: FilesPerTask | None = None
-    bytes_per_task: Annotated[int, msgspec.Meta(ge=1, le=2**62)] | None = None
+    bytes_per_task: BytesPerTask | None = None
     shared: list[str] = []  # inputs of every task
     shared_place: str = ""  # where the campaign names them
 

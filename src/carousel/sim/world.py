@@ -172,7 +172,7 @@ class _World:
         self._wake_s = self._progress_s = self._last_commit_s = 0.0
         self._reads = 0
         self._refusals: dict[str, str] = {}
-        self._unanswered: set[int] = set()
+        self._unanswered: dict[int, str] = {}  # submissions, by request
         self._samples: list[Sample] = []
         self._sample_every_s, self._next_sample_s = tick_s, 0.0
         nodes.farm.scripts = {script.name: script for script, _ in plays}
@@ -239,9 +239,9 @@ class _World:
         nodes.deliver(ready.eager, now)
         nodes.deliver(ready.sends, now)
         for request, answer in ready.replies:
-            self._unanswered.discard(request)
-            if isinstance(answer, CarouselError):
-                self._refusals[self._scenario.campaigns[request - 1].name] = str(answer)
+            name = self._unanswered.pop(request, None)
+            if name and isinstance(answer, CarouselError):
+                self._refusals[name] = str(answer)
         for peer in ready.drops:
             if node := nodes.wire.nodes.get(peer):
                 node.disconnect()
@@ -272,7 +272,7 @@ class _World:
 
     def _submit(self, number: int) -> None:
         spec = spec_of(self._scenario.campaigns[number])
-        self._unanswered.add(number + 1)
+        self._unanswered[number + 1] = spec.name
         self._engine.submit(self._clock.now, number + 1, spec, spec.name, self._plays[number][1])
 
     def _chores(self) -> bool:

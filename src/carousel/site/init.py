@@ -5,7 +5,6 @@ import secrets
 import shutil
 from collections.abc import Sequence
 from pathlib import Path
-from typing import Literal
 
 import msgspec
 
@@ -42,7 +41,6 @@ def create(
     output_bytes: int = OUTPUT_BYTES,
     tape: LibraryConfig | RestConfig | None = None,
     timers: Timers | None = None,
-    consensus: Literal["etcd", "local"] | None = None,
     tls: bool = False,
     free_ports: bool = False,
     first_port: int = FIRST_PORT,
@@ -70,7 +68,7 @@ def create(
         id=secrets.token_hex(8),
         cap_bytes=cap_bytes,
         pools=list(dict.fromkeys([*pools, *(worker.pool for worker in workers)])) or ["default"],
-        consensus=consensus or ("etcd" if len(members) > 1 else "local"),
+        consensus="etcd" if len(members) > 1 else "local",
         tls=tls or not all(node.on_loopback for node in (*members, *nodes)),
         coordinator=members,
         storage=nodes,

@@ -7,7 +7,6 @@ from aiohttp import web
 
 _STATIC = ("style.css", "text.js", "charts.js", "history.js", "ring.js", "panels.js", "live.js")
 _FILES = {"/": "index.html"} | {f"/static/{name}": name for name in _STATIC}
-PATHS = frozenset(_FILES)
 
 _TYPES = {".html": "text/html", ".css": "text/css", ".js": "text/javascript"}
 _HEADERS = {
