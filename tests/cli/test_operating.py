@@ -96,6 +96,18 @@ def test_tasks_are_found_by_name_whether_few_or_many(carousel):
         assert "no task named '40'" in carousel(*redo, "--task", 40, status=2)
 
 
+def test_the_client_takes_paths_as_text_and_one_name_as_a_list_of_one(carousel, monkeypatch):
+    monkeypatch.chdir(carousel.folder)
+    client = carousel.client
+    assert not client.add_inventory("cluster/raw.csv").changed
+    name = client.submit(carousel.campaign("texts", COPY, TEN), unknown_to="unknown.txt").name
+    assert [ended.committed for ended in client.wait(name)] == [10]
+    assert client.fetch(name, "texts").files == 10
+    assert client.save_remainder(name, "left.csv") == 0
+    client.save_manifest(name, "texts.csv")
+    assert len((carousel.folder / "texts.csv").read_text().splitlines()) == 11
+
+
 def test_submit_and_fetch_are_safe_to_repeat(carousel):
     file = carousel.campaign("twice", GZIP, TEN)
     assert [carousel.json("submit", file)["changed"] for _ in range(2)] == [True, False]

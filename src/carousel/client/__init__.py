@@ -1,9 +1,9 @@
 """The Python client: all that the command line does to a running cluster.
 
 with Client("cluster") as client:
-    name = client.submit(Path("reco.toml")).name
+    name = client.submit("reco.toml").name
     client.wait([name])
-    client.fetch(name, Path("results"))
+    client.fetch(name, "results")
 """
 
 from carousel.client.blocking import Client

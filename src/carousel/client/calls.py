@@ -107,11 +107,12 @@ class AsyncClient:
         return await self._post("/v1/audit", api.Audit, {})
 
     async def add_inventory(
-        self, inventory: "Path | pa.Table", paths: Path | None = None
+        self, inventory: "Path | str | pa.Table", paths: Path | str | None = None
     ) -> Outcome:
         """A file or a folder as `inventory add` takes, or a table of `inputs.inventory.SCHEMA`."""
         from carousel.inputs.inventory import locate, read
 
+        inventory, paths = _as_path(inventory), _as_path(paths)
         table = read(inventory, paths) if isinstance(inventory, Path) else inventory
         try:
             return await self._with_upload(
@@ -124,10 +125,10 @@ class AsyncClient:
 
     async def submit(
         self,
-        campaign: "Path | tuple[CampaignSpec, pa.Table]",
+        campaign: "Path | str | tuple[CampaignSpec, pa.Table]",
         skip_unknown: bool = False,
         sample: int | None = None,
-        unknown_to: Path | None = None,
+        unknown_to: Path | str | None = None,
     ) -> answers.Acceptance:
         """Submit a campaign file, or what `inputs.campaign.read` makes of one. Safe to repeat.
 
@@ -137,7 +138,7 @@ class AsyncClient:
         from carousel.client import submission
         from carousel.inputs.campaign import read
 
-        pools = self.site.cluster.pools
+        campaign, pools = _as_path(campaign), self.site.cluster.pools
         spec, selection = read(campaign, pools) if isinstance(campaign, Path) else campaign
         if sample is not None:
             spec = submission.as_sample(spec, {c.name for c in (await self.status()).campaigns})
@@ -157,7 +158,7 @@ class AsyncClient:
         unknown = None
         if unknown_to and submitted.unknown_upload:
             unknown = await self._table(f"/v1/uploads/{submitted.unknown_upload}")
-        submission.conclude(submitted, unknown, unknown_to)
+        submission.conclude(submitted, unknown, _as_path(unknown_to))
         return answers.Acceptance(name=spec.name, submitted=submitted)
 
     async def plan(
@@ -216,7 +217,7 @@ class AsyncClient:
 
         async with asyncio.timeout(timeout_s):
             status = await patiently(self.status)
-            names = campaigns or _unfinished(status)
+            names = [campaigns] if isinstance(campaigns, str) else campaigns or _unfinished(status)
             details = [await patiently(partial(self.detail, named(status, n).name)) for n in names]
             delivering = {detail.spec.name for detail in details if detail.spec.destination}
             pause_s = FIRST_POLL_S
@@ -236,19 +237,19 @@ class AsyncClient:
         """A row for each task, whatever its state. `save_manifest` needs far less memory."""
         return await self._table(_manifest_path(campaign, inputs))
 
-    async def save_manifest(self, campaign: str, path: Path) -> None:
+    async def save_manifest(self, campaign: str, path: Path | str) -> None:
         """As Parquet or CSV, by the path's suffix."""
         from carousel.client import exports
 
-        exports.require_known_format(path)
+        exports.require_known_format(path := Path(path))
         async with self._downloaded(_manifest_path(campaign, True)) as manifest:
             await asyncio.to_thread(exports.write_manifest, manifest, path)
 
-    async def save_remainder(self, campaign: str, path: Path) -> int:
+    async def save_remainder(self, campaign: str, path: Path | str) -> int:
         """Write the tasks that have no output as a task table, and count them."""
         from carousel.client import exports
 
-        exports.require_known_format(path)
+        exports.require_known_format(path := Path(path))
         skipped = None
         if (await self.campaign(campaign)).skipped:
             skipped = await self._table(f"{_campaign_path(campaign)}/skipped")
@@ -258,7 +259,7 @@ class AsyncClient:
     async def fetch(
         self,
         campaign: str,
-        folder: Path,
+        folder: Path | str,
         path: str = DEFAULT_PATH,
         overwrite: bool = False,
         watch: Callable[[answers.Fetched], object] = lambda _: None,
@@ -269,7 +270,7 @@ class AsyncClient:
         """
         from carousel.client.fetching import Fetch
 
-        fetch = Fetch(campaign, (await self.detail(campaign)).id, folder, path, overwrite)
+        fetch = Fetch(campaign, (await self.detail(campaign)).id, Path(folder), path, overwrite)
         nodes = (await self.status()).storage
         committed = _manifest_path(campaign, fetch.needs_inputs, "committed")
         async with self._downloaded(committed) as manifest:
@@ -353,6 +354,10 @@ def _unfinished(status: Status) -> list[str]:
         raise NotFound("there is no campaign to wait for: `carousel submit` one")
     names = [c.name for c in status.campaigns if c.state not in ("done", "cancelled")]
     return names or [max(status.campaigns, key=lambda campaign: campaign.submitted_at).name]
+
+
+def _as_path(value: T | str) -> T | Path:
+    return Path(value) if isinstance(value, str) else value
 
 
 def _campaign_path(name: str) -> str:

@@ -239,7 +239,7 @@ class _World:
         nodes.deliver(ready.eager, now)
         nodes.deliver(ready.sends, now)
         for request, answer in ready.replies:
-            name = self._unanswered.pop(request, None)
+            name = self._unanswered.pop(request, "")
             if name and isinstance(answer, CarouselError):
                 self._refusals[name] = str(answer)
         for peer in ready.drops:
