@@ -6,7 +6,7 @@ import socket
 import sys
 from pathlib import Path
 
-from checker import archive, watch
+from checker import archive, repair, watch
 from checker.history import FAULTS, History
 from checker.judge import judge
 from checker.record import Recorder, read
@@ -36,6 +36,16 @@ def parse() -> argparse.Namespace:
     begin.add_argument("node", help="its name, or 'all'")
     begin.add_argument("how", help="one word; 'wipe' and 'rollback' mean that a disk is lost")
     command("end", "note that the node's fault has ended", node=str)
+    repaired = command("repaired", "wait for the repair, and end all faults", cluster=Path)
+    repaired.add_argument("workers", nargs="+", help="their names")
+    repaired.add_argument("--absent", nargs="*", default=[], help="coordinators that stay off")
+    repaired.add_argument("--commits", type=int, default=repair.COMMITS, help="to see after it")
+    repaired.add_argument("--limit", type=float, default=repair.LIMIT_S, metavar="SECONDS")
+    command("leader", "print the leader's name", cluster=Path)
+    command("start", "start this machine's node, and its watcher, unless they run", home=Path)
+    strike = command("strike", "play one fault on this machine's node", home=Path)
+    strike.add_argument("how", help="README.md lists them")
+    strike.add_argument("seconds", type=float)
     command("judge", "check the record against the promises")
     command("local", "all of it on this machine, with a few faults", folder=Path)
     command("lab", "as root under unshare: one part of all faults", folder=Path, part=str, seed=int)
@@ -46,6 +56,33 @@ def report(record: Path) -> int:
     verdict = judge(History(read(record)))
     print(verdict.render())
     return int(bool(verdict.violations))
+
+
+def repaired(recorder: Recorder, args: argparse.Namespace) -> int:
+    """An overrun is recorded as an error, which breaks the check `complete`."""
+    asked = recorder.now()
+    try:
+        view = repair.wait(
+            lambda: repair.look(args.cluster, args.absent),
+            len(args.workers),
+            args.commits,
+            args.limit,
+        )
+    except TimeoutError as error:
+        recorder.add("error", message=f"not repaired {error}")
+        print(f"not repaired {error}", file=sys.stderr)
+        return 1
+    recorder.add("repaired", asked=asked, leader=view.leader)
+    for node in (
+        *view.members,
+        *(n["name"] for n in view.status["storage"]),
+        *args.workers,
+        "tape",
+    ):
+        recorder.add("end", node=node)
+    waited_s = recorder.now() - asked
+    print(f"repaired in {waited_s:.1f} s; {view.committed:,} commits; {view.leader} leads")
+    return 0
 
 
 def main() -> int:
@@ -65,6 +102,18 @@ def main() -> int:
             recorder.add("begin", fault=args.fault, node=args.node, how=args.how)
         case "end":
             recorder.add("end", node=args.node)
+        case "repaired":
+            return repaired(recorder, args)
+        case "leader":
+            print(repair.look(args.cluster).leader or sys.exit("no coordinator leads"))
+        case "start":
+            from checker.host import Host
+
+            Host(args.home.absolute(), args.record).start()
+        case "strike":
+            from checker.host import Host
+
+            Host(args.home.absolute(), args.record).strike(recorder, args.how, args.seconds)
         case "poll":
             from checker import poll
 

@@ -10,7 +10,7 @@ from pathlib import Path
 
 from carousel.client import Client
 from carousel.errors import Unavailable
-from checker import archive, payload
+from checker import access, archive, payload, repair
 from checker.local import noted, until
 from checker.machines import CAROUSEL, Machine, Network, call, corrupt
 from checker.record import Recorder
@@ -85,32 +85,17 @@ class Lab:
         roles = {c.role: c.name for c in self.client.status().coordinators}
         return self.machines[roles.get(who, who)]
 
+    def _look(self) -> repair.View:
+        return repair.look(self.cluster, access.urls(self.cluster).keys() - self.machines.keys())
+
     def whole(self) -> bool:
-        try:
-            status = self.client.status()
-        except Unavailable:
-            return False
-        serving = {c.name for c in status.coordinators if c.role in ("leader", "follower")}
-        serving |= {node.name for node in status.storage if node.state == "up"}
-        return (
-            all(m.name in serving for m in self.of("coordinator", "storage"))
-            and status.tape.connected
-            and sum(pool.workers for pool in status.pools) >= len(self.of("worker"))
-            and not any(campaign.outputs_degraded for campaign in status.campaigns)
-        )
+        return not self._look().pending(len(self.of("worker")))
 
     def mend(self) -> None:
         """Starts what has stopped, as systemd would, and waits for repairs and new commits."""
-
-        def committed() -> int:
-            return sum(campaign.committed for campaign in self.client.status().campaigns)
-
         for machine in self.of():
             machine.start()
-        until(self.whole, "every node to serve, and outputs to be repaired")
-        goal = committed() + 100
-        until(lambda: committed() >= goal, "more commits")
-        until(self.whole, "outputs to be repaired")
+        repair.wait(self._look, len(self.of("worker")))
 
     @contextmanager
     def stopped(self, machine: Machine, how: str) -> Held:

@@ -3,14 +3,13 @@
 import asyncio
 import itertools
 import json
-import ssl
-import tomllib
 from pathlib import Path
 
 import aiohttp
 import pyarrow as pa
 import pyarrow.parquet as pq
 
+from checker.access import headers, tls, urls
 from checker.record import Recorder
 
 STATUS_GAP_S = 0.1
@@ -24,12 +23,6 @@ WINNER = ["attempt", "sha256", "committed_at", "sequence"]
 def winners(manifest: pa.Table) -> dict[str, dict]:
     rows = manifest.select(["task", "state", *WINNER]).to_pylist()
     return {r["task"]: {k: r[k] for k in WINNER} for r in rows if r["state"] == "committed"}
-
-
-def urls(cluster: Path) -> dict[str, str]:
-    config = tomllib.loads((cluster / "cluster.toml").read_text())
-    scheme = "https" if config["tls"] else "http"
-    return {c["name"]: f"{scheme}://{c['host']}:{c['port']}" for c in config["coordinator"]}
 
 
 class Poller:
@@ -106,11 +99,8 @@ class Poller:
 
 
 async def run(recorder: Recorder, cluster: Path) -> None:
-    config = tomllib.loads((cluster / "cluster.toml").read_text())
-    context = config["tls"] and ssl.create_default_context(cafile=cluster / "secrets/ca.pem")
-    token = (cluster / "secrets/operator.token").read_text().strip()
     async with aiohttp.ClientSession(
-        connector=aiohttp.TCPConnector(ssl=context, limit=0),
-        headers={"Authorization": f"Bearer {token}"},
+        connector=aiohttp.TCPConnector(ssl=tls(cluster) or False, limit=0),
+        headers=headers(cluster),
     ) as session:
         await Poller(recorder, session, cluster).run()
