@@ -37,7 +37,14 @@ starts there.
 **A queued campaign has no claims.** If it had, a late campaign with several inputs a task could trap
 a buffer that has no room for its missing halves. `submit` says so when that is the outcome. The first
 draft answered as soon as the campaign was in the log, which is always "queued" for the instant before
-the plan is made. It now waits until planning has ended, so that "accepted" means "protected".
+the plan is made. It was then made to wait in one passing state after another: while a plan is made,
+while a node or the library is unheard, while reads have stopped for a drain. The outside check still got a
+"queued" for a campaign that ran five seconds later. Its load, replayed in virtual time with failovers,
+did the same on 1 seed of 96, and showed a state that we had not listed: the drain had stalled, because the
+buffer held only halves of a running campaign's tasks, and reads had resumed to complete them. So the list
+was the mistake. The answer now waits out `storage_grace_s` unless a plan has shown that even an empty
+buffer would not do. Always waiting would be simpler still, but costs a minute for each campaign that is
+meant to queue behind another.
 
 **A held task keeps its claims.** Running out of retries is not a decision by the owner, so it frees
 nothing. The owner can ask up front for `out_of_retries = "defer"`.

@@ -53,7 +53,7 @@ class Obliging:
     def staged(self, files):
         return files
 
-    def making_way(self):
+    def crowded_out(self, campaign):
         return False
 
     def deleting_for(self, campaign):

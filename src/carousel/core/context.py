@@ -107,8 +107,8 @@ class Scheduling(Part, Protocol):
     def staged(self, files: NDArray[np.int32]) -> NDArray[np.int32]:
         """Those of these files that take space in the buffer now."""
 
-    def making_way(self) -> bool:
-        """Whether a queued campaign may be let in before any running one has gone further."""
+    def crowded_out(self, campaign: int) -> bool:
+        """Whether a queued campaign would not fit beside the others even in an empty buffer."""
 
     def deleting_for(self, campaign: int) -> Collection[int]:
         """The nodes that have yet to answer a delete of a file which the campaign claims."""

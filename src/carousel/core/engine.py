@@ -45,7 +45,6 @@ class Engine(Generic[S]):
         context.observers.append(lambda record, _: self._intake.applied(record))
         self._peers: dict[Peer, None] = {}  # ordered, so that a seeded run repeats
         self._dropped: set[Peer] = set()
-        self._jobs_running = 0
         self._routes: dict[type, Callable[[Peer, Any], None]] = {
             worker.Report: self._report,
             worker.WorkerHello: self._worker_hello,
@@ -77,7 +76,6 @@ class Engine(Generic[S]):
 
     def job_done(self, now: float, job: Job, result: object) -> None:
         self.context.now = now
-        self._jobs_running -= 1
         job.then(result)
 
     def add_files(
@@ -141,13 +139,8 @@ class Engine(Generic[S]):
         self.scheduler.advance()
         self.custody.advance()
         self._roster.send_barriers()
-        self._jobs_running += len(context.ready.jobs)
-        # No plan can tell whether there is room for a campaign until the shares are known.
-        self._intake.answer(planning=self._may_let_in_soon)
+        self._intake.answer()
         return context.take_ready()
-
-    def _may_let_in_soon(self) -> bool:
-        return self._jobs_running > 0 or self._roster.unsettled or self.scheduler.making_way()
 
     @contextmanager
     def _answering(self, now: float, request: int) -> Iterator[None]:

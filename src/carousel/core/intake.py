@@ -75,15 +75,12 @@ class Intake:
         if isinstance(record, r.PhaseChanged) and record.phase == r.Phase.ACTIVE:
             self._settle_after_barrier(self._context.catalog.campaigns[record.campaign])
 
-    def answer(self, *, planning: Callable[[], bool]) -> None:
+    def answer(self) -> None:
         context, waiters, self._waiters = self._context, self._waiters, []
         for waiter in waiters:
             facts = waiter.campaign.facts
             queued = facts.phase == r.Phase.QUEUED
-            if queued and any(node.waits for node in context.nodes):
-                waiter.until = context.now + context.settings.storage_grace_s
-                self._waiters.append(waiter)
-            elif queued and context.now < waiter.until and planning():
+            if queued and self._may_start_in_time(waiter):
                 context.wake(waiter.until)
                 self._waiters.append(waiter)
             elif waiter.campaign.active and not facts.settled:
@@ -92,6 +89,15 @@ class Intake:
                 if queued:
                     waiter.outcome.message += "; it is queued, with no claims until there is room"
                 context.ready.replies.append((waiter.request, waiter.outcome))
+
+    def _may_start_in_time(self, waiter: _Waiter) -> bool:
+        """If a node that is away holds things up, the time runs from its write-off."""
+        context = self._context
+        for node in context.nodes:
+            if node.away and node.waits:
+                written_off_at = node.away_since + context.settings.storage_grace_s
+                waiter.until = max(waiter.until, written_off_at + context.settings.storage_grace_s)
+        return context.now < waiter.until and not self._scheduler.crowded_out(waiter.campaign.id)
 
     def _settle_after_barrier(self, campaign: Campaign) -> None:
         # An id that is spent makes the next change of phase raise the floor past this one.

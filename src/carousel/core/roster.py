@@ -33,11 +33,6 @@ class Roster:
         self._set_targets()
         self.directory = self._directory()
 
-    @property
-    def unsettled(self) -> bool:
-        """Some node in good standing is away or has yet to confirm its share."""
-        return bool(self._unconfirmed) or any(node.away for node in self._context.nodes)
-
     def node(self, name: str) -> LiveNode | None:
         node_id = self._context.catalog.node_ids.get(name)
         return None if node_id is None else self._context.nodes[node_id]

@@ -138,7 +138,7 @@ class Baseline:
     def review_buffer_limit(self, buffer_bytes: int) -> None:
         """Nothing is checked in advance."""
 
-    def making_way(self) -> bool:
+    def crowded_out(self, campaign: int) -> bool:
         return False
 
     def deleting_for(self, campaign: int) -> range:

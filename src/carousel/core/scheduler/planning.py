@@ -55,6 +55,7 @@ class Planning:
         self._buffer, self._lanes, self._visits, self._media, self._admission = parts
         self.returning: set[int] = set()  # campaigns that stand aside, and may come back
         self.held_back: set[int] = set()  # queued until a storage node has passed a barrier
+        self.crowded_out: list[int] = []  # of the last proposal, unless things have changed since
         self.second_sweep: set[int] = set()  # campaigns whose deferred tasks are due
         self._retried: dict[int, Ints] = {}  # by campaign: tasks that wait to be open again
         self._answers: list[Callable[[], None]] = []  # to those retries, after the next plan
@@ -72,13 +73,8 @@ class Planning:
         self._planned_tasks = 0
         context.barrier(self._storage_is_known)
 
-    @property
-    def making_way(self) -> bool:
-        """The library has yet to say what is on order, or reads have stopped for a new plan."""
-        return not self._tape_known or self._admission.frozen
-
     def replan(self, *, incomplete: bool = False) -> None:
-        self._stale = True
+        self._stale, self.crowded_out = True, []
         self._incomplete |= incomplete
         self._admission.search_again()
 
@@ -288,7 +284,7 @@ class Planning:
         )
 
     def _planned(self, asked: _Asked, proposal: Proposal) -> None:
-        self.busy = False
+        self.busy, self.crowded_out = False, [] if self._stale else proposal.crowded_out
         admission, lanes, itinerary = self._admission, self._lanes, proposal.itinerary
         plan, old = itinerary.plan, admission.itinerary
         on_disk = np.r_[self._buffer.files(), self._buffer.leaving()]

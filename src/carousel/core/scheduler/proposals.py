@@ -25,6 +25,7 @@ from carousel.units import size
 class Proposal:
     itinerary: Itinerary
     joiners: list[int]  # the waiting campaigns that it includes
+    crowded_out: list[int]  # those that it leaves out, and would even if the buffer were empty
     drain: bool  # an emptier buffer would let in one that it leaves out, or might give it a proof
 
 
@@ -40,18 +41,21 @@ def propose(
     trial = partial(_trial, planner, demand)
     plan, drain = trial(waiting) if waiting else (None, False)
     joiners = waiting if plan else []
+    crowded_out = [] if plan or drain else [want.campaign for want in waiting]
     if not plan and len(waiting) > 1:
-        drain = False
+        drain, crowded_out = False, []
         for want in waiting:
             larger, if_drained = trial([*joiners, want])
             drain |= if_drained
             if larger:
                 plan, joiners = larger, [*joiners, want]
+            elif not if_drained:
+                crowded_out.append(want.campaign)
     plan = plan or planner(replace(demand, lean=drain))
     if not plan.certified and sum(full_shares) > sum(demand.shares):
         plan = planner(replace(demand, shares=full_shares))
     drain |= not (plan.certified or plan.fallback) and len(demand.leaving) > 0
-    return Proposal(Itinerary(plan), [want.campaign for want in joiners], drain)
+    return Proposal(Itinerary(plan), [want.campaign for want in joiners], crowded_out, drain)
 
 
 def _trial(planner: Planner, demand: Demand, joiners: list[Want]) -> tuple[Plan | None, bool]:

@@ -168,8 +168,8 @@ class Scheduler:
         on_disk[self.buffer.files()] = True
         return files[on_disk[files]]
 
-    def making_way(self) -> bool:
-        return self.planning.making_way
+    def crowded_out(self, campaign: int) -> bool:
+        return campaign in self.planning.crowded_out
 
     def deleting_for(self, campaign: int) -> set[int]:
         readers, live = self.lanes.readers, self.lanes.all[campaign].live
