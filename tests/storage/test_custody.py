@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import itertools
 import shutil
+from collections import Counter
 
 import numpy as np
 import pytest
@@ -92,12 +93,14 @@ class Cluster(Nodes):
         self.now += GRACE_S + 1
         await until(lambda: all(self.live(name).facts.standing != "good" for name in names))
 
-    async def run_task(self, task: int, on=("s1", "s2"), attempt: int | None = None) -> Result:
+    async def run_task(
+        self, task: int, on=("s1", "s2"), attempt: int | None = None, campaign: int = 0
+    ) -> Result:
         nodes = [m.Address(name, self.live(name).facts.url, 0, True) for name in on]
         self.worker.update(m.Directory(nodes))
-        key = m.OutputKey(0, task, attempt or self.context.new_id())
+        key = m.OutputKey(campaign, task, attempt or self.context.new_id())
         s = await self.worker.store(key, "out", content(task))
-        return Result(key.attempt, 0, task, 1, 1, s.size, s.sha256, s.files, s.receipts)
+        return Result(key.attempt, campaign, task, 1, 1, s.size, s.sha256, s.files, s.receipts)
 
     async def commit(self, tasks, on=("s1", "s2")) -> None:
         self.offer([await self.run_task(task, on) for task in tasks])
@@ -119,7 +122,8 @@ class Cluster(Nodes):
         return sorted(nodes[node].name for node in self.campaign.holders[task] if node >= 0)
 
     async def settled(self) -> None:
-        await until(lambda: not self.custody.reconciling)
+        """Until every node has been checked and listed."""
+        await until(lambda: not self.custody._reconciler._passes)
 
     async def healthy(self, tasks) -> None:
         """Each output is right on both its holders, and they are there."""
@@ -163,25 +167,60 @@ async def test_a_wiped_node_is_noticed_and_its_outputs_are_copied_back(cluster):
     await cluster.healthy(range(TASKS))
 
 
-async def test_a_wiped_node_counts_as_unchecked_until_all_its_losses_are_known(cluster):
-    await cluster.commit(range(TASKS))
+@pytest.mark.parametrize("new_leader", [False, True])
+async def test_the_degraded_count_never_understates_a_wiped_node(cluster, new_leader):
+    await cluster.commit(range(TASKS - 5))
+    await cluster.commit(range(TASKS - 5, TASKS - 1), on=("s2", "s3"))
+    late = await cluster.run_task(TASKS - 1)
     await cluster.take_away("s1")
     cluster.wipe("s1")
-    seen, step = set(), cluster.engine.step
-
-    def watched(now):
-        ready = step(now)
-        if cluster.live("s1").peer is not None:
-            believed = {task for task in range(TASKS) if "s1" in cluster.holders(task)}
-            mistaken = bool(believed - set(cluster.on_disk("s1")))
-            seen.add((mistaken, "s1" in cluster.custody.unchecked()))
-        return ready
-
-    cluster.engine.step = watched
+    assert cluster.custody.degraded(0) == TASKS - 5
+    cluster.offer([late])
+    await until(lambda: cluster.campaign.state[TASKS - 1] == r.TaskState.COMMITTED)
+    assert cluster.custody.degraded(0) == TASKS - 4
     await cluster.start("s1")
+    if new_leader:
+        await until(lambda: "s1" not in cluster.holders(0))
+        await cluster.hub.close()
+        cluster.lead()
+
+    def repaired() -> bool:
+        degraded = cluster.custody.degraded(0)
+        copies = Counter(task for name in cluster.names for task in cluster.on_disk(name))
+        assert degraded >= sum(count < 2 for count in copies.values())
+        return not degraded
+
+    await until(repaired)
     await cluster.healthy(range(TASKS))
-    assert (True, True) in seen and (True, False) not in seen
-    assert not cluster.custody.unchecked()
+
+
+async def test_a_new_leader_trusts_the_disks_that_the_last_one_checked(cluster):
+    await cluster.commit(range(TASKS))
+    await cluster.settled()
+    await cluster.hub.close()
+    cluster.lead()
+    assert cluster.custody.degraded(0) == TASKS
+    cluster.hub.send = lambda peer, message: None  # so no check can end
+    await cluster.start()
+    assert cluster.custody.unchecked() and not cluster.custody.degraded(0)
+
+
+async def test_small_campaigns_share_their_questions_and_orders(cluster, monkeypatch):
+    monkeypatch.setattr(reconcile, "PAGE_OUTPUTS", 100)
+    for number in range(1, 20):
+        spec = CampaignSpec(name=f"c{number}", command=["true"])
+        cluster.engine.submit(0, 1, spec, f"c{number}", TaskBatch(task_table([[0]])))
+    campaigns = cluster.catalog.campaigns
+    await until(lambda: all(campaign.may_run for campaign in campaigns))
+    cluster.offer([await cluster.run_task(0, campaign=each.id) for each in campaigns])
+    await cluster.take_away("s1")
+    cluster.wipe("s1")
+    sent, send = Counter(), cluster.hub.send
+    cluster.hub.send = lambda peer, message: (sent.update([type(message)]), send(peer, message))
+    await cluster.start("s1")
+    await until(lambda: not any(cluster.custody.degraded(each.id) for each in campaigns))
+    assert sum(len(cluster.on_disk(name)) for name in cluster.names) == 2 * len(campaigns)
+    assert sent[m.CheckOutputs] == sent[m.CopyOutputs] == 1
 
 
 @pytest.mark.parametrize("intact_bytes", [0, 4 * PAGE_BYTES], ids=["header", "rows"])

@@ -4,14 +4,13 @@ import asyncio
 from collections import Counter
 from functools import partial
 
-import numpy as np
-
 from carousel.coordinator import errands
 from carousel.coordinator.desk import Desk
 from carousel.core.context import LiveNode
 from carousel.core.custody import verdicts
-from carousel.core.custody.needs import held_by, kept, keys_of
+from carousel.core.custody.needs import among, attempts_of, held_by, kept, keys_of
 from carousel.core.custody.reconcile import PAGE_OUTPUTS
+from carousel.core.interface import Peer
 from carousel.errors import Unavailable
 from carousel.protocol import storage as m
 from carousel.protocol.api import Audit
@@ -34,26 +33,33 @@ async def audit(desk: Desk) -> Audit:
     if not deep:
         found.notes.append("there are too many outputs to read through, so each was looked for")
     present = [node for node in context.nodes if node.facts.standing != "destroyed"]
-    await asyncio.gather(*(_node(desk, node, deep, found) for node in present))
+    peers = await asyncio.gather(*(_node(desk, node, deep, found) for node in present))
+    unseen = {n.facts.id for n, peer in zip(present, peers, strict=True) if peer != n.last_peer}
+    doubted = desk.engine.custody.doubted() & unseen
     shares_bytes = sum(node.facts.share_bytes for node in context.nodes)
     if shares_bytes > context.settings.cap_bytes:
         found.problems.append(f"the shares add up to {shares_bytes:,} bytes, which is past the cap")
     for campaign in campaigns:
         if lost := desk.engine.custody.lost(campaign.id):
             found.problems.append(f"{lost:,} outputs of {campaign.name} have no good copy")
-        if degraded := desk.engine.custody.degraded(campaign.id):
-            found.problems.append(f"{degraded:,} outputs of {campaign.name} have only one copy")
+        if degraded := desk.engine.custody.degraded(campaign.id, doubted):
+            lack = "are not known to have two copies" if doubted else "have only one copy"
+            found.problems.append(f"{degraded:,} outputs of {campaign.name} {lack}")
     await desk.leader.confirm()
     return found
 
 
-async def _node(desk: Desk, node: LiveNode, deep: bool, found: Audit) -> None:
+async def _node(desk: Desk, node: LiveNode, deep: bool, found: Audit) -> Peer | None:
+    """The connection over which it began, unless it could not be finished."""
+    peer = node.peer
     try:
         await _buffer(desk, node, found)
         await _missing_outputs(desk, node, deep, found)
         await _extra_outputs(desk, node, found)
     except Unavailable as error:
         found.notes.append(f"{node.facts.name} was not audited: {error}")
+        return None
+    return peer
 
 
 async def _buffer(desk: Desk, node: LiveNode, found: Audit) -> None:
@@ -90,19 +96,19 @@ def _unwanted(desk: Desk, copies: list[m.Copy]) -> dict[int, int]:
 
 async def _missing_outputs(desk: Desk, node: LiveNode, deep: bool, found: Audit) -> None:
     missing: Counter[str] = Counter()
-    for campaign, tasks in held_by(desk.catalog, node.facts.id, PAGE_OUTPUTS):
-        if not len(tasks):
+    for bundle in held_by(desk.catalog, node.facts.id, PAGE_OUTPUTS):
+        if not bundle:
             await asyncio.sleep(0)
             continue
-        attempts = campaign.attempt[tasks]
-        question = partial(m.CheckOutputs, attempts=np.sort(attempts).tolist(), deep=deep)
+        question = partial(m.CheckOutputs, attempts=attempts_of(bundle), deep=deep)
         answer = await errands.ask(desk, node, question, m.OutputsChecked, ANSWER_S)
-        tasks = tasks[np.isin(attempts, answer.missing) & kept(campaign, tasks)]
-        if node.facts.draining:  # it may have handed them over since the question
-            tasks = tasks[(campaign.holders[tasks] == node.facts.id).any(axis=1)]
-        if len(tasks):
-            missing[campaign.name] += len(tasks)
-            desk.leader.feed(_strike, desk, node, keys_of(campaign, tasks))
+        for campaign, absent in among(bundle, answer.missing):
+            tasks = absent[kept(campaign, absent)]
+            if node.facts.draining:  # it may have handed them over since the question
+                tasks = tasks[(campaign.holders[tasks] == node.facts.id).any(axis=1)]
+            if len(tasks):
+                missing[campaign.name] += len(tasks)
+                desk.leader.feed(_strike, desk, node, keys_of(campaign, tasks))
     found.problems += [
         f"{node.facts.name} had no good copy of {count:,} outputs of {name}"
         for name, count in missing.items()

@@ -18,6 +18,7 @@ from carousel.protocol.api import CampaignDetail, FailureGroup, ManifestPart, Mo
 from carousel.units import duration, size
 
 MAX_STORY_LINES = 20  # inputs of a task, or readers of a file in one campaign
+FIRST_HELLOS_S, HELLO_POLL_S = 3, 0.02
 FAILURE_KINDS: tuple[Literal["cause", "host", "cartridge"], ...] = ("cause", "host", "cartridge")
 
 
@@ -76,12 +77,20 @@ def skipped(desk: Desk, campaign: Campaign) -> Path:
 async def write_manifest(
     desk: Desk, campaign: Campaign, part: ManifestPart, with_inputs: bool, path: Path
 ) -> None:
-    books = manifest.Books.of(desk.catalog, campaign)
+    await _hear_from_nodes(desk)
+    books = manifest.Books.of(desk.catalog, campaign, desk.engine.custody.doubted())
     await desk.leader.confirm()
     pages, tasks = desk.ledger.pages(), desk.blobs.path(campaign.facts.declared.blob)
     inventory = desk.inventory_paths(moves=False) if with_inputs else []
     rows = pages.rows + campaign.tasks.count + len(desk.catalog.files) * with_inputs
     await desk.offload.run(rows, manifest.write, books, part, pages, tasks, inventory, path)
+
+
+async def _hear_from_nodes(desk: Desk) -> None:
+    """A manifest is kept, so it should not call all degraded because the leader is a moment old."""
+    core = desk.engine
+    while core.custody.doubted() and desk.leader.now() < core.context.started_at + FIRST_HELLOS_S:
+        await asyncio.sleep(HELLO_POLL_S)
 
 
 async def task_story(desk: Desk, campaign: Campaign, name: str) -> Story:
@@ -138,7 +147,12 @@ def _task_now(desk: Desk, campaign: Campaign, task: int) -> str:
         return f"{state.name.lower()}; {desk.engine.scheduler.task_story(campaign, task)}"
     nodes, flags = desk.catalog.site.nodes, TaskFlag(int(campaign.flags[task]))
     holders = [nodes[node] for node in campaign.holders[task] if node != NO_NODE]
-    names = " and ".join(node.name for node in holders if node.standing == "good")
+    doubted = desk.engine.custody.doubted()
+    names = " and ".join(
+        node.name + " (unconfirmed)" * (node.id in doubted)
+        for node in holders
+        if node.standing == "good"
+    )
     facts = [state.name.lower()] + ["delivered"] * (TaskFlag.DELIVERED in flags)
     if TaskFlag.DROPPED not in flags:
         facts.append(f"its output is on {names}" if names else "NO COPY OF ITS OUTPUT IS LEFT")

@@ -29,9 +29,10 @@ class Books:
     flags: NDArray[np.uint8]
     holders: NDArray[np.int16]
     nodes: list[str | None]  # by id; None for one whose copies are written off
+    doubted: set[int]  # nodes whose copies are worth trying, and are not counted
 
     @classmethod
-    def of(cls, catalog: Catalog, campaign: Campaign) -> "Books":
+    def of(cls, catalog: Catalog, campaign: Campaign, doubted: set[int]) -> "Books":
         return cls(
             campaign.id,
             campaign.facts.phase == Phase.CANCELLED,
@@ -39,6 +40,7 @@ class Books:
             campaign.flags.copy(),
             campaign.holders.copy(),
             [node.name if node.standing == "good" else None for node in catalog.site.nodes],
+            doubted,
         )
 
     def places(self, holders: NDArray[np.int16]) -> NDArray[np.int16]:
@@ -102,6 +104,7 @@ def _tasks(
         made=pl.Series(state >= TaskState.COMMITTED),
         first=nodes.gather(holders[:, 0]),
         second=nodes.gather(holders[:, 1]),
+        doubted=pl.Series(np.isin(holders, list(books.doubted)).sum(axis=1) > 0),
         dropped=pl.Series(flags & TaskFlag.DROPPED != 0),
         delivered=pl.Series(flags & TaskFlag.DELIVERED != 0),
     )
@@ -124,6 +127,8 @@ def _with_outputs(rows: pl.DataFrame, commits: pl.DataFrame) -> pl.DataFrame:
         "nodes": pl.concat_list(holder).list.drop_nulls(),
         "output": pl.when("dropped")
         .then(pl.lit("dropped"))
+        .when("doubted")
+        .then(pl.lit("degraded"))
         .otherwise(copies.replace_strict({0: "lost", 1: "degraded", 2: "present"})),
         "delivered": pl.col("delivered"),
     }

@@ -30,10 +30,11 @@ class Watch:
         await self._count_buffer(leader)
         engine = leader.engine
         status = engine.scheduler.status()
+        doubted = engine.custody.doubted()
         for row in status.campaigns:
             campaign = leader.catalog.campaign_ids[row.name]
             row.outputs_lost = engine.custody.lost(campaign)
-            row.outputs_degraded = engine.custody.degraded(campaign)
+            row.outputs_degraded = engine.custody.degraded(campaign, doubted)
         unchecked = engine.custody.unchecked()
         for node in status.storage:
             node.checking = node.name in unchecked

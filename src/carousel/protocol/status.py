@@ -50,7 +50,7 @@ class CampaignStatus(View, kw_only=True):
     failures: int
     delivered: int
     outputs_lost: int  # committed, with no good copy left
-    outputs_degraded: int  # with one copy, until repaired
+    outputs_degraded: int  # not known to have two copies, nor to be lost
     input_bytes: int  # summed over tasks
     committed_input_bytes: int
     output_bytes: int
@@ -126,7 +126,7 @@ class NodeStatus(View, kw_only=True):
     buffer_bytes: int
     output_bytes: int
     output_limit_bytes: int
-    checking: bool = False  # its outputs, so more may be degraded or lost than are counted yet
+    checking: bool = False  # the leader is asking it for every output that it should have
 
 
 class CoordinatorStatus(View, kw_only=True):

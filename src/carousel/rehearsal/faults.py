@@ -31,7 +31,7 @@ GAP_S = (0.5, 4.0)
 LENGTHS_S = ((0.0, 1.0), (1.0, 7.0))  # shorter than every timer, or longer than some
 MOST_AT_ONCE = 3
 LAST_PERCENT = 97  # the rest of the run shows that a healed cluster finishes
-NOTICE_S = 3.0  # for the leader to find what a node that is back has lost
+NOTICE_S = 3.0  # for the leader to see that a node went down; its status then shows the repair
 
 _NODE: dict[Kind, int] = {"kill": 3, "pause": 3, "restart": 1, "undo": 0}
 _DISK: dict[Kind, int] = {"wipe": 2, "rollback": 2}

@@ -162,7 +162,7 @@ class Play:
             yield f"the buffer has {buffer.files} files, and {buffer.arriving_bytes} bytes to come"
         for campaign in status.campaigns:
             if campaign.outputs_degraded:
-                yield f"{campaign.outputs_degraded} outputs of {campaign.name} have one copy"
+                yield f"{campaign.outputs_degraded} outputs of {campaign.name} lack a second copy"
         for node in status.storage:
             if node.state != "up" or node.buffer_bytes:
                 yield f"{node.name} is {node.state}, with {node.buffer_bytes} bytes staged"

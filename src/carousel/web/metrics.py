@@ -22,7 +22,7 @@ _CAMPAIGN = (
     ("skipped_inputs", "skipped", "Inputs left out at submission"),
     ("delivered_outputs", "delivered", "Outputs delivered to the destination"),
     ("lost_outputs", "outputs_lost", "Committed outputs with no good copy"),
-    ("degraded_outputs", "outputs_degraded", "Committed outputs with one copy"),
+    ("degraded_outputs", "outputs_degraded", "Committed outputs not known to have two copies"),
     ("input_bytes", "input_bytes", "Input, summed over tasks"),
     ("committed_input_bytes", "committed_input_bytes", "Input of committed tasks"),
     ("output_bytes", "output_bytes", "Committed output"),

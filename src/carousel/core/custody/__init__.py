@@ -9,7 +9,8 @@ from carousel.core.campaign import NO_NODE, Campaign
 from carousel.core.catalog import Unclaimed
 from carousel.core.context import Context, LiveNode
 from carousel.core.custody import verdicts
-from carousel.core.custody.needs import Need, Needs, Tasks, keys_of
+from carousel.core.custody.doubts import Doubts
+from carousel.core.custody.needs import Need, Needs, Tasks, keys_of, pages
 from carousel.core.custody.reconcile import Reconciler
 from carousel.core.custody.repair import Repair
 from carousel.core.interface import Peer
@@ -27,8 +28,8 @@ class Custody:
         self._context = context
         self._needs = Needs(context)
         self._repair = Repair(context, self._needs)
-        self._reconciler = Reconciler(context, self._needs, self._repair)
-        self._restarted: set[str] = set()  # nodes whose hello is about to come
+        self._doubts = Doubts(context)
+        self._reconciler = Reconciler(context, self._needs, self._repair, self._doubts)
         self._losses_seen = 0
         self._routine_at = context.now + self._routine_s
         self._tidy_at = context.now  # the earliest next look for garbage on full nodes
@@ -49,8 +50,7 @@ class Custody:
             question[1](message)
         elif isinstance(message, m.StorageHello):
             # Whatever it told an earlier connection may have been lost with it.
-            self._reconciler.start(peer, check=True, urgent=message.name in self._restarted)
-            self._restarted.discard(message.name)
+            self._reconciler.start(peer, check=True)
             self._repair.nudge()
         elif isinstance(message, m.OutputListing | m.OutputsChecked):
             self._reconciler.answered(peer, message)
@@ -111,6 +111,7 @@ class Custody:
 
     def applied(self, record: r.Record, unclaimed: Unclaimed) -> None:
         campaigns = self._context.catalog.campaigns
+        self._doubts.applied(record)
         if isinstance(record, r.Committed):
             for result in record.results if self._lost_early else ():
                 self._due += self._lost_early.pop(result.attempt, {}).items()
@@ -146,29 +147,31 @@ class Custody:
             self._tidy_full_nodes()
         self._repair.advance()
 
-    @property
-    def reconciling(self) -> bool:
-        """While this is true, the catalog may still count a copy that a node has lost."""
-        return self._reconciler.busy
-
     def unchecked(self) -> set[str]:
-        """While there are any such nodes, `lost` and `degraded` may be too low."""
+        """The connected nodes that have yet to be asked for every output that they should have."""
         return self._reconciler.unchecked()
+
+    def doubted(self) -> set[int]:
+        """The nodes whose copies the catalog counts, though their disks may have been lost."""
+        return self._doubts.nodes()
 
     def lost(self, campaign: int) -> int:
         """Committed outputs with no good copy, though a written-off node may bring one back."""
         return self._count(campaign, Need.STRANDED, Need.LOST)
 
-    def degraded(self, campaign: int) -> int:
-        return self._count(campaign, Need.COPY)
+    def degraded(self, campaign: int, doubted: set[int] | None = None) -> int:
+        """The other outputs that are not known to have two copies. It is never too low."""
+        doubted = self.doubted() if doubted is None else doubted
+        in_doubt = self._doubts.count(self._context.catalog.campaigns[campaign], doubted)
+        return self._count(campaign, Need.COPY) + in_doubt
 
     def holds_outputs(self, node: int) -> bool:
         """For a draining or written-off node: does any output still count on it?"""
         return any(
-            (campaign.holders[tasks] == node).any()
+            (campaign.holders[self._needs.needy(campaign, page, *_ANY_NEED)] == node).any()
             for campaign in self._context.catalog.campaigns
             if self._count(campaign.id, *_ANY_NEED)
-            for tasks in self._needs.needy(campaign, *_ANY_NEED)
+            for page in pages(campaign)
         )
 
     def alarms(self) -> list[str]:
@@ -205,8 +208,8 @@ class Custody:
         self._needs.review_nodes()
         self._repair.nudge()
         if isinstance(record, r.NodeJoined):
-            self._restarted.add(record.name)
-        elif (peer := self._context.nodes[record.node].peer) is not None:
+            return
+        if (peer := self._context.nodes[record.node].peer) is not None:
             self._reconciler.start(peer, check=False)  # a draining node's spare copies go too
 
     def _list_all(self, check: bool = False) -> None:

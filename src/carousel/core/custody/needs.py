@@ -1,6 +1,6 @@
 """Which committed outputs are short of a copy. It is derived from the catalog, a page at a time."""
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterable, Iterator
 from enum import IntEnum
 from typing import Any
 
@@ -9,14 +9,16 @@ from numpy.typing import NDArray
 
 from carousel.core import records as r
 from carousel.core.campaign import NO_NODE, Campaign
-from carousel.core.catalog import COMMITTED, Catalog
+from carousel.core.catalog import COMMITTED, Catalog, Node
 from carousel.core.context import Context
 from carousel.protocol.storage import OutputKey
 
 PAGE_TASKS = 1 << 17
+LEAST_PAGE_TASKS = 1 << 10  # a smaller campaign costs as much to look through
 DROPPED = np.uint8(r.TaskFlag.DROPPED)
 
 Tasks = NDArray[Any]
+Bundle = list[tuple[Campaign, Tasks]]  # what one message is about
 
 
 class Worth(IntEnum):
@@ -34,6 +36,12 @@ class Need(IntEnum):
     COPY = 2  # one good copy
     STRANDED = 3  # none, except on nodes that are written off
     LOST = 4
+
+
+def worth_of(node: Node) -> Worth:
+    if node.standing == "good":
+        return Worth.LEAVING if node.draining else Worth.SAFE
+    return Worth.GONE if node.standing == "destroyed" else Worth.WRITTEN_OFF
 
 
 def _need(first: Worth, second: Worth) -> Need:
@@ -66,15 +74,57 @@ def pages(campaign: Campaign) -> Iterator[slice]:
             yield slice(start, start + PAGE_TASKS)
 
 
-def held_by(catalog: Catalog, node: int, most: int) -> Iterator[tuple[Campaign, Tasks]]:
-    """The outputs that a node should have, `most` at a time. A page with none yields too."""
-    for campaign in catalog.campaigns:
+def stretches(campaigns: Iterable[Campaign]) -> Iterator[list[tuple[Campaign, slice]]]:
+    """Their pages, about a full one's worth at a time: small campaigns go together."""
+    stretch, rows = [], 0
+    for campaign in campaigns:
         for page in pages(campaign):
+            stretch.append((campaign, page))
+            rows += max(len(campaign.state[page]), LEAST_PAGE_TASKS)
+            if rows >= PAGE_TASKS:
+                yield stretch
+                stretch, rows = [], 0
+    if stretch:
+        yield stretch
+
+
+def bundles(parts: Bundle, most: Callable[[Campaign], int]) -> Iterator[Bundle]:
+    """`most` says how many of a campaign's outputs would fill a bundle by themselves."""
+    bundle: Bundle = []
+    fullness = 0.0
+    for campaign, tasks in parts:
+        size = most(campaign)
+        for start in range(0, len(tasks), size):
+            piece = tasks[start : start + size]
+            if fullness + len(piece) / size > 1:
+                yield bundle
+                bundle, fullness = [], 0.0
+            bundle.append((campaign, piece))
+            fullness += len(piece) / size
+    if bundle:
+        yield bundle
+
+
+def held_by(catalog: Catalog, node: int, most: int) -> Iterator[Bundle]:
+    """The outputs that a node should have, `most` at a time. A stretch with none yields too."""
+    for stretch in stretches(catalog.campaigns):
+        parts = []
+        for campaign, page in stretch:
             holders = campaign.holders[page]
             held = (holders[:, 0] == node) | (holders[:, 1] == node)
-            tasks = np.flatnonzero(held & kept(campaign, page)) + page.start
-            for start in range(0, max(len(tasks), 1), most):
-                yield campaign, tasks[start : start + most]
+            parts.append((campaign, np.flatnonzero(held & kept(campaign, page)) + page.start))
+        yield from list(bundles(parts, lambda _: most)) or [[]]
+
+
+def attempts_of(bundle: Bundle) -> list[int]:
+    attempts: list[int] = np.sort(np.concatenate([c.attempt[its] for c, its in bundle])).tolist()
+    return attempts
+
+
+def among(bundle: Bundle, attempts: list[int]) -> Bundle:
+    """The part of it that these attempts won."""
+    wanted = np.array(attempts, np.int64)
+    return [(c, its[np.isin(c.attempt[its], wanted)]) for c, its in bundle] if attempts else []
 
 
 def keys_of(campaign: Campaign, tasks: Tasks) -> list[OutputKey]:
@@ -97,11 +147,7 @@ class Needs:
 
     def review_nodes(self) -> None:
         catalog = self._context.catalog
-        by_standing = {"destroyed": Worth.GONE, "written_off": Worth.WRITTEN_OFF}
-        worth = [
-            by_standing.get(node.standing, Worth.LEAVING if node.draining else Worth.SAFE)
-            for node in catalog.site.nodes
-        ]
+        worth = [worth_of(node) for node in catalog.site.nodes]
         if self.worth[:NO_NODE].tolist() != worth:
             self.worth = np.array([*worth, Worth.GONE], np.uint8)
             self._unscanned = [(c, page) for c in catalog.campaigns for page in pages(c)]
@@ -141,13 +187,13 @@ class Needs:
         counts = self._counts.get(campaign)
         return 0 if counts is None else sum(int(counts[need]) for need in needs)
 
-    def needy(self, campaign: Campaign, *needs: Need) -> Iterator[Tasks]:
-        """The tasks with one of these needs, by page."""
-        for page in pages(campaign):
-            if not self.count(campaign.id, *needs):
-                return
-            column = self._columns[campaign.id][page]
-            yield np.flatnonzero(np.any([column == int(n) for n in needs], axis=0)) + page.start
+    def needy(self, campaign: Campaign, page: slice, *needs: Need) -> Tasks:
+        """The tasks with one of these needs."""
+        if not self.count(campaign.id, *needs):
+            return np.zeros(0, np.int64)
+        column = self._columns[campaign.id][page]
+        tasks: Tasks = np.flatnonzero(np.any([column == int(n) for n in needs], axis=0))
+        return tasks + int(page.start)
 
     def set_holders(self, campaign: Campaign, tasks: Tasks, holders: NDArray[np.int16]) -> None:
         if len(tasks):

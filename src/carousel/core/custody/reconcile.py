@@ -9,11 +9,10 @@ from dataclasses import dataclass
 from functools import partial
 from typing import Any
 
-import numpy as np
-
 from carousel.core.context import Context, LiveNode
 from carousel.core.custody import verdicts
-from carousel.core.custody.needs import Need, Needs, held_by, keys_of
+from carousel.core.custody.doubts import Doubts
+from carousel.core.custody.needs import Need, Needs, among, attempts_of, held_by, keys_of
 from carousel.core.custody.repair import Repair
 from carousel.core.interface import Peer
 from carousel.protocol.storage import (
@@ -38,24 +37,19 @@ class _Pass:
     token: int = 0  # of the question that is out
     check: bool = False  # these two are wanted, and have not begun
     listing: bool = False
-    urgent: bool = False
     checking: bool = False
 
 
 class Reconciler:
-    def __init__(self, context: Context, needs: Needs, repair: Repair) -> None:
-        self._context, self._needs, self._repair = context, needs, repair
+    def __init__(self, context: Context, needs: Needs, repair: Repair, doubts: Doubts) -> None:
+        self._context, self._needs, self._repair, self._doubts = context, needs, repair, doubts
         self._passes: dict[Peer, _Pass] = {}
-
-    @property
-    def busy(self) -> bool:
-        return bool(self._passes)
 
     def unchecked(self) -> set[str]:
         """The nodes that have yet to be asked for every output that they should have."""
         return {its.node.facts.name for its in self._passes.values() if its.check or its.checking}
 
-    def start(self, peer: Peer, check: bool, urgent: bool = False) -> None:
+    def start(self, peer: Peer, check: bool) -> None:
         """List the node's outputs. With `check`, first look for those it should have."""
         current = self._passes.get(peer)
         if current is None:
@@ -63,7 +57,6 @@ class Reconciler:
             self._context.at(self._context.now, partial(self._step, peer, None))
         current.listing = True
         current.check |= check
-        current.urgent |= urgent
 
     def gone(self, peer: Peer) -> None:
         self._passes.pop(peer, None)
@@ -88,7 +81,7 @@ class Reconciler:
             current.token = question.token
             context.send(peer, question)
             return
-        turns = 1 if current.urgent else len(self._passes)
+        turns = len(self._passes) if self._doubts.checked(current.node) else 1
         pause_s = turns * context.settings.storage_grace_s / PAGES_PER_GRACE
         context.at(context.now + pause_s, partial(self._step, peer, None))
 
@@ -98,18 +91,18 @@ class Reconciler:
                 current.check, current.checking = False, True
                 yield from self._find_missing(current.node)
                 current.checking = False
-            current.listing, current.urgent = current.check, False
+            current.listing = current.check
             yield from self._find_extra(current.node, peer)
 
     def _find_missing(self, node: LiveNode) -> Steps:
         context, mine = self._context, node.facts.id
-        for campaign, tasks in held_by(context.catalog, mine, PAGE_OUTPUTS):
-            if len(tasks):
-                attempts = campaign.attempt[tasks]
-                answer = yield CheckOutputs(context.new_id(), np.sort(attempts).tolist())
-                if answer.missing:
-                    self._needs.strike(campaign, tasks[np.isin(attempts, answer.missing)], mine)
+        for bundle in held_by(context.catalog, mine, PAGE_OUTPUTS):
+            if bundle:
+                answer = yield CheckOutputs(context.new_id(), attempts_of(bundle))
+                for campaign, tasks in among(bundle, answer.missing):
+                    self._needs.strike(campaign, tasks, mine)
             yield None
+        self._doubts.vouch(node)
 
     def _holders_in_doubt(self) -> bool:
         """A node that is away or unchecked may have lost what a draining node still holds."""

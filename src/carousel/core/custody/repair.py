@@ -1,15 +1,26 @@
 """Copies outputs between storage nodes, until each has two copies on nodes that are staying."""
 
 import random
+from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass
+from itertools import chain, zip_longest
 
 import numpy as np
 
 from carousel.core.campaign import NO_NODE, Campaign
 from carousel.core.context import Context, LiveNode
 from carousel.core.custody import verdicts
-from carousel.core.custody.needs import Need, Needs, Tasks, Worth, keys_of
+from carousel.core.custody.needs import (
+    Bundle,
+    Need,
+    Needs,
+    Tasks,
+    Worth,
+    bundles,
+    keys_of,
+    stretches,
+)
 from carousel.core.interface import Peer
 from carousel.protocol.storage import CollectOutputs, CopyOutputs, OutputsCopied
 
@@ -18,13 +29,12 @@ MAX_ORDER_OUTPUTS = 1_000
 MAX_ORDER_BYTES = 256 << 20
 RETRIES_PER_GRACE = 20
 
-Batch = tuple[Campaign, Tasks]  # outputs that have the same two holders
 
-
-def order_size(campaign: Campaign, most_outputs: int, most_bytes: int) -> int:
+def _order_size(campaign: Campaign) -> int:
     """The core knows no output's size, so this goes by the campaign's mean."""
     outputs = campaign.tasks.count - campaign.unfinished
-    return min(most_outputs, max(1, most_bytes * outputs // max(1, campaign.facts.output_bytes)))
+    fitting = MAX_ORDER_BYTES * outputs // max(1, campaign.facts.output_bytes)
+    return min(MAX_ORDER_OUTPUTS, max(1, fitting))
 
 
 @dataclass(slots=True)
@@ -41,7 +51,7 @@ class Repair:
         self._context, self._needs = context, needs
         self._random = random.Random(context.settings.seed)
         self._orders: dict[int, _Order] = {}  # by token
-        self._round: Iterator[Batch | None] | None = None
+        self._round: Iterator[Bundle | None] | None = None
         self._changes_seen = 0
         self._again_at = float("inf")
         self.failures = 0  # in the last round and this one
@@ -57,7 +67,7 @@ class Repair:
 
     def adopt(self, node: LiveNode, campaign: Campaign, tasks: Tasks) -> None:
         """Have a node check spare copies of its own, and count them if they are good."""
-        self._order(node, node, campaign, tasks)
+        self._order(node, node, [(campaign, tasks)])
 
     def advance(self) -> None:
         context = self._context
@@ -80,7 +90,7 @@ class Repair:
             if batch is None:  # the end of a page, which is enough for one step
                 context.wake(context.now)
                 return
-            self._place(*batch)
+            self._place(batch)
 
     def copied(self, node: LiveNode, answer: OutputsCopied) -> None:
         context, catalog = self._context, self._context.catalog
@@ -103,42 +113,49 @@ class Repair:
         pause_s = self._context.settings.storage_grace_s / RETRIES_PER_GRACE
         self._again_at = min(self._again_at, self._context.now + pause_s)
 
-    def _batches(self) -> Iterator[Batch | None]:
+    def _batches(self) -> Iterator[Bundle | None]:
+        """The outputs of each have the same two holders, and the pairs of holders take turns."""
+        needs, campaigns = self._needs, self._context.catalog.campaigns
         for need in (Need.COPY, Need.MOVE):
-            for campaign in self._context.catalog.campaigns:
-                for tasks in self._needs.needy(campaign, need):
-                    size = order_size(campaign, MAX_ORDER_OUTPUTS, MAX_ORDER_BYTES)
+            for stretch in stretches(c for c in campaigns if needs.count(c.id, need)):
+                by_pair: defaultdict[int, Bundle] = defaultdict(list)
+                for campaign, page in stretch:
+                    tasks = needs.needy(campaign, page, need)
                     pairs = np.sort(campaign.holders[tasks], axis=1).view(np.int32).ravel()
                     order = np.argsort(pairs, kind="stable")
-                    groups = np.split(tasks[order], np.flatnonzero(np.diff(pairs[order])) + 1)
-                    for start in range(0, max(map(len, groups)), size):
-                        yield from ((campaign, g[start:][:size]) for g in groups if start < len(g))
-                    yield None
+                    for rows in np.split(order, np.flatnonzero(np.diff(pairs[order])) + 1):
+                        if len(rows):
+                            by_pair[int(pairs[rows[0]])].append((campaign, tasks[rows]))
+                turns = zip_longest(*(bundles(parts, _order_size) for parts in by_pair.values()))
+                yield from filter(None, chain.from_iterable(turns))
+                yield None
 
-    def _place(self, campaign: Campaign, tasks: Tasks) -> None:
-        tasks = tasks[self._needs.of(campaign, tasks) != Need.NONE]
-        if not len(tasks):
+    def _place(self, bundle: Bundle) -> None:
+        needs = self._needs
+        bundle = [(c, its[needs.of(c, its) != Need.NONE]) for c, its in bundle]
+        if not (bundle := [part for part in bundle if len(part[1])]):
             return
+        campaign, tasks = bundle[0]
         holders, here = campaign.holders[tasks[0]].tolist(), self._context.node_at.values()
-        tasks = tasks[np.isin(campaign.holders[tasks], holders).all(axis=1)]
+        bundle = [(c, its[np.isin(c.holders[its], holders).all(axis=1)]) for c, its in bundle]
         sources = [node for node in here if node.facts.id in holders]
         others = [node for node in here if node.facts.id not in holders]
         targets = [node for node in others if node.writable]
-        if self._needs.of(campaign, tasks[:1])[0] == Need.COPY:
+        if needs.of(campaign, tasks[:1])[0] == Need.COPY:
             targets = targets or [node for node in others if node.accepting]
         elif len(sources) < len(holders):
             return  # a holder that is away may have lost its copy, so the other's must not go
         if sources and targets:
             # Reading from the holder that stays proves its copy, before the other is removed.
             source = min(sources, key=lambda node: node.facts.draining)
-            self._order(self._random.choice(targets), source, campaign, tasks)
+            self._order(self._random.choice(targets), source, bundle)
 
-    def _order(self, target: LiveNode, source: LiveNode, campaign: Campaign, tasks: Tasks) -> None:
+    def _order(self, target: LiveNode, source: LiveNode, bundle: Bundle) -> None:
         if target.peer is not None:
             token = self._context.new_id()
             self._orders[token] = _Order(target.peer, source, source.peer)
-            order = CopyOutputs(keys_of(campaign, tasks), source.facts.name, token)
-            self._context.send(target.peer, order)
+            keys = [key for part in bundle for key in keys_of(*part)]
+            self._context.send(target.peer, CopyOutputs(keys, source.facts.name, token))
 
     def _count_in(self, node: LiveNode, source: LiveNode, campaign: Campaign, tasks: Tasks) -> None:
         """The new copy takes the place of the worse holder, if it is worth more. Of two alike, the
