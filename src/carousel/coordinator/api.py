@@ -1,16 +1,18 @@
 """The HTTP API: routes, roles and bodies. docs/api.md describes it."""
 
-from collections.abc import Awaitable, Callable, Collection
+from collections.abc import Awaitable, Callable, Collection, Coroutine
 from pathlib import Path
 from typing import Any, Protocol
 
 import aiohttp
 import msgspec
 from aiohttp import web
+from aiohttp.abc import AbstractStreamWriter
 
 from carousel.config import Role, Site
 from carousel.consensus.interface import BACKUP_PATH, Log
 from carousel.coordinator import audit, changes, inquiries, tables
+from carousel.coordinator.callers import Caller
 from carousel.coordinator.desk import Desk
 from carousel.coordinator.watch import Watch
 from carousel.core.campaign import Campaign
@@ -31,7 +33,7 @@ PARQUET = {"Content-Type": "application/vnd.apache.parquet"}
 
 _encode = msgspec.json.Encoder(enc_hook=lambda number: number.item()).encode  # NumPy's scalars
 
-Handler = Callable[[Desk, web.Request], Awaitable[Any]]
+Handler = Callable[[Desk, web.Request], Coroutine[Any, Any, Any]]
 
 
 class Host(Protocol):
@@ -74,20 +76,20 @@ class Api:
             "/v1/status": self._status,
             "/v1/history": self._history,
             "/v1/cartridges": _cartridges,
-            "/v1/story": _story,
+            "/v1/story": _droppable(_story),
             "/v1/campaigns/{name}": _detail,
-            "/v1/campaigns/{name}/failures": _failures,
+            "/v1/campaigns/{name}/failures": _droppable(_failures),
             "/v1/campaigns/{name}/skipped": _skipped,
-            "/v1/campaigns/{name}/manifest": _manifest,
+            "/v1/campaigns/{name}/manifest": _droppable(_manifest),
             "/v1/uploads/{id}": _download,
         }
         writes: dict[str, Handler] = {
             "/v1/uploads": _upload,
             "/v1/inventory": _inventory,
             "/v1/campaigns": _submit,
-            "/v1/plan": _plan,
+            "/v1/plan": _droppable(_plan),
             "/v1/commands": _command,
-            "/v1/audit": _audit,
+            "/v1/audit": _droppable(_audit),
         }
         return [
             web.get(wire.PATH, self._link),
@@ -105,7 +107,7 @@ class Api:
         async def handle(request: web.Request) -> web.StreamResponse:
             desk = self._host.desk
             if desk is None:
-                return await self._elsewhere(request)
+                return await Caller(request).awaits(self._elsewhere(request))
             if (me := self._host.member()).detail:  # every answer would wait for a commit
                 raise Unavailable(f"{me.name} waits for {me.detail}")
             if request.method == "POST":
@@ -171,6 +173,23 @@ class Api:
         return self._host.watch.history
 
 
+def _droppable(handler: Handler) -> Handler:
+    """For bulk work that changes nothing."""
+    return lambda desk, request: Caller(request).awaits(handler(desk, request))
+
+
+class _SentOnce(web.FileResponse):
+    def __init__(self, path: Path) -> None:
+        super().__init__(path, headers=PARQUET)
+        self._spent = path
+
+    async def prepare(self, request: web.BaseRequest) -> AbstractStreamWriter | None:
+        try:
+            return await super().prepare(request)
+        finally:
+            self._spent.unlink(missing_ok=True)
+
+
 def _json(answer: object) -> web.Response:
     return web.Response(body=_encode(answer), content_type="application/json")
 
@@ -222,8 +241,12 @@ async def _manifest(desk: Desk, request: web.Request) -> object:
         part = msgspec.convert(request.query.get("part", "all"), ManifestPart)
     except msgspec.ValidationError:
         raise BadInput("`part` is all, committed or left") from None
-    await inquiries.write_manifest(desk, _campaign(desk, request), part, with_inputs, path)
-    return _parquet(path)
+    try:
+        await inquiries.write_manifest(desk, _campaign(desk, request), part, with_inputs, path)
+    except BaseException:
+        path.unlink(missing_ok=True)
+        raise
+    return _SentOnce(path)
 
 
 async def _download(desk: Desk, request: web.Request) -> object:
@@ -237,11 +260,13 @@ async def _upload(desk: Desk, request: web.Request) -> object:
 
 
 async def _inventory(desk: Desk, request: web.Request) -> object:
-    return await changes.add_inventory(desk, await _body(request, InventoryRequest))
+    return await changes.add_inventory(
+        desk, await _body(request, InventoryRequest), Caller(request)
+    )
 
 
 async def _submit(desk: Desk, request: web.Request) -> object:
-    return await changes.submit(desk, await _body(request, Submission))
+    return await changes.submit(desk, await _body(request, Submission), Caller(request))
 
 
 async def _plan(desk: Desk, request: web.Request) -> object:
@@ -249,7 +274,7 @@ async def _plan(desk: Desk, request: web.Request) -> object:
 
 
 async def _command(desk: Desk, request: web.Request) -> object:
-    return await changes.command(desk, await _body(request, AnyCommand))
+    return await changes.command(desk, await _body(request, AnyCommand), Caller(request))
 
 
 async def _audit(desk: Desk, request: web.Request) -> object:

@@ -1,4 +1,8 @@
-"""The requests that change the catalog."""
+"""The requests that change the catalog.
+
+One whose caller leaves is dropped while its tables are being worked out, which touches only scratch
+files. After that it runs to its end.
+"""
 
 import asyncio
 import difflib
@@ -12,6 +16,7 @@ import numpy as np
 
 from carousel import waits
 from carousel.coordinator import preparation, tables
+from carousel.coordinator.callers import Caller
 from carousel.coordinator.desk import Desk
 from carousel.core import forecast
 from carousel.core.records import TaskState
@@ -24,14 +29,13 @@ from carousel.protocol.forecast import Forecast
 B = TypeVar("B")
 
 
-async def add_inventory(desk: Desk, request: InventoryRequest) -> Outcome:
+async def add_inventory(desk: Desk, request: InventoryRequest, caller: Caller) -> Outcome:
     upload = desk.uploads.path(request.upload)
     async with desk.inventory_lock:  # new files are numbered from the inventory that they met
         rows = tables.upload_rows(upload) + len(desk.catalog.files)
         with desk.scratch() as added, desk.scratch() as moved:
-            await desk.offload.run_large(
-                rows, preparation.compare_inventory, desk.inventory_paths(), upload, added, moved
-            )
+            paths = desk.inventory_paths(), upload, added, moved
+            await caller.awaits(desk.offload.run_large(rows, preparation.compare_inventory, *paths))
             first, second = [
                 await _publish(desk, path, tables.load_files) if path.exists() else None
                 for path in (added, moved)
@@ -59,9 +63,9 @@ async def _resolve(desk: Desk, submission: Submission, tasks: Path) -> Submitted
     )
 
 
-async def submit(desk: Desk, submission: Submission) -> Submitted:
+async def submit(desk: Desk, submission: Submission, caller: Caller) -> Submitted:
     with desk.scratch() as tasks:
-        answer = await _resolve(desk, submission, tasks)
+        answer = await caller.awaits(_resolve(desk, submission, tasks))
         if not answer.accepted:
             return answer
         blob, batch = await _publish_tasks(desk, tasks)
@@ -95,14 +99,15 @@ async def plan(desk: Desk, submission: Submission) -> Forecast:
         )
 
 
-async def command(desk: Desk, command: Command) -> Outcome:
+async def command(desk: Desk, command: Command, caller: Caller) -> Outcome:
     if argv := getattr(command, "command", None):
         template.check(argv, [])
     if isinstance(command, Redo):
-        return await _redo(desk, command)
+        return await _redo(desk, command, caller)
     tasks = None
     if isinstance(command, ChangeTasks) and command.tasks is not None:
-        tasks = await desk.task_ids(desk.catalog.campaign(command.campaign), command.tasks)
+        campaign = desk.catalog.campaign(command.campaign)
+        tasks = await caller.awaits(desk.task_ids(campaign, command.tasks))
     outcome = await desk.leader.ask(desk.engine.command, command, tasks)
     if isinstance(command, DrainWorker) and command.drained:
         outcome.message += _unless_known(command.host, desk.engine.scheduler.hosts())
@@ -117,15 +122,15 @@ def _unless_known(host: str, hosts: list[str]) -> str:
     return f". No worker there is connected now{hint}"
 
 
-async def _redo(desk: Desk, redo: Redo) -> Outcome:
+async def _redo(desk: Desk, redo: Redo, caller: Caller) -> Outcome:
     parent = desk.catalog.campaign(redo.campaign)
     if redo.tasks is not None and redo.revision is None:
-        tasks = await desk.task_ids(parent, redo.tasks)
+        tasks = await caller.awaits(desk.task_ids(parent, redo.tasks))
     elif redo.tasks is None and redo.revision is not None:
         await desk.leader.confirm()
-        pages = desk.ledger.pages()
-        tasks = await desk.offload.run(
-            pages.rows, preparation.tasks_of_revision, pages, parent.id, redo.revision
+        pages = desk.ledger.pages([parent])
+        tasks = await caller.awaits(
+            desk.offload.run(pages.rows, preparation.tasks_of_revision, pages, redo.revision)
         )
         if redo.name in desk.catalog.campaign_ids:
             return await _redone_before(desk, redo, parent.id)
@@ -137,7 +142,9 @@ async def _redo(desk: Desk, redo: Redo) -> Outcome:
     tasks = np.unique(tasks)
     with desk.scratch() as path:
         source = desk.blobs.path(parent.facts.declared.blob)
-        await desk.offload.run(len(tasks), preparation.copy_tasks, source, tasks, path)
+        await caller.awaits(
+            desk.offload.run(len(tasks), preparation.copy_tasks, source, tasks, path)
+        )
         blob, batch = await _publish_tasks(desk, path)
     return await desk.leader.ask(desk.engine.redo, redo, tasks, blob, batch)
 

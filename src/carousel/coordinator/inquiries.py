@@ -54,16 +54,16 @@ async def failures(desk: Desk, campaign: Campaign) -> list[FailureGroup]:
     ]
     if hosts := [g for g in groups if g.by == "host" and g.key not in ("", OTHERS)]:
         await desk.leader.confirm()
-        pages = desk.ledger.pages()
-        commits = await desk.offload.run(pages.rows, _commits_by_host, pages, campaign.id)
+        pages = desk.ledger.pages([campaign])
+        commits = await desk.offload.run(pages.rows, _commits_by_host, pages)
         for group in hosts:
             group.committed = commits.get(group.key, 0)
             group.failure_rate = group.count / (group.count + group.committed)
     return groups
 
 
-def _commits_by_host(pages: Pages, campaign: int) -> dict[str, int]:
-    counts = pages.commits().filter(pl.col("campaign") == campaign).group_by("worker").len()
+def _commits_by_host(pages: Pages) -> dict[str, int]:
+    counts = pages.commits().group_by("worker").len()
     return dict(counts.collect(engine="streaming").iter_rows())
 
 
@@ -80,9 +80,9 @@ async def write_manifest(
     await _hear_from_nodes(desk)
     books = manifest.Books.of(desk.catalog, campaign, desk.engine.custody.doubted())
     await desk.leader.confirm()
-    pages, tasks = desk.ledger.pages(), desk.blobs.path(campaign.facts.declared.blob)
+    pages, tasks = desk.ledger.pages([campaign]), desk.blobs.path(campaign.facts.declared.blob)
     inventory = desk.inventory_paths(moves=False) if with_inputs else []
-    rows = pages.rows + campaign.tasks.count + len(desk.catalog.files) * with_inputs
+    rows = pages.rows + campaign.tasks.count + len(campaign.tasks.inputs) * with_inputs
     await desk.offload.run(rows, manifest.write, books, part, pages, tasks, inventory, path)
 
 
@@ -169,7 +169,7 @@ async def _history(desk: Desk, labels: dict[tuple[int, int], str]) -> list[Momen
         if decision.campaign_wide
     ]
     await desk.leader.confirm()
-    pages = desk.ledger.pages()
+    pages = desk.ledger.pages(campaigns)
     if labels:
         moments += await desk.offload.run(pages.rows, _attempts, pages, labels)
     return sorted(moments, key=lambda moment: moment.at)

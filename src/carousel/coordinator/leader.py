@@ -18,6 +18,7 @@ from carousel.consensus.interface import Lost, Term
 from carousel.coordinator import batches
 from carousel.coordinator.batches import Batch, Segment
 from carousel.coordinator.checkpoints import Checkpoints
+from carousel.coordinator.ledger import campaigns_in
 from carousel.coordinator.offload import Offload
 from carousel.coordinator.replica import Replica
 from carousel.core import records as r
@@ -54,6 +55,7 @@ class _Pending:
     """A batch, and all that waits for it."""
 
     batch: Batch = field(default_factory=Batch)
+    campaigns: set[int] = field(default_factory=set)  # for the ledger
     sends: list[tuple[Peer, Message]] = field(default_factory=list)
     then: list[Callable[[], None]] = field(default_factory=list)
     # Until it is durable, a file id could yet mean another file, or a campaign not have started.
@@ -215,6 +217,7 @@ class Leader:
         waiting, in_flight = self._next, self._in_flight
         for record in ready.records:
             waiting.holds_eager |= isinstance(record, r.FilesAdded | r.Settled)
+        waiting.campaigns |= campaigns_in(ready.records)
         waiting.batch.records.extend(map(batches.compact, ready.records))
         # Even an answer that changed nothing takes an append: a deposed leader's may be stale.
         waiting.then.extend(partial(self._reply, *reply) for reply in ready.replies)
@@ -262,7 +265,7 @@ class Leader:
             self._checkpoints.offer(sequence)
             for entry in entries:
                 await self.term.append(entry)
-            replica.note_durable(sequence, pending.batch, data)
+            replica.note_durable(sequence, pending.batch, data, pending.campaigns)
             self._checkpoints.durable(sequence)
             self._in_flight = _Pending()
             self._send(pending.sends)

@@ -1,8 +1,9 @@
 """Every commit and failure in full. The catalog keeps only what scheduling needs of them."""
 
-from collections.abc import Iterator
+from collections.abc import Collection, Iterable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
+from typing import NamedTuple
 
 import polars as pl
 
@@ -10,9 +11,12 @@ from carousel.consensus.interface import Blobs
 from carousel.coordinator import batches
 from carousel.coordinator.batches import Segment
 from carousel.core import records as r
+from carousel.core.campaign import Campaign
 
 # Decoding a row of the tail in Python costs about as much as this many rows of columnar work.
 _TAIL_ROWS_PER_BYTE = 0.2
+_TAIL_ROWS_PER_ROW = 20
+_SKIPPED_ROWS_PER_BYTE = 0.03  # the same, for another campaign's rows in a batch that is read
 # A slow cluster seals dozens of small segments a day, and a checkpoint can name only so many blobs.
 SMALL_SEGMENT_ROWS = 100_000
 MAX_SMALL_SEGMENTS = 32
@@ -33,7 +37,23 @@ _FILES = pl.Schema(
 )
 FAILURES = pl.Schema(_COMMON | {"cause": pl.String(), "log_tail": pl.String()})
 
-Tail = list[tuple[int, bytes]]  # batches that no segment has yet, with their sequence numbers
+
+class Unsealed(NamedTuple):
+    """A batch that no segment has yet."""
+
+    sequence: int
+    data: bytes
+    campaigns: Collection[int]  # that have a commit or a failure in it
+
+
+def campaigns_in(records: Iterable[r.Record]) -> set[int]:
+    found: set[int] = set()
+    for record in records:
+        if type(record) is r.Committed:
+            found |= {result.campaign for result in record.results}
+        elif type(record) is r.Failed:
+            found |= {failure.campaign for failure in record.failures}
+    return found
 
 
 @dataclass(frozen=True)
@@ -41,28 +61,35 @@ class Pages:
     """The ledger at one moment. Reading it is slow, so hand it to `Offload`."""
 
     segments: list[tuple[Path, Path]]
-    tail: Tail
+    tail: list[Unsealed]
     rows: int
+    only: frozenset[int] | None  # these campaigns' rows
 
     def commits(self) -> pl.LazyFrame:
         """The columns of COMMITS, and `files`: a list of name, size and sha256."""
-        sealed = [pl.scan_parquet(path, glob=False) for path, _ in self.segments]
-        return pl.concat([*sealed, _commits(self.tail).lazy()])
+        sealed = [self._scan(path) for path, _ in self.segments]
+        return pl.concat([*sealed, _commits(self.tail, self.only).lazy()])
 
     def failures(self) -> pl.LazyFrame:
-        sealed = [pl.scan_parquet(path, glob=False) for _, path in self.segments]
-        return pl.concat([*sealed, _failures(self.tail).lazy()])
+        sealed = [self._scan(path) for _, path in self.segments]
+        return pl.concat([*sealed, self._chosen(_failures(self.tail).lazy())])
+
+    def _scan(self, path: Path) -> pl.LazyFrame:
+        return self._chosen(pl.scan_parquet(path, glob=False))
+
+    def _chosen(self, rows: pl.LazyFrame) -> pl.LazyFrame:
+        return rows if self.only is None else rows.filter(pl.col("campaign").is_in(list(self.only)))
 
 
 class Ledger:
     def __init__(self, blobs: Blobs, segments: list[Segment]) -> None:
         self._blobs = blobs
         self.segments = segments
-        self.tail: Tail = []
+        self.tail: list[Unsealed] = []
         self.tail_bytes = 0
 
-    def add(self, sequence: int, data: bytes) -> None:
-        self.tail.append((sequence, data))
+    def add(self, sequence: int, data: bytes, campaigns: Collection[int]) -> None:
+        self.tail.append(Unsealed(sequence, data, tuple(campaigns)))
         self.tail_bytes += len(data)
 
     def seal(self, segment: Segment) -> None:
@@ -70,26 +97,33 @@ class Ledger:
             return  # it came with a checkpoint, ahead of its own entry
         kept = [old for old in self.segments if old.through not in segment.replaces]
         self.segments = [*kept, segment]
-        self.tail = [batch for batch in self.tail if batch[0] > segment.through]
-        self.tail_bytes = sum(len(data) for _, data in self.tail)
+        self.tail = [batch for batch in self.tail if batch.sequence > segment.through]
+        self.tail_bytes = sum(len(batch.data) for batch in self.tail)
 
-    def pages(self) -> Pages:
-        return self._pages(self.segments, self.tail.copy())
+    def pages(self, campaigns: Collection[Campaign]) -> Pages:
+        """Their rows alone, at a cost that goes by their size and not by the site's."""
+        only = frozenset(campaign.id for campaign in campaigns)
+        own = sum(
+            sum(c.facts.counts[r.TaskState.COMMITTED :]) + c.facts.failures for c in campaigns
+        )
+        tail = [batch for batch in self.tail if not only.isdisjoint(batch.campaigns)]
+        tail_bytes = sum(len(batch.data) for batch in tail)
+        rows = min(own, sum(segment.rows for segment in self.segments)) + min(
+            tail_bytes * _TAIL_ROWS_PER_BYTE,
+            tail_bytes * _SKIPPED_ROWS_PER_BYTE + own * _TAIL_ROWS_PER_ROW,
+        )
+        return Pages(self._paths(self.segments), tail, int(rows), only)
 
     def next_segment(self, through: int) -> tuple[Pages, list[int]]:
         """What it will hold, and the segments that it will replace."""
         small = [segment for segment in self.segments if segment.rows < SMALL_SEGMENT_ROWS]
         merged = small if len(small) >= MAX_SMALL_SEGMENTS else []
-        tail = [batch for batch in self.tail if batch[0] <= through]
-        return self._pages(merged, tail), [segment.through for segment in merged]
+        tail = [batch for batch in self.tail if batch.sequence <= through]
+        rows = sum(segment.rows for segment in merged) + int(self.tail_bytes * _TAIL_ROWS_PER_BYTE)
+        return Pages(self._paths(merged), tail, rows, None), [segment.through for segment in merged]
 
-    def _pages(self, segments: list[Segment], tail: Tail) -> Pages:
-        path = self._blobs.path
-        return Pages(
-            [(path(segment.commits), path(segment.failures)) for segment in segments],
-            tail,
-            sum(segment.rows for segment in segments) + int(self.tail_bytes * _TAIL_ROWS_PER_BYTE),
-        )
+    def _paths(self, segments: list[Segment]) -> list[tuple[Path, Path]]:
+        return [(self._blobs.path(x.commits), self._blobs.path(x.failures)) for x in segments]
 
 
 def write_segment(pages: Pages, commits_path: Path, failures_path: Path) -> int:
@@ -100,8 +134,8 @@ def write_segment(pages: Pages, commits_path: Path, failures_path: Path) -> int:
     return commits.height
 
 
-def _records(tail: Tail) -> Iterator[tuple[int, r.Record]]:
-    for sequence, data in tail:
+def _records(tail: list[Unsealed]) -> Iterator[tuple[int, r.Record]]:
+    for sequence, data, _ in tail:
         for record in batches.decode(data).records:
             yield sequence, record
 
@@ -110,12 +144,14 @@ def _frame(rows: list[tuple[object, ...]], schema: pl.Schema) -> pl.DataFrame:
     return pl.DataFrame(list(zip(*rows, strict=True)) or None, schema, orient="col")
 
 
-def _commits(tail: Tail) -> pl.DataFrame:
+def _commits(tail: list[Unsealed], only: frozenset[int] | None) -> pl.DataFrame:
     rows: list[tuple[object, ...]] = []
     files: list[tuple[object, ...]] = []
     for sequence, record in _records(tail):
         if isinstance(record, r.Committed):
             for x, host in zip(record.results, record.hosts, strict=True):
+                if only is not None and x.campaign not in only:
+                    continue
                 files += [(len(rows), f.name, f.size, f.sha256 or x.sha256) for f in x.files]
                 common = (x.campaign, x.task, x.attempt, x.revision, x.seconds, host)
                 rows.append((*common, record.at, sequence, x.size, x.sha256))
@@ -129,7 +165,7 @@ def _commits(tail: Tail) -> pl.DataFrame:
     )
 
 
-def _failures(tail: Tail) -> pl.DataFrame:
+def _failures(tail: list[Unsealed]) -> pl.DataFrame:
     rows: list[tuple[object, ...]] = []
     for sequence, record in _records(tail):
         if isinstance(record, r.Failed):

@@ -23,7 +23,6 @@ PAGE_ROWS = 500_000  # written at a time, which bounds the memory
 class Books:
     """A copy of what the catalog says of one campaign."""
 
-    campaign: int
     cancelled: bool
     state: NDArray[np.uint8]
     flags: NDArray[np.uint8]
@@ -34,7 +33,6 @@ class Books:
     @classmethod
     def of(cls, catalog: Catalog, campaign: Campaign, doubted: set[int]) -> "Books":
         return cls(
-            campaign.id,
             campaign.facts.phase == Phase.CANCELLED,
             campaign.state.copy(),
             campaign.flags.copy(),
@@ -62,9 +60,9 @@ class Books:
 def write(
     books: Books, part: ManifestPart, pages: Pages, tasks: Path, inventory: list[Path], path: Path
 ) -> None:
-    """`pages` must be no older than `books`. With no inventory, the inputs are left out."""
-    declared, commits = tables.read(tasks), pages.commits().filter(campaign=books.campaign)
-    names = pl.concat(pl.Series(tables.read(p)["file"]) for p in inventory) if inventory else None
+    """`pages` are its own, and no older than `books`. With no inventory, inputs are left out."""
+    declared, commits = tables.read(tasks), pages.commits()
+    names = [chunk for blob in inventory for chunk in tables.read(blob)["file"].chunks]
     chosen = books.rows(part)
 
     def page(start: int) -> pa.Table:
@@ -82,7 +80,7 @@ def write(
 
 
 def _tasks(
-    books: Books, declared: pa.Table, rows: NDArray[np.int32], names: pl.Series | None
+    books: Books, declared: pa.Table, rows: NDArray[np.int32], names: list[pa.Array]
 ) -> pl.DataFrame:
     state, flags, holders = books.state[rows], books.flags[rows], books.places(books.holders[rows])
     words = [
@@ -95,10 +93,10 @@ def _tasks(
         "task_id": rows,
         "state": pl.Series(words).gather(state),
     }
-    if names is not None:
+    if names:
         files = declared["files"].take(rows).combine_chunks()
         offsets = files.offsets.to_numpy()
-        inputs = names.gather(files.flatten().to_numpy()).to_arrow()
+        inputs = _take(names, files.flatten().to_numpy())
         columns["inputs"] = pl.Series(pa.LargeListArray.from_arrays(offsets - offsets[0], inputs))
     return pl.DataFrame(columns).with_columns(
         made=pl.Series(state >= TaskState.COMMITTED),
@@ -108,6 +106,16 @@ def _tasks(
         dropped=pl.Series(flags & TaskFlag.DROPPED != 0),
         delivered=pl.Series(flags & TaskFlag.DELIVERED != 0),
     )
+
+
+def _take(chunks: list[pa.Array], rows: NDArray[np.int32]) -> pa.Array:
+    """Arrow and Polars would each first copy the whole column."""
+    starts = np.cumsum([0, *map(len, chunks)])
+    homes = np.searchsorted(starts, rows, side="right") - 1
+    order = np.argsort(homes, kind="stable")
+    groups = np.split(rows[order], np.searchsorted(homes[order], np.arange(1, len(chunks))))
+    taken = [x.take(its - start) for x, its, start in zip(chunks, groups, starts[:-1], strict=True)]
+    return pa.concat_arrays(taken).take(np.argsort(order, kind="stable"))
 
 
 def _with_outputs(rows: pl.DataFrame, commits: pl.DataFrame) -> pl.DataFrame:

@@ -8,6 +8,7 @@ from contextlib import nullcontext
 from multiprocessing.connection import Connection
 from typing import Any, TypeVar, TypeVarTuple
 
+from carousel import waits
 from carousel.coordinator import memory
 from carousel.errors import CarouselError, Unavailable
 
@@ -17,12 +18,15 @@ Arguments = TypeVarTuple("Arguments")
 # A process takes most of a second to start, but shares no interpreter lock with the loop and gives
 # all its memory back.
 THREAD_LIMIT_ROWS = 500_000
-MAX_PROCESSES = 3
+MAX_PROCESSES = MAX_THREADS = 3
 
 
 class Offload:
+    """Work that is cancelled never starts, or is killed, or, in a thread, is waited for."""
+
     def __init__(self) -> None:
         self._processes = asyncio.Semaphore(MAX_PROCESSES)
+        self._threads = asyncio.Semaphore(MAX_THREADS)
         self._large = asyncio.Lock()
 
     async def run_large(
@@ -35,7 +39,8 @@ class Offload:
     async def run(self, rows: int, work: Callable[[*Arguments], T], *arguments: *Arguments) -> T:
         """`rows` says roughly how much there is to do. The work and its result must pickle."""
         if rows <= THREAD_LIMIT_ROWS:
-            return await asyncio.to_thread(work, *arguments)
+            async with self._threads:
+                return await waits.in_thread(lambda: work(*arguments))
         async with self._processes:
             spawn = multiprocessing.get_context("spawn")
             ours, theirs = spawn.Pipe()

@@ -10,7 +10,7 @@ import msgspec
 from carousel.consensus.interface import Blobs, Checkpoint, Entry, Log, Restored, Term
 from carousel.coordinator import batches, tables
 from carousel.coordinator.batches import Batch, Segment
-from carousel.coordinator.ledger import Ledger
+from carousel.coordinator.ledger import Ledger, campaigns_in
 from carousel.core import records as r
 from carousel.core import snapshot
 from carousel.core.catalog import Catalog
@@ -75,9 +75,9 @@ class Replica:
                 edges = self.span_sequences.setdefault(record.campaign, [])
                 edges += [sequence] * (2 * len(facts.spans) - facts.settled - len(edges))
 
-    def note_durable(self, sequence: int, batch: Batch, data: bytes) -> None:
+    def note_durable(self, sequence: int, batch: Batch, data: bytes, campaigns: set[int]) -> None:
         self.sequence = sequence
-        self.ledger.add(sequence, data)
+        self.ledger.add(sequence, data, campaigns)
         for segment in batch.sealed:
             self.ledger.seal(segment)
             self.checkpointed = segment.through
@@ -93,7 +93,7 @@ class Replica:
             else:
                 self.catalog.apply(record)
         self.note_spans(sequence, batch)
-        self.note_durable(sequence, batch, data)
+        self.note_durable(sequence, batch, data, campaigns_in(batch.records))
 
     async def _restore(self, checkpoint: Checkpoint) -> None:
         path = self.blobs.path
