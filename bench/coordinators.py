@@ -123,18 +123,9 @@ class Run:
 
     def steady(self) -> None:
         self.hold(self.args.warm_up)
-        leader, began = self.leader(), time.time()
-        print(f"the leader is process {self.cluster.pid(leader)}", file=sys.stderr, flush=True)
-        pids = {x: self.cluster.pid(x) for x in (*self.coordinators, *self.workers, "library")}
-        before = {name: _cpu_s(pid) for name, pid in pids.items()}
-        with self.span("steady"):
-            self.hold(self.args.seconds)
-        cores = {x: round((_cpu_s(pids[x]) - before[x]) / (time.time() - began), 2) for x in pids}
-        self.figures["cores"] = {
-            "leader": cores.pop(leader),
-            "follower": max(cores.pop(x) for x in self.coordinators if x != leader),
-            "generator": max(cores.values()),  # near 1, the benchmark measures itself
-        }
+        pid = self.cluster.pid(self.leader())
+        print(f"the leader is process {pid}", file=sys.stderr, flush=True)
+        self.figures["cores"] = self.measure("steady")
         times = []
         for _ in range(10):
             began = time.time()
@@ -143,6 +134,22 @@ class Run:
         self.figures["status_ms"] = {"median": _ms(np.median(times)), "max": _ms(max(times))}
         self.figures["slots_busy"] = status.pools[0].busy
         self.figures["open_tasks"] = sum(campaign.open for campaign in status.campaigns)
+
+    def measure(self, span: str) -> dict[str, float]:
+        """The cores that were used over it."""
+        leader, began = self.leader(), time.time()
+        pids = {x: self.cluster.pid(x) for x in (*self.coordinators, *self.workers, "library")}
+        before = {name: _cpu_s(pid) for name, pid in pids.items()}
+        with self.span(span):
+            self.hold(self.args.seconds)
+        cores = {x: round((_cpu_s(pids[x]) - before[x]) / (time.time() - began), 2) for x in pids}
+        followers = [cores.pop(x) for x in self.coordinators if x != leader]
+        return {
+            "leader": cores.pop(leader),
+            "follower": max(followers),
+            "idler_follower": min(followers),
+            "generator": max(cores.values()),  # near 1, the benchmark measures itself
+        }
 
     def try_commands(self) -> None:
         client, tasks = self.client, self.scenario / "reco.parquet"
@@ -182,6 +189,9 @@ class Run:
         while any(m.sequence < sequence for m in self.client.status().coordinators):
             self.hold(0.2)
         self.figures["restart_s"] = round(time.time() - began, 1)
+        self.hold(self.args.warm_up)
+        self.spans["rejoining"] = began, time.time()
+        self.figures["cores_rejoined"] = self.measure("rejoined")
 
     def judge(self) -> None:
         self.cluster.stop(*self.workers)

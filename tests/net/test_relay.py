@@ -1,5 +1,6 @@
 """Workers' links by way of a follower."""
 
+import asyncio
 from contextlib import AsyncExitStack, asynccontextmanager
 
 import pytest
@@ -28,8 +29,8 @@ class Worker:
 
 
 @asynccontextmanager
-async def follower(site, url=None):
-    node = site.coordinator("c2")
+async def follower(site, url=None, name="c2"):
+    node = site.coordinator(name)
     carrier = relay.Relay(site, url or site.url(node))
     app = http.application(site, lambda _: LINK_ROLES)
     app.router.add_get(wire.RELAY_PATH, carrier.handle)
@@ -111,3 +112,31 @@ async def test_a_worker_whose_relay_failed_once_is_sent_to_it_again(site, monkey
     async with fake_leader(site) as leader, follower(site), workers(site, 5):
         await until(lambda: len(relayed(leader)) == 5)
     assert len(refused) == 5
+
+
+def loads(leader):
+    return sorted(len(each.peers) for each in leader.hub._followers.values())
+
+
+async def test_a_follower_that_returns_gets_its_share_a_few_at_a_time(site, monkeypatch):
+    monkeypatch.setattr(relay, "MOVED_PER_TICK", 4)
+    async with fake_leader(site) as leader, follower(site), workers(site, 24) as team:
+        await until(lambda: loads(leader) == [24])
+        before, linked = [worker.link.connection for worker in team], []
+        async with follower(site, name="c3"):
+            await until(lambda: linked.append(len(leader.peers)) or loads(leader) == [12, 12])
+            await asyncio.sleep(4 * wire.TICK_S)
+            moves = [w.link.connection - count for w, count in zip(team, before, strict=True)]
+    assert min(linked) >= 24 - 6
+    assert max(moves) == 1 and sum(moves) <= 14
+
+
+async def test_a_follower_that_workers_cannot_reach_does_not_empty_the_other(site, monkeypatch):
+    monkeypatch.setattr(relay, "MOVED_PER_TICK", 4)
+    nowhere = f"{site.url(site.coordinator('c3'))}/nowhere"
+    async with fake_leader(site) as leader, follower(site), workers(site, 24):
+        await until(lambda: loads(leader) == [24])
+        async with follower(site, nowhere, "c3"):
+            await until(lambda: loads(leader) == [0, 20] and len(leader.peers) == 24)
+            await asyncio.sleep(6 * wire.TICK_S)
+            assert loads(leader) == [0, 20]

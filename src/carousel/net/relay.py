@@ -27,6 +27,8 @@ log = logging.getLogger(__name__)
 REFUSED_PAUSE_S = 10
 DIRECT_WORKERS = 32  # a small cluster is spared the second hop
 MOVED_PER_TICK = 20  # of workers that came while the cluster was small, or had no relay
+UNEVEN = 1.05  # a follower with more than this times its share gives up workers
+FIRST_PATIENCE_TICKS = 20  # for those that were moved to arrive; it doubles whenever they do not
 FRESH_TICKS = 4  # a relay that has been silent for longer is given no more workers
 GATHER_S = 0.005  # for which a follower collects workers' messages into one frame
 
@@ -89,6 +91,10 @@ class _Follower:
     peers: dict[int, Peer] = field(default_factory=dict)  # by the follower's numbers
     offered: int = 0  # workers sent its way in this tick
     unsent: ToWorkers | None = None
+    # No more are moved for its sake until it has this many, or the wait is over.
+    awaited: int = 0
+    wait_ticks: int = 0
+    patience_ticks: int = FIRST_PATIENCE_TICKS
 
 
 class RelayingHub(Hub):
@@ -135,12 +141,35 @@ class RelayingHub(Hub):
     def _on_tick(self) -> None:
         for follower in self._followers.values():
             follower.offered = 0
-        workers = len(self._direct) + len(self._relayed)
-        if self._direct and workers > 2 * DIRECT_WORKERS and self._fresh_followers():
+            follower.wait_ticks -= 1
+        workers, fresh = len(self._direct) + len(self._relayed), self._fresh_followers()
+        if fresh and workers > 2 * DIRECT_WORKERS:
             here = (peer for peer in self._direct if peer in self._connections)
             due = [peer for peer in here if self._connections[peer].stay_ticks <= 0]
-            for peer in due[:MOVED_PER_TICK]:
+            for peer in due[:MOVED_PER_TICK] or self._surplus(fresh):
                 self.drop(peer)
+
+    def _surplus(self, fresh: list[_Follower]) -> list[Peer]:
+        """Some of the busiest follower's workers. They will be sent to the idlest as they return.
+
+        No more go until these arrive, since workers may be unable to reach a follower that the
+        leader hears well.
+        """
+        by_load = sorted(fresh, key=lambda follower: len(follower.peers))
+        idlest, busiest = by_load[0], by_load[-1]
+        share = sum(len(follower.peers) for follower in fresh) / len(fresh)
+        spare = min(MOVED_PER_TICK, (len(busiest.peers) - len(idlest.peers)) // 2)
+        if not spare or len(busiest.peers) <= UNEVEN * share:
+            return []
+        if len(idlest.peers) >= idlest.awaited:
+            idlest.patience_ticks = FIRST_PATIENCE_TICKS
+        elif idlest.wait_ticks > 0:
+            return []
+        else:
+            idlest.patience_ticks *= 2
+        idlest.awaited = len(idlest.peers) + (spare + 1) // 2
+        idlest.wait_ticks = idlest.patience_ticks
+        return [peer for peer in busiest.peers.values() if peer in self._relayed][:spare]
 
     def _fresh_followers(self) -> list[_Follower]:
         links = ((self._connections.get(peer), each) for peer, each in self._followers.items())
