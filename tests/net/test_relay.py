@@ -3,9 +3,10 @@
 import asyncio
 from contextlib import AsyncExitStack, asynccontextmanager
 
+import aiohttp
 import pytest
 
-from carousel.errors import Unavailable
+from carousel.errors import BadInput, Unavailable
 from carousel.net import http, link, relay, wire
 from carousel.net.hub import LINK_ROLES
 from carousel.net.link import LeaderLink
@@ -140,3 +141,11 @@ async def test_a_follower_that_workers_cannot_reach_does_not_empty_the_other(sit
             await until(lambda: loads(leader) == [0, 20] and len(leader.peers) == 24)
             await asyncio.sleep(6 * wire.TICK_S)
             assert loads(leader) == [0, 20]
+
+
+async def test_a_stay_that_is_not_a_number_is_refused(site):
+    url = f"{site.url(site.coordinator('c1'))}{wire.PATH}?{wire.DIRECT}=long"
+    async with fake_leader(site), http.session(site, "worker") as session:
+        with pytest.raises(aiohttp.WSServerHandshakeError) as refusal:
+            await session.ws_connect(url)
+    assert refusal.value.status == BadInput.http_status

@@ -153,8 +153,7 @@ class Api:
 
     async def _member(self, request: web.Request) -> web.Response:
         response = _json(self._host.member())
-        if leader := self._not_leader().headers.get(wire.LEADER_HEADER):
-            response.headers[wire.LEADER_HEADER] = leader
+        response.headers.update(hub.leader_header(self._host.site, self._host.log.leader()))
         return response
 
     async def _metrics(self, request: web.Request) -> web.Response:

@@ -89,7 +89,7 @@ async def plan(desk: Desk, submission: Submission) -> Forecast:
         answer = await _resolve(desk, submission, path)
         if not answer.accepted:
             raise BadInput(answer.outcome.message)
-        picture = forecast.of_cluster(desk.engine)
+        picture = forecast.of_cluster(desk.leader.engine_now())
         file_name = partial(preparation.file_name, desk.inventory_paths(moves=False))
         picture = replace(picture, file_name=file_name)
         tasks = await asyncio.to_thread(tables.MappedTasks, path)

@@ -14,21 +14,15 @@ from carousel.coordinator.leader import Leader
 from carousel.coordinator.offload import Offload
 from carousel.coordinator.uploads import Uploads
 from carousel.core.campaign import Campaign
-from carousel.core.engine import Engine
 from carousel.core.records import FilesAdded
-from carousel.core.scheduler import Scheduler
 
 
 class Desk:
     def __init__(self, site: Site, leader: Leader, offload: Offload, uploads: Uploads) -> None:
         self.site, self.leader, self.offload, self.uploads = site, leader, offload, uploads
-        self.catalog = leader.catalog
+        self.catalog, self.engine = leader.catalog, leader.engine
         self.blobs, self.ledger = leader.replica.blobs, leader.replica.ledger
         self.inventory_lock = asyncio.Lock()
-
-    @property
-    def engine(self) -> Engine[Scheduler]:
-        return self.leader.engine
 
     @contextmanager
     def scratch(self) -> Iterator[Path]:

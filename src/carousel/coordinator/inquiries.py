@@ -95,7 +95,7 @@ async def _hear_from_nodes(desk: Desk) -> None:
 
 async def task_story(desk: Desk, campaign: Campaign, name: str) -> Story:
     task = int((await desk.task_ids(campaign, [name]))[0])
-    scheduler, inputs = desk.engine.scheduler, campaign.inputs(task)
+    scheduler, inputs = desk.leader.engine_now().scheduler, campaign.inputs(task)
     now = [_task_now(desk, campaign, task)]
     now += [
         f"reads {desk.catalog.files.names[file]}: {scheduler.file_story(file)}"
@@ -112,7 +112,7 @@ async def file_story(desk: Desk, name: str) -> Story:
     now = [
         f"{size(int(files.size[file]))} on cartridge "
         f"{files.cartridge_names[files.cartridge[file]]} at {files.position[file]:,}",
-        desk.engine.scheduler.file_story(file),
+        desk.leader.engine_now().scheduler.file_story(file),
     ]
     readers, all_committed = {}, True
     for campaign in desk.catalog.campaigns.copy():
@@ -144,7 +144,8 @@ def _readers(campaign: Campaign, file: int) -> list[int]:
 def _task_now(desk: Desk, campaign: Campaign, task: int) -> str:
     state = TaskState(campaign.state_at[task])
     if state < TaskState.COMMITTED:
-        return f"{state.name.lower()}; {desk.engine.scheduler.task_story(campaign, task)}"
+        scheduler = desk.leader.engine_now().scheduler
+        return f"{state.name.lower()}; {scheduler.task_story(campaign, task)}"
     nodes, flags = desk.catalog.site.nodes, TaskFlag(int(campaign.flags[task]))
     holders = [nodes[node] for node in campaign.holders[task] if node != NO_NODE]
     doubted = desk.engine.custody.doubted()

@@ -78,7 +78,7 @@ class Leader:
         self._clock_offset = time.time() - time.monotonic()
         self._loop = asyncio.get_running_loop()
         self.replica, self.catalog, self.term = replica, replica.catalog, term
-        self._engine = Engine(replica.catalog, settings, term.epoch, self.now(), Scheduler)
+        self.engine = Engine(replica.catalog, settings, term.epoch, self.now(), Scheduler)
         self.hub = RelayingHub(site, term.epoch, self._hear, self._hear)
         self._inbox: deque[tuple[Peer, list[Message] | None]] = deque()  # None: the peer has gone
         self._checkpoints = Checkpoints(replica, term, offload, self._seal)
@@ -92,9 +92,9 @@ class Leader:
         self._alarm: asyncio.TimerHandle | None = None
         self.ended: asyncio.Future[None] = self._loop.create_future()
 
-    @property
-    def engine(self) -> Engine[Scheduler]:
-        return self._engine.at(self.now())
+    def engine_now(self) -> Engine[Scheduler]:
+        """Tell the core the time, for a question whose answer depends on it."""
+        return self.engine.at(self.now())
 
     def now(self) -> float:
         """Unix time that never jumps."""
@@ -123,7 +123,7 @@ class Leader:
 
     def feed(self, call: Callable[[float, *Arguments], None], *arguments: *Arguments) -> None:
         """Tell the core of something."""
-        self._guarded(call, self.now(), *arguments)
+        self._guarded(call, self.engine_now().context.now, *arguments)
         self._step_soon()
 
     async def ask(
@@ -180,7 +180,7 @@ class Leader:
 
     def _step(self) -> None:
         self._take_in()
-        ready = self._engine.step(self.now())
+        ready = self.engine.step(self.now())
         self._route(ready)
         for peer in ready.drops:
             self.hub.drop(peer)
@@ -198,9 +198,9 @@ class Leader:
         while self._inbox and now - began < MAX_INTAKE_S:
             peer, messages = self._inbox.popleft()
             if messages is None:
-                self._engine.gone(now, peer)
+                self.engine.gone(now, peer)
             else:
-                self._engine.receive(now, peer, messages)
+                self.engine.receive(now, peer, messages)
             now = self.now()
         if self._inbox:
             self._step_soon()
@@ -211,7 +211,7 @@ class Leader:
 
     def _job_done(self, job: Job, running: asyncio.Future[Any]) -> None:
         if not running.cancelled():
-            self.feed(lambda now: self._engine.job_done(now, job, running.result()))
+            self.feed(lambda now: self.engine.job_done(now, job, running.result()))
 
     def _route(self, ready: Ready) -> None:
         waiting, in_flight = self._next, self._in_flight
@@ -251,7 +251,7 @@ class Leader:
     async def _append_forever(self) -> None:
         replica = self.replica
         while await self._append_due.wait():
-            if self._engine.context.ready.records:  # the batch must have all that the catalog has
+            if self.engine.context.ready.records:  # the batch must have all that the catalog has
                 self._guarded(self._step)
             if self.ended.done():
                 await self.ended

@@ -28,7 +28,7 @@ class Watch:
 
     async def status(self, leader: Leader) -> Status:
         await self._count_buffer(leader)
-        engine = leader.engine
+        engine = leader.engine_now()
         status = engine.scheduler.status()
         doubted = engine.custody.doubted()
         for row in status.campaigns:
@@ -70,7 +70,7 @@ class Watch:
         await asyncio.sleep(POLL_S)  # for the nodes to find this leader
         while True:
             await self._count_buffer(leader)
-            sample = leader.engine.scheduler.sample()
+            sample = leader.engine_now().scheduler.sample()
             sample.read_bytes += read_bytes
             sample.mounts += mounts
             self.history.append(sample)
@@ -90,7 +90,7 @@ class Watch:
 
     async def _count_buffer(self, leader: Leader) -> None:
         async with self._counting:
-            if job := leader.engine.scheduler.figures.slow_count():
+            if job := leader.engine_now().scheduler.figures.slow_count():
                 job.then(await asyncio.to_thread(job.work))
 
     async def _member(self, node: CoordinatorConfig) -> CoordinatorStatus:

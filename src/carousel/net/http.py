@@ -20,6 +20,7 @@ from carousel.net import lobby, security
 PROTOCOL_HEADER = "Carousel-Protocol"
 MAX_BODY_BYTES = 64 * 2**20  # for a body that is read whole; streams have limits of their own
 VIEWER_REQUESTS_PER_S = 100
+BURST_S = 2
 CONNECT_TIMEOUT_S = 5
 READ_TIMEOUT_S = 60
 KEEP_ALIVE_S = 45
@@ -39,11 +40,11 @@ class _ErrorBody(msgspec.Struct):
 
 
 class RateLimit:
-    """A token bucket that holds `burst_s` seconds' worth of requests."""
+    """A token bucket that holds BURST_S seconds' worth of requests."""
 
-    def __init__(self, what: str, per_s: float, burst_s: float = 2) -> None:
+    def __init__(self, what: str, per_s: float) -> None:
         self._what, self._per_s = what, per_s
-        self._most = self._left = per_s * burst_s
+        self._most = self._left = per_s * BURST_S
         self._at = time.monotonic()
 
     def take(self) -> None:

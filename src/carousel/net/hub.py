@@ -3,7 +3,6 @@
 import asyncio
 import itertools
 import logging
-import math
 from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass
@@ -29,13 +28,18 @@ _AFTER_HELLO = {hello: wire.decoder(kinds) for hello, (_, kinds) in wire.SPEAKER
 new_peer = itertools.count(1).__next__  # shared by all hubs, so that no later term reuses a number
 
 
+def leader_header(site: Site, leader: str | None) -> dict[str, str]:
+    """Empty if no coordinator is known to lead."""
+    found = (node for node in site.cluster.coordinator if node.name == leader)
+    return {wire.LEADER_HEADER: site.url(node) for node in found}
+
+
 def not_leader(site: Site, leader: str | None, why: str | None = None) -> web.Response:
     """The answer of a coordinator that does not lead. `why` is what it waits for, if anything."""
-    found = [node for node in site.cluster.coordinator if node.name == leader]
-    message = f"the leader is {leader}" if found else "no coordinator is known to lead"
+    header = leader_header(site, leader)
+    message = f"the leader is {leader}" if header else "no coordinator is known to lead"
     response = http.error_response(Unavailable(why or message))
-    if found:
-        response.headers[wire.LEADER_HEADER] = site.url(found[0])
+    response.headers.update(header)
     return response
 
 
@@ -186,8 +190,8 @@ class Hub:
 def _stay_s(request: web.Request) -> float:
     try:
         return float(request.query.get(wire.DIRECT, 0))
-    except ValueError:  # it names no time
-        return math.inf
+    except ValueError:
+        raise BadInput(f"`{wire.DIRECT}` is a number of seconds") from None
 
 
 def _check_opening(role: Role, messages: list[Message]) -> Forbidden | None:
