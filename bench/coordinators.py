@@ -197,6 +197,9 @@ class Run:
         self.cluster.stop(*self.workers)
         rows = np.concatenate([np.load(p) for p in self.site.folder.glob("acknowledged-*.npy")])
         heard = pl.DataFrame(rows.reshape(-1, 5), ["at", "wait", "campaign", "task_id", "attempt"])
+        rows = np.concatenate([np.load(p) for p in self.site.folder.glob("begun-*.npy")])
+        begun = pl.DataFrame(rows.reshape(-1, 3), ["at", "campaign", "task_id"]).sort("at")
+        again = begun.filter(~pl.struct("campaign", "task_id").is_first_distinct())["at"]
         for name, (began, ended) in self.spans.items():
             span = heard.filter(pl.col("at").is_between(began * 1e6, ended * 1e6))
             edges = np.r_[began, np.sort(span["at"].to_numpy()) / 1e6, ended]
@@ -208,6 +211,7 @@ class Run:
                 "p50_ms": _ms(span["wait"].median() / 1e6),
                 "p99_ms": _ms(span["wait"].quantile(0.99) / 1e6),
                 "longest_gap_ms": _ms(np.diff(edges).max()),
+                "extra_attempts": int(again.is_between(began * 1e6, ended * 1e6).sum()),
             }
         wrong = heard.height - heard.n_unique(["campaign", "task_id"])
         for number, campaign in enumerate(self.client.status().campaigns):

@@ -135,6 +135,7 @@ class Workers:
         self.ending: list[tuple[float, int, Worker]] = []
         self.unsent: dict[Worker, w.Report] = {}
         self.acknowledged = array("q")
+        self.begun = array("q")  # a time, a campaign and a task
         self.workers = [Worker(self, site, f"h{first + i}", n) for i, n in enumerate(slots)]
         self.links = [worker.link for worker in self.workers]
 
@@ -199,6 +200,7 @@ class Worker:
         while self.waiting and len(self.running) < self.slots:
             attempt = self.waiting.popleft()
             self.running[attempt.attempt] = attempt, now
+            team.begun.extend((int(now * 1e6), attempt.campaign, attempt.task))
             seconds = team.task_s * team.rng.lognormvariate(-0.125, 0.5)
             heapq.heappush(team.ending, (now + seconds, attempt.attempt, self))
             team.report(self).started.append(attempt.attempt)
@@ -245,6 +247,7 @@ async def main(args: argparse.Namespace) -> None:
             await play(team)
         finally:
             np.save(args.cluster / f"acknowledged-{args.first}.npy", team.acknowledged)
+            np.save(args.cluster / f"begun-{args.first}.npy", team.begun)
 
 
 if __name__ == "__main__":
