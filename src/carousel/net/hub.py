@@ -30,8 +30,8 @@ new_peer = itertools.count(1).__next__  # shared by all hubs, so that no later t
 
 def leader_header(site: Site, leader: str | None) -> dict[str, str]:
     """Empty if no coordinator is known to lead."""
-    found = (node for node in site.cluster.coordinator if node.name == leader)
-    return {wire.LEADER_HEADER: site.url(node) for node in found}
+    urls = [site.url(node) for node in site.cluster.coordinator if node.name == leader]
+    return {wire.LEADER_HEADER: urls[0]} if urls else {}
 
 
 def not_leader(site: Site, leader: str | None, why: str | None = None) -> web.Response:
