@@ -8,7 +8,10 @@ from dataclasses import dataclass
 # Between machines' clocks.
 SLACK_S = 0.1
 # `coordinator` is a fault of a minority of them; `majority` a time with surely no majority.
-FAULTS = ["coordinator", "majority", "storage", "worker", "tape", "backup"]
+FAULTS = [
+    "coordinator", "majority", "storage", "worker", "tape", "backup", "cartridge", "outputs",
+    "campaign",
+]  # fmt: skip
 DISK_LOST = ("wipe", "rollback", "corrupt")
 
 Span = tuple[float, float]
@@ -70,6 +73,7 @@ class History:
         for row in self.rows["started"]:
             self.runs[row["campaign"], row["task"]].append(row | {"end": ended.get(row["nonce"])})
         self.closed_at = min((row["at"] for row in self.rows["audit"]), default=math.inf)
+        self._date_offsets = {0, *(row["offset_s"] for row in self.rows["date"])}
         self.faults = self._faults()
         self.copies = self._copies()
         self.copies_of: dict[int, list[Copy]] = defaultdict(list)
@@ -103,7 +107,11 @@ class History:
 
     def committed_at(self, campaign: str, task: str) -> float:
         winner = self.winner(campaign, task)
-        return winner["committed_at"] if winner else math.inf
+        if not winner:
+            return math.inf
+        # The leader's date may have been set, by far more than a run lasts.
+        times = (winner["committed_at"] - offset_s for offset_s in self._date_offsets)
+        return min(times, key=lambda at: abs(at - self.declared[campaign]["at"]))
 
     def wanted(self, campaign: str, task: str, surely: bool) -> list[Span]:
         """When its owner surely, or possibly, wanted the task run.
@@ -150,6 +158,11 @@ class History:
 
     def during(self, start: float, end: float, *kinds: str) -> list[Fault]:
         return [f for f in self.faults if f.fault in kinds and f.overlaps(start, end)]
+
+    def looks(self, kind: str) -> list[tuple[Fault, dict]]:
+        """Each look that was taken during a fault of this kind."""
+        rows = self.rows["look"]
+        return [(f, row) for row in rows for f in self.during(row["at"], row["at"], kind)]
 
     def between(self, kind: str, start: float, end: float) -> list[dict]:
         return [row for row in self.rows[kind] if start <= row["at"] <= end]

@@ -22,6 +22,10 @@ FREE_TASKS = 50
 IN_FLIGHT_S = 1
 # A run that takes this many times its nominal time is a straggler, and may be duplicated.
 STRAGGLER = 2
+# The default number of further attempts after a failure.
+RETRIES = 3
+# The least part of their time for which drives read, when tape sets the pace.
+STREAMING = 0.75
 SHOWN = 5
 
 Found = Iterator[str]
@@ -111,7 +115,7 @@ def right_outputs(h: History) -> Found:
             output = payload.output(campaign, task, run["attempt"], run["nonce"], inputs)
             if hashlib.sha256(output).hexdigest() != winner["sha256"]:
                 yield f"{campaign}/{task}: the output is not what its inputs give"
-            if winner["committed_at"] < run["end"]["at"] - SLACK_S:
+            if h.committed_at(campaign, task) < run["end"]["at"] - SLACK_S:
                 yield f"{campaign}/{task}: committed before its command ended"
 
 
@@ -158,8 +162,8 @@ def never_backwards(h: History) -> Found:
 
 def decisions_hold(h: History) -> Found:
     for campaign, final in h.final.items():
-        for task, winner in final["winners"].items():
-            spans, at = h.wanted(campaign, task, surely=False), winner["committed_at"]
+        for task in final["winners"]:
+            spans, at = h.wanted(campaign, task, surely=False), h.committed_at(campaign, task)
             if not any(low - SLACK_S <= at <= high + SLACK_S for low, high in spans):
                 yield f"{campaign}/{task} was committed at {at}, while its claims were withdrawn"
 
@@ -187,8 +191,8 @@ def unclaimed_s(h: History, copy: Copy) -> float:
         for fault in h.during(copy.came, end, "majority", "storage")
         if fault.fault == "majority" or fault.node in (copy.node, "all")
     ]
-    stretches = (gaps(*stretch, away) for stretch in gaps(copy.came, end, held))
-    return max((sum(high - low for low, high in parts) for parts in stretches), default=0)
+    unclaimed = (gaps(*stretch, away) for stretch in gaps(copy.came, end, held))
+    return max((sum(high - low for low, high in parts) for parts in unclaimed), default=0)
 
 
 def removal(h: History) -> Found:
@@ -198,6 +202,9 @@ def removal(h: History) -> Found:
     for node, used in {row["node"]: row["bytes"] for row in h.rows["buffer"]}.items():
         if used:
             yield f"{used:,} bytes are left on {node} at the end"
+    for row in h.rows["audit"]:
+        if row["counted"]:
+            yield f"status still counts {row['counted']:,} bytes in the buffer at the end"
 
 
 def tapes(h: History) -> Found:
@@ -234,29 +241,43 @@ def silence_s(h: History, fault: Fault) -> float:
     return max(end - start for start, end in silences(h, fault))
 
 
+def stretches(start: float, end: float, seconds: float) -> Iterator[Span]:
+    """Each part of a silence that is this long: work may have come, or a fault ended, within it."""
+    return ((start + n, start + n + seconds) for n in range(math.ceil(end - start - seconds)))
+
+
+def waiting(h: History, start: float, end: float) -> Iterator[list[int]]:
+    """The inputs of each task that was wanted, and not committed, from start to end."""
+    for campaign, declared in h.declared.items():
+        for task, files in declared["tasks"].items():
+            if h.committed_at(campaign, task) > end and h.surely_wanted(campaign, task, start, end):
+                yield files
+
+
 def resumes(h: History) -> Found:
-    for fault in h.faults:
-        if fault.fault == "coordinator" and (seconds := silence_s(h, fault)) > RESUME_S:
-            yield f"no commit for {seconds:.1f} s in {fault}"
+    """With a storage node away too, a new leader may order no reads: only staged work counts."""
+
+    def needless(start: float, end: float) -> bool:
+        away = {fault.node for fault in h.during(start, end, "storage")}
+        staged = {c.file for c in h.copies if c.node not in away and c.came < start < c.missed}
+        return not away or sum(map(staged.issuperset, waiting(h, start, end))) > FREE_TASKS
+
+    for fault in h.during(0, math.inf, "coordinator"):
+        for start, end in silences(h, fault):
+            if any(itertools.starmap(needless, stretches(start, end, RESUME_S))):
+                yield f"no commit for {end - start:.1f} s in {fault}"
 
 
 def free_tasks(h: History, away: set[str], start: float, end: float) -> int:
     """How many tasks were wanted from start to end, with no input on these nodes."""
     there = {c.file for c in h.copies if c.node in away and c.came < end and start < c.missed}
-    return sum(
-        there.isdisjoint(files)
-        and h.committed_at(campaign, task) > end
-        and h.surely_wanted(campaign, task, start, end)
-        for campaign, declared in h.declared.items()
-        for task, files in declared["tasks"].items()
-    )
+    return sum(map(there.isdisjoint, waiting(h, start, end)))
 
 
 def goes_on(h: History) -> Found:
     """With a storage node, a worker or one of each away, tasks that need neither still commit."""
 
-    def needless(start: float) -> bool:
-        end = start + GO_ON_S
+    def needless(start: float, end: float) -> bool:
         faults = h.during(start, end, *FAULTS)
         return (
             Counter(f.fault for f in faults) <= Counter(["storage", "worker"])
@@ -265,8 +286,7 @@ def goes_on(h: History) -> Found:
 
     for fault in h.during(0, math.inf, "storage", "worker"):
         for start, end in silences(h, fault):
-            # Work may have come, or another fault ended, after the silence began.
-            if any(needless(start + n) for n in range(math.ceil(end - start - GO_ON_S))):
+            if any(itertools.starmap(needless, stretches(start, end, GO_ON_S))):
                 yield f"no commit from {start} to {end} in {fault}, with tasks to do"
 
 
@@ -370,10 +390,107 @@ def restores(h: History) -> Found:
         yield from (f"{path} was collected after the restore" for path in restore["collected"])
 
 
+def spares_retries(h: History) -> Found:
+    """Only a command's own failure counts as one, and only enough of those hold a task."""
+    failed = Counter(
+        key for key, runs in h.runs.items() for r in runs if not r["end"] or r["end"]["failed"]
+    )
+    for campaign, final in h.final.items():
+        seen = sum(failed[campaign, task] for task in h.declared[campaign]["tasks"])
+        if final["failures"] > seen:
+            yield f"{campaign} is charged {final['failures']} failures, and {seen} runs failed"
+    for look in h.rows["look"]:
+        broken = {f.node for f in h.faults if f.how == "bad-release"}
+        for campaign, states in look["left"].items():
+            for task in (task for task, state in states.items() if state == "held"):
+                if failed[campaign, task] <= RETRIES or campaign in broken:
+                    yield f"{campaign}/{task} is held after {failed[campaign, task]} failures"
+
+
+def holds_only_the_unreadable(h: History) -> Found:
+    for fault, look in h.looks("cartridge"):
+        bad = set(look["bad"])
+        for campaign, states in look["left"].items():
+            for task, state in states.items():
+                if state == "unreadable" and bad.isdisjoint(h.declared[campaign]["tasks"][task]):
+                    yield f"{campaign}/{task} is held in {fault}, and its inputs can be read"
+        states = Counter(look["left"].get(fault.node, {}).values())
+        if states.keys() != ({"unreadable"} if bad else set()):
+            yield f"{fault.node} is left with {dict(states)}, and {len(bad)} files cannot be read"
+        shown = next(c for c in look["status"]["campaigns"] if c["name"] == fault.node)
+        told = f"carousel retry {fault.node}" in (shown["why"] or {"commands": []})["commands"]
+        if bad and (shown["unreadable"] != states["unreadable"] or not told):
+            yield f"status says {shown['unreadable']} unreadable, and {shown['why']}, in {fault}"
+
+
+def waits_for_room(h: History) -> Found:
+    for fault, look in h.looks("outputs"):
+        status = look["status"]
+        if started := h.between("started", look["at"] - GO_ON_S, look["at"]):
+            yield f"{len(started)} commands were started with no room for outputs, in {fault}"
+        for node in status["storage"]:
+            if node["output_bytes"] > node["output_limit_bytes"]:
+                yield f"{node['name']} holds {node['output_bytes']:,} bytes, past its limit"
+        whys = [c["why"] for c in status["campaigns"] if c["state"] == "running" and c["ready"]]
+        if not whys or any("output" not in why["message"] for why in whys):
+            yield f"in {fault}, the campaigns with tasks ready say {whys}"
+
+
+def delays_only_sharers(h: History) -> Found:
+    """Once a stall has stopped all commits, each task that still waits shares an input with it."""
+    for fault, look in h.looks("campaign"):
+        stalled, left = fault.node, look["left"]
+        claimed = {file for task in left[stalled] for file in h.declared[stalled]["tasks"][task]}
+        delayed = 0
+        for campaign in look["status"]["campaigns"]:
+            name, why = campaign["name"], campaign["why"]
+            tasks = [
+                task
+                for task in left.get(name, {})
+                if name != stalled and h.surely_wanted(name, task, look["at"] - GO_ON_S, look["at"])
+            ]
+            delayed += len(tasks)
+            if free := [t for t in tasks if claimed.isdisjoint(h.declared[name]["tasks"][t])]:
+                yield f"{len(free)} tasks of {name} share nothing with {stalled}: {free[:SHOWN]}"
+            if tasks and not (
+                stalled in why["blockers"] and f"carousel suspend {stalled}" in why["commands"]
+            ):
+                yield f"{name} waits for {stalled}, and status says {why}"
+        if not delayed:
+            yield f"nothing waited for {stalled}, so it showed nothing"
+
+
+def reading(h: History, drives: dict, start: float, end: float) -> float:
+    """The part of this time for which the drives read, going by when each copy was complete."""
+    reads = (
+        (copy.came - len(archive.content(copy.file)) / drives["bytes_per_s"], copy.came)
+        for copy in h.copies
+        if start < copy.came < end + CATCH_UP_S
+    )
+    busy_s = sum(max(0, min(high, end) - max(low, start)) for low, high in reads)
+    return busy_s / drives["count"] / (end - start)
+
+
+def failover_reading(h: History) -> Iterator[tuple[Fault, float]]:
+    """For each failover with all drives busy, the worse of its first 5 s and the next."""
+    for drives in h.rows["drives"]:
+        fault = next((f for f in h.faults if f.start >= drives["at"]), None)
+        if fault and fault.fault == "coordinator":
+            times = itertools.pairwise(fault.start + n * RESUME_S for n in range(3))
+            yield fault, min(reading(h, drives, *span) for span in times)
+
+
+def streams(h: History) -> Found:
+    for fault, part in failover_reading(h):
+        if part < STREAMING:
+            yield f"the drives read for {part:.0%} of the time in {fault}"
+
+
 CHECKS = [
     complete, claims, one_winner, right_outputs, readable, never_backwards, decisions_hold, cap,
     removal, tapes, resumes, goes_on, no_repeats, no_rereads, stops_without_majority, catches_up,
-    books, losses_are_told, restores,
+    books, losses_are_told, restores, spares_retries, holds_only_the_unreadable, waits_for_room,
+    delays_only_sharers, streams,
 ]  # fmt: skip
 
 
@@ -389,6 +506,8 @@ def figures(h: History) -> Found:
     yield f"peak buffer {peak_bytes(h):,} bytes; slowest removal {slowest_s:.1f} s"
     answer_s = max((row["at"] - row["asked"] for row in h.rows["request"]), default=0)
     yield f"slowest answer to a command {answer_s:.1f} s"
+    if parts := [f"{part:.0%}" for _, part in failover_reading(h)]:
+        yield f"through the failovers, the drives read for {', '.join(parts)} of the time"
     for fault in h.faults if h.rows["status"] else []:
         epochs = {row["epoch"] for row in h.between("status", fault.start - 1, fault.end + 1)}
         after_s = next((r["at"] for r in rises(h) if r["at"] > fault.end), math.inf) - fault.end

@@ -1,16 +1,19 @@
 """Every kind of fault on every kind of node, on stand-ins for machines, over TLS."""
 
+import re
 import shutil
 import signal
 import time
 import tomllib
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import AbstractContextManager, ExitStack, contextmanager
 from pathlib import Path
 
 from carousel.client import Client
 from carousel.errors import Unavailable
+from carousel.protocol.status import CampaignStatus
 from checker import access, archive, payload, repair
+from checker.load import Load
 from checker.local import noted, until
 from checker.machines import CAROUSEL, Machine, Network, call, corrupt
 from checker.record import Recorder
@@ -28,23 +31,27 @@ def both_ways(one: Machine, others: list[Machine]) -> list[tuple[Machine, Machin
 
 class Lab:
     def __init__(
-        self, recorder: Recorder, record: Path, folder: Path, machines: list[Machine]
+        self, recorder: Recorder, record: Path, folder: Path, machines: list[Machine], files: int
     ) -> None:
         self.recorder, self.network, self.cluster = recorder, Network(), folder / "cluster"
         self.machines = {machine.name: machine for machine in machines}
-        self._record, self._stack = record, ExitStack()
+        self.files, self._record, self._stack = files, record, ExitStack()
 
     @contextmanager
-    def running(self, raw: Path) -> Held:
-        """Sets the cluster up as the manual says, with these files on tape."""
+    def running(self, options: Sequence[str] = (), drive_bytes_per_s: int | None = None) -> Held:
+        """Sets the cluster up as the manual says, with further options for `init`."""
         hosts = [
             f"--{option}={','.join(machine.address for machine in self.of(kind))}"
             for option, kind in (("coordinators", "coordinator"), ("storage", "storage"))
         ]
-        self.carousel("init", *hosts, *SIZES, "--tls")
-        self.carousel("library", "ingest", raw)
+        self.carousel("init", *hosts, *SIZES, *options, "--tls")
+        if drive_bytes_per_s:
+            config, key = self.cluster / "cluster.toml", "drive_bytes_per_s = "
+            config.write_text(re.sub(key + r"\d+", f"{key}{drive_bytes_per_s}", config.read_text()))
+        self.carousel("library", "ingest", archive.write(self.cluster.parent, self.files))
         with self._stack:
             self.client = self._stack.enter_context(Client(self.cluster))
+            self.owner = Load(self.recorder, self.client, self._record, self.files)
             for machine in self.of():
                 self._install(machine)
             until(self.whole, "the first start")
@@ -77,6 +84,9 @@ class Lab:
 
     def storage_state(self, machine: Machine) -> str:
         return next(n.state for n in self.client.status().storage if n.name == machine.name)
+
+    def campaign(self, name: str) -> CampaignStatus:
+        return next(c for c in self.client.status().campaigns if c.name == name)
 
     def of(self, *kinds: str) -> list[Machine]:
         return [m for m in self.machines.values() if m.kind in kinds or not kinds]

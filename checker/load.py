@@ -81,7 +81,7 @@ class Load:
             self._recorder.add("request", asked=asked, **what, answer=answer, refused=refused)
             return
 
-    def _submit(self, name: str, tasks: dict[str, list[int]], task_s: float) -> None:
+    def submit(self, name: str, tasks: dict[str, list[int]], task_s: float, keys: str = "") -> None:
         self._recorder.add("declared", campaign=name, tasks=tasks, task_s=task_s)
         command = [sys.executable, "-S", "-m", "checker.payload", str(self._record), str(task_s)]
         with tempfile.TemporaryDirectory() as folder:
@@ -91,14 +91,16 @@ class Load:
             path.write_text(
                 f'name = "{name}"\ncommand = {json.dumps([*command, "{inputs}"])}\n'
                 f"env.PYTHONPATH = {json.dumps(str(Path(__file__).parent.parent))}\n"
-                'inputs.tasks = "tasks.csv"\n'
+                f'inputs.tasks = "tasks.csv"\n{keys}\n'
             )
             self._call(lambda: self._client.submit(path), campaign=name, verb="submit", tasks=None)
         self._names.append(name)
 
-    def _steer(self, name: str, verb: str, tasks: list[str] | None) -> None:
+    def steer(self, name: str, verb: str, tasks: list[str] | None = None) -> None:
         if tasks:
             command = ChangeTasks(campaign=name, verb=verb, tasks=tasks)
+        elif verb == "retry":
+            command = ChangeTasks(campaign=name, verb=verb)
         else:
             command = ChangeCampaign(campaign=name, verb=verb)
         self._call(lambda: self._client.command(command), campaign=name, verb=verb, tasks=tasks)
@@ -107,13 +109,13 @@ class Load:
         draw = random.Random(f"{seed} {number}")
         shape = SHAPES[number % len(SHAPES)]
         name, tasks = f"{shape}{number}", draw_tasks(draw, shape, self._files)
-        self._submit(name, tasks, LONG_TASK_S if shape == "long" else draw.choice([0.2, 0.5, 1.0]))
+        self.submit(name, tasks, LONG_TASK_S if shape == "long" else draw.choice([0.2, 0.5, 1.0]))
         verb = "submit"
         for following in SCRIPTS[number % len(SCRIPTS)]:
             # A long pause would stall those that share its inputs, and look like a slow failover.
             time.sleep(0.5 if verb == "pause" else draw.uniform(0.2, self._files / 300))
             verb = following
-            self._steer(name, verb, list(tasks)[-5:] if verb == "abandon" else None)
+            self.steer(name, verb, list(tasks)[-5:] if verb == "abandon" else None)
         while not self._given_up.is_set():
             try:
                 self._client.wait([name], timeout_s=5)
@@ -154,15 +156,19 @@ class Load:
         self._given_up.set()
 
     def close_books(self) -> None:
-        for name in self._names:
+        status = self._client.status()
+        for campaign in status.campaigns:
+            name = campaign.name
             manifest = self._client.manifest(name)
             rows = manifest.select(["task", "state", "inputs", "nodes", "output"]).to_pylist()
             books = msgspec.to_builtins(self._client.books(name))
+            counts = {"books": books, "failures": campaign.failures}
             self._recorder.add(
-                "final", campaign=name, rows=rows, winners=winners(manifest), books=books
+                "final", campaign=name, rows=rows, winners=winners(manifest), **counts
             )
             self.fetch(name, final=True)
-        self._recorder.add("audit", **msgspec.to_builtins(self._client.audit()))
+        counted = status.buffer.staged_bytes + status.buffer.arriving_bytes
+        self._recorder.add("audit", **msgspec.to_builtins(self._client.audit()), counted=counted)
 
 
 def run(recorder: Recorder, record: Path, cluster: Path, files: int, seed: int) -> None:

@@ -20,7 +20,7 @@ from checker.local import until
 
 FIRST_GROUP, MOST_MACHINES = 61_000, 20
 DISK_BYTES = 3 * 2**30
-SLOTS = 16
+SLOTS, POOL = 16, "default"
 EXT4_IOC_SHUTDOWN, WITHOUT_FLUSHING = 0x8004587D, 2
 WATCHER_START_S = 1
 KINDS = {"c": "coordinator", "s": "storage", "w": "worker", "t": "tape"}
@@ -106,7 +106,7 @@ class Machine:
             return
         self.data.mkdir(exist_ok=True)
         if self.kind == "worker":
-            words = ["--name", self.name, "--slots", SLOTS, "--scratch", self.data]
+            words = ["--name", self.name, "--slots", SLOTS, "--scratch", self.data, "--pool", POOL]
         else:
             words = ["--data", self.data, *([] if self.kind == "tape" else [self.name])]
         command = [CAROUSEL, self.kind, *words, "--cluster", self.cluster]
@@ -183,10 +183,12 @@ class Machine:
         call("sync", "--file-system", self.disk)
 
     @contextmanager
-    def full_disk(self) -> Iterator[None]:
+    def full_disk(self, left_bytes: int = 0) -> Iterator[None]:
         filler = self.disk / "filler"
         # It fails, and keeps all that it could get.
         subprocess.run(["fallocate", "-l", str(DISK_BYTES), filler], capture_output=True)
+        if left_bytes:
+            os.truncate(filler, filler.stat().st_blocks * 512 - left_bytes)
         yield
         filler.unlink()
 

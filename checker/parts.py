@@ -8,11 +8,11 @@ from pathlib import Path
 import msgspec
 
 from carousel.protocol.commands import ChangeCampaign
-from checker import archive
+from checker import archive, scenes
 from checker.lab import OUTAGE_S, SHORT_S, Lab, both_ways
 from checker.load import fetch
 from checker.local import LAST_SAMPLE_S, checker, noted, until
-from checker.machines import Machine
+from checker.machines import POOL, Machine
 from checker.poll import winners
 from checker.record import Recorder
 
@@ -137,6 +137,34 @@ def upkeep(lab: Lab) -> None:
     time.sleep(OUTAGE_S)
 
 
+def reads(lab: Lab) -> None:
+    large = archive.LARGE_EVERY - 1
+    scenes.bad_tape(lab, "bad-mount", FILES // 2)
+    scenes.bad_tape(lab, "corrupt", large, FILES // 3, FILES // 2)
+    scenes.bad_tape(lab, "short", large + archive.LARGE_EVERY, FILES // 2)
+    scenes.bad_tape(lab, "unreadable", FILES // 2)
+
+
+def drives(lab: Lab) -> None:
+    """Tape sets the pace, so each fault comes in the middle of reads, with more of them queued."""
+    for who in ("leader", "tape"):
+        for how in ("kill", "stop", "pause", "cut", "power"):
+            scenes.streaming(lab)
+            lab.strike(who, how)
+
+
+def outputs(lab: Lab) -> None:
+    scenes.full_areas(lab)
+    scenes.full_disks(lab)
+
+
+def stalls(lab: Lab) -> None:
+    scenes.stall(lab, "no-workers", range(1, FILES, 5))
+    scenes.stall(lab, "bad-release", range(FILES // 3, FILES * 2 // 3))
+    scenes.stall(lab, "failing-tasks", range(2, FILES, 2))
+    scenes.stall(lab, "paused", range(3, FILES, 5))
+
+
 def stale_majority(lab: Lab, label: str | None) -> None:
     """A majority starts, and none of it has what was acknowledged last."""
     spoiled, *rest = lab.of("coordinator")
@@ -219,7 +247,26 @@ def restore(lab: Lab) -> None:
 
 PARTS = {
     part.__name__: part
-    for part in (crashes, partitions, crowd, storage, others, outages, five, upkeep)
+    for part in (
+        crashes,
+        partitions,
+        crowd,
+        storage,
+        others,
+        outages,
+        five,
+        upkeep,
+        reads,
+        drives,
+        outputs,
+        stalls,
+    )
+}
+SITES = {
+    # 200 kB/s on the wall clock. The reads ordered ahead, an eighth of the room, then last 15 s.
+    "drives": {"options": ["--cap=100MB"], "drive_bytes_per_s": 500},
+    "outputs": {"options": ["--output-size=15MB"]},
+    "stalls": {"options": [f"--pool={POOL}", f"--pool={scenes.EMPTY_POOL}"]},
 }
 # These break promises on purpose, so they come after the load and its polls have ended.
 EPILOGUES = {"storage": lose_two_disks, "upkeep": restore}
@@ -228,9 +275,9 @@ EPILOGUES = {"storage": lose_two_disks, "upkeep": restore}
 def run(recorder: Recorder, record: Path, folder: Path, part: str, seed: int) -> None:
     names = [f"c{number + 1}" for number in range(5 if part == "five" else 3)] + OTHERS
     machines = [Machine(name, n, folder, record) for n, name in enumerate(names, start=1)]
-    lab = Lab(recorder, record, folder, machines)
+    lab = Lab(recorder, record, folder, machines, FILES)
     library = folder / "tape" / "cluster" / "tape"
-    with lab.running(archive.write(folder, FILES)):
+    with lab.running(**SITES.get(part, {})):
         recorder.add("tapes", sha256=archive.fingerprint(library))
         with (
             checker(record, "poll", lab.cluster),

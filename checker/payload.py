@@ -10,7 +10,7 @@ from checker.record import Recorder
 
 FAILS_ONE_IN = 200
 LARGE_ONE_IN = 100
-# On a worker that has this variable, every run fails.
+# With this variable, each run fails whose task has a number that is a multiple of it.
 FAIL = "CHECKER_FAIL"
 
 
@@ -35,7 +35,8 @@ def main(record: str, seconds: str, *paths: str) -> int:
     select.select([], [], [], float(seconds))
     # A failing run leaves its output too, so that accepting it would show.
     Path(os.environ["CAROUSEL_OUTPUT"], "out").write_bytes(output(**run, inputs=inputs))
-    failed = run["nonce"] % FAILS_ONE_IN == 0 or FAIL in os.environ
+    doomed = FAIL in os.environ and int(run["task"][1:]) % int(os.environ[FAIL]) == 0
+    failed = doomed or run["nonce"] % FAILS_ONE_IN == 0
     recorder.add("ended", nonce=run["nonce"], failed=failed)
     return int(failed)
 

@@ -7,12 +7,14 @@ import pytest
 
 from checker import archive, local, payload
 from checker.history import History, gaps
-from checker.judge import CHECKS, FREE_TASKS, GO_ON_S, judge
+from checker.judge import CHECKS, FREE_TASKS, GO_ON_S, judge, right_outputs
 from checker.record import Recorder, read
 from checker.watch import Folder
 
 # These hold the cluster to a time, which a loaded machine may miss.
 TIMED = {"resumes", "goes_on", "catches_up"}
+OF_SCENES = {"holds_only_the_unreadable", "waits_for_room", "delays_only_sharers", "streams"}
+TWO_DAYS_S = 2 * 86_400
 
 
 def of(rows, kind):
@@ -251,7 +253,25 @@ def a_slow_removal_during_a_restore(rows):
     a_restore(rows, 0)
 
 
+def space_that_was_never_given_back(rows):
+    of(rows, "audit")[0]["counted"] = 1
+
+
+def a_failure_that_no_command_had(rows):
+    final(rows)["failures"] += len(of(rows, "started"))
+
+
+def a_slow_failover_beside_an_absent_storage_node(rows):
+    end = rows[-1]["at"]
+    a_standstill_before_a_storage_node_is_noticed(rows)
+    rows += [
+        sample(end, node="s2", came=list(range(FREE_TASKS + 1))),
+        {"kind": "begin", "at": end + 1, "fault": "coordinator", "node": "c1", "how": "kill"},
+    ]
+
+
 DOCTORED = {
+    "spares_retries": [a_failure_that_no_command_had],
     "no_rereads": [a_second_recall, a_recall_that_nobody_wants],
     "goes_on": [a_standstill_beside_a_paused_worker, a_standstill_before_a_storage_node_is_noticed],
     "restores": [
@@ -267,9 +287,18 @@ DOCTORED = {
     "never_backwards": [a_stale_answer, a_forgotten_campaign],
     "decisions_hold": [a_commit_after_a_cancel],
     "cap": [a_byte_over_the_cap],
-    "removal": [a_slow_removal, a_slow_removal_during_a_restore, bytes_left_behind],
+    "removal": [
+        a_slow_removal,
+        a_slow_removal_during_a_restore,
+        bytes_left_behind,
+        space_that_was_never_given_back,
+    ],
     "tapes": [a_changed_cartridge],
-    "resumes": [a_slow_failover, a_standstill_that_outlasts_its_fault],
+    "resumes": [
+        a_slow_failover,
+        a_standstill_that_outlasts_its_fault,
+        a_slow_failover_beside_an_absent_storage_node,
+    ],
     "no_repeats": [a_repeated_attempt],
     "stops_without_majority": [a_delete_with_no_majority, a_commit_with_no_majority],
     "catches_up": [a_coordinator_left_behind],
@@ -287,14 +316,22 @@ def test_a_real_record_passes_and_every_doctored_one_fails(tmp_path):
     assert verdict.violations.keys() <= TIMED, verdict.render()
 
     missed = []
+    # The others need a scene of the lab's, and test_scenes.py has them.
+    assert {check.__name__ for check in CHECKS} - DOCTORED.keys() == OF_SCENES
     for check in CHECKS:
-        for doctor in DOCTORED[check.__name__]:
+        for doctor in DOCTORED.get(check.__name__, []):
             doctored = copy.deepcopy(rows)
             doctor(doctored)
             found = set(check(History(sorted(doctored, key=lambda row: row["at"]))))
             if found <= set(verdict.violations.get(check.__name__, [])):
                 missed.append(doctor.__name__)
     assert missed == []
+
+    for row in of(rows, "final"):
+        for winner in row["winners"].values():
+            winner["committed_at"] -= TWO_DAYS_S
+    assert any(right_outputs(History(rows)))
+    assert not any(right_outputs(History([*rows, {"kind": "date", "offset_s": -TWO_DAYS_S}])))
 
 
 def test_the_watcher_counts_every_byte_and_knows_only_good_copies(tmp_path):

@@ -1,0 +1,191 @@
+"""Troubles that are not a node's: bad tape, full output areas and stalled campaigns.
+
+Each adds campaigns of its own to the load, and takes a look at the cluster before it is put right.
+"""
+
+import csv
+import os
+import re
+import signal
+import time
+import tomllib
+from collections.abc import Iterable, Iterator
+from contextlib import ExitStack, contextmanager
+from pathlib import Path
+
+import msgspec
+
+from checker import archive, payload
+from checker.judge import GO_ON_S
+from checker.lab import Lab
+from checker.local import noted, until
+
+TASK_S = 0.2
+STILL_S = GO_ON_S + 3
+# The load stops adding campaigns once enough of them wait, so a stall always ends in stillness.
+STILL_WITHIN_S = 400
+# A pool that never has a worker.
+EMPTY_POOL = "empty"
+STALLS = {
+    "no-workers": f'pools = ["{EMPTY_POOL}"]',
+    "bad-release": f'env.{payload.FAIL} = "1"',
+    "failing-tasks": f'env.{payload.FAIL} = "3"',
+    "paused": "",
+}
+# Under the 256 MiB at which a node counts as full.
+NEARLY_FULL_BYTES = 200_000_000
+# More than a cartridge holds.
+NEAR_FILES = 120
+
+
+def singles(files: Iterable[int]) -> dict[str, list[int]]:
+    return {f"t{n}": [n] for n in files}
+
+
+def look(lab: Lab, **facts: object) -> None:
+    """Records a whole status, and the tasks that are neither committed nor given up."""
+    status, left = lab.client.status(), {}
+    for campaign in status.campaigns:
+        if not campaign.finished_at:
+            rows = lab.client.manifest(campaign.name).select(["task", "state"]).to_pylist()
+            left[campaign.name] = {
+                row["task"]: row["state"]
+                for row in rows
+                if row["state"] in ("open", "held", "unreadable")
+            }
+    lab.recorder.add("look", status=msgspec.to_builtins(status), left=left, **facts)
+
+
+def until_still(lab: Lab) -> None:
+    seen, moved_at = None, time.monotonic()
+
+    def still() -> bool:
+        nonlocal seen, moved_at
+        campaigns = lab.client.status().campaigns
+        if seen != (seen := [campaign.committed for campaign in campaigns]):
+            moved_at = time.monotonic()
+        return time.monotonic() > moved_at + STILL_S
+
+    until(still, "commits to stop", STILL_WITHIN_S)
+
+
+def stall(lab: Lab, how: str, files: range) -> None:
+    """A campaign holds on to these files, until the command that `why` gives is run."""
+    lab.owner.submit(how, singles(files), TASK_S, STALLS[how])
+    if how == "paused":
+        until(lambda: lab.campaign(how).buffer_bytes > 0, "something to be staged for it")
+        lab.owner.steer(how, "pause")
+    with noted(lab.recorder, "campaign", how, how):
+        lab.owner.submit(f"beside-{how}", singles(range(1, lab.files)), TASK_S)
+        until_still(lab)
+        look(lab)
+    lab.owner.steer(how, "suspend")
+    until(lambda: bool(lab.campaign(f"beside-{how}").finished_at), "the others to be freed")
+    lab.owner.steer(how, "cancel")
+
+
+def full_areas(lab: Lab) -> None:
+    """The output areas were made small. They fill, and each node is restarted with a larger one."""
+    with noted(lab.recorder, "outputs", "areas", "limits"):
+        until_still(lab)
+        look(lab)
+        for node in lab.of("storage"):
+            with noted(lab.recorder, "storage", node.name, "restart"):
+                node.stop(signal.SIGTERM)
+                config = node.cluster / "cluster.toml"
+                config.write_text(re.sub(r"(output_bytes = \d+)", r"\g<1>00", config.read_text()))
+                node.start()
+                until(lab.whole, "the node's return")
+        lab.mend()
+
+
+def full_disks(lab: Lab) -> None:
+    """Leaves only one node with room, and an output needs two."""
+    with noted(lab.recorder, "outputs", "areas", "disks"):
+        with ExitStack() as disks:
+            for node in lab.of("storage")[1:]:
+                disks.enter_context(node.full_disk(NEARLY_FULL_BYTES))
+            until_still(lab)
+            look(lab)
+        lab.mend()
+
+
+def cartridge_of(lab: Lab, file: int) -> tuple[Path, list[int]]:
+    """The file of the cartridge that holds this file, and all files on it, in order."""
+    with (lab.cluster / f"{archive.DATASET}.csv").open() as listing:
+        places = {int(Path(row["file"]).stem): row["cartridge"] for row in csv.DictReader(listing)}
+    (path,) = (lab.machines["tape"].cluster / "tape").glob(f"{places[file]}.*")
+    return path, sorted(n for n, cartridge in places.items() if cartridge == places[file])
+
+
+@contextmanager
+def spoiled(lab: Lab, how: str, file: int) -> Iterator[tuple[Path, list[int]]]:
+    """Sets this file's cartridge aside for a bad copy, and gives the files that cannot be read."""
+    path, files = cartridge_of(lab, file)
+    data = bytearray(path.read_bytes())
+    bad = {"corrupt": [file], "short": files[files.index(file) :]}.get(how, files)
+    for number in bad:
+        content = archive.content(number)
+        middle = data.index(content) + len(content) // 2
+        data[middle] ^= 1
+        if how == "short":
+            del data[middle:]
+            break
+    good, draft = (lab.machines["tape"].home / f"{path.name}.{end}" for end in ("good", "bad"))
+    good.hardlink_to(path)
+    if how == "unreadable":
+        path.unlink()
+    else:
+        draft.write_bytes(data)
+        os.utime(draft, (0, 0))
+        draft.replace(path)
+    try:
+        yield path, bad
+    finally:
+        good.replace(path)
+
+
+def bad_tape(lab: Lab, how: str, *files: int) -> None:
+    """`bad-mount` spoils a whole cartridge until it is first read; the others last."""
+    tasks = singles(n for file in files for n in range(file - NEAR_FILES, file + NEAR_FILES)) | {
+        f"t{lab.files + n}": [n, n + 1] for file in files for n in (file - 1, file)
+    }
+    with noted(lab.recorder, "cartridge", how, how), ExitStack() as cartridges:
+        paths, bad = zip(
+            *(cartridges.enter_context(spoiled(lab, how, n)) for n in files), strict=True
+        )
+        if how == "bad-mount":
+            until(lambda: all(path.stat().st_atime for path in paths), "a bad read")
+            cartridges.close()
+            bad = ()
+        lab.owner.submit(how, tasks, TASK_S)
+        until(lambda: not lab.campaign(how).open, "all that can be read", STILL_WITHIN_S)
+        look(lab, bad=[n for on_one in bad for n in on_one])
+    waiting = {how}
+
+    def retried() -> bool:
+        campaigns = [c for c in lab.client.status().campaigns if not c.finished_at]
+        for campaign in campaigns:
+            if campaign.unreadable:
+                waiting.add(campaign.name)
+                lab.owner.steer(campaign.name, "retry")
+        return waiting.isdisjoint(campaign.name for campaign in campaigns)
+
+    until(retried, "the held tasks to commit", STILL_WITHIN_S)
+
+
+def streaming(lab: Lab) -> None:
+    """Waits until every drive reads, with reads queued and much left to do."""
+    config = tomllib.loads((lab.cluster / "cluster.toml").read_text())["tape"]
+    status = lab.client.status()
+    if status.tape.bytes_to_read < status.archive_bytes / 2:
+        lab.owner.submit(f"sweep{len(status.campaigns)}", singles(range(1, lab.files)), TASK_S)
+
+    def busy() -> bool:
+        tape = lab.client.status().tape
+        reading = sum(drive.state == "reading" for drive in tape.drives)
+        return reading == config["drives"] and any(visit.files for visit in tape.queue)
+
+    until(busy, "every drive to read")
+    rate = config["drive_bytes_per_s"] * config["time_scale"]
+    lab.recorder.add("drives", count=config["drives"], bytes_per_s=rate)

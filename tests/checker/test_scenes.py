@@ -1,0 +1,169 @@
+"""The checks of the lab's scenes: a small record that keeps each, and doctored ones that do not."""
+
+import pytest
+
+from checker import archive, judge
+from checker.history import History
+
+LOOK_AT = 100
+BYTES_PER_S = 100_000
+
+
+def scene(fault, how, tasks, left, shown, **facts):
+    """The fault is named after the first campaign, and `shown` is what status adds about each."""
+    rows = [{"kind": "begin", "at": 1, "fault": fault, "node": next(iter(tasks)), "how": how}]
+    for name, inputs in tasks.items():
+        answer = {"verb": "submit", "asked": 0, "tasks": None, "refused": False}
+        rows.append({"kind": "declared", "at": 0, "campaign": name, "tasks": inputs})
+        rows.append({"kind": "request", "at": 0, "campaign": name, **answer})
+    status = {
+        "campaigns": [{"name": name, "why": None, **shown.get(name, {})} for name in tasks],
+        "storage": [{"name": "s1", "output_bytes": 95, "output_limit_bytes": 100}],
+    }
+    return [*rows, {"kind": "look", "at": LOOK_AT, "status": status, "left": left, **facts}]
+
+
+def run(at, campaign="a", task="t1"):
+    return {"kind": "started", "at": at, "campaign": campaign, "task": task, "nonce": at}
+
+
+def bad_tape():
+    tasks = {"a": {"t1": [1], "t2": [1, 2], "t3": [3]}, "b": {"t3": [3]}}
+    left = {"a": {"t1": "unreadable", "t2": "unreadable"}, "b": {"t3": "open"}}
+    shown = {"a": {"unreadable": 2, "why": {"commands": ["carousel retry a"]}}}
+    return scene("cartridge", "corrupt", tasks, left, shown, bad=[1])
+
+
+def full_area():
+    shown = {"state": "running", "ready": 1, "why": {"message": "the output areas are full"}}
+    return scene("outputs", "limits", {"a": {"t1": [1]}}, {"a": {"t1": "open"}}, {"a": shown})
+
+
+def stall():
+    tasks = {"a": {"t1": [1], "t3": [3]}, "b": {"t1": [1], "t2": [1, 2], "t3": [3]}}
+    left = {"a": {"t1": "held"}, "b": {"t1": "open", "t2": "open"}}
+    shown = {"b": {"why": {"blockers": ["a"], "commands": ["carousel suspend a"]}}}
+    failures = [run(at) for at in range(judge.RETRIES + 1)]
+    return failures + scene("campaign", "failing-tasks", tasks, left, shown)
+
+
+def failover():
+    """One drive reads without a break, from before the fault until long after."""
+    rows = [
+        {"kind": "drives", "at": 5, "count": 1, "bytes_per_s": BYTES_PER_S},
+        {"kind": "begin", "at": 5, "fault": "coordinator", "node": "c1", "how": "kill"},
+    ]
+    at, blank = 0, {"kind": "buffer", "node": "s1", "first": False, "went": []}
+    for file in range(100):
+        at += len(archive.content(file)) / BYTES_PER_S
+        rows.append({"at": at, "came": [file], **blank})
+    return rows
+
+
+def shown(rows, index):
+    return rows[-1]["status"]["campaigns"][index]
+
+
+def a_healthy_task_held(rows):
+    rows[-1]["left"]["b"]["t3"] = "unreadable"
+
+
+def a_healthy_task_left_waiting(rows):
+    rows[-1]["left"]["a"]["t3"] = "open"
+
+
+def a_hold_after_one_bad_mount(rows):
+    rows[-1]["bad"] = []
+
+
+def a_hold_that_status_does_not_count(rows):
+    shown(rows, 0)["unreadable"] = 0
+
+
+def a_hold_with_no_advice(rows):
+    shown(rows, 0)["why"] = None
+
+
+def dispatch_that_goes_on(rows):
+    rows.append(run(LOOK_AT - 1))
+
+
+def an_area_past_its_limit(rows):
+    rows[-1]["status"]["storage"][0]["output_bytes"] = 101
+
+
+def a_wait_blamed_on_slots(rows):
+    shown(rows, 0)["why"]["message"] = "it has 1 task ready, and no slot"
+
+
+def a_wait_for_a_file_that_the_stalled_one_is_done_with(rows):
+    rows[-1]["left"]["b"]["t3"] = "open"
+
+
+def a_blocker_not_named(rows):
+    shown(rows, 1)["why"]["blockers"] = []
+
+
+def a_cure_not_named(rows):
+    shown(rows, 1)["why"]["commands"] = []
+
+
+def a_stall_that_nothing_waited_for(rows):
+    del rows[-1]["left"]["b"]
+
+
+def a_hold_with_a_retry_left(rows):
+    del rows[0]
+
+
+def a_bad_release_that_used_up_retries(rows):
+    next(row for row in rows if row["kind"] == "begin")["how"] = "bad-release"
+
+
+def drives_that_stop_for(rows, start, seconds):
+    for row in rows:
+        if row["kind"] == "buffer" and row["at"] > start:
+            row["at"] += seconds
+
+
+def drives_that_wait_for_a_leader(rows):
+    drives_that_stop_for(rows, 5.5, 2)
+
+
+def drives_that_wait_for_its_plan(rows):
+    drives_that_stop_for(rows, 11, 2)
+
+
+CASES = {
+    (judge.holds_only_the_unreadable, bad_tape): [
+        a_healthy_task_held,
+        a_healthy_task_left_waiting,
+        a_hold_after_one_bad_mount,
+        a_hold_that_status_does_not_count,
+        a_hold_with_no_advice,
+    ],
+    (judge.waits_for_room, full_area): [
+        dispatch_that_goes_on,
+        an_area_past_its_limit,
+        a_wait_blamed_on_slots,
+    ],
+    (judge.delays_only_sharers, stall): [
+        a_wait_for_a_file_that_the_stalled_one_is_done_with,
+        a_blocker_not_named,
+        a_cure_not_named,
+        a_stall_that_nothing_waited_for,
+    ],
+    (judge.spares_retries, stall): [a_hold_with_a_retry_left, a_bad_release_that_used_up_retries],
+    (judge.streams, failover): [drives_that_wait_for_a_leader, drives_that_wait_for_its_plan],
+}
+
+
+@pytest.mark.parametrize(
+    ("check", "record", "doctor"),
+    [(*key, doctor) for key, doctors in CASES.items() for doctor in doctors],
+)
+def test_the_check_passes_a_good_record_and_fails_the_doctored_one(check, record, doctor):
+    rows = record()
+    assert list(check(History(rows))) == []
+    doctor(rows)
+    assert any(check(History(rows)))
