@@ -18,8 +18,9 @@ pytestmark = needs_etcd
     [
         ("stop", "kill", "kill its member", "pause", "pause its member"),
         ("mute", "deaf", "cut from the witnesses"),
+        ("cut off", "its member is mute", "its member is deaf"),
     ],
-    ids=["signals", "partitions"],
+    ids=["signals", "partitions", "partitions of its member"],
 )
 async def test_another_leads_and_the_old_leader_adds_nothing(tmp_path: Path, kinds) -> None:
     async with farm(tmp_path, switched=kinds[0] in faults.PARTITIONS) as cluster:

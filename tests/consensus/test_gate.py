@@ -50,10 +50,11 @@ async def test_a_stale_majority_waits_and_says_for_what(
 
 
 @pytest.mark.parametrize("size", [3, 5])
-async def test_all_start_together_after_a_roll_back(tmp_path: Path, size: int) -> None:
+@pytest.mark.parametrize("how", ["rolled back", "wiped"])
+async def test_all_start_together_after_a_roll_back(tmp_path: Path, size: int, how: str) -> None:
     """The freshest starts last, which is the order that loses entries without the gate."""
     async with started(tmp_path, size) as cluster:
-        keeps, stale = await lose_entries(cluster, "rolled back")
+        keeps, stale = await lose_entries(cluster, how)
         cluster.start(*stale, *keeps)
         await cluster.settled()
 

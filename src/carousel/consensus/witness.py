@@ -59,6 +59,7 @@ class Witness:
         self._path = folder / "mark"
         if not self._path.exists():
             files.write_atomic(self._path, bytes(2 * SLOT_BYTES))
+        files.sync(self._path)  # its last process may have died between a write and the fsync
         slot = _read(self._path.read_bytes())
         self._writes = slot.writes
         self._known = Testimony(secrets.token_hex(8), False, slot.sealed, slot.mark)
