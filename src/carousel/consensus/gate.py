@@ -16,7 +16,7 @@ import msgspec
 from aiohttp import web
 from msgspec.structs import replace
 
-from carousel.consensus import member, room, rules
+from carousel.consensus import member, room, rules, versions
 from carousel.consensus.calls import procedure
 from carousel.consensus.folder import Folder
 from carousel.consensus.frames import GENESIS, Head
@@ -67,8 +67,9 @@ class Gate:
         peers: Peers,
         blobs: ReplicatedBlobs,
         leading: Callable[[], bool],
+        etcd: Callable[[], int],
     ) -> None:
-        self._leading = leading
+        self._leading, self._etcd = leading, etcd
         self.standing = Standing(peers.roster.digest)
         self.obstacle = "its disk to be read"
         self._name, self._folder, self._peers, self._blobs = name, folder, peers, blobs
@@ -149,6 +150,9 @@ class Gate:
 
     async def _form(self, present: dict[str, Standing]) -> Ticket:
         """Raises Unavailable with what to wait for."""
+        minors = {name: one.etcd for name, one in present.items()} | {self._name: self._etcd()}
+        if clash := versions.clash(minors):
+            raise Unavailable(f"another version of etcd: {clash}")
         roster, disks = self._peers.roster, {name: one.disk for name, one in present.items()}
         heard = await self._peers.testimonies() if len(disks) >= roster.majority else {}
         if obstacle := rules.obstacle(roster, disks, heard):
@@ -194,7 +198,8 @@ class Gate:
         self._peers.reload()
         names = self._peers.roster.coordinators
         addresses = {name: self._peers.url(name) for name in names}
-        return replace(self.standing, addresses=addresses, leading=self._leading())
+        leading, etcd = self._leading(), self._etcd()
+        return replace(self.standing, addresses=addresses, leading=leading, etcd=etcd)
 
     async def _standing_of(self, name: str) -> Standing:
         standing = await self._peers.standing(name)
@@ -205,6 +210,8 @@ class Gate:
             )
         if (address := standing.addresses.get(self._name)) != self._address:
             raise Conflict(f"its cluster.toml has {self._name} at {address}")
+        if clash := versions.clash({"it": standing.etcd, self._name: self._etcd()}):
+            raise Conflict(clash)
         return standing
 
     def _read_disk(self) -> Disk:

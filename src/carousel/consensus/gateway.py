@@ -1,4 +1,4 @@
-"""The few calls of etcd's JSON gateway that the log needs. They are the same in 3.4 to 3.6."""
+"""The few calls of etcd's JSON gateway that the log needs. They are the same in 3.4 to 3.7."""
 
 import asyncio
 import io
@@ -67,6 +67,11 @@ class Status(msgspec.Struct):
     leader: str = ""
     database_bytes: int = msgspec.field(name="dbSize", default=0)
     errors: list[str] = []  # with a line for each of the cluster's alarms
+
+
+class Versions(msgspec.Struct):
+    member: str = msgspec.field(name="etcdserver")
+    cluster: str = msgspec.field(name="etcdcluster")  # the oldest member's; it never falls
 
 
 class _Alarms(msgspec.Struct):
@@ -160,20 +165,28 @@ class Gateway:
     async def move_leader(self, member_id: str) -> None:
         await self._call("maintenance/transfer-leadership", {"targetID": member_id}, dict)
 
+    async def versions(self, timeout_s: float) -> Versions:
+        return await self._request("GET", "version", None, Versions, timeout_s)
+
     async def _call(
         self, path: str, body: Json, answer: type[T], timeout_s: float = TIMEOUT_S
     ) -> T:
-        if self._session.closed:
-            raise Unavailable("this coordinator is not running")
         encoded = msgspec.json.encode(body)
         # aiohttp warns of large bodies that are given whole.
         data = (
             encoded if len(encoded) < aiohttp.payload.TOO_LARGE_BYTES_BODY else io.BytesIO(encoded)
         )
+        return await self._request("POST", f"v3/{path}", data, answer, timeout_s)
+
+    async def _request(
+        self, method: str, path: str, data: object, answer: type[T], timeout_s: float
+    ) -> T:
+        if self._session.closed:
+            raise Unavailable("this coordinator is not running")
         try:
             async with (
                 asyncio.timeout(timeout_s),
-                self._session.post(f"{self._url}/v3/{path}", data=data) as response,
+                self._session.request(method, f"{self._url}/{path}", data=data) as response,
             ):
                 text = await response.read()
         except http.UNREACHABLE as error:

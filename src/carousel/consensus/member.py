@@ -2,7 +2,6 @@
 
 import asyncio
 import os
-import re
 import socket
 import subprocess
 import sys
@@ -10,13 +9,12 @@ from collections.abc import Iterable
 from pathlib import Path
 
 from carousel.config import CoordinatorConfig, Site
-from carousel.consensus import tether
+from carousel.consensus import tether, versions
 from carousel.consensus.binary import find_etcd
 from carousel.consensus.folder import Folder
 from carousel.errors import NotFound, Unavailable, VersionMismatch
 from carousel.net import http, ports, security
 
-VERSIONS = ("3.4", "3.5", "3.6")
 MAX_LOG_BYTES = 10 * 2**20
 LOG_TAIL_BYTES = 600
 EXIT_POLL_S = 0.05
@@ -39,7 +37,8 @@ FLAGS = (
 )
 # A peer may dial from another address than the one in its certificate. Their authority signs for
 # coordinators alone, so the check adds nothing. Unlike a flag, a variable may be unknown to etcd.
-ENVIRONMENT = {"ETCD_EXPERIMENTAL_PEER_SKIP_CLIENT_SAN_VERIFICATION": "true"}
+ANY_PEER_ADDRESS = "PEER_SKIP_CLIENT_SAN_VERIFICATION"
+RENAMED_IN = 6  # which takes either name but not both; later versions ignore the old one
 
 
 def peer_url(node: CoordinatorConfig) -> str:
@@ -55,7 +54,7 @@ class Process:
         self.node = site.coordinator(name)
         self._tls = security.etcd_files(site, name)
         self._folder = folder
-        self._binary = _checked_binary()
+        self._binary, self.version = _checked_binary()
         self._child: subprocess.Popen[bytes] | None = None
 
     @property
@@ -66,6 +65,13 @@ class Process:
     def quota_bytes(self) -> int:
         seed = self._folder.seed
         return max(QUOTA_BYTES, QUOTA_PER_SEED_BYTE * seed.stat().st_size if seed.exists() else 0)
+
+    def find_again(self) -> None:
+        """The program may have been upgraded while this coordinator ran."""
+        try:
+            self._binary, self.version = _checked_binary()
+        except (NotFound, VersionMismatch) as error:
+            raise Unavailable(f"an etcd that it can run ({error})") from None
 
     def check_ports(self) -> None:
         """Raises BadInput, where etcd would only exit."""
@@ -89,13 +95,14 @@ class Process:
             *FLAGS,
         ]
         command = [sys.executable, "-I", "-S", tether.__file__, str(os.getpid()), str(self._binary)]
+        prefix = "ETCD_" if self.version >= RENAMED_IN else "ETCD_EXPERIMENTAL_"
         with self._folder.etcd_log.open("ab") as output:
             self._child = subprocess.Popen(
                 [*command, *flags],
                 stdin=subprocess.DEVNULL,
                 stdout=output,
                 stderr=output,
-                env=ENVIRONMENT,
+                env={prefix + ANY_PEER_ADDRESS: "true"},
                 start_new_session=True,  # or a Ctrl-C would end it before the hand-over
             )
 
@@ -146,17 +153,20 @@ def _url(host: str, port: int) -> str:
     return f"https://[{host}]:{port}" if ":" in host else f"https://{host}:{port}"
 
 
-def _checked_binary() -> Path:
+def _checked_binary() -> tuple[Path, int]:
     binary = find_etcd()
     if binary is None:
         raise NotFound(
-            f"several coordinators need etcd {VERSIONS[0]} to {VERSIONS[-1]}, and there is none "
+            f"several coordinators need {versions.SUPPORTED}, and there is none "
             f"beside {sys.executable} or on PATH"
         )
-    said = subprocess.run([binary, "--version"], capture_output=True, text=True, env={}).stdout
-    version = re.search(r"etcd Version: (\d+\.\d+)", said)
-    if not version or version[1] not in VERSIONS:
-        raise VersionMismatch(
-            f"{binary} is not etcd {VERSIONS[0]} to {VERSIONS[-1]}: it says {said[:40]!r}"
-        )
-    return binary
+    try:
+        done = subprocess.run([binary, "--version"], capture_output=True, text=True, env={})
+    except OSError as error:
+        raise NotFound(f"{binary} does not run: {error.strerror}") from None
+    said = done.stdout + done.stderr
+    version = versions.minor(said.partition("etcd Version: ")[2])
+    if not versions.OLDEST <= version <= versions.NEWEST:
+        first_line = said.partition("\n")[0]
+        raise VersionMismatch(f"{binary} is not {versions.SUPPORTED}: it says {first_line!r}")
+    return binary, version

@@ -8,19 +8,19 @@ from contextlib import suppress
 
 import aiohttp
 
-from carousel.consensus import member, room
+from carousel.consensus import member, room, versions
 from carousel.consensus.alarms import Alarms
 from carousel.consensus.folder import Folder
 from carousel.consensus.gate import Gate, Ticket
 from carousel.consensus.gateway import TIMEOUT_S, Gateway, Members, connect
 from carousel.consensus.history import History
 from carousel.consensus.leadership import ReplicatedTerm
-from carousel.consensus.peers import Generation, Peers, Phase, Standing, poll
+from carousel.consensus.peers import ANSWER_TIMEOUT_S, Generation, Peers, Phase, Standing, poll
 from carousel.consensus.spread import ReplicatedBlobs
 from carousel.consensus.store import CLOSED, OPEN, Store, View
 from carousel.errors import Corrupt, Unavailable
 from carousel.net import security
-from carousel.waits import first
+from carousel.waits import first, in_thread
 
 log = logging.getLogger(__name__)
 
@@ -37,8 +37,8 @@ HAND_OVER_S = 0.5
 
 class Membership:
     def __init__(self, name: str, folder: Folder, peers: Peers, blobs: ReplicatedBlobs) -> None:
-        self.gate = Gate(name, folder, peers, blobs, lambda: bool(self.term and not self.term.over))
-        self.process = member.Process(peers.site, name, folder)
+        self.process = process = member.Process(peers.site, name, folder)
+        self.gate = Gate(name, folder, peers, blobs, self._leading, lambda: process.version)
         self.store: Store | None = None  # from when this member votes in an open generation
         self.leader: str | None = None
         self.term: ReplicatedTerm | None = None  # from when this coordinator stands for election
@@ -75,8 +75,12 @@ class Membership:
         if store is self.store and self._damage.empty():
             self._damage.put_nowait(damage)
 
+    def _leading(self) -> bool:
+        return bool(self.term and not self.term.over)
+
     async def _live(self, etcd: aiohttp.ClientSession) -> None:
         """One member's life. It ends only by raising, with the reason to go back to the gate."""
+        await in_thread(self.process.find_again)
         ticket = await self.gate.enter()
         local = Store(Gateway(etcd, member.client_url(self.process.node)), ticket.generation)
         work = self._take_part(ticket, local, etcd)
@@ -136,6 +140,7 @@ class Membership:
 
     async def _join(self, sponsor: str, local: Store, etcd: aiohttp.ClientSession) -> None:
         remote = Store(self._gateway(etcd, sponsor), local.generation)
+        await self._check_versions(sponsor, remote, etcd)
         await self._fetch_blobs(remote)
         seat = await self._take_seat(remote)
         self.gate.wait_for(f"its log to catch up with {sponsor}'s")
@@ -162,6 +167,21 @@ class Membership:
         await _until(promoted, self._stuck_s, "promotion to a voter")
         self.gate.standing.phase = Phase.VOTER
         await remote.free_seat(seat)
+
+    async def _check_versions(
+        self, sponsor: str, remote: Store, etcd: aiohttp.ClientSession
+    ) -> None:
+        """Asks the members themselves, since a coordinator of an earlier release does not say."""
+        others = [name for name in self._peers.roster.coordinators if name != self._name]
+        said, _ = await poll(others, lambda n: self._gateway(etcd, n).versions(ANSWER_TIMEOUT_S))
+        mine = self.process.version
+        minors = {name: versions.minor(one.member) for name, one in said.items()}
+        if clash := versions.clash(minors | {self._name: mine}):
+            raise Unavailable(f"another version of etcd: {clash}")
+        # etcd never takes an older member back, but a new generation begins with no version.
+        if sponsor in said and versions.minor(said[sponsor].cluster) > mine:
+            await remote.close()
+            raise Unavailable(f"a new generation, since this one has left etcd 3.{mine} behind")
 
     async def _take_seat(self, remote: Store) -> int:
         """One joins at a time, so that etcd's quorum is always a majority of all coordinators."""
@@ -217,7 +237,7 @@ class Membership:
                 # Stay a moment, so that the others still have the quorum to read the same.
                 self.gate.standing.phase = Phase.VOTER
                 await asyncio.sleep(2 * HEALTH_POLL_S)
-                return "a new generation: the witnesses have been sealed against this one"
+                return "a new generation: this one has been closed"
             if view and (view.state == OPEN or view.revision > revision):
                 revision, well_at = view.revision, time.monotonic()
                 alone_at = well_at

@@ -53,6 +53,7 @@ class Standing(msgspec.Struct):
     leading: bool = False
     addresses: dict[str, str] = {}  # of the coordinators, as it knows them
     format: int = FORMAT
+    etcd: int = 0  # its minor version, if it says
 
 
 class Refused(Unavailable):
