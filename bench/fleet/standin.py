@@ -36,7 +36,7 @@ class StandIn:
         async def fetch(place: int) -> None:
             contents.append(await storage.fetch(job.attempt.inputs[place], INPUT_PATIENCE_S))
 
-        await fetch_each(1, fetch)
+        await fetch_each(job, fetch)
         # As in a real task, the output is stored last.
         await asyncio.sleep(end - loop.time())
         store = partial(storage.store, job.key, OUTPUT_NAME, output_of(contents[0]))

@@ -6,7 +6,7 @@ import pytest
 
 from carousel.core.scheduler.blame import PATIENCE_RUNS
 from carousel.protocol.commands import ChangeNode
-from carousel.protocol.storage import Delete
+from carousel.protocol.storage import Delete, Silence
 from carousel.protocol.worker import Assign, WorkerHello
 from carousel.sim import workers
 from carousel.sim.scenario import Event
@@ -341,3 +341,64 @@ def test_a_drain_removes_no_copy_on_the_word_of_a_holder_that_is_away():
     assert shared and nodes["s1"].outputs.keys() == shared
     site.until(lambda: not nodes["s1"].outputs)
     assert len(nodes["s3"].outputs) == len(nodes["s4"].outputs) == 40
+
+
+def hush(site, node, seconds):
+    """For so long the node hears, says and serves nothing, and keeps its connection."""
+    unheard = []
+    node.send(Silence())
+    node.receive, node.reachable = lambda message, now: unheard.append(message), False
+    site.wait(seconds)
+    del node.receive
+    node.reachable = True
+    node.send(Silence(over=True))
+    for message in unheard:
+        node.receive(message, site.now)
+
+
+def test_nothing_is_asked_of_a_silent_node_and_the_rest_of_the_campaign_ends():
+    site = four_nodes(200, pools={"grid": (1, 1)})
+    site.submit("all", each(range(200)))
+    node = site.nodes.storage["s2"]
+    site.until(lambda: len(node.staged) >= 3 and not node.arriving)
+    site.tell("all", "pause")
+    site.wait(100)
+    site.tell("all", "resume")
+    stranded = len(node.staged)
+    hush(site, node, 100 * GRACE_S)
+    status = site.status("all")
+    assert 0 < status.open <= stranded
+    assert status.failures <= 1  # the attempt that was waiting on the worker
+    assert status.why.blockers == ["s2"] and "silent" in status.why.message
+    site.finish()
+    assert set(site.reads.values()) == {1}
+
+
+def test_a_silence_shorter_than_a_mount_costs_no_mount():
+    site = four_nodes(40, share=100)
+    site.submit("all", each(range(40)))
+    site.wait(1)  # reads are on order, and the drives are mounting
+    hush(site, site.nodes.storage["s2"], 20)
+    site.finish()
+    assert len(site.mounts) == 2
+
+
+def test_a_longer_silence_takes_the_nodes_reads_back_before_a_drive_comes_to_them():
+    site = four_nodes(40, share=100)
+    site.submit("all", each(range(40)))
+    site.wait(1)
+    site.nodes.storage["s2"].send(Silence())
+    site.wait(36)
+    queued = [read for visit in site.nodes.tape.drives.visits() for read in visit.reads[1:]]
+    assert {read.node for read in queued} == {"s1", "s3", "s4"}
+
+
+def test_a_file_released_while_its_node_is_silent_is_deleted_only_when_the_node_wakes():
+    site = four_nodes(10)
+    node = stage_one_file(site)
+    node.send(Silence())
+    site.finish("first")
+    assert node.staged and not site.engine.scheduler.buffer.deleting
+    node.send(Silence(over=True))
+    site.wait(1)
+    assert not node.staged

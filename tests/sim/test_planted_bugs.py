@@ -209,7 +209,12 @@ BUGS = [
     (a_failed_recall_leaks_its_space, [], ["library_restart"], "space leaked"),
     (a_lost_delete_is_never_sent_again, [], ["lost", "late"], "slow release"),
     (a_new_leader_ignores_the_disks, [], ["failover"], "recalled twice"),
-    (the_only_copy_is_taken_for_a_spare_after_a_rollback, [], ["node_rollback"], "early delete"),
+    (
+        the_only_copy_is_taken_for_a_spare_after_a_rollback,
+        ["late", "crowd"],
+        ["node_rollback"],
+        "early delete",
+    ),
     (a_winners_output_is_collected, [], [], "winner collected"),
     (lost_outputs_are_not_repaired, [], ["rot"], "outputs not repaired"),
     (any_plan_counts_as_certified, ["joins", "hot", "strays", "tiny", "late"], [], "gridlock"),

@@ -10,12 +10,12 @@ import pytest
 from carousel.errors import Conflict, Corrupt, Forbidden, NotFound, TooLarge, Unavailable
 from carousel.protocol import storage as m
 from carousel.protocol.storage import OutputKey
-from carousel.storage import channel, node, outputs
+from carousel.storage import channel, node, outputs, pipe
 from carousel.storage.shelf import ROW_BYTES, Layout, Shelf
 from carousel.storage.wire import SMALL_BYTES
 from carousel.streams import CHUNK_BYTES
 from tests.storage.rig import rig_of, spoil_output
-from tests.support.sites import make_site, running, until
+from tests.support.sites import make_site, paused_node, running, until
 
 SMALL = random.Random(1).randbytes(1_000)
 LARGE = random.Random(2).randbytes(CHUNK_BYTES + 17)
@@ -251,6 +251,23 @@ async def test_a_node_whose_disk_hangs_is_passed_over_though_it_still_answers(ri
     rig.announce(["s1", "s2"], accepting=("s3",))
     assert holders(await rig.worker.store(KEY, "out", SMALL)) == ["s1", "s3"]
     go.set()
+
+
+@both_sizes
+async def test_an_output_on_its_way_to_a_node_that_falls_silent_goes_to_another(
+    rig, data, monkeypatch
+):
+    assert rig.hello().beats_fast
+    monkeypatch.setattr(channel, "TICK_S", 10**6)
+    monkeypatch.setattr(pipe, "TICK_S", 10**6)
+    with paused_node() as (url, listener):
+        s1, s3 = m.Address("s1", "", 0, True), m.Address("s3", "", 0, True)
+        rig.worker.update(m.Directory([s1, m.Address("s2", url, 0, True)]))
+        storing = asyncio.create_task(rig.worker.store(KEY, "out", data))
+        with (await asyncio.get_running_loop().sock_accept(listener))[0]:
+            rig.worker.update(m.Directory([s1, m.Address("s2", url, 0, False, silent=True), s3]))
+            await until(storing.done)
+    assert holders(storing.result()) == ["s1", "s3"]
 
 
 async def test_an_area_that_fills_and_empties_between_two_reports_is_not_left_half_full(tmp_path):

@@ -1,9 +1,10 @@
 """Cluster folders, a stand-in for the leader, and waiting on conditions."""
 
 import asyncio
+import socket
 import time
-from collections.abc import AsyncIterator, Callable, Coroutine
-from contextlib import asynccontextmanager, suppress
+from collections.abc import AsyncIterator, Callable, Coroutine, Iterator
+from contextlib import asynccontextmanager, contextmanager, suppress
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -52,6 +53,14 @@ async def running(main: Coroutine[Any, Any, T]) -> AsyncIterator[asyncio.Task[T]
         task.cancel()
         with suppress(asyncio.CancelledError):
             await task
+
+
+@contextmanager
+def paused_node() -> Iterator[tuple[str, socket.socket]]:
+    """The URL and the socket of a listener that takes connections and never answers."""
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        listener.setblocking(False)
+        yield f"http://127.0.0.1:{listener.getsockname()[1]}", listener
 
 
 class FakeLeader:

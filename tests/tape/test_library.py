@@ -9,10 +9,12 @@ import pytest
 
 from carousel import eventlog
 from carousel.config import LibraryConfig
+from carousel.protocol.storage import Address, Directory
 from carousel.protocol.tape import Read, Recall, TakeBack, TapeHello, TapeReport
+from carousel.storage import pipe
 from carousel.tape import conditions, courier, library
 from carousel.tape.cartridge import CHUNK_BYTES, Shelf
-from tests.support.sites import fake_leader, make_site, until
+from tests.support.sites import fake_leader, make_site, paused_node, until
 from tests.tape.rig import Rig, archive, rigged, storage, violations
 
 SCALE = 10_000
@@ -188,3 +190,19 @@ async def test_after_a_kill_every_copy_that_reached_a_node_has_a_read(tmp_path):
     assert set(rig.staged()) <= set(reads.filter(~pl.col("aborted"))["copy"])
     assert mounts["aborted"].to_list() == [True, True, False]
     assert not violations(CONFIG, sizes, mounts, reads)
+
+
+async def test_a_drive_that_is_held_up_by_a_silent_node_goes_on_once_the_read_is_taken_back(
+    tmp_path, monkeypatch
+):
+    monkeypatch.setattr(library, "DRIVE_BUFFER_BYTES", CHUNK_BYTES)
+    monkeypatch.setattr(pipe, "TICK_S", 10**6)
+    async with rigged(*prepare(tmp_path, [LARGE, SMALL])) as rig, rig.tape():
+        with paused_node() as (url, listener):
+            reads = rig.reads("T0")
+            reads[0].node = "s2"
+            rig.send(Directory([Address("s2", url, 1, False, silent=True)]))
+            rig.recall(1, "T0", reads)
+            with (await asyncio.get_running_loop().sock_accept(listener))[0]:
+                rig.send(TakeBack([reads[0].copy]))
+                assert await rig.outcomes(reads) == ["node", "staged"]

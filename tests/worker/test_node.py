@@ -9,9 +9,11 @@ import pytest
 
 from carousel import eventlog
 from carousel.errors import TooLarge, Unavailable
+from carousel.protocol.storage import Address, Directory
 from carousel.protocol.worker import (
     Assign,
     Cancel,
+    Input,
     Receipt,
     Report,
     Resources,
@@ -20,6 +22,7 @@ from carousel.protocol.worker import (
 )
 from carousel.storage.client import Stored
 from carousel.worker import node
+from carousel.worker.inputs import fetch_each
 from carousel.worker.job import NoResult, Output
 from carousel.worker.node import Offer, Worker
 from carousel.worker.pilot import serve
@@ -100,6 +103,32 @@ async def test_a_poll_is_answered_although_there_is_no_news(site):
         reports = len(leader.of(Report))
         leader.broadcast(Assign([]))
         await until(lambda: leader.of(Report)[reports:] == [Report()])
+
+
+class Fetcher(Puppet):
+    """Only the fetch of attempt 1 ever ends."""
+
+    def __init__(self):
+        super().__init__()
+        self.jobs = {}
+
+    async def run(self, job, storage):
+        self.jobs[job.attempt.attempt] = job
+        await fetch_each(job, lambda _: asyncio.sleep(0 if job.attempt.attempt == 1 else 10**6))
+        return await super().run(job, storage)
+
+
+async def test_only_attempts_that_would_wait_for_a_silent_node_give_their_slots_back(site):
+    puppet = Fetcher()
+    nodes = {1: "s1", 2: "s1", 3: "s2", 4: "s1", 5: "s1", 6: "s2"}  # the last two have no slot
+    async with fake_leader(site) as leader, running(make_worker(site, puppet, slots=4).run()):
+        await assign(leader)
+        leader.broadcast(Assign([attempt(n, Input(n, n, name, 1)) for n, name in nodes.items()]))
+        await until(lambda: puppet.started == [1] and len(puppet.jobs) == 4)
+        puppet.jobs[4].started -= 10**4  # so it has much to lose
+        leader.broadcast(Directory([Address("s1", "", 1, False, silent=True)]))
+        await until(lambda: 6 in told(leader, "started"))
+        assert endings(leader) == {2: "returned", 5: "returned"}
 
 
 async def test_a_new_leader_learns_everything_and_nothing_runs_again(site):

@@ -40,7 +40,7 @@ class LiveNode:
     peer: Peer | None = None
     last_peer: Peer = -1
     granted_bytes: int = 0  # the share that the node is known to have in force
-    usable_bytes: int = 0  # what may be placed on it: 0 while it is away or draining
+    usable_bytes: int = 0  # what may be placed on it: 0 while it is out of reach or draining
     target_bytes: int = 0  # the share that it is heading for, whether or not it is here
     output_bytes: int = 0
     output_limit_bytes: int = 0
@@ -49,14 +49,25 @@ class LiveNode:
     fenced: bool = False
     waits: dict[int, Wait] = field(default_factory=dict)  # by the token of a barrier that it owes
     away_since: float = 0.0
+    # Since when it has sent nothing. Its connection may yet live, so no grace runs for this.
+    silent_since: float | None = None
 
     @property
     def away(self) -> bool:
         return self.peer is None and self.facts.standing == "good"
 
     @property
+    def out_of_reach(self) -> bool:
+        """Away, or silent."""
+        return self.facts.standing == "good" and (self.peer is None or self.silent)
+
+    @property
+    def silent(self) -> bool:
+        return self.silent_since is not None
+
+    @property
     def accepting(self) -> bool:
-        return self.peer is not None and not self.facts.draining
+        return self.peer is not None and self.silent_since is None and not self.facts.draining
 
     @property
     def writable(self) -> bool:
@@ -82,7 +93,7 @@ class Part(Protocol):
 
 
 class Scheduling(Part, Protocol):
-    """Gets TapeHello, TapeReport, StorageHello, Staged, Removed, WorkerHello and Report.
+    """Gets TapeHello, TapeReport, StorageHello, Staged, Removed, Silence, WorkerHello and Report.
 
     A Report's results free their slots, and are judged before `advance`: each then comes in a
     Committed record, or in `dismissed`, or is stale and will be offered again. The scheduler makes

@@ -51,6 +51,7 @@ class Engine(Generic[S]):
             storage.StorageHello: self._storage_hello,
             storage.Staged: self.scheduler.receive,
             storage.Removed: self.scheduler.receive,
+            storage.Silence: self._silence,
             storage.BarrierPassed: self._roster.barrier_passed,
             storage.OutputSpace: self._roster.output_space,
             tape.TapeHello: self._tape_hello,
@@ -182,6 +183,10 @@ class Engine(Generic[S]):
         self._greet(peer)
         self._judge.hello(peer, hello)
         self.scheduler.receive(peer, hello)
+
+    def _silence(self, peer: Peer, silence: storage.Silence) -> None:
+        self._roster.silence(peer, silence)
+        self.scheduler.receive(peer, silence)
 
     def _tape_hello(self, peer: Peer, hello: tape.TapeHello) -> None:
         self._greet(peer)

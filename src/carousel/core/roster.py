@@ -13,6 +13,7 @@ from carousel.protocol.storage import (
     Directory,
     OutputSpace,
     SetShare,
+    Silence,
     StorageHello,
 )
 
@@ -45,6 +46,7 @@ class Roster:
             context.record(r.NodeJoined(context.now, hello.name, *claimed[:3]))
         node = context.nodes[context.catalog.node_ids[hello.name]]
         node.peer = node.last_peer = peer
+        node.silent_since = None
         context.node_at[peer] = node
         node.output_bytes, node.output_limit_bytes = hello.output_bytes, hello.output_limit_bytes
         node.output_full = hello.output_bytes >= hello.output_limit_bytes
@@ -59,6 +61,12 @@ class Roster:
             self._told.pop(node.facts.id, None)
             self._start_grace(node)
             self._changed = True
+
+    def silence(self, peer: Peer, silence: Silence) -> None:
+        node = self._context.node_at[peer]
+        node.silent_since = None if silence.over else self._context.now
+        _set_usable(node)
+        self._changed = True
 
     def output_space(self, peer: Peer, space: OutputSpace) -> None:
         node = self._context.node_at[peer]
@@ -122,7 +130,10 @@ class Roster:
     def _directory(self) -> Directory:
         nodes = [(n.facts, n) for n in self._context.nodes if n.facts.standing == "good"]
         return Directory(
-            [Address(f.name, f.url, f.incarnation, n.writable, n.accepting) for f, n in nodes]
+            [
+                Address(f.name, f.url, f.incarnation, n.writable, n.accepting, n.silent)
+                for f, n in nodes
+            ]
         )
 
     def _start_grace(self, node: LiveNode) -> None:
@@ -143,7 +154,7 @@ class Roster:
         targets = shares.targets(context.settings, context.catalog)
         for node in context.nodes:
             node.target_bytes = targets[node.facts.name]
-            node.usable_bytes = min(node.granted_bytes, node.target_bytes)
+            _set_usable(node)
 
     def _adjust(self, node: LiveNode) -> None:
         context, facts = self._context, node.facts
@@ -163,7 +174,8 @@ class Roster:
     def _confirmed(self, node: LiveNode, share_bytes: int, buffer_bytes: int) -> None:
         context, facts = self._context, node.facts
         del self._unconfirmed[facts.id]
-        node.granted_bytes, node.usable_bytes = share_bytes, min(share_bytes, node.target_bytes)
+        node.granted_bytes = share_bytes
+        _set_usable(node)
         self._changed = True
         held_bytes = max(share_bytes, buffer_bytes)
         if held_bytes < facts.share_bytes:
@@ -176,3 +188,7 @@ class Roster:
         if node.peer == peer:
             self._told.pop(node.facts.id, None)
             self._changed = True
+
+
+def _set_usable(node: LiveNode) -> None:
+    node.usable_bytes = 0 if node.silent else min(node.granted_bytes, node.target_bytes)

@@ -16,12 +16,14 @@ from carousel.core.interface import Peer
 from carousel.errors import BadInput, CarouselError, Forbidden, TooLarge, Unavailable
 from carousel.net import http, wire
 from carousel.protocol.base import Message
+from carousel.protocol.storage import SILENT_S, Silence, StorageHello
 
 log = logging.getLogger(__name__)
 
 LINK_ROLES: tuple[Role, ...] = ("worker", "node")
 MAX_PEERS = 20_000
 HEARTBEAT_TICKS = 2
+SILENT_TICKS = SILENT_S / wire.TICK_S
 
 _ANY = wire.decoder(wire.protocol_messages())
 _AFTER_HELLO = {hello: wire.decoder(kinds) for hello, (_, kinds) in wire.SPEAKERS.items()}
@@ -49,6 +51,8 @@ class _Connection:
     outbox: wire.Outbox
     silent_ticks: int = 0
     greeted: bool = False
+    watched: bool = False  # a storage node that beats fast
+    called_silent: bool = False
     stay_ticks: float = 0  # for which it is not to be moved to a relay
 
 
@@ -161,6 +165,9 @@ class Hub:
             if frame.type is WSMsgType.ERROR:
                 return TooLarge(f"a frame was broken or too large: {frame.data}")
             connection.silent_ticks = 0
+            if connection.called_silent:
+                connection.called_silent = False
+                self._received(peer, [Silence(over=True)])
             try:
                 messages = decoder.decode(frame.data)
             except (msgspec.DecodeError, UnicodeDecodeError, TypeError) as error:
@@ -170,7 +177,9 @@ class Hub:
             if not connection.greeted:
                 if refusal := _check_opening(role, messages):
                     return refusal
-                decoder, connection.greeted = _AFTER_HELLO[type(messages[0])], True
+                hello = messages[0]
+                decoder, connection.greeted = _AFTER_HELLO[type(hello)], True
+                connection.watched = isinstance(hello, StorageHello) and hello.beats_fast
             self._received(peer, messages)
         return None
 
@@ -185,6 +194,17 @@ class Hub:
                 if connection.silent_ticks > self._lease_ticks:
                     log.warning("dropping a silent peer", extra={"peer": peer})
                     self.drop(peer)
+            self._tell_of_silence()
+
+    def _tell_of_silence(self) -> None:
+        watched = {peer: each for peer, each in self._connections.items() if each.watched}
+        quiet = sum(each.silent_ticks > SILENT_TICKS / 2 for each in watched.values())
+        if 2 * quiet > len(watched):  # more likely, it is the leader that is cut off
+            return
+        for peer, connection in watched.items():
+            if connection.silent_ticks > SILENT_TICKS and not connection.called_silent:
+                connection.called_silent = True
+                self._received(peer, [Silence()])
 
 
 def _stay_s(request: web.Request) -> float:

@@ -7,6 +7,8 @@ import msgspec
 
 from carousel.protocol.base import Message, Row
 
+SILENT_S = 1.0  # a node that has sent not even a heartbeat for longer is silent
+
 
 class Copy(Row):
     """One stay of one file in the buffer."""
@@ -30,6 +32,7 @@ class Address(Row):
     incarnation: int  # drawn anew each time the node starts
     writable: bool  # reachable, not draining, and with room for outputs
     accepting: bool = False  # reachable and not draining: if full, it has a reserve for results
+    silent: bool = False  # not just restarting: a call to it is likely to hang
 
 
 class Directory(Message):
@@ -48,6 +51,15 @@ class StorageHello(Message):
     arriving: list[Copy]  # begun; each ends in one Staged or Removed
     output_bytes: int
     output_limit_bytes: int
+    beats_fast: bool = False  # several heartbeats in SILENT_S, so that its silence means something
+
+
+class Silence(Message):
+    """No node sends this. The leader's end of the link puts it among a node's messages when they
+    stop coming, and again, as `over`, before the next.
+    """
+
+    over: bool = False
 
 
 class SetShare(Message):

@@ -98,7 +98,8 @@ class Result(Row):
 
 class Ended(Row):
     """An attempt without a result. Only `failed` is the task's own doing. `input`: a copy could
-    not be fetched. `worker`: this machine is at fault. `returned`: handed back by a leaving worker.
+    not be fetched. `worker`: this machine is at fault. `returned`: handed back by a leaving worker,
+    or because an input's node is silent.
     """
 
     attempt: _Number

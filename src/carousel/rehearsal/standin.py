@@ -9,7 +9,6 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from carousel.protocol.worker import Input
 from carousel.rehearsal.script import Folders, Origin
 from carousel.sim.scenario import Event
 from carousel.storage.client import StorageClient
@@ -67,7 +66,7 @@ class StandIn:
         broken = any(e.campaign == name for e in self._in_force("campaign_broken", started))
         end = started + seconds / self._origin.time_scale
 
-        digests_sum = await self._hash(attempt.inputs, storage)
+        digests_sum = await self._hash(job, storage)
         if broken or attempt.number < fails:
             await sleep_until(end)
             raise NoResult("failed", "exit 1", "a bad release" if broken else "due to fail")
@@ -77,7 +76,8 @@ class StandIn:
         await sleep_until(end)
         return Output(stored, store)
 
-    async def _hash(self, inputs: list[Input], storage: StorageClient) -> int:
+    async def _hash(self, job: Job, storage: StorageClient) -> int:
+        inputs = job.attempt.inputs
         digests: list[int] = []
 
         async def fetch(place: int) -> None:
@@ -88,5 +88,5 @@ class StandIn:
             async with self._cache.hold(inputs[place], load) as cached:
                 digests.append(digest(await load() if cached is None else cached))
 
-        await fetch_each(len(inputs), fetch)
+        await fetch_each(job, fetch)
         return sum(digests)

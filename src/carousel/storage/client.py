@@ -42,6 +42,7 @@ from carousel.protocol.worker import Input, OutputFile, Receipt
 from carousel.storage import wire
 from carousel.storage.call import Call
 from carousel.storage.channel import Channel
+from carousel.storage.patience import Patience
 from carousel.storage.wire import SMALL_BYTES
 
 __all__ = ["SMALL_BYTES", "Content", "StorageClient", "Stored"]
@@ -79,6 +80,8 @@ class StorageClient:
         self._nodes: dict[str, Address] = {}
         self._writable: list[str] = []
         self._shunned_until: dict[str, float] = {}
+        self._storing: dict[int, tuple[float, list[str], list[asyncio.Future[wire.Reply]]]] = {}
+        self._patience = Patience()
         self._quiet_until = 0.0
         # Each is called with an output and its size, again and again while it waits for room.
         self.on_cramped: list[Callable[[OutputKey, int], None]] = []
@@ -91,7 +94,9 @@ class StorageClient:
         await self.close()
 
     def update(self, directory: Directory) -> None:
-        self._nodes = {node.name: node for node in directory.nodes}
+        before, self._nodes = self._nodes, {node.name: node for node in directory.nodes}
+        if self._nodes != before:
+            self._leave_silent_nodes()
         self._urls.update((node.name, node.url) for node in directory.nodes if node.url)
         self._writable = [node.name for node in directory.nodes if node.writable]
         for name, channel in self._channels.items():
@@ -239,6 +244,17 @@ class StorageClient:
         """An output's size and checksum as the node has them, and its data if it is small."""
         return self._ask(node, wire.GetOutput(key))
 
+    def _leave_silent_nodes(self) -> None:
+        """Outputs on their way to one go elsewhere, if there is anywhere."""
+        enough = len(self._takers()) >= COPIES
+        silent = {node.name for node in self._nodes.values() if node.silent and enough}
+        self._patience.watch(
+            (began, put.cancel)
+            for began, names, puts in (self._storing.values() if silent else ())
+            for name, put in zip(names, puts, strict=True)
+            if name in silent
+        )
+
     def _url(self, node: str) -> str:
         if node not in self._urls:
             raise Unavailable(f"storage node {node} has no known address")
@@ -284,6 +300,7 @@ class StorageClient:
             skipped = {receipt.node for receipt in receipts} | unfit.keys()
             names = self._choose(COPIES - len(receipts), holders, skipped)
             puts = [self._put(name, key, size, sha256, body, name in holders) for name in names]
+            self._storing[id(puts)] = time.monotonic(), names, puts
             try:
                 for name, put in zip(names, puts, strict=True):
                     try:
@@ -293,7 +310,12 @@ class StorageClient:
                         self._shunned_until[name] = time.monotonic() + SHUN_S
                     except (TooLarge, Conflict, Corrupt) as error:
                         unfit[name] = error
+                    except asyncio.CancelledError:
+                        if (task := asyncio.current_task()) and task.cancelling():
+                            raise
+                        cause = Unavailable(f"storage node {name} has fallen silent")
             finally:
+                del self._storing[id(puts)]
                 for put in puts:
                     if not put.cancel() and not put.cancelled():
                         put.exception()
@@ -318,11 +340,14 @@ class StorageClient:
             return self._random.sample(self._writable, count)
         now = time.monotonic()
         shunned = self._shunned_until = {n: t for n, t in self._shunned_until.items() if t > now}
-        # A full node has a reserve, kept for the attempts that were running when it filled.
-        nodes = [n for n in self._nodes.values() if n.writable or n.accepting]
+        nodes = self._takers()
         self._random.shuffle(nodes)
         nodes.sort(key=lambda n: (n.name in shunned, n.name not in holders, not n.writable))
         return [node.name for node in nodes if node.name not in skipped][:count]
+
+    def _takers(self) -> list[Address]:
+        """A full node has a reserve, kept for the attempts that were running when it filled."""
+        return [node for node in self._nodes.values() if node.writable or node.accepting]
 
     def _put(
         self,

@@ -67,6 +67,7 @@ class StorageNode:
         self.incarnation = secrets.randbits(INCARNATION_BITS)
         events.add("start", time.time(), name, self.incarnation)
         self._link = LeaderLink(site, "node", self._hello, self._receive, data / "epoch")
+        self._link.heartbeat_ticks = 1
         self.buffer = Buffer(data / "buffer", self._config.buffer_bytes, events, self._link.send)
         self.outputs = Outputs(data / "outputs", self._config.output_bytes, self._link.send)
         self._exporter = Exporter(name, self.outputs)
@@ -131,6 +132,7 @@ class StorageNode:
             *self.buffer.listing(),
             space.output_bytes,
             space.output_limit_bytes,
+            beats_fast=True,
         )
 
     def _receive(self, message: Message) -> None:

@@ -20,12 +20,14 @@ class Courier:
     def __init__(self, client: StorageClient) -> None:
         self._client = client
         self.directory = Directory([])
+        self.silent: set[str] = set()  # by the leader's word
         self._accepting: set[str] = set()
         self._failed_at: dict[str, float] = {}
 
     def update(self, directory: Directory) -> None:
         self.directory = directory
         self._client.update(directory)
+        self.silent = {node.name for node in directory.nodes if node.silent}
         accepting = {node.name for node in directory.nodes if node.accepting}
         for name in accepting - self._accepting:
             self._failed_at.pop(name, None)

@@ -99,7 +99,14 @@ class Library(Machine):
         self.settle()
 
     def take_back(self, copies: Iterable[int]) -> None:
-        self.drives.take_back(self.now(), copies)
+        """A read that has begun is let be, unless it holds up its drive for a silent node."""
+        now, copies = self.now(), list(copies)
+        self.drives.take_back(now, copies)
+        for transfer in filter(None, map(self._transfers.get, copies)):
+            read, drive = transfer.read, transfer.drive
+            if read.node in self._courier.silent and drive >= 0 and self._backlogs[drive].held:
+                detail = f"storage node {read.node} has fallen silent"
+                self.drives.fail(now, transfer.visit, ReadFailure(read.copy, "node", detail))
         self.settle()
 
     async def run(self) -> None:

@@ -98,7 +98,7 @@ class CommandRunner:
         call = template.fill(values)
         await in_thread(lambda: _lay_out(folder, inputs, values))
         await fetch_each(
-            len(inputs), lambda place: self._fetch(inputs[place], values.inputs[place], storage)
+            job, lambda place: self._fetch(inputs[place], values.inputs[place], storage)
         )
         answer = await self._processes.run(self._order(job, call, values))
         if answer.status in TERMINATED:

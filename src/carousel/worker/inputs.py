@@ -5,13 +5,14 @@ from collections.abc import Awaitable, Callable
 
 from carousel.errors import CarouselError
 from carousel.waits import finish
-from carousel.worker.job import NoResult
+from carousel.worker.job import Job, NoResult
 
 PARALLEL_FETCHES = 16
 
 
-async def fetch_each(count: int, fetch: Callable[[int], Awaitable[None]]) -> None:
-    """Call `fetch` with each place below `count`. The first failure stops the others."""
+async def fetch_each(job: Job, fetch: Callable[[int], Awaitable[None]]) -> None:
+    """Call `fetch` with the place of each input. The first failure stops the others."""
+    count = len(job.attempt.inputs)
     places = iter(range(count))
 
     async def lane() -> None:
@@ -23,8 +24,12 @@ async def fetch_each(count: int, fetch: Callable[[int], Awaitable[None]]) -> Non
 
     if count == 1:
         await lane()
-        return
-    lanes = [asyncio.create_task(lane()) for _ in range(min(count, PARALLEL_FETCHES))]
+    else:
+        await _together([asyncio.create_task(lane()) for _ in range(min(count, PARALLEL_FETCHES))])
+    job.fetched = True
+
+
+async def _together(lanes: list[asyncio.Task[None]]) -> None:
     try:
         await asyncio.gather(*lanes)
     finally:

@@ -27,6 +27,7 @@ class Job:
     attempt: Attempt
     payload: Payload
     started: float | None = None  # on the monotonic clock
+    fetched: bool = False  # it has all its inputs
 
     @property
     def key(self) -> OutputKey:

@@ -14,6 +14,7 @@ import time
 from collections import OrderedDict
 from collections.abc import Coroutine, Iterable
 from dataclasses import dataclass, field
+from functools import partial
 from typing import Any
 
 from msgspec.structs import astuple
@@ -40,6 +41,7 @@ from carousel.protocol.worker import (
     report_gap_s,
 )
 from carousel.storage.client import StorageClient
+from carousel.storage.patience import Patience
 from carousel.worker.job import Job, NoResult, Output, Runner
 
 # Past this many results without a verdict, nothing more starts, so that scratch stays bounded.
@@ -97,6 +99,7 @@ class Worker:
         self._waiting: OrderedDict[int, Job] = OrderedDict()
         self._running: dict[int, _Running] = {}
         self._kept: dict[int, _Kept] = {}
+        self._patience = Patience()
         self._untold: list[Ended] = []  # ended while there was no leader
         self._told_cramped: set[int] = set()  # on this connection
         self._used = (0, 0, 0)  # as in Resources
@@ -203,7 +206,23 @@ class Worker:
                 self._payloads[message.campaign, message.revision] = message
             case Directory():
                 self._storage.update(message)
+                self._leave({node.name for node in message.nodes if node.silent})
         self._fill()
+
+    def _leave(self, silent: set[str]) -> None:
+        """Hand back the attempts that would hold their slots waiting for these storage nodes."""
+
+        def stuck(job: Job) -> bool:
+            return not job.fetched and any(wanted.node in silent for wanted in job.attempt.inputs)
+
+        def give_up(job: Job) -> None:
+            if stuck(job):
+                self._stop([job.attempt.attempt], NoResult("returned"))
+
+        for job in list(self._waiting.values()):
+            give_up(job)
+        jobs = [running.job for running in self._running.values() if stuck(running.job)]
+        self._patience.watch((job.started or 0, partial(give_up, job)) for job in jobs)
 
     def _accept(self, attempt: Attempt) -> None:
         number = attempt.attempt

@@ -60,7 +60,7 @@ class Buffer:
         self._context, self._files = context, context.catalog.files
         self.stores: list[Store] = []
         self.by_file: dict[int, Copy] = {}  # the one copy of each file that counts, oldest first
-        self.servable = np.zeros(0, np.bool_)  # by file: staged, on a node that is connected
+        self.servable = np.zeros(0, np.bool_)  # by file: staged, on a node within reach
         self.servable_at = self.servable.data
         self.used_bytes = 0
         self.room_bytes = 0  # on the nodes that can take copies now
@@ -205,7 +205,7 @@ class Buffer:
 
     def release(self, files: Iterable[int]) -> None:
         """The last claim on these files has ended. A read that has begun is left to finish. A copy
-        on a node that is away is left until its hello: a new claim would wait for the delete.
+        on a node out of reach is left until it is back: a new claim would wait for the delete.
         """
         by_file, servable = self.by_file, self.servable_at
         for file in files:
@@ -254,6 +254,11 @@ class Buffer:
         for copy in store.copies.values():
             if copy.state is STAGED:
                 self.servable_at[copy.file] = False
+
+    def back(self, store: Store) -> list[Copy]:
+        """Undo `away` for a node that has kept its connection, and return its staged copies."""
+        whole = [copy for copy in store.copies.values() if copy.state is STAGED]
+        return self.staged(store, [storage.Copy(copy.id, copy.file, copy.size) for copy in whole])
 
     def write_off(self, store: Store) -> None:
         self.removed(store, list(store.copies))

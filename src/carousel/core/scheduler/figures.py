@@ -131,7 +131,7 @@ class Figures:
             age = duration(now - copy.since)
             if copy.state is ORDERED:
                 return f"on its way from {name} to {copy.store.name}, ordered {age} ago"
-            away = "" if copy.store.node.peer is not None else ", which is out of reach"
+            away = ", which is out of reach" * copy.store.node.out_of_reach
             when = (
                 f"at or before {moment(copy.since)}"
                 if copy.staged_at is None

@@ -17,7 +17,7 @@ from carousel.core.records import Phase, TaskState
 from carousel.core.scheduler import silence, stranded
 from carousel.core.scheduler.admission import Admission
 from carousel.core.scheduler.blame import Blame
-from carousel.core.scheduler.buffer import Buffer, Store
+from carousel.core.scheduler.buffer import Buffer, Copy, Store
 from carousel.core.scheduler.dispatch import Dispatcher
 from carousel.core.scheduler.figures import Figures
 from carousel.core.scheduler.lanes import Lanes
@@ -67,6 +67,7 @@ class Scheduler:
             worker.WorkerHello: self.workforce.hello,
             storage.Staged: self._staged,
             storage.Removed: self._removed,
+            storage.Silence: self._silence,
             storage.StorageHello: self._storage_hello,
             tape.TapeReport: visits.report,
             tape.TapeHello: self._tape_hello,
@@ -214,7 +215,17 @@ class Scheduler:
         self.buffer.removed(self._store(peer), message.copies)
 
     def _storage_hello(self, peer: Peer, hello: storage.StorageHello) -> None:
-        copies = self.buffer.hello(self._store(peer), hello)
+        self._returned(self.buffer.hello(self._store(peer), hello))
+
+    def _silence(self, peer: Peer, silence: storage.Silence) -> None:
+        store = self._store(peer)
+        if silence.over:
+            self._returned(self.buffer.back(store))
+        else:
+            self.buffer.away(store)
+            self.visits.divert_soon_from(store)
+
+    def _returned(self, copies: list[Copy]) -> None:
         self.visits.arrived(copies)
         if not self._inherited:
             self.lanes.staged(copies)

@@ -1,4 +1,4 @@
-"""Tasks that wait for a storage node which is away.
+"""Tasks that wait for a storage node which is out of reach.
 
 Most pin little. But the readers of a hot file would fill the other nodes and stop every campaign,
 so what they pin counts against their budget. Since that still stops the campaigns that share their
@@ -23,7 +23,7 @@ HARMFUL_SHARE = 1 / 8  # of the live buffer
 
 def review(context: Context, buffer: Buffer, lanes: Lanes, over_budget: Set[int]) -> None:
     """Bring each lane's `awaited` and `stranded_bytes` up to date, and act on them."""
-    stores = [store for store in buffer.stores if store.node.away]
+    stores = [store for store in buffer.stores if store.node.out_of_reach]
     away = [copy for store in stores for copy in store.copies.values() if _may_be_there(copy)]
     claims, live = context.catalog.files.claims.data, lanes.live.values()
     hot = [copy for copy in away if claims[copy.file] >= SHARED_CLAIMS]
@@ -36,7 +36,8 @@ def review(context: Context, buffer: Buffer, lanes: Lanes, over_budget: Set[int]
     harmful = sum([lane.stranded_bytes for lane in live]) > HARMFUL_SHARE * buffer.room_bytes
     if harmful or any(lane.stranded_bytes and lane.id in over_budget for lane in live):
         for copy in hot:
-            if context.now >= copy.store.node.away_since + restart_s(context):
+            node = copy.store.node
+            if node.away and context.now >= node.away_since + restart_s(context):
                 buffer.removed(copy.store, [copy.id])  # not deleted: its hello will offer it again
 
 

@@ -158,6 +158,17 @@ class Visits:
         for visit in self.open.values():
             self._take_back += [copy.id for copy in visit.pending.values() if copy.store is store]
 
+    def divert_soon_from(self, store: Store) -> None:
+        """Reads that are taken back need another mount. A silent node gets that long to wake."""
+        context, node, since = self._context, store.node, store.node.silent_since
+
+        def divert() -> None:
+            if node.silent_since == since:
+                self.divert_from(store)
+
+        if timing := self.timing:
+            context.at(context.now + timing.mount_s + timing.unmount_s, divert)
+
     def take_back(self, copy: Copy) -> None:
         self._take_back.append(copy.id)
 

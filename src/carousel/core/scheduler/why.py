@@ -103,7 +103,7 @@ def _by_barrier(context: Context, of: "Scheduler", lane: Lane) -> Why | None:
 def _by_storage(context: Context, lane: Lane) -> Why | None:
     if lane.runs or lane.ready_tasks():
         return None
-    nodes = [context.nodes[node] for node in lane.awaited if context.nodes[node].away]
+    nodes = [context.nodes[node] for node in lane.awaited if context.nodes[node].out_of_reach]
     return _waiting_for(context, "some of its inputs are out of reach, on", nodes)
 
 
@@ -116,7 +116,7 @@ def _waiting_for(context: Context, what: str, nodes: list[LiveNode]) -> Why | No
 
 def absence(context: Context, node: LiveNode) -> str:
     if not node.away:
-        return f"storage node {node.facts.name}"
+        return f"storage node {node.facts.name}" + ", which has fallen silent" * node.silent
     left = duration(max(node.away_since + context.settings.storage_grace_s - context.now, 0))
     return f"storage node {node.facts.name}, which is written off in {left} unless it returns"
 

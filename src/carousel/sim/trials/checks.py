@@ -60,6 +60,7 @@ class Checker(Observer):
         self._newest: dict[int, int] = {}  # copy, by file
         self._listed: defaultdict[int, list[_Stay]] = defaultdict(list)  # since each epoch's step
         self._absent: set[str] = set()  # the storage nodes that the latest directory left unused
+        self._silent: set[str] = set()  # which excuses nothing while the connection lasts
         self._doubted: set[int] = set()  # copies that a leader had reason to give up
         self._condemned: set[int] = set()  # copies that a leader has decided to delete
         self._floors: Counter[str] = Counter()  # of write-offs, durable or not
@@ -152,16 +153,20 @@ class Checker(Observer):
                 if ended.outcome == "input":
                     self._doubted.update(self._inputs[ended.attempt])
 
-    def decided(self, epoch: int, ready: Ready, deposed: bool) -> None:
+    def decided(self, epoch: int, ready: Ready, deposed: bool, linked: set[str]) -> None:
+        """`linked` are the storage nodes whose connections this leader has not seen end."""
         self.exact_reads &= not (deposed and ready.eager)
         for stay in self._listed.pop(epoch, ()):
             stay.out_of_sight &= deposed
         for record in ready.records:
             if isinstance(record, r.WrittenOff) and record.node < len(self.books.nodes):
                 self._floors[self.books.nodes[record.node]] = record.floor
+        self._absent |= self._silent - linked
         for _, message in ready.eager + ready.sends:
             if isinstance(message, Directory):
+                self._silent = {node.name for node in message.nodes if node.silent}
                 self._absent = {node.name for node in message.nodes if not node.accepting}
+                self._absent -= self._silent & linked
                 self._excuse_hot()
             elif isinstance(message, Recall):
                 self._excuse_hot()

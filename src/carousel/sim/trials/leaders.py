@@ -19,6 +19,7 @@ from carousel.core.scheduler import Scheduler
 from carousel.errors import CarouselError
 from carousel.protocol.base import Message
 from carousel.protocol.commands import Outcome
+from carousel.protocol.storage import StorageHello
 from carousel.protocol.worker import Assign, Verdicts
 from carousel.sim.clock import Clock
 from carousel.sim.trials.checks import Checker
@@ -70,6 +71,7 @@ class Term:
         self.engine = Engine(catalog, council.settings, epoch, self._clock.now, Scheduler)
         self._pending: deque[tuple[list[bytes], Ready]] = deque()
         self._closed: set[Peer] = set()
+        self._storage: dict[str, Peer] = {}  # the latest connection of each storage node
 
     def hear(self, peer: Peer, message: Message | None) -> None:
         if not self.alive or peer in self._closed:
@@ -78,6 +80,8 @@ class Term:
             self._closed.add(peer)
             self.engine.gone(self._clock.now, peer)
         else:
+            if isinstance(message, StorageHello):
+                self._storage[message.name] = max(peer, self._storage.get(message.name, peer))
             self._council.checker.heard(self.epoch, message)
             self.engine.receive(self._clock.now, peer, [message])
         self.stir()
@@ -88,7 +92,8 @@ class Term:
     def step(self) -> None:
         council = self._council
         ready = self.engine.step(self._clock.now)
-        council.checker.decided(self.epoch, ready, self.deposed)
+        linked = {name for name, peer in self._storage.items() if peer not in self._closed}
+        council.checker.decided(self.epoch, ready, self.deposed, linked)
         self.wake_s = ready.wake_at
         entries = [msgspec.msgpack.encode(record) for record in ready.records]
         self._pending.append((entries, ready))

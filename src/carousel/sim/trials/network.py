@@ -15,10 +15,11 @@ import msgspec
 from carousel.config import Timers
 from carousel.core.interface import Peer
 from carousel.protocol.base import Message
-from carousel.protocol.storage import Barrier, Delete, Removed, SetShare, Staged
+from carousel.protocol.storage import SILENT_S, Barrier, Delete, Removed, SetShare, Silence, Staged
 from carousel.protocol.tape import TakeBack, TapeReport
 from carousel.protocol.worker import Cancel, Report, Verdicts
 from carousel.sim.clock import Clock
+from carousel.sim.storage import StorageNode
 from carousel.sim.wire import Node, Wire
 
 M = TypeVar("M", bound=Message)
@@ -50,6 +51,8 @@ class _Link:
     node: Node
     listener: Listener
     broken: bool = False
+    watched: bool = False  # by the leader's end, from a storage node's hello until it is gone
+    called_silent: bool = False
     clear_s: dict[bool, float] = field(default_factory=dict)  # of its last arrival, up and down
     echoes: list[Message] = field(default_factory=list)
 
@@ -104,7 +107,7 @@ class Network:
         for peer, message in self._wire.take():
             link = self._links[peer]
             if message is None:
-                self._schedule(link, True, partial(link.listener.hear, peer, None))
+                self._schedule(link, True, partial(self._arrive_up, link, None))
                 continue
             self._carry(link, True, message)
             if link.echoes and self._rng.random() < self.weather.repeat_odds:
@@ -126,7 +129,8 @@ class Network:
         if not link.broken:
             link.broken = True
             within_s = noticed_within_s or self._rng.choice([CALM_DELAY_S, 1, self._lease_s])
-            for notice in (partial(link.listener.hear, peer, None), partial(self._hang_up, link)):
+            self._clock.after(SILENT_S, partial(self._call_silent, link))
+            for notice in (partial(self._arrive_up, link, None), partial(self._hang_up, link)):
                 self._clock.after(self._rng.uniform(0, within_s), notice)
 
     def sever_all(self, listener: Listener, noticed_within_s: float | None) -> None:
@@ -154,9 +158,20 @@ class Network:
         if self._rng.random() < self.weather.stall_odds:
             delay_s = self._rng.uniform(0, self._lease_s)
         when_s = link.clear_s[up] = max(link.clear_s.get(up, 0), self._clock.now + delay_s)
+        if up and when_s > self._clock.now + SILENT_S:
+            self._clock.after(SILENT_S, partial(self._call_silent, link))
         self._clock.at(when_s, lambda: None if link.broken else arrive())
 
-    def _arrive_up(self, link: _Link, message: Message) -> None:
+    def _call_silent(self, link: _Link) -> None:
+        if link.watched and not link.called_silent:
+            link.called_silent = True
+            link.listener.hear(link.peer, Silence())
+
+    def _arrive_up(self, link: _Link, message: Message | None) -> None:
+        if link.called_silent and message is not None:
+            link.called_silent = False
+            link.listener.hear(link.peer, Silence(over=True))
+        link.watched = message is not None and isinstance(link.node, StorageNode)
         link.listener.hear(link.peer, message)
 
     def _arrive_down(self, link: _Link, message: Message) -> None:
