@@ -51,7 +51,7 @@ class _Connection:
     outbox: wire.Outbox
     silent_ticks: int = 0
     greeted: bool = False
-    watched: bool = False  # a storage node that beats fast
+    watched: str | None = None  # the name of a storage node that beats fast
     called_silent: bool = False
     stay_ticks: float = 0  # for which it is not to be moved to a relay
 
@@ -179,7 +179,8 @@ class Hub:
                     return refusal
                 hello = messages[0]
                 decoder, connection.greeted = _AFTER_HELLO[type(hello)], True
-                connection.watched = isinstance(hello, StorageHello) and hello.beats_fast
+                if isinstance(hello, StorageHello) and hello.beats_fast:
+                    connection.watched = hello.name
             self._received(peer, messages)
         return None
 
@@ -203,6 +204,7 @@ class Hub:
             return
         for peer, connection in watched.items():
             if connection.silent_ticks > SILENT_TICKS and not connection.called_silent:
+                log.warning("a node has fallen silent", extra={"storage": connection.watched})
                 connection.called_silent = True
                 self._received(peer, [Silence()])
 

@@ -11,7 +11,7 @@ from carousel.errors import Corrupt
 from carousel.eventlog import EventLog
 from carousel.protocol.base import NO_CHECKSUM
 from carousel.protocol.tape import Drive, Read, ReadFailure, Recall, TapeHello, TapeReport
-from carousel.storage.client import SMALL_BYTES
+from carousel.storage.wire import SMALL_BYTES
 from carousel.tape.backend import Send, hello_of, wait_until
 from carousel.tape.cartridge import CHUNK_BYTES, Extent
 from carousel.tape.courier import Courier

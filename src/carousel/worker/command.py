@@ -20,6 +20,7 @@ from carousel.worker.cache import Cache
 from carousel.worker.collect import collect
 from carousel.worker.inputs import fetch_each
 from carousel.worker.job import INPUT_PATIENCE_S, Job, NoResult, Output
+from carousel.worker.machine import using_scratch
 from carousel.worker.processes import Answer, Order, Processes
 from carousel.worker.warden import remove_tree
 
@@ -39,11 +40,8 @@ class CommandRunner:
     def __init__(
         self, cluster_id: str, scratch: Path, cache_bytes: int, environment: Mapping[str, str]
     ) -> None:
-        try:
-            scratch.mkdir(parents=True, exist_ok=True)
+        with using_scratch(scratch):
             self._root = Path(tempfile.mkdtemp(prefix="carousel-", dir=scratch.resolve()))
-        except OSError as error:
-            raise BadInput(f"cannot use {scratch} for scratch: {error.strerror}") from error
         self._environment = dict(environment)
         self._cache: Cache[Path] = Cache(cache_bytes, lambda path: path.unlink(missing_ok=True))
         self._processes = Processes(self._root, cluster_id)

@@ -2,6 +2,8 @@
 
 import os
 import shutil
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 
 from carousel.errors import BadInput
@@ -27,8 +29,14 @@ def memory_bytes() -> int:
 
 
 def free_bytes(scratch: Path) -> int:
+    with using_scratch(scratch):
+        return shutil.disk_usage(scratch).free
+
+
+@contextmanager
+def using_scratch(scratch: Path) -> Iterator[None]:
     try:
         scratch.mkdir(parents=True, exist_ok=True)
-        return shutil.disk_usage(scratch).free
+        yield
     except OSError as error:
         raise BadInput(f"cannot use {scratch} for scratch: {error.strerror}") from error
