@@ -4,7 +4,7 @@ import asyncio
 import errno
 import socket
 import time
-from collections.abc import AsyncIterator, Callable, Collection
+from collections.abc import AsyncIterator, Awaitable, Callable, Collection
 from contextlib import asynccontextmanager
 
 import aiohttp
@@ -173,7 +173,7 @@ def cannot_listen(name: str, host: str, port: int, error: OSError) -> BadInput:
     )
 
 
-def listen(site: Site, listener: Listener) -> socket.socket:
+def _listen(site: Site, listener: Listener) -> socket.socket:
     site.cluster.require_tls(listener)
     host = listener.listen or listener.host
     try:
@@ -184,8 +184,13 @@ def listen(site: Site, listener: Listener) -> socket.socket:
 
 @asynccontextmanager
 async def serve(
-    app: web.Application, site: Site, listener: Listener, read_bufsize: int = READ_BUFFER_BYTES
+    app: web.Application,
+    site: Site,
+    listener: Listener,
+    read_bufsize: int = READ_BUFFER_BYTES,
+    divert: Callable[[socket.socket], Awaitable[bool]] | None = None,
 ) -> AsyncIterator[None]:
+    """`divert` sees each connection first, and returns True if it has dealt with it."""
     runner = web.AppRunner(
         app,
         access_log=None,
@@ -195,10 +200,10 @@ async def serve(
     )
 
     async def admit(connection: socket.socket) -> None:
-        if server := runner.server:
+        if not (divert and await divert(connection)) and (server := runner.server):
             await loop.connect_accepted_socket(server, connection.dup(), ssl=context)
 
-    with listen(site, listener) as door:
+    with _listen(site, listener) as door:
         loop, context = asyncio.get_running_loop(), security.server_ssl(site, listener.name)
         await runner.setup()
         try:

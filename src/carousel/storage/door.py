@@ -20,18 +20,10 @@ RELAY_BUFFER_BYTES = 1 << 20
 MAX_STREAMS = 2_000  # each has a thread; one more is hung up on, and its client tries again
 
 
-@contextlib.asynccontextmanager
-async def serve(
+def serve(
     app: web.Application, site: Site, listener: Listener, carry: Callable[[Pipe], Awaitable[None]]
-) -> AsyncIterator[None]:
-    runner = web.AppRunner(app, access_log=None, shutdown_timeout=http.SHUTDOWN_TIMEOUT_S)
-    with http.listen(site, listener) as door:
-        await runner.setup()
-        try:
-            async with lobby.admitting(door, _Usher(runner, site, listener, carry).admit):
-                yield
-        finally:
-            await runner.cleanup()
+) -> contextlib.AbstractAsyncContextManager[None]:
+    return http.serve(app, site, listener, divert=_Usher(site, listener, carry).take_stream)
 
 
 async def _first_bytes(connection: socket.socket) -> None:
@@ -41,28 +33,21 @@ async def _first_bytes(connection: socket.socket) -> None:
 
 class _Usher:
     def __init__(
-        self,
-        runner: web.AppRunner,
-        site: Site,
-        listener: Listener,
-        carry: Callable[[Pipe], Awaitable[None]],
+        self, site: Site, listener: Listener, carry: Callable[[Pipe], Awaitable[None]]
     ) -> None:
-        self._runner, self._carry = runner, carry
+        self._carry = carry
         self._context = security.server_ssl(site, listener.name)
-        self._loop = asyncio.get_running_loop()
         self._identity = security.node_files(site, listener.name)
         self._streams = self._decrypters = 0
 
-    async def admit(self, connection: socket.socket) -> None:
+    async def take_stream(self, connection: socket.socket) -> bool:
         await _first_bytes(connection)
         if connection.recv(1, socket.MSG_PEEK) != wire.STREAM_MARK:
-            if server := self._runner.server:
-                await self._loop.connect_accepted_socket(
-                    server, connection.dup(), ssl=self._context
-                )
-        elif self._streams < MAX_STREAMS:
+            return False
+        if self._streams < MAX_STREAMS:
             connection.recv(1)
             await self._stream(connection)
+        return True
 
     async def _stream(self, connection: socket.socket) -> None:
         self._streams += 1
