@@ -55,6 +55,33 @@ by the positions of their shared tasks, read them side by side, and run three su
 These are the referee's efficiencies. From 150 TB up, lockstep wins only by ending more evenly, which
 a longer run would not repay, and it doubles the mounts. So it is used below 0.8 cartridges a drive.
 
+**Lockstep was chosen where nothing lay side by side.** The demo took 64 mounts for 16 cartridges. Its
+tasks are neighbours on one cartridge, as `files_per_task` makes them, so each front was one cartridge
+wide. Drives ran ahead of each other, and when several cartridges ended together, the next ones took
+turns, two files to a mount. Lockstep is now left out if the mean width is under 1.1; the table above
+has 8.0. Simulated with files of 2 GB, tasks of 5 s and three storage nodes, in hours and mounts:
+
+| Cartridges, files on each | Drives | Cap | Files a task | Lockstep | Sweep |
+| --- | --- | --- | --- | --- | --- |
+| 16, 250 | 4 | 80 GB | the demo's | 2.30, 45 | 2.03, 16 |
+| 16, 250 | 4 | 80 GB | 7 | 9.22, 549 | 6.06, 44 |
+| 48, 1,000 | 12 | 400 GB | 7 | 17.21, 2,871 | 7.87, 54 |
+| 96, 1,000 | 24 | 5 TB | 7 | 8.48, 445 | 7.85, 106 |
+
+It is still chosen wrongly if such tasks have strays. With no stronger tie to compare them with, the
+strays pass for a stripe, 9 to 23 wide. On the third site, with a share of the inputs shuffled:
+
+| Cap | 0.2% strays: lockstep | sweep | 1%: lockstep | sweep | 5%: lockstep | sweep |
+| --- | --- | --- | --- | --- | --- | --- |
+| 400 GB | 26.6 | 9.9 | 29.4 | 17.3 | 32.8 | 43.0 |
+| 2 TB | 11.0 | 8.2 | 14.9 | 8.4 | 18.1 | 10.5 |
+| 8 TB | 9.7 | 8.1 | 11.3 | 8.3 | 11.8 | 8.4 |
+
+A tie's share of its cartridge's files does not tell the two apart: it is 0.5% in `joined` at Helix's
+grain, and 0.4% with 5% strays. How well a pair's tasks agree on its shift does better. They differ by 1 to
+5% of a cartridge in real stripes and by 20 to 27% for strays, at the median, but the tails overlap. No
+rule was built on it.
+
 **`sparse` missed its target, at 0.977.** Each campaign's last cartridges went longest first, but the
 last campaign had only a few long ones left. Sorting the end of the whole sweep, at run time and by
 what is really left, gave 0.991.

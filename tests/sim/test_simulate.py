@@ -44,6 +44,21 @@ def test_other_sites_pass_the_referee(tmp_path, name):
     assert (summary.outcome, verdict["violations"]) == ("finished", {})
 
 
+@pytest.mark.parametrize("files_per_task", [2, 7])
+def test_tasks_of_neighbours_cost_few_more_mounts_in_a_small_buffer(tmp_path, files_per_task):
+    """Twelve cartridges, and a buffer of two. Only a task on two of them may need another mount."""
+    folder = write_scenario(tmp_path / "s")
+    text = (folder / "scenario.toml").read_text().partition('[[campaign]]\nname = "pairs"')[0]
+    (folder / "scenario.toml").write_text(text.replace("2_000_000_000_000", "1_000_000_000_000"))
+    tasks = pl.read_parquet(folder / "reco.parquet")
+    tasks.select(pl.col("task") // files_per_task, "file", seconds=5.0).write_parquet(
+        folder / "reco.parquet"
+    )
+    summary, verdict = play(folder, tmp_path / "t", tick_s=2)
+    assert (summary.outcome, verdict["violations"]) == ("finished", {})
+    assert summary.totals.mounts <= 12 + 11 * (50 % files_per_task > 0)
+
+
 def test_a_run_repeats_exactly_in_another_process(tmp_path):
     workload(tmp_path / "s", "stalled")
     for trace in ("a", "b"):

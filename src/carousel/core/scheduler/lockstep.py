@@ -17,11 +17,17 @@ from carousel.core.scheduler.sweep import medians
 
 STRAY_SHARE = 1 / 4  # a tie this much weaker than both its cartridges' best is only strays
 SPARE_DRIVES = 0.15  # of a front: for so few drives another is not opened
+LEAST_WIDTH = 1.1  # cartridges side by side, on average
 MAX_TURNS = 2**20
 
 
-def lockstep_turns(demand: Demand, joins: Joins, rank: Ints, stride_bytes: int) -> tuple[Ints, int]:
-    """Each task's turn, and how many there are. In one turn each front moves `stride_bytes`."""
+def lockstep_turns(
+    demand: Demand, joins: Joins, rank: Ints, stride_bytes: int
+) -> tuple[Ints, int] | None:
+    """Each task's turn, and how many there are. In one turn each front moves `stride_bytes`.
+
+    None if hardly any cartridges lie side by side. Each drive can then take one from end to end.
+    """
     position, to_read = demand.position[joins.files], joins.to_read
     first = np.full(len(rank), np.iinfo(np.int64).max)
     last = np.zeros(len(rank), np.int64)
@@ -31,6 +37,8 @@ def lockstep_turns(demand: Demand, joins: Joins, rank: Ints, stride_bytes: int) 
     offset, stripe = _align(joins, position, len(rank))
     length = _lay_end_to_end(offset, stripe, used[np.argsort(rank[used])], first, last)
     width = (last[used] - first[used]).sum() / length
+    if width < LEAST_WIDTH:
+        return None
     fronts = max(math.ceil(demand.drives / max(width, 1) - SPARE_DRIVES), 1)
     # A thin selection covers more tape than it puts on disk.
     density = joins.size[to_read].sum() / max((last[used] - first[used]).sum(), 1)

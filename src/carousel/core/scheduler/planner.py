@@ -320,8 +320,8 @@ def _lockstep_orders(draft: Draft, joins: Joins, room_bytes: int) -> Iterator[Or
     spare_bytes = room_bytes - demand.idle_bytes - joins.size[joins.hot & joins.wanted].sum()
     if 0 < spare_bytes < LOCKSTEP_CARTRIDGES * demand.drives * typical_bytes:
         stride_bytes = int(STRIDE_SHARE * spare_bytes / demand.drives)
-        turn, span = lockstep_turns(demand, joins, draft.rank, stride_bytes)
-        yield Order(turn, span, room_bytes, tiered=True, chained_turns=CHAINED_TURNS)
+        if turns := lockstep_turns(demand, joins, draft.rank, stride_bytes):
+            yield Order(*turns, room_bytes, tiered=True, chained_turns=CHAINED_TURNS)
 
 
 def _exact_orders(draft: Draft, joins: Joins) -> Iterator[Order]:
