@@ -6,7 +6,7 @@ import hashlib
 import itertools
 import math
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 
 from checker import archive, payload
@@ -26,6 +26,8 @@ STRAGGLER = 2
 RETRIES = 3
 # The least part of their time for which drives read, when tape sets the pace.
 STREAMING = 0.75
+# With tasks to do, fewer commands than this at a time, for this long, are a crawl. The lab runs 32.
+CRAWL_SLOTS, CRAWL_S = 4, 30
 SHOWN = 5
 
 Found = Iterator[str]
@@ -258,7 +260,7 @@ def resumes(h: History) -> Found:
     """With a storage node away too, a new leader may order no reads: only staged work counts."""
 
     def needless(start: float, end: float) -> bool:
-        away = {fault.node for fault in h.during(start, end, "storage")}
+        away = {f.node for f in h.during(start, end, "storage") if not f.how.startswith("days-")}
         staged = {c.file for c in h.copies if c.node not in away and c.came < start < c.missed}
         return not away or sum(map(staged.issuperset, waiting(h, start, end))) > FREE_TASKS
 
@@ -436,6 +438,22 @@ def waits_for_room(h: History) -> Found:
             yield f"in {fault}, the campaigns with tasks ready say {whys}"
 
 
+def overlap(spans: Iterable[Span], start: float, end: float) -> float:
+    """How many of the spans were under way from start to end, on average."""
+    return sum(max(0, min(high, end) - max(low, start)) for low, high in spans) / (end - start)
+
+
+def crawl(h: History, fault: Fault, until: float) -> Span | None:
+    """The first time in a stall in which the slots stood idle, and other tasks wanted them."""
+    inputs = {file for files in h.declared[fault.node]["tasks"].values() for file in files}
+    runs = [(r["at"], r["end"]["at"]) for runs in h.runs.values() for r in runs if r["end"]]
+    for span in stretches(fault.start, until, CRAWL_S):
+        idle = overlap(runs, *span) < CRAWL_SLOTS
+        if idle and sum(map(inputs.isdisjoint, waiting(h, *span))) > FREE_TASKS:
+            return span
+    return None
+
+
 def delays_only_sharers(h: History) -> Found:
     """Once a stall has stopped all commits, each task that still waits shares an input with it."""
     for fault, look in h.looks("campaign"):
@@ -458,6 +476,8 @@ def delays_only_sharers(h: History) -> Found:
                 yield f"{name} waits for {stalled}, and status says {why}"
         if not delayed:
             yield f"nothing waited for {stalled}, so it showed nothing"
+        if span := crawl(h, fault, look["at"]):
+            yield f"tasks that share nothing with {stalled} crawled from {span[0]} to {span[1]}"
 
 
 def reading(h: History, drives: dict, start: float, end: float) -> float:
@@ -467,8 +487,7 @@ def reading(h: History, drives: dict, start: float, end: float) -> float:
         for copy in h.copies
         if start < copy.came < end + CATCH_UP_S
     )
-    busy_s = sum(max(0, min(high, end) - max(low, start)) for low, high in reads)
-    return busy_s / drives["count"] / (end - start)
+    return overlap(reads, start, end) / drives["count"]
 
 
 def failover_reading(h: History) -> Iterator[tuple[Fault, float]]:

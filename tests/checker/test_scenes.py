@@ -100,6 +100,14 @@ def a_wait_for_a_file_that_the_stalled_one_is_done_with(rows):
     rows[-1]["left"]["b"]["t3"] = "open"
 
 
+def a_crawl_that_ends_before_the_look(rows):
+    tasks = {f"t{n}": [n] for n in range(100, 101 + judge.FREE_TASKS)}
+    declared, request = (row | {"campaign": "c"} for row in rows if row.get("campaign") == "b")
+    winners = {task: {"committed_at": LOOK_AT / 2} for task in tasks}
+    final = {"kind": "final", "campaign": "c", "winners": winners}
+    rows[:0] = [declared | {"tasks": tasks}, request, final]
+
+
 def a_blocker_not_named(rows):
     shown(rows, 1)["why"]["blockers"] = []
 
@@ -149,6 +157,7 @@ CASES = {
     ],
     (judge.delays_only_sharers, stall): [
         a_wait_for_a_file_that_the_stalled_one_is_done_with,
+        a_crawl_that_ends_before_the_look,
         a_blocker_not_named,
         a_cure_not_named,
         a_stall_that_nothing_waited_for,
