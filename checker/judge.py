@@ -459,6 +459,9 @@ def delays_only_sharers(h: History) -> Found:
     for fault, look in h.looks("campaign"):
         stalled, left = fault.node, look["left"]
         claimed = {file for task in left[stalled] for file in h.declared[stalled]["tasks"][task]}
+        cures = {f"carousel suspend {stalled}"}
+        if "held" in left[stalled].values():
+            cures.add(f"carousel defer {stalled}")
         delayed = 0
         for campaign in look["status"]["campaigns"]:
             name, why = campaign["name"], campaign["why"]
@@ -470,9 +473,7 @@ def delays_only_sharers(h: History) -> Found:
             delayed += len(tasks)
             if free := [t for t in tasks if claimed.isdisjoint(h.declared[name]["tasks"][t])]:
                 yield f"{len(free)} tasks of {name} share nothing with {stalled}: {free[:SHOWN]}"
-            if tasks and not (
-                stalled in why["blockers"] and f"carousel suspend {stalled}" in why["commands"]
-            ):
+            if tasks and (stalled not in why["blockers"] or cures.isdisjoint(why["commands"])):
                 yield f"{name} waits for {stalled}, and status says {why}"
         if not delayed:
             yield f"nothing waited for {stalled}, so it showed nothing"

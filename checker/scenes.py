@@ -70,7 +70,7 @@ def until_still(lab: Lab) -> None:
 
 
 def stall(lab: Lab, how: str, files: range) -> None:
-    """A campaign holds on to these files, until the command that `why` gives is run."""
+    """A campaign holds on to these files, until it is suspended."""
     lab.owner.submit(how, singles(files), TASK_S, STALLS[how])
     if how == "paused":
         until(lambda: lab.campaign(how).buffer_bytes > 0, "something to be staged for it")
