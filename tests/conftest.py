@@ -2,11 +2,13 @@
 
 import os
 import sys
+from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
 
 from carousel.config import Site
+from tests.support.disks import Disks
 from tests.support.sites import make_site
 
 # `make` puts etcd beside the environment's Python, which need not be on PATH.
@@ -18,3 +20,13 @@ os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
 @pytest.fixture
 def site(tmp_path: Path) -> Site:
     return make_site(tmp_path / "cluster")
+
+
+@pytest.fixture
+def disks(monkeypatch) -> Iterator[Disks]:
+    disks = Disks()
+    for call in ("fsync", "fdatasync"):
+        monkeypatch.setattr(os, call, disks.sync)
+    yield disks
+    for descriptor in disks.pinned.values():
+        os.close(descriptor)

@@ -6,6 +6,8 @@ import pytest
 from msgspec.structs import replace
 
 from carousel.consensus import membership, rules
+from carousel.consensus.blobs import BlobStore
+from carousel.errors import Unavailable
 from carousel.net import ports
 from carousel.site import credentials, init
 from tests.consensus.rig import Rig, needs_etcd, rig, started
@@ -178,6 +180,46 @@ async def test_each_rejoins_in_turn_with_any_disk(tmp_path: Path, size: int) -> 
         for keeper in cluster.keepers.values():
             assert keeper.log.membership.gate.standing.generation == generation
             assert keeper.log.blobs.path(blob).read_bytes() == b"an inventory"
+
+
+@pytest.mark.parametrize("named", ["before it starts", "while it joins", "once it votes"])
+async def test_one_that_lacks_a_bulk_file_neither_gains_a_vote_nor_answers(
+    tmp_path: Path, monkeypatch, named: str
+) -> None:
+    receive, catch_up, blobs = BlobStore.receive, membership.Membership._catch_up, []
+
+    async def refuse_at_c3(store, name, chunks):
+        if cluster.site.data("c3") in store._folder.parents:
+            raise Unavailable("the file does not get through")
+        await receive(store, name, chunks)
+
+    async def name_a_blob():
+        while (leader := await cluster.leader()).name == "c3":
+            await leader.term.resign()
+        blobs.append(await leader.publish(b"an inventory"))
+        await leader.append(b"named", tuple(blobs))
+
+    async def catch_up_late(*arguments):
+        if not blobs:
+            await name_a_blob()
+        await catch_up(*arguments)
+
+    async with started(tmp_path) as cluster:
+        with monkeypatch.context() as patch:
+            patch.setattr(BlobStore, "receive", refuse_at_c3)
+            patch.setattr(membership.Membership, "_catch_up", catch_up_late)
+            if named != "once it votes":
+                await cluster.kill("c3")
+                cluster.wipe("c3")
+            if named != "while it joins":
+                await name_a_blob()
+            if named != "once it votes":
+                cluster.start("c3")
+            await cluster.until(lambda: blobs and blobs[0] in (cluster.waiting()["c3"] or ""))
+            third = cluster.keepers["c3"]
+            assert b"named" not in third.catalog and not third.term
+            assert bool(third.log.membership.store) == (named == "once it votes")
+        await cluster.settled()
 
 
 async def test_two_of_five_rejoin_at_once(tmp_path: Path) -> None:

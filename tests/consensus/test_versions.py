@@ -67,7 +67,7 @@ async def test_an_upgrade_under_a_running_coordinator_is_checked_too(tmp_path, i
 async def test_one_that_skips_a_version_waits_and_harms_no_other(
     tmp_path: Path, install, monkeypatch, told_by: str
 ) -> None:
-    """A 3.6 member's first entry makes every 3.4 member panic."""
+    """Beside a 3.6 member, those of 3.4 die again and again."""
     install("3.4.0")
     members_say(monkeypatch, lambda: {"member": "3.4.0", "cluster": "3.4.0"})
     async with started(tmp_path) as cluster:
