@@ -104,7 +104,27 @@ The tests of consensus and the coordinator passed unchanged on 3.5.30, and a rol
 through 3.4.23 and 3.5.16 to it kept one generation throughout. The new test of a full disk then died of `SIGBUS` on both 3.5 releases,
 as it read the database through a map on a full tmpfs. We take the cause to be a hole at the file's end,
 which tmpfs must fill to map. The gate now waits for 20 MB before it reads, and the test passes.
-Neither Debian nor conda-forge had a build of 3.6, so the docs no longer claim it.
+
+Neither Debian nor conda-forge has 3.6 or 3.7. We built 3.6.14 and 3.7.0-beta.0 from source against
+Debian's Go libraries. Those lack the Raft library, so we used the last one in etcd's own repository,
+of December 2022, which 3.7.1 has outgrown. Each version alone passed the tests. Mixing them did not:
+
+| three coordinators, one changed | before | now |
+| --- | --- | --- |
+| one minor version up | joins | the same |
+| 3.4 to 3.6 | the cluster formed anew 7 times in 40 s, with writes waiting up to 4.7 s. With 3.7, the two old members' logs showed them dying as they applied an entry | it waits and says why; the longest write took 0.11 s |
+| one minor version down | never joined: etcd's cluster version only rises | joins in 2 to 3 s; the longest write took 1.1 to 2.0 s |
+
+For the last, etcd has a downgrade call, but not in 3.4, and it must be cancelled to go up again.
+Closing the generation needs nothing new, since the log is loaded from our own frames. It also cures
+the last old member of an upgrade, should the others move on while it rejoins.
+
+We expected a 3.7 learner to die on the old entries of a generation that began under 3.5. It did not:
+from 3.6 on, a new member is sent the database. That is also why 1 join in 12 took 6.5 s, not 0.6: the
+member's first proposal got no answer as the database arrived, and etcd waited out its timeout.
+
+3.7 drops the experimental name of the setting that lets a peer dial from any address, and 3.6 refuses
+both names at once. No test had needed the setting, because every certificate names 127.0.0.1.
 
 ## No watches
 
