@@ -99,6 +99,8 @@ def test_a_file_that_cannot_be_read_holds_only_its_tasks_and_they_stage_no_more(
     site.until(lambda: site.status("all").state == "held")
     status = site.status("all")
     assert (status.committed, status.unreadable, status.why.limit) == (4, 1, "cartridge")
+    assert "/raw/21 cannot be read from T1" in status.why.message
+    assert "waits for a retry" in site.engine.scheduler.file_story(21)
     assert not site.reads.keys() & set(range(30, 40))
     site.tell("all", "retry")
     site.finish()

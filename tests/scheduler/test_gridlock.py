@@ -7,6 +7,7 @@ from random import Random
 import numpy as np
 import pytest
 
+from carousel.core.scheduler import census
 from carousel.core.scheduler.admission import Admission
 from carousel.core.scheduler.guard import find_fallback
 from carousel.core.scheduler.joins import Joins
@@ -172,7 +173,17 @@ def test_copies_that_an_old_disk_brings_back_are_kept_and_worked_off_in_an_order
     assert not {0, 5, 7, 13, 14} & site.reads.keys()
 
 
-def test_where_old_copies_leave_no_way_at_all_they_are_still_kept_and_why_names_the_cure():
+@pytest.mark.parametrize("failover", [False, True])
+def test_copies_that_were_gone_and_return_to_leave_no_way_at_all_are_written_off(failover):
+    site = with_old_copies(groups(range(18), 6), [0, 6, 12])
+    if failover:
+        site.fail_over()
+    site.finish()
+    assert set(site.reads) == set(range(18))
+
+
+def test_copies_that_no_census_has_as_gone_are_kept_even_then_and_why_names_the_cure(monkeypatch):
+    monkeypatch.setattr(census, "MAX_COPIES", -1)
     site = with_old_copies(groups(range(18), 6), [0, 6, 12])
     site.wait(5_000)
     assert {0, 6, 12} <= {copy.file for copy in site.nodes.storage["s1"].staged.values()}

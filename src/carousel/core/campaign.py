@@ -55,6 +55,7 @@ class Facts(msgspec.Struct):
     failures: int = 0
     failure_groups: dict[str, dict[str, FailureGroup]] = {}  # by "cause", "host" and "cartridge"
     decisions: list[Decision] = []
+    unreadable: str = ""  # why tasks were last held for an input
 
 
 class Campaign:

@@ -211,6 +211,8 @@ class Catalog:
             campaign.failures[tasks] = 0
         elif state == TaskState.DEFERRED:
             campaign.flags[tasks] |= np.uint8(TaskFlag.WAS_DEFERRED)
+        elif state == TaskState.UNREADABLE:
+            campaign.facts.unreadable = record.reason
         if state != TaskState.SUPERSEDED:
             campaign.attempt[tasks[(before > LAST_CLAIMING) | (state > LAST_CLAIMING)]] = (
                 record.floor

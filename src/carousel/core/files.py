@@ -9,7 +9,6 @@ from numpy.typing import NDArray
 
 from carousel.core.bulk import NO_CARTRIDGE, FileBatch, Places, TaskBatch, Texts
 
-MAX_FILES = 2**31 - 1
 PART_ROWS = 2**16  # at a time: a thread gives up the interpreter lock in between
 TALLIED_SHARE = 1 / 4  # of the files: a list with fewer inputs is not worth a count for each file
 

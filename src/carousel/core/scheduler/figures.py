@@ -143,13 +143,15 @@ class Figures:
         if cartridge in of.admission.closed:
             held = cartridge in self._catalog.site.held_cartridges
             return f"on {name}, which is {'held' if held else 'unreadable'}"
+        if of.lanes.readers and not of.lanes.wanted(file):
+            return f"on {name}, and read only by held tasks, so it waits for a retry"
         itinerary = of.admission.itinerary
         if itinerary and file < len(itinerary.plan.place) and itinerary.plan.place[file] >= 0:
             place = int(itinerary.plan.place[file])
             if itinerary.todo[place]:
                 ahead_bytes = int(self._left_by_step()[: itinerary.step_of(place)].sum())
                 return f"on {name}, with {size(ahead_bytes)} of other cartridges planned before it"
-        return f"on {name}, waiting to be read" + ("" if of.lanes.wanted(file) else " for a retry")
+        return f"on {name}, waiting to be read"
 
     def task_story(self, lane: Lane, task: int) -> str:
         stories = []

@@ -11,6 +11,7 @@ from carousel.core.bulk import TaskBatch
 from carousel.core.campaign import LAST_CLAIMING
 from carousel.core.context import Context
 from carousel.core.records import Phase, TaskState
+from carousel.core.scheduler import census
 from carousel.core.scheduler.admission import Admission, Lack
 from carousel.core.scheduler.buffer import Buffer, under_limit
 from carousel.core.scheduler.demand import Demand, Ints, Want
@@ -65,6 +66,7 @@ class Planning:
         self._storage_known = False
         # An earlier leader's reads may be queued, and no joined task comes in until they count.
         self._tape_known = not any(c.facts.spans for c in context.catalog.campaigns)
+        self._copies_known = False  # all that earlier leaders ordered
         self._retry_below: int | None = None  # open tasks
         self._drain_to_bytes = 0
         # Planned around since a task last ended. A plan can itself change what is in the way.
@@ -85,6 +87,7 @@ class Planning:
         if self._media.rerouted:
             self._media.rerouted = False
             self.replan(incomplete=True)
+        self._copies_known |= self._visits.trusted
         if self._visits.trusted and not self._tape_known:
             self._tape_known = True
             self._stale |= any(self._waits(lane) for lane in lanes.all)
@@ -289,6 +292,10 @@ class Planning:
         plan, old = itinerary.plan, admission.itinerary
         on_disk = np.r_[self._buffer.files(), self._buffer.leaving()]
         guard = Guard(plan.fallback, self._catalog, on_disk) if plan.fallback else None
+        if not (plan.certified or guard) and self._write_off_returned(plan):
+            admission.frozen = self._stale = True
+            self._incomplete |= asked.incomplete
+            return
         safe = self._catch_up(itinerary)
         overtaken = (plan.certified and not safe) or bool(guard and not guard.catch_up(on_disk))
         if proposal.joiners:
@@ -305,6 +312,8 @@ class Planning:
             # Where no order can be found again, the one in force is still good.
             if guard or proposal.joiners or admission.unsure or not plan.joined.any():
                 admission.obey(guard)
+            if plan.fallback and plan.fallback.fixed and self._copies_known:
+                census.take(self._context, self._buffer)
             for _ in range(asked.answers):
                 self._answers.pop(0)()
         # Files that are pinned now may be all that rules out a better order, and they will go.
@@ -319,6 +328,14 @@ class Planning:
         self._drain_to_bytes = self._buffer.used_bytes // 2
         self._stale |= overtaken
         admission.reconsider()
+
+    def _write_off_returned(self, plan: Plan) -> bool:
+        """No order fits. Say whether copies that an old disk brought back were in the way."""
+        returned = census.returned(self._context, self._buffer)
+        returned = [c for c in returned if c.file < len(plan.joined) and plan.joined[c.file]]
+        for copy in returned:
+            self._buffer.give_up(copy)
+        return bool(returned)
 
     def _covers(self, plan: Plan) -> bool:
         """Whether no task has been retried since: that takes no plan while its campaign waits."""

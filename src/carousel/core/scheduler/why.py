@@ -68,6 +68,8 @@ def _by_owner(context: Context, of: "Scheduler", lane: Lane) -> Why | None:
         )
         if counts[TaskState.UNREADABLE] > counts[TaskState.HELD]:
             message += f", {counts[TaskState.UNREADABLE]:,} with an input that cannot be read"
+            if latest := lane.campaign.facts.unreadable:
+                message += f". The latest: {latest}"
             return Why(limit="cartridge", message=message, commands=verbs)
         return Why(limit="held", message=message, commands=[f"carousel failures {name}", *verbs])
     deferred = count(counts[TaskState.DEFERRED], "deferred task")

@@ -1,10 +1,13 @@
 """What the durable log means, worked out with plain sets and none of the catalog's code."""
 
+from array import array
 from collections import Counter
+from collections.abc import Sequence
 from dataclasses import dataclass, field
 
 from carousel.core import records as r
 from carousel.core.records import Phase, TaskState
+from carousel.core.scheduler import census
 from carousel.sim.trials.sites import Declaration, RandomSite
 
 CLAIMING = (TaskState.OPEN, TaskState.HELD, TaskState.UNREADABLE)
@@ -40,6 +43,7 @@ class Books:
         self.shares: Counter[str] = Counter()
         self.floors: Counter[str] = Counter()  # copies below these were written off
         self.written_off: set[str] = set()
+        self._census: Sequence[int] = [0]  # the next number then, and the copies on hand
 
     def account(self, name: str) -> Account | None:
         return next((a for a in self.accounts if a.declared.spec.name == name), None)
@@ -50,6 +54,9 @@ class Books:
     def readers_to_come(self, file: int) -> int:
         """In any phase, since a leader counts a claim before it is durable."""
         return sum(task not in a.winners for a in self.accounts for task in a.readers.get(file, ()))
+
+    def recorded_as_gone(self, copy: int) -> bool:
+        return copy < self._census[0] and copy not in self._census[1:]
 
     def promised_to(self, file: int) -> str | None:
         """A task that promise 1 says the file must be kept for."""
@@ -87,6 +94,8 @@ class Books:
             case r.NodeJoined(name=name):
                 self.nodes += [name] * (name not in self.nodes)
                 self.written_off.discard(name)
+            case r.Noted(key=census.CENSUS):
+                self._census = array("q", record.data)
             case r.ShareChanged():
                 self.shares[self.nodes[record.node]] = record.share_bytes
             case r.WrittenOff():

@@ -44,6 +44,7 @@ class _Stay:
     # Released, brought back, or hot while its node was away. The leader is excused for not counting
     # on it only until the node has listed it: by then it has either kept it or ordered its delete.
     out_of_sight: bool = False
+    returned: bool = False  # it was gone from the disk, and a rollback brought it back
     known_whole: set[int] = field(default_factory=set)  # to the leaders of these epochs
 
 
@@ -75,7 +76,7 @@ class Checker(Observer):
     def resurrected(self, node: StorageNode, copy: Copy) -> None:
         """A disk's past has brought back a copy, which is a spare only if it has been replaced."""
         replaced = self._newest[copy.file] != copy.copy
-        self._begin(_Stay(copy, node, rivalled=replaced, out_of_sight=True))
+        self._begin(_Stay(copy, node, rivalled=replaced, out_of_sight=True, returned=True))
 
     def _begin(self, stay: _Stay) -> None:
         """Promise 3, and one recall for a file at a time."""
@@ -105,6 +106,9 @@ class Checker(Observer):
         if reason == "lost" and (stay.rivalled or copy.copy in self._doubted):
             return
         task = books.promised_to(copy.file)
+        if task and reason == "lost" and stay.returned and books.recorded_as_gone(copy.copy):
+            self.seen["returned copies written off"] += 1
+            return
         require(task is None, "early delete", f"{copy} on {name} was {reason}, but {task} reads it")
 
     def removed(self, copy: Copy, now: float, reason: Reason) -> None:
