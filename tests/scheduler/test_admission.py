@@ -65,6 +65,40 @@ def test_a_stalled_campaign_delays_only_the_tasks_that_share_its_files(width):
     assert set(site.reads.values()) == {1}
 
 
+@pytest.mark.parametrize("head_start_s", [0, 2_000])
+def test_tasks_that_wait_for_a_stalled_campaign_do_not_fill_the_buffer(head_start_s):
+    """Every other task of `chain` is free to run, but would leave files for its neighbours."""
+    site = Site(tidy(1_200, 50), (40, 40, 40), pools=TWO_POOLS)
+    site.set_pool("partner", up=False)
+    site.submit("stalled", each(range(1, 800, 4)), pools=["partner"])
+    site.wait(head_start_s)
+    chain = [[file, file + 1, file + 2] for file in range(0, 700, 2)]
+    apart = [[file, file + 1] for file in range(702, 800, 4)]
+    site.submit("chain", chain + apart, pools=["grid"])
+    site.wait(10_000)
+    assert site.used_bytes <= site.cap_bytes * 5 / 8
+    assert site.catalog.campaign("chain").state[len(chain) :].all(), "these are linked to nothing"
+    assert site.status("chain").why.commands == ["carousel suspend stalled"]
+    began_s = site.now
+    site.submit("other", groups(range(800, 1_200), 4), pools=["grid"])
+    site.finish("other")
+    assert site.now - began_s < 1.5 * 400 * READ_S / 2
+    site.set_pool("partner", up=True)
+    site.finish()
+    assert set(site.reads.values()) == {1}
+
+
+def test_a_queued_campaign_names_the_stalled_one_that_is_in_its_way():
+    site = Site(tidy(64), shares=(12,), pools=TWO_POOLS)
+    site.set_pool("partner", up=False)
+    site.submit("rows", groups(range(64), 8), pools=["partner"])
+    site.submit("columns", [list(range(column, 64, 8)) for column in range(8)], pools=["grid"])
+    site.wait(1_000)
+    assert site.status("columns").why.commands == ["carousel suspend rows"]
+    site.tell("rows", "suspend")
+    site.finish("columns")
+
+
 def test_twenty_stalled_campaigns_leave_room_for_a_healthy_one():
     site = Site(tidy(2_400), (40, 40, 40), pools=TWO_POOLS)
     site.set_pool("partner", up=False)

@@ -367,7 +367,8 @@ class Admission:
         return reads >= FEW_READS and visit.pending_bytes >= self._few_bytes
 
     def _slack(self, itinerary: Itinerary) -> float:
-        return itinerary.slack_bytes(self._buffer.shares) - self.budgets.idle_bytes
+        idle_bytes = max(self.budgets.idle_bytes - itinerary.plan.counted_idle_bytes, 0)
+        return itinerary.slack_bytes(self._buffer.shares) - idle_bytes
 
     def _room_beside_owed(self, itinerary: Itinerary, visit: Visit) -> float:
         if not itinerary.owed_bytes or visit.step < 0:

@@ -25,6 +25,7 @@ class Budgets:
         self.soft: frozenset[int] = frozenset()  # campaigns over each limit
         self.hard: frozenset[int] = frozenset()
         self.stalled: frozenset[int] = frozenset()  # over the hard limit, and not draining
+        self.standing: frozenset[int] = frozenset()  # over either, until an owner or a pool acts
         self.congested = False
         self.idle_bytes = 0.0  # pinned by held tasks and stalled campaigns
 
@@ -63,5 +64,6 @@ class Budgets:
         before = (self.soft, self.hard, self.stalled)
         self.stalled = frozenset(other for other in hard if lanes.live[other].stalled)
         self.soft, self.hard = frozenset(soft + hard), frozenset(hard)
+        self.standing = frozenset(other for other in self.soft if lanes.live[other].standing)
         self._draining = self.soft & lanes.waiting.keys()
         return (self.soft, self.hard, self.stalled) != before

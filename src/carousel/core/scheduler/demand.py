@@ -26,6 +26,7 @@ class Want:
     priority: int = 0
     held: Flags | None = None  # of the open tasks, those that wait for their owner
     postponed: bool = False  # over its budget, so whatever touches it should come last
+    stalled: bool = False  # and not catching up
 
     @property
     def joined(self) -> bool:

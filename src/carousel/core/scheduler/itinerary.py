@@ -6,7 +6,7 @@ it, so early files together may take only the room that the certificate leaves. 
 for no other pins nothing, and may be read at any time.
 """
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Set
 
 import numpy as np
 
@@ -43,6 +43,12 @@ class Itinerary:
         self._left_bytes = plan.step_bytes.copy()
         self._touched: set[int] = set()
         self._searches: dict[tuple[int, int], bytearray] = {}  # the steps that may have a match
+
+    def would_strand(self, stalled: Set[int]) -> bool:
+        """Whether joined files are left to read, by gates that do not allow for these campaigns."""
+        return self.cursor() < len(self.todo) and any(
+            want.campaign in stalled and not want.stalled for want in self.plan.demand.wants
+        )
 
     def bits(self, campaigns: Iterable[int]) -> int:
         return sum([self._bits.get(campaign, 0) for campaign in campaigns])

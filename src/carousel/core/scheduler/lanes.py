@@ -82,6 +82,11 @@ class Lane:
         return not self.slots or self.campaign.facts.paused or self.breaker.tripped
 
     @property
+    def standing(self) -> bool:
+        """Most of what it pins is not about to go."""
+        return self.stalled or self.held_bytes > self.backlog_bytes
+
+    @property
     def failing(self) -> bool:
         """Its breaker has tripped, and it has tasks left to probe with."""
         return self.breaker.tripped and self.open_tasks > 0

@@ -10,9 +10,9 @@ from functools import cached_property
 import numpy as np
 from numpy.typing import NDArray
 
+from carousel.core.scheduler import gates
 from carousel.core.scheduler.certificate import Certificate, certify, fit_by_turn, gap_bytes
 from carousel.core.scheduler.demand import (
-    JOINED,
     Demand,
     Flags,
     Ints,
@@ -63,6 +63,7 @@ class Plan:
     need_bytes: NDArray[np.int64]  # the certificate's peak from each step on, and a last 0
     room_bytes: int  # what the certificate and reads ahead of their turn may take together
     pinned_bytes: int
+    counted_idle_bytes: int  # of what stalled work pins, the part that `need_bytes` includes
     largest_bytes: int  # of the files
     gap_bytes: int  # the most that gaps on the nodes can cost a joined file
     certified: bool
@@ -105,10 +106,13 @@ class Draft:
             demand, self.files, self.masks[self.files], self.joined[self.files], self.joins
         )
         self.tier: Ints = np.zeros(0, np.int32)
+        self.counted_idle_bytes = 0
         if self.joins:
-            task_masks = _task_masks(self.joins, self.masks)
+            task_masks, self.counted_idle_bytes = gates.widen(
+                demand, self.joins, self.masks, single
+            )
             self.tier = _tiers(demand, self.joins, task_masks)
-            _widen_gates(self.joins, self.masks, task_masks, single)
+        self.idle_bytes = max(demand.idle_bytes - self.counted_idle_bytes, 0)
 
     @cached_property
     def fallback(self) -> Fallback | None:
@@ -162,14 +166,14 @@ class Draft:
         return len({want.priority for want in self.demand.wants})
 
     def _has_room(self, order: Order, base: Certificate) -> bool:
-        room_bytes = order.room_bytes - self.demand.idle_bytes
+        room_bytes = order.room_bytes - self.idle_bytes
         if order.frugal:
             return base.peak_bytes <= room_bytes
         mean_bytes = float(base.need_bytes.mean())
         return base.peak_bytes <= PEAK_SHARE * room_bytes and mean_bytes <= MEAN_SHARE * room_bytes
 
     def _with_merges(self, joins: Joins, base: Certificate, order: Order, lots: Lots) -> Plan:
-        spare_bytes = order.room_bytes - self.demand.idle_bytes - lots.peaks(base.need_bytes)
+        spare_bytes = order.room_bytes - self.idle_bytes - lots.peaks(base.need_bytes)
         share = LEAN_EARLY_SHARE if self.demand.lean else EARLY_SHARE
         early_bytes = np.maximum(share * spare_bytes, 0).astype(np.int64)
         visit_bytes = (VISIT_FACTOR * (spare_bytes - early_bytes)).astype(
@@ -217,6 +221,7 @@ class Draft:
             need_bytes=np.maximum.accumulate(need_bytes[::-1])[::-1],
             room_bytes=room_bytes,
             pinned_bytes=proof.pinned_bytes,
+            counted_idle_bytes=self.counted_idle_bytes,
             largest_bytes=largest_bytes,
             gap_bytes=int(gap_bytes(np.array([largest_joined]), demand.shares)[0]),
             certified=proof.holds and largest_bytes <= max(demand.shares),
@@ -348,14 +353,6 @@ def _claimants(demand: Demand) -> tuple[Masks, Flags]:
     return masks, single
 
 
-def _task_masks(joins: Joins, masks: Masks) -> Masks:
-    """For each task, the campaigns with which it shares an input that is still to be read."""
-    shared = masks[joins.files]
-    shared[joins.hot | joins.on_disk] = 0
-    task_masks: Masks = np.bitwise_or.reduceat(shared[joins.inputs], joins.starts)
-    return task_masks
-
-
 def _tiers(demand: Demand, joins: Joins, task_masks: Masks) -> Ints:
     """Tasks by the highest priority that they serve; last, those that cannot be completed now."""
     priorities = sorted({want.priority for want in demand.wants}, reverse=True)
@@ -370,22 +367,6 @@ def _tiers(demand: Demand, joins: Joins, task_masks: Masks) -> Ints:
         blocked |= np.logical_or.reduceat(shut[joins.inputs], joins.starts)
     tier[blocked] = len(priorities)
     return tier
-
-
-def _widen_gates(joins: Joins, masks: Masks, task_masks: Masks, single: Flags) -> None:
-    """Make a file wait for the campaigns that would hold up every one of its tasks.
-
-    A hot file waits for none: it is a sliver of any budget, and everything else waits for it.
-    """
-    own, of_task = masks[joins.files], task_masks[joins.task]
-    plain = single[joins.files] | ~joins.wanted
-    plain[joins.inputs[(own[joins.inputs] == of_task).all(axis=1)]] = True
-    gates = np.where(plain[:, None], own, np.uint8(255))
-    wider = ~plain[joins.inputs]
-    np.bitwise_and.at(gates, joins.inputs[wider], of_task[wider])
-    gates[joins.hot & joins.wanted] = 0
-    gates[joins.wanted, 0] |= JOINED
-    masks[joins.files] = gates
 
 
 def _in_order(visit: Ints, position: Ints) -> Ints:

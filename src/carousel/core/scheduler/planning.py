@@ -97,6 +97,8 @@ class Planning:
         if admission.frozen:
             self._stale |= self._buffer.used_bytes <= self._drain_to_bytes or admission.quiet
         self._stale |= self._incomplete and self._at_a_stop()
+        if admission.budgets.standing and (itinerary := admission.itinerary):
+            self._stale |= itinerary.would_strand(admission.budgets.standing)
         if admission.obstructed:
             admission.obstructed = False
             self._stale |= self._has_new_obstacles()
@@ -284,6 +286,7 @@ class Planning:
             priority=campaign.facts.priority,
             held=np.isin(campaign.state, HELD_STATES, kind="table") if lane.held else None,
             postponed=lane.id in self._admission.budgets.soft,
+            stalled=lane.id in self._admission.budgets.standing,
         )
 
     def _planned(self, asked: _Asked, proposal: Proposal) -> None:

@@ -1,7 +1,7 @@
 """What limits a campaign now, and the commands that would help."""
 
 import shlex
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, Literal
 
 from carousel.core.context import Context, LiveNode
 from carousel.core.records import Phase, TaskState
@@ -20,7 +20,7 @@ LASTING_RUNS = 4
 def why(context: Context, of: "Scheduler", lane: Lane) -> Why:
     return (
         _by_barrier(context, of, lane)
-        or _by_phase(lane)
+        or _by_phase(of, lane)
         or _by_owner(context, of, lane)
         or _by_outputs(lane)
         or _by_storage(context, lane)
@@ -30,7 +30,7 @@ def why(context: Context, of: "Scheduler", lane: Lane) -> Why:
     )
 
 
-def _by_phase(lane: Lane) -> Why | None:
+def _by_phase(of: "Scheduler", lane: Lane) -> Why | None:
     name, facts = lane.campaign.name, lane.campaign.facts
     resume = [f"carousel resume {name}"]
     if facts.phase == Phase.CANCELLED:
@@ -43,7 +43,9 @@ def _by_phase(lane: Lane) -> Why | None:
         return Why(limit="owner", message="it is paused", commands=resume)
     if facts.phase == Phase.QUEUED:
         message = "it is queued until there is a plan in which it and the others can all finish"
-        return Why(limit="buffer", message=message)
+        stalled = [of.lanes.all[other] for other in sorted(of.admission.budgets.standing)]
+        message += f"; part of the buffer stands idle for {_names(stalled)}" * bool(stalled)
+        return _blocked("buffer", message, stalled)
     if facts.phase == Phase.ASIDE and lane.slots and not lane.breaker.tripped:
         return Why(limit="campaign", message="it held other campaigns up, and stands aside for now")
     return None
@@ -171,17 +173,27 @@ def _by_others(context: Context, of: "Scheduler", lane: Lane) -> Why | None:
         if other != lane.id
         and _lasting(context, of.lanes.all[other], since)
         and itinerary.shared_steps(own, itinerary.bits([other]))
-    ][:MAX_BLOCKERS]
+    ]
     if not blockers:
         return None
-    names = [other.campaign.name for other in blockers]
+    message = f"its remaining files wait for {_names(blockers)}, which cannot keep up"
+    return _blocked("campaign", message, blockers)
+
+
+def _names(lanes: list[Lane]) -> str:
+    return ", ".join(lane.campaign.name for lane in lanes[:MAX_BLOCKERS])
+
+
+def _blocked(limit: Literal["buffer", "campaign"], message: str, by: list[Lane]) -> Why:
+    by = by[:MAX_BLOCKERS]
     return Why(
-        limit="campaign",
-        message=f"its remaining files are also read by {', '.join(names)}, which cannot keep up",
-        blockers=names,
+        limit=limit,
+        message=message,
+        blockers=[other.campaign.name for other in by],
         commands=[
-            f"carousel {'defer' if other.held_bytes > other.backlog_bytes else 'suspend'} {name}"
-            for other, name in zip(blockers, names, strict=True)
+            f"carousel {'defer' if other.held_bytes > other.backlog_bytes else 'suspend'} "
+            f"{other.campaign.name}"
+            for other in by
         ],
     )
 
