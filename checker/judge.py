@@ -397,12 +397,8 @@ def spares_retries(h: History) -> Found:
     failed = Counter(
         key for key, runs in h.runs.items() for r in runs if not r["end"] or r["end"]["failed"]
     )
-    for campaign, final in h.final.items():
-        seen = sum(failed[campaign, task] for task in h.declared[campaign]["tasks"])
-        if final["failures"] > seen:
-            yield f"{campaign} is charged {final['failures']} failures, and {seen} runs failed"
+    broken = {fault.node for fault in h.faults if fault.how == "bad-release"}
     for look in h.rows["look"]:
-        broken = {f.node for f in h.faults if f.how == "bad-release"}
         for campaign, states in look["left"].items():
             for task in (task for task, state in states.items() if state == "held"):
                 if failed[campaign, task] <= RETRIES or campaign in broken:

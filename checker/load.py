@@ -162,9 +162,8 @@ class Load:
             manifest = self._client.manifest(name)
             rows = manifest.select(["task", "state", "inputs", "nodes", "output"]).to_pylist()
             books = msgspec.to_builtins(self._client.books(name))
-            counts = {"books": books, "failures": campaign.failures}
             self._recorder.add(
-                "final", campaign=name, rows=rows, winners=winners(manifest), **counts
+                "final", campaign=name, rows=rows, winners=winners(manifest), books=books
             )
             self.fetch(name, final=True)
         counted = status.buffer.staged_bytes + status.buffer.arriving_bytes

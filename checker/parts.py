@@ -154,8 +154,17 @@ def drives(lab: Lab) -> None:
 
 
 def outputs(lab: Lab) -> None:
-    scenes.full_areas(lab)
-    scenes.full_disks(lab)
+    for scene in (scenes.full_areas, scenes.full_disks):
+        with scenes.with_no_retries(lab, scene.__name__, range(1, FILES), scenes.TASK_S):
+            scene(lab)
+
+
+def retries(lab: Lab) -> None:
+    faults = [("s1", "kill"), ("s2", "wipe"), ("s3", "cut"), ("w1", "kill"), ("w2", "cut")]
+    for number, (who, how) in enumerate([*faults, ("w1", "stop"), ("leader", "kill")]):
+        files = range(1 + 200 * number, 200 * (number + 1))
+        with scenes.with_no_retries(lab, f"{how}-{who}", files, 1.0):
+            lab.strike(who, how, WORKER_LOST_S if how == "cut" else SHORT_S)
 
 
 def stalls(lab: Lab) -> None:
@@ -259,6 +268,7 @@ PARTS = {
         reads,
         drives,
         outputs,
+        retries,
         stalls,
     )
 }

@@ -12,6 +12,8 @@ FAILS_ONE_IN = 200
 LARGE_ONE_IN = 100
 # With this variable, each run fails whose task has a number that is a multiple of it.
 FAIL = "CHECKER_FAIL"
+# With this one, none fails by chance.
+SOUND = "CHECKER_SOUND"
 
 
 def output(campaign: str, task: str, attempt: int, nonce: int, inputs: list[str]) -> bytes:
@@ -36,7 +38,7 @@ def main(record: str, seconds: str, *paths: str) -> int:
     # A failing run leaves its output too, so that accepting it would show.
     Path(os.environ["CAROUSEL_OUTPUT"], "out").write_bytes(output(**run, inputs=inputs))
     doomed = FAIL in os.environ and int(run["task"][1:]) % int(os.environ[FAIL]) == 0
-    failed = doomed or run["nonce"] % FAILS_ONE_IN == 0
+    failed = doomed or (run["nonce"] % FAILS_ONE_IN == 0 and SOUND not in os.environ)
     recorder.add("ended", nonce=run["nonce"], failed=failed)
     return int(failed)
 

@@ -17,7 +17,7 @@ import msgspec
 
 from checker import archive, payload
 from checker.judge import GO_ON_S
-from checker.lab import Lab
+from checker.lab import Held, Lab
 from checker.local import noted, until
 
 TASK_S = 0.2
@@ -32,6 +32,8 @@ STALLS = {
     "failing-tasks": f'env.{payload.FAIL} = "3"',
     "paused": "",
 }
+# Its command never fails, so any retry that it is charged holds a task.
+NO_RETRIES = f'retries = 0\nenv.{payload.SOUND} = "1"'
 # Under the 256 MiB at which a node counts as full.
 NEARLY_FULL_BYTES = 200_000_000
 # More than a cartridge holds.
@@ -67,6 +69,16 @@ def until_still(lab: Lab) -> None:
         return time.monotonic() > moved_at + STILL_S
 
     until(still, "commits to stop", STILL_WITHIN_S)
+
+
+@contextmanager
+def with_no_retries(lab: Lab, name: str, files: range, task_s: float) -> Held:
+    """A campaign that must come through what happens here with no retry to spend."""
+    lab.owner.submit(name, singles(files), task_s, f"priority = 1\n{NO_RETRIES}")
+    until(lambda: lab.campaign(name).running > 0, "its first tasks")
+    yield
+    until(lambda: not lab.campaign(name).open, "its last tasks", STILL_WITHIN_S)
+    look(lab)
 
 
 def stall(lab: Lab, how: str, files: range) -> None:
@@ -158,7 +170,7 @@ def bad_tape(lab: Lab, how: str, *files: int) -> None:
             until(lambda: all(path.stat().st_atime for path in paths), "a bad read")
             cartridges.close()
             bad = ()
-        lab.owner.submit(how, tasks, TASK_S)
+        lab.owner.submit(how, tasks, TASK_S, NO_RETRIES)
         until(lambda: not lab.campaign(how).open, "all that can be read", STILL_WITHIN_S)
         look(lab, bad=[n for on_one in bad for n in on_one])
     waiting = {how}

@@ -13,7 +13,13 @@ from checker.watch import Folder
 
 # These hold the cluster to a time, which a loaded machine may miss.
 TIMED = {"resumes", "goes_on", "catches_up"}
-OF_SCENES = {"holds_only_the_unreadable", "waits_for_room", "delays_only_sharers", "streams"}
+OF_SCENES = {
+    "holds_only_the_unreadable",
+    "waits_for_room",
+    "delays_only_sharers",
+    "streams",
+    "spares_retries",
+}
 TWO_DAYS_S = 2 * 86_400
 
 
@@ -257,10 +263,6 @@ def space_that_was_never_given_back(rows):
     of(rows, "audit")[0]["counted"] = 1
 
 
-def a_failure_that_no_command_had(rows):
-    final(rows)["failures"] += len(of(rows, "started"))
-
-
 def a_slow_failover_beside_an_absent_storage_node(rows):
     end = rows[-1]["at"]
     a_standstill_before_a_storage_node_is_noticed(rows)
@@ -271,7 +273,6 @@ def a_slow_failover_beside_an_absent_storage_node(rows):
 
 
 DOCTORED = {
-    "spares_retries": [a_failure_that_no_command_had],
     "no_rereads": [a_second_recall, a_recall_that_nobody_wants],
     "goes_on": [a_standstill_beside_a_paused_worker, a_standstill_before_a_storage_node_is_noticed],
     "restores": [

@@ -124,6 +124,10 @@ def a_hold_with_a_retry_left(rows):
     del rows[0]
 
 
+def a_retry_charged_for_a_full_area(rows):
+    rows[-1]["left"]["a"]["t1"] = "held"
+
+
 def a_bad_release_that_used_up_retries(rows):
     next(row for row in rows if row["kind"] == "begin")["how"] = "bad-release"
 
@@ -163,6 +167,7 @@ CASES = {
         a_stall_that_nothing_waited_for,
     ],
     (judge.spares_retries, stall): [a_hold_with_a_retry_left, a_bad_release_that_used_up_retries],
+    (judge.spares_retries, full_area): [a_retry_charged_for_a_full_area],
     (judge.streams, failover): [drives_that_wait_for_a_leader, drives_that_wait_for_its_plan],
 }
 
