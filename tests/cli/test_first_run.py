@@ -124,6 +124,15 @@ def test_a_node_that_dies_early_is_reported_with_its_reason(tmp_path):
     assert not any(map(local.pid, local.names))
 
 
+def test_a_terminal_that_lacks_a_names_letters_still_gets_the_answer(tmp_path, monkeypatch):
+    carousel = Shell(tmp_path)
+    carousel.init("--coordinators", 1)
+    write_files(tmp_path / "raw", 1, 10)
+    monkeypatch.setenv("PYTHONIOENCODING", "ascii")
+    assert r"dataset \xe9t\xe9 " in carousel("library", "ingest", "raw", "--dataset", "été")
+    assert carousel.json("library", "ingest", "raw", "--dataset", "août")["dataset"] == "août"
+
+
 def test_the_demo_keeps_every_promise(tmp_path):
     summary = Shell(tmp_path).json("demo", "--files", 400)
     assert [promise["kept"] for promise in summary["promises"]] == [True] * 5

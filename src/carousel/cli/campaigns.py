@@ -170,7 +170,9 @@ def outputs(
             count = client.save_remainder(campaign, remainder)
             left = units.count(count, "task")
             answer |= {"remainder": remainder, "remainder_tasks": count}
-            lines.append(f"{remainder} has {left} left: name it as [inputs] tasks.")
+            lines.append(
+                f"{remainder} has {left} left{': name it as [inputs] tasks' * bool(count)}."
+            )
         if fetch:
             answer["fetched"] = _fetch(client, campaign, fetch, path, overwrite, books.output_bytes)
             lines.append(views.fetched(answer["fetched"], fetch))

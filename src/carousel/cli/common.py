@@ -93,7 +93,9 @@ def plain(text: str) -> str:
 
 
 def say(text: str = "") -> None:
-    print(plain(text), flush=True)
+    """A terminal that lacks a name's letters gets escapes, as on stderr."""
+    encoding = sys.stdout.encoding
+    print(plain(text).encode(encoding, "backslashreplace").decode(encoding), flush=True)
 
 
 def warn(text: str) -> None:
@@ -103,7 +105,8 @@ def warn(text: str) -> None:
 def emit(value: object, as_json: bool, text: str) -> None:
     """A command's answer: `value` for scripts, or `text` for people."""
     if as_json:
-        print(msgspec.json.format(msgspec.json.encode(value, enc_hook=str)).decode(), flush=True)
+        sys.stdout.buffer.write(msgspec.json.format(msgspec.json.encode(value, enc_hook=str)))
+        print(flush=True)
     else:
         say(text)
 

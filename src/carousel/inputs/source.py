@@ -1,6 +1,7 @@
 """Where a row came from, so that every refusal names the file, the line and the cause."""
 
 import ast
+import os
 import re
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
@@ -61,7 +62,8 @@ def reading(path: Path) -> Iterator[None]:
     try:
         yield
     except OSError as error:
-        raise BadInput(f"{path}: cannot be read: {error.strerror or error}") from error
+        cause = os.strerror(error.errno) if error.errno else error  # Arrow's own is long-winded
+        raise BadInput(f"{path}: cannot be read: {cause}") from error
     except UnicodeDecodeError as error:
         line = error.object.count(b"\n", 0, error.start) + 1
         raise not_utf8(Source(str(path)), line) from error
