@@ -1,0 +1,54 @@
+"""What the manual links to, and the files, tests and options that it names, all exist."""
+
+import re
+from pathlib import Path
+
+import pytest
+import typer
+
+from carousel.cli.main import build
+
+ROOT = Path(__file__).parent.parent
+PAGES = [*ROOT.glob("*.md"), *ROOT.glob("docs/*.md"), *ROOT.glob("examples/*/README.md")]
+each_page = pytest.mark.parametrize("page", sorted(PAGES), ids=lambda p: str(p.relative_to(ROOT)))
+
+
+def anchors(page: Path) -> set[str]:
+    headings = re.findall(r"^#+ (.*)", page.read_text(), re.MULTILINE)
+    return {re.sub(r"[^\w -]", "", heading.lower()).replace(" ", "-") for heading in headings}
+
+
+@each_page
+def test_links_lead_somewhere(page):
+    broken = []
+    for name, anchor in re.findall(r"]\(([^):#]*)(?:#([^)]*))?\)", page.read_text()):
+        target = page.parent / name if name else page
+        if not target.exists() or (anchor and anchor not in anchors(target)):
+            broken.append(f"{name}#{anchor}")
+    assert broken == []
+
+
+@each_page
+def test_named_files_exist(page):
+    named = re.findall(r"(?<![\w/])(?:bench|tests|deploy|scripts)/[\w/.-]*\w", page.read_text())
+    assert [name for name in named if not (ROOT / name).exists()] == []
+
+
+@each_page
+def test_commands_have_the_options_that_they_are_given(page):
+    top, unknown = typer.main.get_command(build()), []
+    text = page.read_text().replace("\\\n", " ")
+    for line in re.findall(r"(?:^|`|\$ )\s*carousel ([a-z][^`#\n]*)", text, re.MULTILINE):
+        command, words = top, line.partition(" -- ")[0].split()
+        while words and hasattr(command, "commands"):
+            command = command.commands[words.pop(0)]
+        known = {name for p in command.params for name in (*p.opts, *p.secondary_opts)}
+        unknown += [(line, word) for word in words if word.startswith("--") and word not in known]
+    assert unknown == []
+
+
+def test_the_tests_that_hold_the_promises_exist():
+    rows = re.findall(r"\| `(\S+\.py)` \| `(\w+)` \|", (ROOT / "docs/promises.md").read_text())
+    assert rows
+    for file, name in rows:
+        assert f"def test_{name}(" in (ROOT / "tests" / file).read_text(), (file, name)
