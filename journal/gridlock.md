@@ -102,8 +102,8 @@ last copies, and neither task has room for its other input. To be safe from that
 would have had to be refused.
 
 The cure would be to log which copies are gone, and write off one that reappears. That widens what
-promise 1 leaves out, so it was decided against: the copies stay, the campaign stops, and `why` names
-the command that frees it.
+promise 1 leaves out, so at first it was decided against: the copies stayed, the campaign stopped, and `why`
+named the command that frees it. [The last section](#writing-off-what-returns) reverses that.
 
 Most such buffers do have a way out, though not in a fixed order. On 5,000 tiny sites with rollbacks
 and late campaigns, 4 gridlocked, and an exhaustive search found that 3 of those had had a way at
@@ -131,3 +131,37 @@ was later reworked, with other changes to the core, and the seed now passes.
 Another 20,000, from 3,000,000, then had one gridlock. In seed 3013116 a rollback brought back seven
 deleted copies, which filled the only node: the case above, at about the rate that we had guessed for
 ordinary seeds, one in 50,000.
+
+## Writing off what returns
+
+A stop that needs an operator is a poor answer for ten weeks unattended, and the design has a node with an
+old disk catch up before it answers. The referee, too, takes a deleted copy to be gone for good. The question
+was how a leader can know that a copy was gone, without ever being wrong about one that was not.
+
+| option | why not |
+| --- | --- |
+| A leader remembers the copies that it saw go | Exact and free, but a failover forgets |
+| The node fsyncs a mark at each barrier, and one that returns with an older mark is written off | It misses a node that is away when a campaign starts, unless every start waits for every node. It also drops that node's good copies |
+| The log holds the lowest number of any copy on each node | One hot file keeps that number down for weeks |
+| The log lists the copies on hand, with each proof of a fixed order: built | 8 bytes a copy for each plan, so it is skipped above 20,000 copies. A buffer that large is not one of a few tasks |
+
+The list is complete once the barrier that follows the library's hello has passed, which is what already keeps a
+new leader from reading a file twice. A copy that is missing from it is written off only when no order at all
+fits, and only if a task with several inputs reads it. Dropping every such copy at its node's hello would have been
+simpler, but would make any mistake in the list a breach of promise 1 on an ordinary day.
+
+The trials' check of promise 1 had to give way here, since it and the check that all work ends cannot both hold on
+such a seed. It excuses a copy only if the simulated disk itself brought it back, and the durable log has it as gone.
+
+New records deal every seed a new hand, so seed 3013116 passing shows nothing. Instead, 4,000 fresh seeds from
+6,000,000 ran with `--traits joins tiny late --faults node_rollback`. The write-off fired on two, 6000151 and
+6003315. Both finished, and both gridlocked when it alone was switched off. Another 4,000, with failovers and
+commands as well, had one gridlock before the change and none after.
+
+## With no fixed order
+
+No trial reaches a campaign that runs on the certificate alone, so we built one: 1,000 tasks over 1,600 files, with
+the list and the inventory shuffled and strays in three tasks of ten. Its sweep needs 115 files, and the best fixed order 313.
+99 seeds of eight faults each (failovers, wipes, lost copies, write-offs, deferring and retrying a fifth of the
+tasks) all finished, half of them with the improvised order switched off, as it is for large campaigns. That is
+evidence, not proof.

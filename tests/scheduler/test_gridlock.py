@@ -7,7 +7,7 @@ from random import Random
 import numpy as np
 import pytest
 
-from carousel.core.scheduler import census
+from carousel.core.scheduler import census, guard
 from carousel.core.scheduler.admission import Admission
 from carousel.core.scheduler.guard import find_fallback
 from carousel.core.scheduler.joins import Joins
@@ -190,4 +190,32 @@ def test_copies_that_no_census_has_as_gone_are_kept_even_then_and_why_names_the_
     assert site.status("late").why.commands == ["carousel suspend late"]
     site.tell("late", "suspend")
     site.tell("late", "resume")
+    site.finish()
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_a_campaign_that_no_fixed_order_fits_finishes_through_faults(seed, monkeypatch):
+    monkeypatch.setattr(guard, "MAX_IMPROVISING_STEPS", 0)  # as for a large campaign
+    rng = Random(seed)
+    files = rng.sample(range(1_600), 1_600)
+    tasks = [
+        sorted({*rng.sample(files[first : first + 40], 3), *rng.sample(files, rng.random() < 0.3)})
+        for first in range(0, 1_600, 40)
+        for _ in range(25)
+    ]
+    rng.shuffle(tasks)
+    site = Site(inventory((np.argsort(files) // 40).tolist()), shares=(60,) * 4, drives=3)
+    site.submit("shuffled", tasks)
+    assert site.status("shuffled").state == "running" and not site.engine.scheduler.admission.guard
+    for node in site.nodes.storage.values():
+        site.wait(rng.uniform(100, 1_000))
+        node.kill(site.now)
+        node.lose([*node.staged, *node.arriving], site.now)
+        some = rng.sample(range(len(tasks)), 200)
+        site.tell("shuffled", "defer", some)
+        site.fail_over()
+        site.wait(rng.choice([1, 500]))
+        node.restart(site.now)
+        site.dial()
+        site.tell("shuffled", "retry", some)
     site.finish()

@@ -311,6 +311,10 @@ def _orders(draft: Draft, joins: Joins) -> Iterator[Order]:
         yield replace(roomy, tiered=True)
         if draft.tier.min() < draft.tier.max():
             yield Order(fixed, len(sweep.turn), room_bytes, tiered=True, frugal=True)
+            # Any order without tiers stops at the first task that waits for a stalled campaign.
+            if any(want.stalled for want in demand.wants):
+                yield replace(sweep, tiered=True)
+                yield Order(fixed, len(sweep.turn), total_bytes, tiered=True)
             yield roomy
     yield Order(fixed, len(fixed), total_bytes)
     yield from _exact_orders(draft, joins)
