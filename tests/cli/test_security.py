@@ -2,11 +2,13 @@
 
 import asyncio
 import datetime
+import io
 import ipaddress
 import re
 from pathlib import Path
 
 import aiohttp
+import polars as pl
 import pytest
 from cryptography import x509
 from cryptography.hazmat.primitives import hashes, serialization
@@ -14,7 +16,7 @@ from cryptography.hazmat.primitives.asymmetric import rsa
 
 from carousel.client import AsyncClient
 from carousel.config import ROLES
-from carousel.coordinator import api, node, uploads
+from carousel.coordinator import api, node, tables, uploads
 from carousel.errors import TooFast, TooLarge
 from carousel.net import http, security
 from carousel.storage import node as storage
@@ -83,7 +85,9 @@ async def test_every_route_admits_exactly_its_roles(tmp_path, monkeypatch, name,
 
 async def test_an_operator_past_the_limits_is_refused_too(site, monkeypatch):
     monkeypatch.setattr(uploads, "MAX_UPLOAD_BYTES", 1_000)
+    monkeypatch.setattr(tables, "MAX_ROWS", 2)
     monkeypatch.setattr(api, "OPERATOR_REQUESTS_PER_S", 2)
+    pl.DataFrame({"row": range(3)}).write_parquet(table := io.BytesIO())
     url, folder = site.url(site.coordinator("c1")) + "/v1/uploads", site.data("c1")
 
     async def endless():
@@ -105,6 +109,8 @@ async def test_an_operator_past_the_limits_is_refused_too(site, monkeypatch):
             with pytest.raises(TooLarge, match="an upload may have"):
                 await upload(data)
         await until(lambda: not any(folder.glob("uploads/*")))
+        with pytest.raises(TooLarge, match="has 3 rows"):
+            await upload(table.getvalue())
         crowd = await asyncio.gather(*map(upload, [bytes(1_001)] * 50), return_exceptions=True)
     assert {type(error) for error in crowd} == {TooLarge, TooFast}
 

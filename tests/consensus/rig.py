@@ -45,8 +45,9 @@ class Keeper:
 
     async def append(self, data: bytes, blobs: tuple[str, ...] = ()) -> None:
         assert self.term
-        await self.term.append(Entry(len(self.catalog) + 1, data, list(blobs)))
-        self.catalog.append(data)
+        catalog = self.catalog  # if the term ends as this lands, `_follow` begins another
+        await self.term.append(Entry(len(catalog) + 1, data, list(blobs)))
+        catalog.append(data)
 
     async def publish(self, data: bytes) -> str:
         path = self.log.blobs.scratch()
