@@ -7,6 +7,8 @@ from pathlib import Path
 DATASET = "raw"
 HEAD_BYTES = 16
 LARGE_EVERY = 200
+# Every task of some campaigns reads it.
+SHARED_FILE = 0
 
 
 def name(number: int) -> str:
@@ -32,10 +34,10 @@ def identify(data: bytes) -> int | None:
     return None
 
 
-def write(folder: Path, files: int) -> Path:
+def write(folder: Path, files: int, first: int = 0) -> Path:
     raw = folder / DATASET
     raw.mkdir(parents=True)
-    for number in range(files):
+    for number in range(first, first + files):
         (raw / Path(name(number)).name).write_bytes(content(number))
     return raw
 

@@ -439,42 +439,63 @@ def overlap(spans: Iterable[Span], start: float, end: float) -> float:
     return sum(max(0, min(high, end) - max(low, start)) for low, high in spans) / (end - start)
 
 
+def linked(stalled: Iterable[list[int]], others: Iterable[list[int]]) -> set[int]:
+    """A stalled campaign's inputs, and all that a chain of other unfinished tasks joins to them.
+
+    A task that read one of these would leave it on disk for a task that waits. The one hot file
+    is there anyway, and joins nothing.
+    """
+    files = {file for inputs in stalled for file in inputs}
+    joins = [set(inputs) - {archive.SHARED_FILE} for inputs in others if len(inputs) > 1]
+    while further := [join for join in joins if join & files and join - files]:
+        files = files.union(*further)
+    return files
+
+
 def crawl(h: History, fault: Fault, until: float) -> Span | None:
-    """The first time in a stall in which the slots stood idle, and other tasks wanted them."""
-    inputs = {file for files in h.declared[fault.node]["tasks"].values() for file in files}
+    """The first time in a stall in which the slots stood idle, and unlinked tasks wanted them."""
     runs = [(r["at"], r["end"]["at"]) for runs in h.runs.values() for r in runs if r["end"]]
-    for span in stretches(fault.start, until, CRAWL_S):
-        idle = overlap(runs, *span) < CRAWL_SLOTS
-        if idle and sum(map(inputs.isdisjoint, waiting(h, *span))) > FREE_TASKS:
-            return span
+    for start, end in stretches(fault.start, until, CRAWL_S):
+        if overlap(runs, start, end) < CRAWL_SLOTS:
+            others = [*waiting(h, start, start), *waiting(h, end, end)]
+            files = linked(h.declared[fault.node]["tasks"].values(), others)
+            if sum(map(files.isdisjoint, waiting(h, start, end))) > FREE_TASKS:
+                return start, end
     return None
 
 
-def delays_only_sharers(h: History) -> Found:
-    """Once a stall has stopped all commits, each task that still waits shares an input with it."""
+def left_waiting(h: History, look: dict, stalled: str) -> dict[str, dict[str, list[int]]]:
+    """For each campaign, the inputs of the tasks that had been waiting for a while at this look."""
+    return {
+        name: {
+            task: h.declared[name]["tasks"][task]
+            for task in states
+            if name == stalled or h.surely_wanted(name, task, look["at"] - GO_ON_S, look["at"])
+        }
+        for name, states in look["left"].items()
+    }
+
+
+def delays_only_the_linked(h: History) -> Found:
+    """Once a stall has stopped all commits, shared inputs link each task that waits to it."""
     for fault, look in h.looks("campaign"):
-        stalled, left = fault.node, look["left"]
-        claimed = {file for task in left[stalled] for file in h.declared[stalled]["tasks"][task]}
+        stalled, left = fault.node, left_waiting(h, look, fault.node)
+        own = left.pop(stalled)
+        files = linked(own.values(), (f for tasks in left.values() for f in tasks.values()))
         cures = {f"carousel suspend {stalled}"}
-        if "held" in left[stalled].values():
+        if "held" in look["left"][stalled].values():
             cures.add(f"carousel defer {stalled}")
-        delayed = 0
         for campaign in look["status"]["campaigns"]:
             name, why = campaign["name"], campaign["why"]
-            tasks = [
-                task
-                for task in left.get(name, {})
-                if name != stalled and h.surely_wanted(name, task, look["at"] - GO_ON_S, look["at"])
-            ]
-            delayed += len(tasks)
-            if free := [t for t in tasks if claimed.isdisjoint(h.declared[name]["tasks"][t])]:
-                yield f"{len(free)} tasks of {name} share nothing with {stalled}: {free[:SHOWN]}"
+            tasks = left.get(name, {})
+            if free := [task for task, inputs in tasks.items() if files.isdisjoint(inputs)]:
+                yield f"nothing links {len(free)} tasks of {name} to {stalled}: {free[:SHOWN]}"
             if tasks and (stalled not in why["blockers"] or cures.isdisjoint(why["commands"])):
                 yield f"{name} waits for {stalled}, and status says {why}"
-        if not delayed:
+        if not any(left.values()):
             yield f"nothing waited for {stalled}, so it showed nothing"
         if span := crawl(h, fault, look["at"]):
-            yield f"tasks that share nothing with {stalled} crawled from {span[0]} to {span[1]}"
+            yield f"tasks that nothing links to {stalled} crawled from {span[0]} to {span[1]}"
 
 
 def reading(h: History, drives: dict, start: float, end: float) -> float:
@@ -506,7 +527,7 @@ CHECKS = [
     complete, claims, one_winner, right_outputs, readable, never_backwards, decisions_hold, cap,
     removal, tapes, resumes, goes_on, no_repeats, no_rereads, stops_without_majority, catches_up,
     books, losses_are_told, restores, spares_retries, holds_only_the_unreadable, waits_for_room,
-    delays_only_sharers, streams,
+    delays_only_the_linked, streams,
 ]  # fmt: skip
 
 
@@ -522,6 +543,12 @@ def figures(h: History) -> Found:
     yield f"peak buffer {peak_bytes(h):,} bytes; slowest removal {slowest_s:.1f} s"
     answer_s = max((row["at"] - row["asked"] for row in h.rows["request"]), default=0)
     yield f"slowest answer to a command {answer_s:.1f} s"
+    for fault, look in h.looks("campaign"):
+        left = left_waiting(h, look, fault.node)
+        files = linked(left.pop(fault.node).values(), [])
+        inputs = [f for tasks in left.values() for f in tasks.values()]
+        apart = sum(map(files.isdisjoint, inputs))
+        yield f"{len(inputs)} tasks waited for {fault.node}; {apart} shared no input with it"
     if parts := [f"{part:.0%}" for _, part in failover_reading(h)]:
         yield f"through the failovers, the drives read for {', '.join(parts)} of the time"
     for fault in h.faults if h.rows["status"] else []:

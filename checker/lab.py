@@ -38,8 +38,13 @@ class Lab:
         self.files, self._record, self._stack = files, record, ExitStack()
 
     @contextmanager
-    def running(self, options: Sequence[str] = (), drive_bytes_per_s: int | None = None) -> Held:
-        """Sets the cluster up as the manual says, with further options for `init`."""
+    def running(
+        self, options: Sequence[str] = (), drive_bytes_per_s: int | None = None, spare: int = 0
+    ) -> Held:
+        """Sets the cluster up as the manual says, with further options for `init`.
+
+        The load never reads the spare files, which have cartridges of their own.
+        """
         hosts = [
             f"--{option}={','.join(machine.address for machine in self.of(kind))}"
             for option, kind in (("coordinators", "coordinator"), ("storage", "storage"))
@@ -49,13 +54,21 @@ class Lab:
             config, key = self.cluster / "cluster.toml", "drive_bytes_per_s = "
             config.write_text(re.sub(key + r"\d+", f"{key}{drive_bytes_per_s}", config.read_text()))
         self.carousel("library", "ingest", archive.write(self.cluster.parent, self.files))
+        listings = [self.cluster / f"{archive.DATASET}.csv"]
+        if spare:
+            raw = archive.write(self.cluster.parent / "spare", spare, first=self.files)
+            listings.append(self.cluster / "spare.csv")
+            self.carousel(
+                "library", "ingest", raw, "--inventory", listings[1], "--cartridge-size=4MB"
+            )
         with self._stack:
             self.client = self._stack.enter_context(Client(self.cluster))
             self.owner = Load(self.recorder, self.client, self._record, self.files)
             for machine in self.of():
                 self._install(machine)
             until(self.whole, "the first start")
-            self.client.add_inventory(self.cluster / f"{archive.DATASET}.csv")
+            for listing in listings:
+                self.client.add_inventory(listing)
             yield
 
     def _install(self, machine: Machine) -> None:

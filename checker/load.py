@@ -25,7 +25,6 @@ from checker.record import Recorder
 AT_ONCE = 5
 # Once all of those wait for a node that is away, only a further one can show that others go on.
 AT_MOST, FURTHER_AFTER_S = 8, 20
-SHARED_FILE = 0
 SHAPES = ["single", "several", "single", "shared", "long"]
 SCRIPTS = [[], ["suspend", "resume"], ["cancel"], ["pause", "resume", "abandon"]]
 # Longer than a failover, so that some attempts run right through each one.
@@ -43,7 +42,7 @@ def draw_tasks(draw: random.Random, shape: str, files: int) -> dict[str, list[in
     if shape == "several":
         return {f"t{n}": list(range(n, n + draw.randint(2, 4))) for n in numbers[::2]}
     if shape == "shared":
-        return {f"t{n}": [n, SHARED_FILE] for n in numbers}
+        return {f"t{n}": [n, archive.SHARED_FILE] for n in numbers}
     return {f"t{n}": [n] for n in numbers[:: 25 if shape == "long" else 1]}
 
 

@@ -276,7 +276,10 @@ SITES = {
     # 200 kB/s on the wall clock. The reads ordered ahead, an eighth of the room, then last 15 s.
     "drives": {"options": ["--cap=100MB"], "drive_bytes_per_s": 500},
     "outputs": {"options": ["--output-size=15MB"]},
-    "stalls": {"options": [f"--pool={POOL}", f"--pool={scenes.EMPTY_POOL}"]},
+    "stalls": {
+        "options": [f"--pool={POOL}", f"--pool={scenes.EMPTY_POOL}"],
+        "spare": scenes.SPARE_FILES,
+    },
 }
 # These break promises on purpose, so they come after the load and its polls have ended.
 EPILOGUES = {"storage": lose_two_disks, "upkeep": restore}

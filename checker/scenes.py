@@ -26,6 +26,7 @@ STILL_S = GO_ON_S + 3
 STILL_WITHIN_S = 400
 # A pool that never has a worker.
 EMPTY_POOL = "empty"
+SPARE_FILES = 600
 STALLS = {
     "no-workers": f'pools = ["{EMPTY_POOL}"]',
     "bad-release": f'env.{payload.FAIL} = "1"',
@@ -89,6 +90,12 @@ def stall(lab: Lab, how: str, files: range) -> None:
         lab.owner.steer(how, "pause")
     with noted(lab.recorder, "campaign", how, how):
         lab.owner.submit(f"beside-{how}", singles(range(1, lab.files)), TASK_S)
+        until_still(lab)
+        # Now that it has done its worst, campaigns arrive that have nothing to do with it.
+        spare = range(lab.files, lab.files + SPARE_FILES - 3)
+        joined = {f"t{n}": list(range(n, n + 2 + n % 3)) for n in spare[::2]}
+        lab.owner.submit(f"joined-after-{how}", joined, TASK_S)
+        lab.owner.submit(f"single-after-{how}", singles(spare), TASK_S)
         until_still(lab)
         look(lab)
     lab.owner.steer(how, "suspend")

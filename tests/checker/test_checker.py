@@ -16,7 +16,7 @@ TIMED = {"resumes", "goes_on", "catches_up"}
 OF_SCENES = {
     "holds_only_the_unreadable",
     "waits_for_room",
-    "delays_only_sharers",
+    "delays_only_the_linked",
     "streams",
     "spares_retries",
 }

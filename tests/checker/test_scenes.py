@@ -41,7 +41,8 @@ def full_area():
 
 def stall():
     tasks = {"a": {"t1": [1], "t3": [3]}, "b": {"t1": [1], "t2": [1, 2], "t3": [3]}}
-    left = {"a": {"t1": "held"}, "b": {"t1": "open", "t2": "open"}}
+    tasks["b"] |= {"t4": [2, 4], "t5": [4, archive.SHARED_FILE], "t6": [6, archive.SHARED_FILE]}
+    left = {"a": {"t1": "held"}, "b": dict.fromkeys(["t1", "t2", "t4", "t5"], "open")}
     shown = {"b": {"why": {"blockers": ["a"], "commands": ["carousel suspend a"]}}}
     failures = [run(at) for at in range(judge.RETRIES + 1)]
     return failures + scene("campaign", "failing-tasks", tasks, left, shown)
@@ -98,6 +99,14 @@ def a_wait_blamed_on_slots(rows):
 
 def a_wait_for_a_file_that_the_stalled_one_is_done_with(rows):
     rows[-1]["left"]["b"]["t3"] = "open"
+
+
+def a_wait_past_a_link_that_has_committed(rows):
+    del rows[-1]["left"]["b"]["t2"]
+
+
+def a_wait_that_only_the_hot_file_links(rows):
+    rows[-1]["left"]["b"]["t6"] = "open"
 
 
 def a_crawl_that_ends_before_the_look(rows):
@@ -159,8 +168,10 @@ CASES = {
         an_area_past_its_limit,
         a_wait_blamed_on_slots,
     ],
-    (judge.delays_only_sharers, stall): [
+    (judge.delays_only_the_linked, stall): [
         a_wait_for_a_file_that_the_stalled_one_is_done_with,
+        a_wait_past_a_link_that_has_committed,
+        a_wait_that_only_the_hot_file_links,
         a_crawl_that_ends_before_the_look,
         a_blocker_not_named,
         a_cure_not_named,
