@@ -60,6 +60,51 @@ In the check's next seven cuts of 80 s, no silence over 10 s had more than 50 ta
 longest silences were still 4, 8, 16, 16, 21, 43 and 60 s. In the last, a `cancel` just after the cut
 left 82 deletes unanswered, and every new campaign read one of those files.
 
+## Before the lease ends
+
+A node that is paused or cut off closes nothing, so the leader used it for 15 s more. The check saw all
+commits stop for up to 10.05 s. `bench/silence.py` shows it with `SIGSTOP`, on 24 slots that commit about
+56 tasks a second. Ranges are of three tries, on a machine with far more work than cores.
+
+| one node paused | longest gap, before | after | commits meanwhile, before | after | mounts, before | after |
+| --- | --- | --- | --- | --- | --- | --- |
+| of 4, for 20 s, files of 20 kB | 3.3 to 5.2 s | 0.3 to 0.4 s | 306 to 326 | 1,067 to 1,077 | 67 to 69 | 71 to 77 |
+| of 4, for 20 s, files of 1 MB | 18.3 to 19.1 s | 0.3 to 0.6 s | 19 to 24 | 809 to 878 | 98 | 114 to 118 |
+| of 12, for 20 s | 0.4 to 1.6 s | 0.2 to 0.3 s | 427 to 551 | 1,094 to 1,104 | 65 to 70 | 69 to 72 |
+| of 4, for 8 s | 2.8 to 3.4 s | 0.2 to 0.3 s | 75 to 165 | 401 to 409 | 32 | 32 to 40 |
+| of 4, six times for 1.5 s | 0.5 to 0.8 s | 0.4 to 0.8 s | 685 to 696 | 715 to 821 | 58 to 65 | 62 to 63 |
+| of 4, eight times for 0.7 s | 0.4 s | 0.3 s | 914 to 934 | 939 to 941 | 58 to 61 | 60 to 61 |
+
+No try staged a file twice. The first and third rows had 6 to 13 failed attempts before, and no row has
+any now. With four nodes, half of all outputs choose the silent one and a quarter of the fetches go to
+it, so every slot was waiting within a second or two. Small transfers timed out after 5 s, and commits
+came in bursts that far apart. Large ones wait 30 s, so the stop outlasted the lease, which the manual
+had given as its bound.
+
+| option | verdict |
+| --- | --- |
+| A shorter lease | Each false alarm would cost a new hello, a check of the node's outputs and its queued reads. Not built |
+| Each worker hedges a slow store, and gives up a slow fetch | A worker cannot tell silence from a busy disk, and would add load where there is too much. The leader would go on sending it tasks for that node. Not built |
+| The core polls nodes, as it does workers | A barrier waits for unlinks, the leader's inbox can lag, and a simulated pass would poll tens of millions of times. Not built |
+| Nodes beat four times a second, and the link reports 1 s without a frame | Chosen. A busy disk does not stop the beats. The node is then used as little as one that is away, but nothing of it is given up |
+
+Two rules keep a false alarm cheap. Both wait for as long as acting would cost.
+
+- **A transfer or a fetching attempt waits for as long as it had run.** If all were cut at once, a node
+  that stalls every few seconds would never finish a large file.
+- **Queued reads are taken back after one mount and unmount.** At a real site that is longer than the
+  lease, so a hiccup costs no mount. In these runs it is 55 ms, hence their few more mounts.
+
+In the check's part `storage`, the four short faults that silence a node cost 0.4, 0.5, 0.5 and 2.3 s,
+and the two long cuts 1.0 and 9.6 s. No task was free to run in any gap over 2 s. The leader called a
+node silent six times, once for each, with a load average of 90 to 180 on the machine.
+
+The leader sees only its own link. A node that workers cannot reach, or whose disk hangs, still beats,
+and is left to the transfers' own time limits.
+
+A 20 s pause of one of two workers halves the rate, with no gap over 0.2 s. That of the tape service
+stops commits once the staged tasks have run, and costs its own length and no more.
+
 ## Silent workers
 
 Lifting the cap on duplicates for any worker that has been quiet would also lift it for a slow pool of
