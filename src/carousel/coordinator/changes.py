@@ -130,7 +130,9 @@ async def _redo(desk: Desk, redo: Redo, caller: Caller) -> Outcome:
         await desk.leader.confirm()
         pages = desk.ledger.pages([parent])
         tasks = await caller.awaits(
-            desk.offload.run(pages.rows, preparation.tasks_of_revision, pages, redo.revision)
+            desk.offload.run(
+                pages.rows, preparation.tasks_of_revision, pages, parent.id, redo.revision
+            )
         )
         if redo.name in desk.catalog.campaign_ids:
             return await _redone_before(desk, redo, parent.id)

@@ -125,7 +125,7 @@ class Route:
             try:
                 await desk.leader.confirm()  # the ledger has only durable commits
                 ledger = desk.ledger.pages([campaign])
-                rows = await desk.offload.run(ledger.rows, _rows, ledger, tasks)
+                rows = await desk.offload.run(ledger.rows, _rows, ledger, campaign.id, tasks)
             except Unavailable as error:
                 log.warning("cannot read the ledger", extra={"cause": str(error)})
                 self._sweep_later()
@@ -274,10 +274,10 @@ def _orders(rows: list[Row]) -> Iterator[list[Row]]:
         yield order
 
 
-def _rows(ledger: Pages, tasks: Tasks) -> list[Row]:
+def _rows(ledger: Pages, campaign: int, tasks: Tasks) -> list[Row]:
     task = pl.col("task_id")
     wanted = task.is_between(int(tasks[0]), int(tasks[-1])) & task.is_in(tasks.tolist())
-    found = ledger.commits().filter(wanted)
+    found = ledger.commits().filter((pl.col("campaign") == campaign) & wanted)
     columns = found.select("task_id", "attempt", "revision", "size", "sha256", "files").collect()
     return [
         Row(task_id, attempt, revision, size, sha256, [(f["name"], f["size"]) for f in files])

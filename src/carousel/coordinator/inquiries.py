@@ -55,15 +55,15 @@ async def failures(desk: Desk, campaign: Campaign) -> list[FailureGroup]:
     if hosts := [g for g in groups if g.by == "host" and g.key not in ("", OTHERS)]:
         await desk.leader.confirm()
         pages = desk.ledger.pages([campaign])
-        commits = await desk.offload.run(pages.rows, _commits_by_host, pages)
+        commits = await desk.offload.run(pages.rows, _commits_by_host, pages, campaign.id)
         for group in hosts:
             group.committed = commits.get(group.key, 0)
             group.failure_rate = group.count / (group.count + group.committed)
     return groups
 
 
-def _commits_by_host(pages: Pages) -> dict[str, int]:
-    counts = pages.commits().group_by("worker").len()
+def _commits_by_host(pages: Pages, campaign: int) -> dict[str, int]:
+    counts = pages.commits().filter(pl.col("campaign") == campaign).group_by("worker").len()
     return dict(counts.collect(engine="streaming").iter_rows())
 
 

@@ -38,6 +38,9 @@ _FILES = pl.Schema(
 FAILURES = pl.Schema(_COMMON | {"cause": pl.String(), "log_tail": pl.String()})
 
 
+Tail = list[tuple[int, bytes]]  # batches, with their sequence numbers
+
+
 class Unsealed(NamedTuple):
     """A batch that no segment has yet."""
 
@@ -61,24 +64,18 @@ class Pages:
     """The ledger at one moment. Reading it is slow, so hand it to `Offload`."""
 
     segments: list[tuple[Path, Path]]
-    tail: list[Unsealed]
+    tail: Tail
     rows: int
-    only: frozenset[int] | None  # these campaigns' rows
+    only: frozenset[int] | None = None  # other campaigns' rows may be missing
 
     def commits(self) -> pl.LazyFrame:
         """The columns of COMMITS, and `files`: a list of name, size and sha256."""
-        sealed = [self._scan(path) for path, _ in self.segments]
+        sealed = [pl.scan_parquet(path, glob=False) for path, _ in self.segments]
         return pl.concat([*sealed, _commits(self.tail, self.only).lazy()])
 
     def failures(self) -> pl.LazyFrame:
-        sealed = [self._scan(path) for _, path in self.segments]
-        return pl.concat([*sealed, self._chosen(_failures(self.tail).lazy())])
-
-    def _scan(self, path: Path) -> pl.LazyFrame:
-        return self._chosen(pl.scan_parquet(path, glob=False))
-
-    def _chosen(self, rows: pl.LazyFrame) -> pl.LazyFrame:
-        return rows if self.only is None else rows.filter(pl.col("campaign").is_in(list(self.only)))
+        sealed = [pl.scan_parquet(path, glob=False) for _, path in self.segments]
+        return pl.concat([*sealed, _failures(self.tail).lazy()])
 
 
 class Ledger:
@@ -101,13 +98,13 @@ class Ledger:
         self.tail_bytes = sum(len(batch.data) for batch in self.tail)
 
     def pages(self, campaigns: Collection[Campaign]) -> Pages:
-        """Their rows alone, at a cost that goes by their size and not by the site's."""
+        """For reading these alone, at a cost that goes by their size and not by the site's."""
         only = frozenset(campaign.id for campaign in campaigns)
         own = sum(
             sum(c.facts.counts[r.TaskState.COMMITTED :]) + c.facts.failures for c in campaigns
         )
-        tail = [batch for batch in self.tail if not only.isdisjoint(batch.campaigns)]
-        tail_bytes = sum(len(batch.data) for batch in tail)
+        tail = [(x.sequence, x.data) for x in self.tail if not only.isdisjoint(x.campaigns)]
+        tail_bytes = sum(len(data) for _, data in tail)
         rows = min(own, sum(segment.rows for segment in self.segments)) + min(
             tail_bytes * _TAIL_ROWS_PER_BYTE,
             tail_bytes * _SKIPPED_ROWS_PER_BYTE + own * _TAIL_ROWS_PER_ROW,
@@ -118,9 +115,9 @@ class Ledger:
         """What it will hold, and the segments that it will replace."""
         small = [segment for segment in self.segments if segment.rows < SMALL_SEGMENT_ROWS]
         merged = small if len(small) >= MAX_SMALL_SEGMENTS else []
-        tail = [batch for batch in self.tail if batch.sequence <= through]
+        tail = [(x.sequence, x.data) for x in self.tail if x.sequence <= through]
         rows = sum(segment.rows for segment in merged) + int(self.tail_bytes * _TAIL_ROWS_PER_BYTE)
-        return Pages(self._paths(merged), tail, rows, None), [segment.through for segment in merged]
+        return Pages(self._paths(merged), tail, rows), [segment.through for segment in merged]
 
     def _paths(self, segments: list[Segment]) -> list[tuple[Path, Path]]:
         return [(self._blobs.path(x.commits), self._blobs.path(x.failures)) for x in segments]
@@ -134,8 +131,8 @@ def write_segment(pages: Pages, commits_path: Path, failures_path: Path) -> int:
     return commits.height
 
 
-def _records(tail: list[Unsealed]) -> Iterator[tuple[int, r.Record]]:
-    for sequence, data, _ in tail:
+def _records(tail: Tail) -> Iterator[tuple[int, r.Record]]:
+    for sequence, data in tail:
         for record in batches.decode(data).records:
             yield sequence, record
 
@@ -144,7 +141,7 @@ def _frame(rows: list[tuple[object, ...]], schema: pl.Schema) -> pl.DataFrame:
     return pl.DataFrame(list(zip(*rows, strict=True)) or None, schema, orient="col")
 
 
-def _commits(tail: list[Unsealed], only: frozenset[int] | None) -> pl.DataFrame:
+def _commits(tail: Tail, only: frozenset[int] | None) -> pl.DataFrame:
     rows: list[tuple[object, ...]] = []
     files: list[tuple[object, ...]] = []
     for sequence, record in _records(tail):
@@ -165,7 +162,7 @@ def _commits(tail: list[Unsealed], only: frozenset[int] | None) -> pl.DataFrame:
     )
 
 
-def _failures(tail: list[Unsealed]) -> pl.DataFrame:
+def _failures(tail: Tail) -> pl.DataFrame:
     rows: list[tuple[object, ...]] = []
     for sequence, record in _records(tail):
         if isinstance(record, r.Failed):

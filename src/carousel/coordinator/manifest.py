@@ -1,5 +1,6 @@
 """A campaign's books: a row for each task, with its output if it has one."""
 
+from collections.abc import Collection
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -23,16 +24,18 @@ PAGE_ROWS = 500_000  # written at a time, which bounds the memory
 class Books:
     """A copy of what the catalog says of one campaign."""
 
+    campaign: int
     cancelled: bool
     state: NDArray[np.uint8]
     flags: NDArray[np.uint8]
     holders: NDArray[np.int16]
     nodes: list[str | None]  # by id; None for one whose copies are written off
-    doubted: set[int]  # nodes whose copies are worth trying, and are not counted
+    doubted: Collection[int] = ()  # nodes whose copies are worth trying, and are not counted
 
     @classmethod
     def of(cls, catalog: Catalog, campaign: Campaign, doubted: set[int]) -> "Books":
         return cls(
+            campaign.id,
             campaign.facts.phase == Phase.CANCELLED,
             campaign.state.copy(),
             campaign.flags.copy(),
@@ -60,8 +63,8 @@ class Books:
 def write(
     books: Books, part: ManifestPart, pages: Pages, tasks: Path, inventory: list[Path], path: Path
 ) -> None:
-    """`pages` are its own, and no older than `books`. With no inventory, inputs are left out."""
-    declared, commits = tables.read(tasks), pages.commits()
+    """`pages` must be no older than `books`. With no inventory, the inputs are left out."""
+    declared, commits = tables.read(tasks), pages.commits().filter(campaign=books.campaign)
     names = [chunk for blob in inventory for chunk in tables.read(blob)["file"].chunks]
     chosen = books.rows(part)
 

@@ -37,7 +37,11 @@ class Offload:
             return await self.run(rows, work, *arguments)
 
     async def run(self, rows: int, work: Callable[[*Arguments], T], *arguments: *Arguments) -> T:
-        """`rows` says roughly how much there is to do. The work and its result must pickle."""
+        """`rows` says roughly how much there is to do. The work and its result must pickle.
+
+        A process runs the code that is installed now, which in an upgrade is the next release's.
+        So `work` keeps its name and its arguments, and they gain only fields with defaults.
+        """
         if rows <= THREAD_LIMIT_ROWS:
             async with self._threads:
                 return await waits.in_thread(lambda: work(*arguments))

@@ -63,8 +63,8 @@ def file_name(paths: list[Path], file: int) -> str:
     return name
 
 
-def tasks_of_revision(pages: Pages, revision: int) -> NDArray[np.int32]:
-    commits = pages.commits().filter(revision=revision)
+def tasks_of_revision(pages: Pages, campaign: int, revision: int) -> NDArray[np.int32]:
+    commits = pages.commits().filter(campaign=campaign, revision=revision)
     return commits.select("task_id").collect().to_series().to_numpy()
 
 
