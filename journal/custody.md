@@ -23,9 +23,49 @@ node repeats its losses to each new connection.
 ## What needs repair is derived
 
 A commit has two good copies by construction, so commits cost custody nothing. When a node's standing
-changes, the holders' columns are scanned a page at a time. `status` finishes the scan first, so it never
-reports too few. That took 0.50 s for 20 million tasks with `bincount` and masked indexing,
+changes, the holders' columns are scanned a page at a time. `status` finishes the scan first, so the scan
+hides nothing. That took 0.50 s for 20 million tasks with `bincount` and masked indexing,
 and takes 0.10 s with plain comparisons.
+
+## A count that is never too low
+
+A wiped node's losses were counted as they were found. With 14,000 copies gone, `outputs_degraded` was
+up to 13,660 short, and an operator who trusts it takes down a second disk.
+
+| option | |
+| --- | --- |
+| Mark the node as `checking` | Tried first. The number was still wrong, and alerts and scripts read the number |
+| Strike out all of a restarted node's copies, and adopt them again | Not built. A plain restart would start copying terabytes |
+| Doubt every node until this leader has checked it | Not built. Each failover would call everything degraded for a whole pass: 5 minutes at 60 million outputs |
+| An id on each disk | Not built. It shows a wipe, and not a rollback |
+| Note in the catalog which incarnation was checked, and doubt any other | Chosen. A disk changes only between incarnations, and the last release can apply the note's record |
+
+A node that is away is doubted too, since a new leader cannot tell it from one that is back, empty, and
+has yet to say hello. The price is a count that jumps at each restart, and for a moment at a failover.
+A manifest is kept for longer than that, so it waits for the first 3 s of a term while any node is in doubt.
+
+Doubt never counts as `outputs_lost`, which advises `redo`. It never changes what is repaired or
+removed, and the manifest's `nodes` still names a doubted holder, as it may have the only copy.
+The count is made only when asked for: 0.14 s for 20 million outputs whenever the doubted nodes change, and
+0.1 ms after that. Not covered: a disk that changes under a running node, which the scrub, an audit or
+the next check finds.
+
+## Why a repair took a minute
+
+The check asked about one campaign at a time, and so did each order to copy. Each question waits for
+the last one's losses to be durable, then for a round trip, then for a pause. So the time went by the
+number of campaigns, and the outside check makes many small ones. That also explains its count of 823:
+copying kept up with finding. Small campaigns now share questions and orders.
+
+`taskset -c 8 python -m bench.repair --campaigns N` puts every process on one core of a busy VM, and loses
+about 14,000 of 56,000 copies. One run each:
+
+| campaigns | before: seconds; most copies missing and not counted | after |
+| --- | --- | --- |
+| 1 | 2.6; 5,201 | 2.4; 0 |
+| 100 | 7.1; 13,660 | 3.0; 0 |
+
+The minute itself was not reproduced. This cluster was idle and on loopback, and that one was under load.
 
 ## Removing
 

@@ -118,6 +118,36 @@ at their relay, fell back to the leader, and were never moved again. A worker no
 4 s, and three times longer after each further failure. The benchmark also waits for every worker
 before it warms up, and prints how long that took.
 
+## Spreading workers again
+
+After a failover, all workers go to the one follower that is left, and the coordinator that returned got none.
+
+| option | |
+| --- | --- |
+| Tell a worker where to go | Not built. It needs a new message, and workers are upgraded last |
+| Drop half of them at once | Not built. 500 handshakes would meet the leader together, with half the slots unserved |
+| Drop up to 20 a tick from the busiest follower | Chosen. They ask the leader, which already sends each to the idlest |
+
+The leader may hear a follower that workers cannot reach, and would then empty the good one for its
+sake. So the next 20 go only once half of the last have arrived, or after a wait that doubles.
+
+`bench/coordinators.py --files 1500000 --slots 20000 --warm-up 12 --seconds 15 --processes 3 --failover
+--seed 1`, with 1,000 workers, on six cores of a VM whose load average was 60 to 170. Each cell is
+without, then with, the moves.
+
+| offered | followers' cores afterwards | commits/s at first | commits/s afterwards | longest gap while it rejoins, ms | extra attempts then |
+| --- | --- | --- | --- | --- | --- |
+| 5,000 | 0.61 and 0.13; 0.40 and 0.38 | 5,021; 5,015 | 4,995; 4,955 | 101; 170 | 634; 670 |
+| 20,000 | 0.85 and 0.17; 0.57 and 0.54 | 13,382; 10,551 | 12,804; 9,976 | 156; 154 | 83; 138 |
+| 20,000 | 0.64 and 0.14; 0.55 and 0.53 | 9,907; 8,910 | 8,261; 8,135 | 169; 223 | 119; 48 |
+| 20,000, TLS | 0.84 and 0.16; 0.68 and 0.67 | 11,473; 10,734 | 12,300; 10,025 | 152; 204 | 154; 127 |
+
+The load is even again, with no silence. Extra attempts are within the spread of the duplicates that
+stragglers get anyway. **No gain in the rate was shown:** here the rate did not halve without the moves
+either, and it went with the VM's other load. The runs with the moves were the slower even before the
+failover. Needless moves do not explain that: in the one pair that was counted, workers opened 2,767
+links with them and 2,835 without. Whether the halving on separate machines is cured is not known.
+
 ## Where it ended
 
 On quiet VMs, five runs of six held the p99 at 20,500 a second, with the leader 81 to 88% busy. We had
