@@ -160,11 +160,21 @@ def outputs(lab: Lab) -> None:
 
 
 def retries(lab: Lab) -> None:
-    faults = [("s1", "kill"), ("s2", "wipe"), ("s3", "cut"), ("w1", "kill"), ("w2", "cut")]
-    for number, (who, how) in enumerate([*faults, ("w1", "stop"), ("leader", "kill")]):
-        files = range(1 + 200 * number, 200 * (number + 1))
-        with scenes.with_no_retries(lab, f"{how}-{who}", files, 1.0):
-            lab.strike(who, how, WORKER_LOST_S if how == "cut" else SHORT_S)
+    faults = [
+        ("s1", "kill"), ("s2", "wipe"), ("s3", "cut"), ("s4", "power"), ("s1", "rollback"),
+        ("w1", "kill"), ("w2", "cut"), ("w1", "stop"), ("w2", "pause"), ("w1", "power"),
+        ("leader", "kill"), ("all", "power"),
+    ]  # fmt: skip
+    each = FILES // len(faults)
+    lab.save_disks("storage")
+    with ExitStack() as campaigns:
+        for number, (who, how) in enumerate(faults):
+            files = range(1 + each * number, each * (number + 1))
+            campaigns.enter_context(scenes.with_no_retries(lab, f"{how}-{who}", files, 1.0))
+            if who == "all":
+                blackout(lab, "power-all", never_back=[])
+            else:
+                lab.strike(who, how, WORKER_LOST_S if how in ("cut", "pause") else SHORT_S)
 
 
 def stalls(lab: Lab) -> None:
