@@ -76,7 +76,7 @@ source was read at all.
 | A coordinator moved to a new address voted at once, and `status` called it unreachable for good | `ad374cb` | `upkeep`, on its first run | The whole process now takes up the new address |
 | Once that coordinator led, a client opened before the move never reached it | `ebddee3` | the same step, replayed | The client follows the leader's address, as the nodes did |
 | With a storage node away, a campaign that did not need it stood still for 25 s | `d391bf3` | `goes_on` | Four campaigns whose `submit` waited for the node had filled the buffer. Such campaigns are now queued again |
-| Before a silent storage node was noticed, all commits stopped for 8.5 to 10.0 s | `d391bf3`, `5137bcd` | `goes_on`, which the 10.0 s broke | Not fixed. The manual states it, and the check now excuses a fault's first 20 s |
+| Before a silent storage node was noticed, all commits stopped for 8.5 to 10.0 s | `d391bf3`, `5137bcd` | `goes_on`, which the 10.0 s broke | For a time the check excused a fault's first 20 s. That was withdrawn, and [absent-nodes.md](absent-nodes.md) has the cure |
 | A campaign that fitted was answered "queued", and 11 to 62 files that it read were deleted | `124058d`, `5137bcd` | `claims`, in 4 of 10 runs of a part | The answer now waits while a plan or a drain makes way |
 
 The last was a regression, as far as the numbers go: `claims` had held through over 250 campaigns
@@ -140,5 +140,54 @@ After three needless "queued" answers, the answer was made to wait while the lib
 buffer drains. Two runs of `crowd` then passed, and we took it for cured. The third, with all eight parts
 and the test suite on one machine, did not: `resume` of a campaign with a shared file was answered as
 queued after 2.8 s, the campaign ran within 5 s more, and the checker counted 70 deletes of its files.
-A campaign with several inputs a task was running, and another had just been submitted. So it may
-really not have fitted beside them, or a third passing state is not waited for. That is not settled.
+A campaign with several inputs a task was running, and another had just been submitted. So either it
+really did not fit beside them, or a third passing state was not waited for.
+
+A replay points to the second. In virtual time, the load did the same on 1 seed of 96: the buffer held only
+halves of a running campaign's tasks, so the drain had stalled and reads had resumed. The answer now waits
+out `storage_grace_s` unless a plan has shown that even an empty buffer would not do
+([promise-one.md](promise-one.md)). The check was not changed.
+
+## Two excuses, reviewed
+
+Both had been added after a run. A second model, which had written neither the code nor the checker, read them.
+
+| excuse | was the old check wrong? | now |
+| --- | --- | --- |
+| `goes_on`: any silence in a storage fault's first 20 s | No. The product had been described to fit the failure, and then the check | Removed |
+| `removal`: every file, from the closing of the books until a restore had ended | Yes: tasks that a restore reopens do claim. But the excuse covered other files too | Only a reopened task's inputs, until it commits |
+
+The default tests tolerate the three timed checks, so a doctored record could have "failed" on a finding that
+the real one already had. It must now add one.
+
+## Troubles that are not a node's
+
+The promises were listed a third time, again without reading source. That gave five more parts, and five more
+checks.
+
+| to provoke | not used | used |
+| --- | --- | --- |
+| a bad read | `carousel.tape.conditions`, which no command or key reaches | a spoiled copy in place of the cartridge's file. For one bad mount, it is taken away once its access time moves |
+| a drive that dies | | nothing stops a single drive from outside. The whole service is killed while all are reading |
+| idle drives | `status`, which nobody gives in a failover | each copy's size and arrival, with drives slow enough to set the pace |
+| a retry used in error | `failures` in `status`: tried first, and broken by a storage fault, since it also counts attempts that use no retry | campaigns with `retries = 0` and a command that never fails. It is more direct, but only three parts have them |
+
+Bad tape, full output areas, lost nodes under such campaigns, and drives in a failover showed nothing wrong.
+These did:
+
+| finding | how it showed | outcome |
+| --- | --- | --- |
+| A stalled campaign over every fifth file slowed all others from 38 starts a second to 2 to 4, and kept one queued for good. Once, over 250 single-input tasks that shared nothing with it never ran | `stalls`, with no worker, paused, and with held tasks; not with a stall over neighbouring files | Half-staged tasks of a third campaign had filled the buffer. They are bounded now ([stalls-and-joins.md](stalls-and-joins.md)) |
+| `why` and `story` did not name an unreadable cartridge or file | by hand | They do |
+| With a new release installed under a running leader, every manifest got a 503 | by accident: the checker's own clone was updated during a run | Its child process could not load the old process's data. Fixed |
+
+**The check of a stall was changed after it failed.** It first took the design at its word: a task that waits
+must share an input with the stalled campaign. No scheduler can keep that. If a free task reads `b`, and a waiting
+one reads `b` and a file of the stalled campaign, running the first leaves one of the two on disk, and enough such
+pairs pass any cap. So a chain of shared inputs now counts, which with single inputs is the same check. Both
+failing records fail it too. The judge still prints how many tasks waited without sharing an input directly: after
+the fix it was 478 to 973, of 1,626 to 2,394.
+
+The check's own mistake: it first filled the output areas by lowering their limits under load, one node at a
+time, and then found two nodes past theirs. They had most likely held that much before their turn. The areas are
+now small from the start, and no run since has shown it.
