@@ -117,7 +117,8 @@ of December 2022, which 3.7.1 has outgrown. Each version alone passed the tests.
 
 For the last, etcd has a downgrade call, but not in 3.4, and it must be cancelled to go up again.
 Closing the generation needs nothing new, since the log is loaded from our own frames. It also cures
-the last old member of an upgrade, should the others move on while it rejoins.
+the last old member of an upgrade, should the others move on while it rejoins. Its price grows with the
+log: with 30,000 to 47,000 entries and no checkpoint, at a load of 90, a write waited 6 to 14 s.
 
 We expected a 3.7 learner to die on the old entries of a generation that began under 3.5. It did not:
 from 3.6 on, a new member is sent the database. That is also why 1 join in 12 took 6.5 s, not 0.6: the
