@@ -152,6 +152,10 @@ simpler, but would make any mistake in the list a breach of promise 1 on an ordi
 
 The trials' check of promise 1 had to give way here, since it and the check that all work ends cannot both hold on
 such a seed. It excuses a copy only if the simulated disk itself brought it back, and the durable log has it as gone.
+A review by a model that had not written this judged the old check right for the promise as our manual had worded it,
+so this narrows that promise, and the changelog says so. The review also checked the list against the disks, and
+found it false on 1 seed of 750: a hot copy on an absent node had left the leader's books without being deleted.
+Such copies are now listed, and the trials have kept that check.
 
 New records deal every seed a new hand, so seed 3013116 passing shows nothing. Instead, 4,000 fresh seeds from
 6,000,000 ran with `--traits joins tiny late --faults node_rollback`. The write-off fired on two, 6000151 and

@@ -181,6 +181,10 @@ def any_plan_counts_as_certified(patch):
     wrap(patch, Planning, "_planned", propose)
 
 
+def the_census_forgets_the_hot_copies_of_an_absent_node(patch):
+    patch.setattr(Buffer, "unbook", lambda buffer, copy: buffer.removed(copy.store, [copy.id]))
+
+
 def everything_is_refused(patch):
     patch.setattr(Planning, "review", lambda _, spec, tasks, then: then(TooLarge("too large")))
 
@@ -203,6 +207,8 @@ BUGS = [
     (no_fencing, [], ["deposed"], "accepted but not durable"),
     (no_barrier_before_new_claims, ["late", "crowd"], ["late"], "early delete"),
     (a_file_that_was_once_hot_is_read_again, ["hot", "split"], ["node_restart"], "recalled twice"),
+    (the_census_forgets_the_hot_copies_of_an_absent_node,
+        ["joins", "hot", "split", "late", "crowd"], ["node_cut"], "false census"),
     (every_result_wins, [], ["repeats", "worker_pause"], "two winners"),
     (every_node_gets_all_it_can_hold, ["split"], [], "over the cap"),
     (space_is_credited_twice, ["tiny"], [], "space credited twice"),

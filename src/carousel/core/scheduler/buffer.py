@@ -44,7 +44,16 @@ class Copy:
 class Store:
     """One node's part of the buffer."""
 
-    __slots__ = ("copies", "name", "node", "released", "room_bytes", "spare", "used_bytes")
+    __slots__ = (
+        "copies",
+        "name",
+        "node",
+        "released",
+        "room_bytes",
+        "spare",
+        "unbooked",
+        "used_bytes",
+    )
 
     def __init__(self, node: LiveNode) -> None:
         self.node, self.name = node, node.facts.name
@@ -53,6 +62,7 @@ class Store:
         self.room_bytes = 0
         self.released: list[int] = []  # this and the next are deletes that are yet to be sent
         self.spare: list[int] = []
+        self.unbooked: list[int] = []  # copies that it may have, until its next hello
 
 
 class Buffer:
@@ -203,6 +213,11 @@ class Buffer:
         store.used_bytes -= freed_bytes
         self.used_bytes -= freed_bytes
 
+    def unbook(self, copy: Copy) -> None:
+        """Stop counting on a copy whose node is away, without deleting it."""
+        copy.store.unbooked.append(copy.id)
+        self.removed(copy.store, [copy.id])
+
     def release(self, files: Iterable[int]) -> None:
         """The last claim on these files has ended. A read that has begun is left to finish. A copy
         on a node out of reach is left until it is back: a new claim would wait for the delete.
@@ -238,6 +253,7 @@ class Buffer:
         listed = {row.copy for row in hello.staged} | {row.copy for row in hello.arriving}
         store.released.clear()
         store.spare.clear()
+        store.unbooked.clear()
         for copy in list(store.copies.values()):
             if copy.state is DELETING:  # the delete was valid only on the old connection
                 spare = copy.file in self.by_file or not self._unclaimed(copy.file)

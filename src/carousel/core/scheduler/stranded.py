@@ -38,7 +38,7 @@ def review(context: Context, buffer: Buffer, lanes: Lanes, over_budget: Set[int]
         for copy in hot:
             node = copy.store.node
             if node.away and context.now >= node.away_since + restart_s(context):
-                buffer.removed(copy.store, [copy.id])  # not deleted: its hello will offer it again
+                buffer.unbook(copy)
 
 
 def restart_s(context: Context) -> float:

@@ -73,10 +73,13 @@ class Checker(Observer):
     def admitted(self, node: StorageNode, copy: Copy, now: float) -> None:
         self._begin(_Stay(copy, node))
 
-    def resurrected(self, node: StorageNode, copy: Copy) -> None:
+    def resurrected(self, node: StorageNode, copy: Copy, was_gone: bool) -> None:
         """A disk's past has brought back a copy, which is a spare only if it has been replaced."""
         replaced = self._newest[copy.file] != copy.copy
-        self._begin(_Stay(copy, node, rivalled=replaced, out_of_sight=True, returned=True))
+        self._begin(_Stay(copy, node, rivalled=replaced, out_of_sight=True, returned=was_gone))
+
+    def ever_gone(self, copy: int) -> bool:
+        return copy not in self._stays or self._stays[copy].returned
 
     def _begin(self, stay: _Stay) -> None:
         """Promise 3, and one recall for a file at a time."""
@@ -212,10 +215,17 @@ class Checker(Observer):
         for stay in self._stays.values():
             if not stay.node.peer and not self.books.claimed(stay.copy.file):
                 stay.out_of_sight = True
+            self._check_census(stay)
         total_bytes = self.books.shares.total()
         require(
             total_bytes <= self._site.scenario.cap_bytes, "over the cap", f"{self.books.shares}"
         )
+
+    def _check_census(self, stay: _Stay) -> None:
+        number, books = stay.copy.copy, self.books
+        if books.recorded_as_gone(number) and number in stay.node.staged:
+            untrue = not stay.returned and number >= books.floors[stay.node.name]
+            require(not untrue, "false census", f"{stay.copy} has never left {stay.node.name}")
 
     def _check_commit(self, account: Account, task: int, attempt: int) -> None:
         what = f"task {task} of {account.declared.spec.name}, attempt {attempt}"

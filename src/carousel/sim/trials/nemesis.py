@@ -163,11 +163,12 @@ class Nemesis:
             copies = []
         self._lose_outputs(node, [key for key in node.outputs.values() if key not in keys])
         node.outputs = {key.attempt: key for key in keys}
+        gone = [copy for copy in copies if self._checker.ever_gone(copy.copy)]
         node.lose([*node.staged, *node.arriving], self._clock.now)
         for copy in copies:
             node.staged[copy.copy] = copy
             node.used_bytes += copy.size
-            self._checker.resurrected(node, copy)
+            self._checker.resurrected(node, copy, copy in gone)
 
     def _drain(self) -> None:
         self._owners.shrunk = True
