@@ -138,3 +138,16 @@ A staged copy need not survive power loss, but a torn one must never be served. 
 file before reporting it would hold a drive for seconds, and reading every copy after a restart would take hours.
 So a copy is served as `.new`, and renamed `.ok` after an fsync in the background. A restart reads
 only the `.new` ones. Small copies stay `.new`.
+
+## Against the revision before
+
+The runs of [the manual](../docs/storage.md#figures) alternated with `ad374cb`. Beside its writes, a third as
+many, a small output took 6 ms at the median and 169 ms at worst.
+
+| `python bench/bytes.py ...` | in, GB/s a node | out | cores | memory | `ad374cb`: in | out |
+| --- | --- | --- | --- | --- | --- | --- |
+| `disk --folder /var/tmp --seconds 8 --tls` | 1.49 to 1.78 | 1.86 to 2.13 | 4.8 | 131 MB | 0.47 to 0.52 | 1.55 to 1.70 |
+| the disk alone, which that command measures next | 1.85 to 2.36 | 1.92 to 2.16 | | | | |
+| `large --folder /dev/shm --seconds 5 --stay-s 1 --tls` | 1.99 to 2.24 | 2.20 to 2.25 | 5.9 | 130 MB | 0.63 to 0.80 | 1.17 to 1.85 |
+| the same with `--nodes 3` | 1.33 to 1.48 | 1.32 to 1.78 | 3.9 | 130 MB | 0.51 to 0.80 | 0.84 to 1.43 |
+| one node without TLS: one run of 6 s, on `0e48fd0` | 3.5 | 7.0 | 4.7 | 74 MB | | |

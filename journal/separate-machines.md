@@ -92,3 +92,28 @@ but still 0.93 at 6. The rate hardly moved, since the coordinators and storage n
 - Real bytes were to be measured on ten of the large storage machines. A module was left out of the copy, and the
   machines were released before the error was read. Four small ones stood in. The large ones' bare network, at
   50 to 290 MB/s, would have been the limit too, or else their disks, at 180 to 300 MB/s.
+
+## The runs of each revision
+
+| storage nodes | workers | revision, leader | tasks/s | of a possible | result to verdict, p50 / p99 in ms | cores: leader | busier follower | a storage node | tape |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 3 | 250 | `785b0fc`, c1 | 4,950 | 5,000 | 46 / 80 | 0.36 | 0.48 | 0.93 | 0.16 |
+| 3 | 500 | `785b0fc`, c1 | 7,000 | 10,000 | 119 / 487 | 0.28 | 0.50 | 1.18 | 0.45 |
+| 3 | 1,000 | `785b0fc`, c1 | 6,700 | 20,000 | 237 / 839 | 0.31 | 0.51 | 1.15 | 0.86 |
+| 3 | 1,000 | `a41738e`, c3 | 5,600 | 20,000 | 398 / 2,302 | 0.52 | 0.43 | 1.14 | 0.29 |
+| 6 | 1,000 | `785b0fc`, c1 | 12,400 | 20,000 | 212 / 687 | 0.45 | 0.82 | 1.17 | 0.97 |
+| 6 | 1,000 | `a41738e`, c3 | 10,800 | 20,000 | 264 / 919 | 0.68 | 0.74 | 1.15 | 0.93 |
+| 12 | 500 | `a41738e`, c3 | 9,750 | 10,000 | 80 / 302 | 0.87 | 0.67 | 1.00 | 0.49 |
+| 12 | 1,000 | `785b0fc`, c1 | 17,200 | 20,000 | 231 / 469 | 0.64 | 0.88 | 1.01 | 0.95 |
+| 12 | 1,000 | `785b0fc` with the change of `ab330f4`, c1 | 18,000 | 20,000 | 173 / 375 | 0.85 | 0.90 | 1.15 | 0.61 |
+| 12 | 1,000 | `a41738e`, c3 | 14,200 | 20,000 | 423 / 880 | 0.96 | 0.87 | 1.09 | 0.77 |
+| 12 | 1,000, **50 ms away** | `a41738e`, c3 | 12,100 | 19,000 | 557 / 1,117 | 0.95 | 0.83 | 1.06 | 0.67 |
+| 12 | 1,000 **running `sha256sum`**, 2 slots each | `a41738e`, c3 | 4,600 | | 83 / 470 | 0.54 | 0.57 | 0.68 | 0.21 |
+
+| the leader and its etcd member are killed, and started 5 s later | `785b0fc` with `ab330f4`; c2 takes over | `56354ad`; c1 takes over |
+| --- | --- | --- |
+| longest time without a commit | 0.6 s | 0.7 s |
+| all 1,000 have a new link after | 1.3 s | 1.5 s |
+| seconds with under 2,000 commits | 9 | 2 |
+| extra attempts | 228 | 0 |
+| tasks/s for the rest of the run | about 8,500 | about 7,800 |

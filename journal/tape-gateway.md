@@ -82,3 +82,12 @@ order, and a machine that fails is shunned. Its rate across machines has not bee
   cartridge. `UNAVAILABLE` may be a disk server's reboot. An `error` beside a locality is only about
   archiving. Some dCache releases answer too many files with 403, which was waited out for ever as a bad
   token, and an outage of the bulk service with 400, which was asked again with no pause.
+
+## Against the revision before
+
+The runs of [the manual](../docs/tape.md#figures) alternated with `ad374cb`.
+
+| `python bench/tape_gateway.py ...` | GB/s | the gateway's cores for each GB/s | `ad374cb`: GB/s | cores |
+| --- | --- | --- | --- | --- |
+| `--files 80` | 3.7, 7.4, 8.2 | 1.1 to 1.6 | 3.7, 4.8, 5.0 | 2.8 to 3.0 |
+| `--files 64 --tls` | 2.2, 3.9, 4.3 | 2.7 to 3.2 | 0.9, 0.9, 0.9 | 3.2 to 3.4 |
