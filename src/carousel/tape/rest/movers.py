@@ -138,14 +138,18 @@ class Movers:
             trouble = answer.broke or (answer.failure and answer.failure.detail)
             if host is self._here or not trouble:
                 break
-            # With nothing to do, a machine that fails at once would draw every copy.
-            host.shunned_until = time.monotonic() + SHUN_S
+            self._shun(host)
             log.warning("a copy failed on %s, which gets none for a while: %s", host.name, trouble)
             if child.ready:
                 break
         if answer.broke is not None:
             raise SourceBroke(answer.broke)
         return answer.failure
+
+    def _shun(self, host: _Host) -> None:
+        """With nothing to do, a machine that fails at once would draw every copy."""
+        if host is not self._here:
+            host.shunned_until = time.monotonic() + SHUN_S
 
     def _child_on(self, host: _Host) -> _Child:
         if len(host.children) < self._most and all(child.answers for child in host.children):
@@ -168,6 +172,8 @@ class Movers:
         except (OSError, ValueError) as error:
             why = f"its mover failed: {str(error) or 'it did not start in time'}"
         host.children.remove(child)
+        if child.answers:  # now, or a new copy could choose it before these have woken
+            self._shun(host)
         for copy, waiting in child.answers.items():
             waiting.set_result(_Answer(copy, ReadFailure(copy, "drive", why)))
 
