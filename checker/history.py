@@ -73,12 +73,21 @@ class History:
         for row in self.rows["started"]:
             self.runs[row["campaign"], row["task"]].append(row | {"end": ended.get(row["nonce"])})
         self.closed_at = min((row["at"] for row in self.rows["audit"]), default=math.inf)
-        self._date_offsets = {0, *(row["offset_s"] for row in self.rows["date"])}
+        self._commit_times = self._true_commit_times()
         self.faults = self._faults()
         self.copies = self._copies()
         self.copies_of: dict[int, list[Copy]] = defaultdict(list)
         for copy in self.copies:
             self.copies_of[copy.file].append(copy)
+
+    def _true_commit_times(self) -> dict[tuple[str, str], float]:
+        """The leader's date may have been set, by far more than a run lasts."""
+        offsets, times = {0, *(row["offset_s"] for row in self.rows["date"])}, {}
+        for campaign, final in self.final.items():
+            for task, winner in final["winners"].items():
+                guesses = (winner["committed_at"] - offset_s for offset_s in offsets)
+                _, times[campaign, task] = min((abs(at - final["at"]), at) for at in guesses)
+        return times
 
     def _faults(self) -> list[Fault]:
         faults = []
@@ -106,12 +115,7 @@ class History:
         return self.final.get(campaign, {"winners": {}})["winners"].get(task)
 
     def committed_at(self, campaign: str, task: str) -> float:
-        winner = self.winner(campaign, task)
-        if not winner:
-            return math.inf
-        # The leader's date may have been set, by far more than a run lasts.
-        times = (winner["committed_at"] - offset_s for offset_s in self._date_offsets)
-        return min(times, key=lambda at: abs(at - self.declared[campaign]["at"]))
+        return self._commit_times.get((campaign, task), math.inf)
 
     def wanted(self, campaign: str, task: str, surely: bool) -> list[Span]:
         """When its owner surely, or possibly, wanted the task run.

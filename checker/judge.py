@@ -217,6 +217,7 @@ def tapes(h: History) -> Found:
         yield "the cartridges have changed"
 
 
+@functools.lru_cache(maxsize=1)
 def rises(h: History) -> list[dict]:
     """The answers that first showed some commit."""
     found, most = [], 0

@@ -1,6 +1,7 @@
 """The black-box check on this machine, and the judge against doctored copies of its record."""
 
 import copy
+import pickle
 import shutil
 
 import pytest
@@ -316,12 +317,12 @@ def test_a_real_record_passes_and_every_doctored_one_fails(tmp_path):
     verdict = judge(History(rows))
     assert verdict.violations.keys() <= TIMED, verdict.render()
 
-    missed = []
+    missed, frozen = [], pickle.dumps(rows)
     # The others need a scene of the lab's, and test_scenes.py has them.
     assert {check.__name__ for check in CHECKS} - DOCTORED.keys() == OF_SCENES
     for check in CHECKS:
         for doctor in DOCTORED.get(check.__name__, []):
-            doctored = copy.deepcopy(rows)
+            doctored = pickle.loads(frozen)
             doctor(doctored)
             found = set(check(History(sorted(doctored, key=lambda row: row["at"]))))
             if found <= set(verdict.violations.get(check.__name__, [])):

@@ -113,7 +113,7 @@ def a_crawl_that_ends_before_the_look(rows):
     tasks = {f"t{n}": [n] for n in range(100, 101 + judge.FREE_TASKS)}
     declared, request = (row | {"campaign": "c"} for row in rows if row.get("campaign") == "b")
     winners = {task: {"committed_at": LOOK_AT / 2} for task in tasks}
-    final = {"kind": "final", "campaign": "c", "winners": winners}
+    final = {"kind": "final", "at": LOOK_AT, "campaign": "c", "winners": winners}
     rows[:0] = [declared | {"tasks": tasks}, request, final]
 
 
