@@ -167,6 +167,20 @@ async def test_a_wiped_node_is_noticed_and_its_outputs_are_copied_back(cluster):
     await cluster.healthy(range(TASKS))
 
 
+async def test_a_repair_that_found_only_silent_nodes_goes_on_when_one_wakes(cluster):
+    await cluster.commit(range(TASKS))
+    await cluster.write_off("s4")
+    await cluster.settled()
+    peer = cluster.live("s3").peer
+    cluster.engine.receive(cluster.now, peer, [m.Silence()])
+    await cluster.write_off("s1")
+    await cluster.settled()
+    await until(lambda: cluster.custody._repair._round is None)
+    assert cluster.custody.degraded(0) == TASKS
+    cluster.engine.receive(cluster.now, peer, [m.Silence(over=True)])
+    await cluster.healthy(range(TASKS))
+
+
 @pytest.mark.parametrize("new_leader", [False, True])
 async def test_the_degraded_count_never_understates_a_wiped_node(cluster, new_leader):
     await cluster.commit(range(TASKS - 5))

@@ -33,7 +33,7 @@ class Custody:
         self._losses_seen = 0
         self._routine_at = context.now + self._routine_s
         self._tidy_at = context.now  # the earliest next look for garbage on full nodes
-        self._room: list[bool] = []
+        self._targets: list[tuple[bool, bool]] = []
         self._questions: dict[int, tuple[Peer, Callable[[Message | None], None]]] = {}  # by token
         # Lost between its receipt and its commit: by attempt, then by node id.
         self._lost_early: dict[int, dict[int, m.OutputKey]] = {}
@@ -139,11 +139,11 @@ class Custody:
         if context.now >= self._routine_at:
             self._routine_at = context.now + self._routine_s
             self._list_all(check=True)
-        room = [node.output_full for node in context.node_at.values()]
-        if room != self._room:
-            self._room = room
+        targets = [(node.accepting, node.output_full) for node in context.node_at.values()]
+        if targets != self._targets:
+            self._targets = targets
             self._repair.nudge()
-        if any(room):
+        if any(full for _, full in targets):
             self._tidy_full_nodes()
         self._repair.advance()
 
