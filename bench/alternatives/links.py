@@ -17,7 +17,7 @@ class _Closing(link.LeaderLink):
     async def _watch(self, outbox, search, url):
         while self.connected and self._silent_ticks <= self.patience_ticks():
             await asyncio.sleep(wire.TICK_S)
-            outbox.tick(self._lease_ticks / link.HEARTBEATS_PER_LEASE)
+            outbox.tick(self.lease_ticks / link.HEARTBEATS_PER_LEASE)
             self._silent_ticks += 1
 
 
@@ -36,4 +36,4 @@ class Cold(link.LeaderLink):
 
 class Lease(_Closing):
     def patience_ticks(self):
-        return self._lease_ticks
+        return self.lease_ticks

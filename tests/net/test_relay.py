@@ -6,6 +6,7 @@ from contextlib import AsyncExitStack, asynccontextmanager
 import aiohttp
 import pytest
 
+from carousel.config import Timers
 from carousel.errors import BadInput, Unavailable
 from carousel.net import http, link, relay, wire
 from carousel.net.hub import LINK_ROLES
@@ -149,3 +150,28 @@ async def test_a_stay_that_is_not_a_number_is_refused(site):
         with pytest.raises(aiohttp.WSServerHandshakeError) as refusal:
             await session.ws_connect(url)
     assert refusal.value.status == BadInput.http_status
+
+
+def mute(monkeypatch, hub, peers):
+    """The hub sends these peers no more heartbeats, and their connections stay open."""
+    outboxes, tick = [hub._connections[peer].outbox for peer in peers], wire.Outbox.tick
+    monkeypatch.setattr(wire.Outbox, "tick", lambda box, n: box in outboxes or tick(box, n))
+
+
+async def test_a_worker_that_leaves_a_silent_relay_is_not_sent_back_to_it(site, monkeypatch):
+    monkeypatch.setattr(link, "FIRST_STAY_S", 1_000)
+    async with fake_leader(site) as leader, follower(site) as carrier, workers(site, 4):
+        await until(lambda: loads(leader) == [4])
+        mute(monkeypatch, carrier._hub, carrier._hub._connections)
+        await until(lambda: len(leader.hub._direct) == 4)
+
+
+async def test_a_relay_that_hears_no_leader_lets_its_workers_go_before_the_lease_ends(
+    tmp_path, site, monkeypatch
+):
+    site = make_site(tmp_path / "patient", coordinators=3, timers=Timers(link_lease_s=1_000))
+    async with fake_leader(site) as leader, follower(site), workers(site, 4) as team:
+        await until(lambda: loads(leader) == [4] and all(w.link.connected for w in team))
+        before = [worker.link.connection for worker in team]
+        mute(monkeypatch, leader.hub, leader.hub._followers)
+        await until(lambda: all(w.link.connection > n for w, n in zip(team, before, strict=True)))

@@ -47,11 +47,11 @@ class LeaderLink:
         self._site, self._role = site, role
         self._hello, self._receive, self._lost = hello, receive, lost
         self._epoch_file = epoch_file
-        self._lease_ticks = site.cluster.timers.link_lease_s / wire.TICK_S
+        self.lease_ticks = site.cluster.timers.link_lease_s / wire.TICK_S
         self._outbox: wire.Outbox | None = None
         self._silent_ticks = 0
         self._relayed, self._stay_s = False, FIRST_STAY_S
-        self.heartbeat_ticks = self._lease_ticks / HEARTBEATS_PER_LEASE
+        self.heartbeat_ticks = self.lease_ticks / HEARTBEATS_PER_LEASE
         self.epoch = 0
         self.connection = 0  # rises just before each call of `hello`
 
@@ -84,18 +84,20 @@ class LeaderLink:
 
     async def _open(self, session: aiohttp.ClientSession, leader: str) -> Socket | None:
         """A busy leader sends a worker on to a follower. If that fails, the worker asks to stay:
-        briefly at first, since a follower may only be swamped by everyone's handshakes.
+        briefly at first, since a follower may only be swamped by everyone's handshakes. One whose
+        relay fell silent asks at once, since the leader may not have noticed yet.
         """
-        socket, via = await self._dial(session, leader + wire.PATH)
+        abandoned = self._relayed and self._silent_ticks > SUSPECT_TICKS
+        query = f"?{wire.DIRECT}={self._stay_s}"
+        socket, via = await self._dial(session, leader + wire.PATH + (query if abandoned else ""))
         if via:
             socket, _ = await self._dial(session, via + wire.RELAY_PATH)
         self._relayed = bool(via and socket)
         if self._relayed:
             self._stay_s = FIRST_STAY_S
         elif via:
-            query = f"{wire.DIRECT}={self._stay_s}"
             self._stay_s = min(STAY_GROWTH * self._stay_s, MAX_STAY_S)
-            socket, _ = await self._dial(session, f"{leader}{wire.PATH}?{query}")
+            socket, _ = await self._dial(session, leader + wire.PATH + query)
         return socket
 
     async def _dial(
@@ -174,7 +176,7 @@ class LeaderLink:
         """
         successor: asyncio.Task[str] | None = None
         try:
-            while self.connected and self._silent_ticks <= self._lease_ticks:
+            while self.connected and self._silent_ticks <= self.lease_ticks:
                 if successor is None:
                     await asyncio.sleep(wire.TICK_S)
                 elif (await asyncio.wait([successor], timeout=wire.TICK_S))[0]:

@@ -30,6 +30,7 @@ MOVED_PER_TICK = 20  # of workers that came while the cluster was small, or had 
 UNEVEN = 1.05  # a follower with more than this times its share gives up workers
 FIRST_PATIENCE_TICKS = 20  # for those that were moved to arrive; it doubles whenever they do not
 FRESH_TICKS = 4  # a relay that has been silent for longer is given no more workers
+LEASE_TICKS = 8  # a relay that hears no leader lets its workers go, before their tasks seem late
 GATHER_S = 0.005  # for which a follower collects workers' messages into one frame
 
 
@@ -44,6 +45,7 @@ class Relay:
 
     async def run(self) -> NoReturn:
         self._link.heartbeat_ticks = FRESH_TICKS / 2
+        self._link.lease_ticks = min(self._link.lease_ticks, LEASE_TICKS)
         while True:
             try:
                 await self._link.run()
