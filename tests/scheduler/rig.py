@@ -208,4 +208,6 @@ class Site(Observer):
         self._jobs += [(now + self.planning_s, job, job.work()) for job in ready.jobs]
         self.replies |= {request: reply for request, reply in ready.replies if request}
         nodes.deliver(ready.eager + ready.sends, now)
+        for peer in nodes.wire.nodes.keys() & set(ready.drops):
+            nodes.wire.nodes[peer].disconnect()
         nodes.advance(now)

@@ -402,3 +402,23 @@ def test_a_file_released_while_its_node_is_silent_is_deleted_only_when_the_node_
     node.send(Silence(over=True))
     site.wait(1)
     assert not node.staged
+
+
+def test_a_hot_file_on_a_silent_node_is_read_again_sooner_than_for_a_restart():
+    site = four_nodes(400)
+    site.submit("hot", [[0, file] for file in range(1, 400)])
+    site.until(lambda: site.status("hot").committed)
+    node = holder(site, 0)
+    link = node.peer
+    hush(site, node, GRACE_S / 16)
+    site.wait(100)
+    assert (site.reads[0], node.peer) == (1, link)
+    node.send(Silence())
+    node.receive, node.alive, node.reachable = lambda *_: None, False, False
+    site.wait(GRACE_S / 8)
+    assert site.reads[0] == 2
+    del node.receive
+    node.alive = node.reachable = True
+    site.dial()
+    site.finish()
+    assert site.reads[0] == 2 and not node.used_bytes

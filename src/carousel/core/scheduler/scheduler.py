@@ -94,8 +94,7 @@ class Scheduler:
         if peer in self._context.node_at:
             self.buffer.away(self._store(peer))
             self.visits.divert_from(self._store(peer))
-            context = self._context
-            context.at(context.now + stranded.restart_s(context), self._review_stranded)
+            self._review_stranded_later(peer)
 
     def dismissed(self, results: list[worker.Result]) -> None:
         self.workforce.dismissed(results)
@@ -203,6 +202,11 @@ class Scheduler:
     def _review_stranded(self) -> None:
         stranded.review(self._context, self.buffer, self.lanes, self.admission.budgets.soft)
 
+    def _review_stranded_later(self, peer: Peer) -> None:
+        context = self._context
+        due = stranded.patience_ends(context, context.node_at[peer], context.now)
+        context.at(due, self._review_stranded)
+
     def _store(self, peer: Peer) -> Store:
         return self.buffer.store(self._context.node_at[peer].facts.id)
 
@@ -224,6 +228,7 @@ class Scheduler:
         else:
             self.buffer.away(store)
             self.visits.divert_soon_from(store)
+            self._review_stranded_later(peer)
 
     def _returned(self, copies: list[Copy]) -> None:
         self.visits.arrived(copies)

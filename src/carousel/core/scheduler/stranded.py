@@ -10,7 +10,7 @@ from collections.abc import Set
 
 import numpy as np
 
-from carousel.core.context import Context
+from carousel.core.context import Context, LiveNode
 from carousel.core.records import TaskState
 from carousel.core.scheduler.buffer import DELETING, Buffer, Copy
 from carousel.core.scheduler.demand import Ints
@@ -18,6 +18,7 @@ from carousel.core.scheduler.dispatch import SHARED_CLAIMS
 from carousel.core.scheduler.lanes import WIDE_READERS, Lanes
 
 RESTART_SHARE = 1 / 6  # of the storage grace: a node that only restarts is back by then
+SILENT_SHARE = 1 / 12  # one that restarts closes its connection, so a silent one gets less
 HARMFUL_SHARE = 1 / 8  # of the live buffer
 
 
@@ -37,12 +38,19 @@ def review(context: Context, buffer: Buffer, lanes: Lanes, over_budget: Set[int]
     if harmful or any(lane.stranded_bytes and lane.id in over_budget for lane in live):
         for copy in hot:
             node = copy.store.node
-            if node.away and context.now >= node.away_since + restart_s(context):
+            if context.now < patience_ends(context, node, node.away_since):
+                continue
+            if node.peer is None:
                 buffer.unbook(copy)
+            else:  # only a new hello would bring the copy back onto the books
+                context.hang_up(node.peer)
 
 
-def restart_s(context: Context) -> float:
-    return RESTART_SHARE * context.settings.storage_grace_s
+def patience_ends(context: Context, node: LiveNode, away_since: float) -> float:
+    grace_s = context.settings.storage_grace_s
+    if node.silent_since is not None:
+        return node.silent_since + SILENT_SHARE * grace_s
+    return away_since + RESTART_SHARE * grace_s
 
 
 def _may_be_there(copy: Copy) -> bool:
