@@ -105,6 +105,23 @@ and is left to the transfers' own time limits.
 A 20 s pause of one of two workers halves the rate, with no gap over 0.2 s. That of the tape service
 stops commits once the staged tasks have run, and costs its own length and no more.
 
+### A hot file on a silent node
+
+A later run of `storage` broke `goes_on`: no commit for 10.2 s, and no start for 15.5 s, with 142 tasks free to
+run. The cut-off node held the hot file. Its readers pinned 4.7 MB of 12 elsewhere, so their campaign was over
+budget, and every free task had an input on tape that it also claimed. The file came again after 25.2 s, which is
+the lease and then a sixth of the grace. We had made silence count for everything but this wait. Earlier runs
+passed because the hot file lay elsewhere.
+
+| option | verdict |
+| --- | --- |
+| Shorten the wait for every absent node | A restart would then recall a file again. Not built |
+| Delete the copy on the silent node | It is good, and claimed: against promise 1. Not built |
+| Take the copy off the books, and put it back when the node wakes | A second way to square the books, beside the hello, with copies half-reported in between. Not built |
+| After 5 s of silence, close the connection, and treat the node as away | Chosen. A node that restarts closes its own connection, so it keeps its 10 s. The price is a write-off 9 s sooner, in this case only |
+
+A node that is killed with the hot file can still stop those tasks for 10 s, since nothing tells it from a restart.
+
 ## Silent workers
 
 Lifting the cap on duplicates for any worker that has been quiet would also lift it for a slow pool of

@@ -67,6 +67,14 @@ about 14,000 of 56,000 copies. One run each:
 
 The minute itself was not reproduced. This cluster was idle and on loopback, and that one was under load.
 
+## A repair that never began again
+
+One trial of 10,000 (seed 7163) ended with 60 outputs on one copy, and the repair idle. A round that can place
+nothing waits for a node to come, go, or get room. Silence, added later, was a fourth way for a target to
+change, and woke nobody. So a round that met only silent targets was the last. The repair now compares what it
+chooses targets by, in each step. Retrying on a timer would also have done, but would scan every needy output
+for as long as a site has too few nodes. The 1,500 seeds that were run after that change did not show it.
+
 ## Removing
 
 - An attempt numbered past this leader's own ids is never collected. A node that is cut off with a

@@ -148,6 +148,27 @@ either, and it went with the VM's other load. The runs with the moves were the s
 failover. Needless moves do not explain that: in the one pair that was counted, workers opened 2,767
 links with them and 2,835 without. Whether the halving on separate machines is cured is not known.
 
+## When a relay fails
+
+The check's part `crowd` had passed on its usual seed. On two fresh ones, with cores to spare, a follower that was
+paused or cut off had 2 and 3 finished attempts started again. A worker leaves a silent relay after 1 s, and the
+leader stops offering it after 1 s, so 12 to 25 workers won that race and were sent straight back. Each waited out
+its 3 s to dial, and a duplicate starts at 3.75 s. We had put all of that part's failures down to starved cores.
+
+| option | verdict |
+| --- | --- |
+| Refuse only the relay just left | With five coordinators the next may have failed at the same moment. Not built |
+| Dial a relay for 1 s, not 3 | A follower that is swamped by handshakes needs the 3. Not built |
+| After a silent relay, ask to stay with the leader | Chosen. It saves a handshake too. The leader carries those workers for 4 s, and then moves 80 a second |
+
+Reading that code showed a second case, which no run had played: a follower cut off from the leader alone went on
+sending heartbeats to its workers, and kept them for the whole lease of 15 s.
+
+| option | verdict |
+| --- | --- |
+| Pass on only the leader's heartbeats | Every worker would probe in each failover, and leave its relay after any stall of the leader over 1.3 s. Not built |
+| The relay lets its workers go after 2 s without the leader | Chosen. It is what happens when a leader is killed, and a leader that stalls for so long is about to lose its lease anyway |
+
 ## Where it ended
 
 On quiet VMs, five runs of six held the p99 at 20,500 a second, with the leader 81 to 88% busy. We had
