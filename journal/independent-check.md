@@ -89,18 +89,42 @@ campaigns going, and in one cut all five had only tasks that needed the absent n
 looked only at a silence's start. The load now adds campaigns when none has begun for 20 s, and every
 second of a silence is looked at. The 25 s standstill showed only with both changes.
 
-## The repeat on separate machines
+## Eight parts, and separate machines
 
-[docs/promises.md](../docs/promises.md#on-separate-machines) has the verdicts on `a41738e`. The `lab`
-waits for each repair, and a schedule fixed in advance cannot: gaps that were ample on one machine
-were too short on one-core machines with 28,000 outputs, so two faults overlapped, twice. The second
-run widened the gaps and left out the partitions, so it is the easier test. The first showed two things
-that the `lab` never had:
+On `a41738e`, with seed 1 and five parts at a time on a shared 32-core VM, all eight parts kept all 19 checks:
+229 campaigns, 78,326 commits and 51,797 staged copies. The longest time without a commit was 3.1 s in a fault
+of a minority of coordinators, and 1.3 s with a worker paused. With a storage node cut off it was 9.5 s until
+that was noticed, and then 17 s with no task free to run; a command waited 74 s there. The buffer peaked at
+11,993,785 bytes of 12,000,000, and the slowest removal took 2.8 s. A repeat on `ca304a5`, which differs only in
+a field of `status`, broke `claims` and `no_rereads` in `crowd` alone ([below](#a-queued-answer-again)).
+
+`a41738e` also ran twice on 11 virtual machines with one or two cores each, over TLS.
+
+| | first run | second run |
+| --- | --- | --- |
+| faults | cuts and power losses of each kind of node, no majority, two blackouts; then the second run's, closer together | kills, pauses, wipes, roll-backs, full disks, a jumping date, every node restarted in turn |
+| campaigns; commits | 108; 32,584 | 86; 25,016 |
+| longest gap in a fault of one coordinator; peak buffer | 2.9 s; 11,990,352 | 3.0 s; 11,974,340 |
+| verdict | **not clean**, and judged only in part | all 19 kept, in the easier test |
+
+The `lab` waits for each repair, and a schedule fixed in advance cannot. In the first run faults overlapped twice:
+
+- **1,368 outputs were lost**, when one storage node was rolled back 17 s after another was wiped. That is past
+  the assumptions, and `status` reported them as lost.
+- **No commit for 10.5 s**, which broke `resumes`, when one coordinator was rolled back 10 s after another was
+  wiped. They resumed unattended.
+
+Its closing books were deleted by mistake. Without them, `never_backwards`, `cap`, `tapes`, `no_repeats`,
+`stops_without_majority` and `catches_up` were kept, and the 20,053 winners that clients had seen were right and
+unchanged. `claims` held until the first loss of the majority. From there on it cannot be judged, nor can the rest.
+
+The machines showed two things that the `lab` never had:
 
 - Repairing a wiped node took about a minute, and `outputs_degraded` never passed 823 meanwhile, where
-  about 14,000 outputs had one copy. It counts only what has been found so far.
-- Manifests asked one at a time, and given up after 2 s, kept the leader busy starting child
-  processes. None was answered in time for nine minutes. Not fixed.
+  about 14,000 outputs had one copy. It counted only what had been found so far, and now counts every copy in doubt.
+- Manifests given up after 2 s kept the one-core leader busy starting child processes. None was answered in time
+  for nine minutes, and others' took 12 to 22 s, while commits and `status` went on. Fixed:
+  [abandoned-requests.md](abandoned-requests.md).
 
 ## Mistakes of the check itself
 
@@ -191,3 +215,49 @@ the fix it was 478 to 973, of 1,626 to 2,394.
 The check's own mistake: it first filled the output areas by lowering their limits under load, one node at a
 time, and then found two nodes past theirs. They had most likely held that much before their turn. The areas are
 now small from the start, and no run since has shown it.
+
+## All 13 parts on `dd81c01`
+
+`crowd` with seed 1 had failed twice on nearly this code, with 32 cores at a load over 100 and elections that no
+fault provoked: on `94c8a6b` (`resumes` 5.4 to 7.6 s, 17 repeats) and on `dec9045` (7.9, 7.9 and 9.7 s, 22 repeats).
+Starvation was only a guess. So a model that had written neither the code nor the checker ran a plan fixed in advance,
+each run once. `crowd` had 8 cores, and the other parts 6 for two; those cores were 14 to 37% idle.
+
+**Of 19 runs, 15 kept all 24 checks, and four broke one each.** All four cost only time.
+
+| seed | kept all | broke |
+| --- | --- | --- |
+| 1 | twelve parts, `crowd` among them | `storage`: `goes_on` |
+| 2001 | `storage`, `outages`, `stalls` | `crowd`: `no_repeats`; `partitions`: `resumes` |
+| 2002 | | `crowd`: `no_repeats` |
+
+| finding | cause | outcome |
+| --- | --- | --- |
+| With a follower cut off or paused, 2 and 3 finished attempts were started again | Its workers left it after 1 s, and the leader, whose patience is also 1 s, sent 12 to 25 of them back. Each waited 3 s more, which is past the 3.75 s for a duplicate | Changed in `3eb9aa3` |
+| No commit for 10.2 s, with 142 tasks that had no input on the cut-off node | It held the hot file, whose readers' other inputs used up their budget, and all 142 shared an input with them. The file was read again only after the lease and a sixth of the grace: 25 s | Changed in `429324f` |
+| No commit for 8.6 s, 2 s after a cut of one etcd member had healed | Its coordinator gave that member up, and removed it. etcd's leader then sent no heartbeat for 8 s, until its old stream to that member had closed | Open when this was written |
+
+These runs do not test either change. The third is probably a write blocked on a connection from before the cut.
+With three bare etcd 3.4.23, 5 of 22 such removals stopped writes at once, each with 3.9 MB unsent on an open
+connection, but for only 1.2 to 1.3 s.
+
+| seed 1, all parts | |
+| --- | --- |
+| load | 198 faults noted, one for each node struck; 426 campaigns, 152,217 commits, 88,974 staged copies |
+| longest time without a commit: a minority of coordinators; a worker | 3.0 s; 2.9 s, with one that failed every task |
+| the same with a storage node away | the 10.2 s above; 36.6 s with no task free to run, while a `submit` waited 68.6 s |
+| peak buffer; slowest removal | 11,992,423 bytes of 12,000,000; 5.8 s |
+| in the four stalls, tasks that waited; of those, linked only by a chain | 1,862 to 2,434; 967, 0, 167 and 1,294 |
+
+**Starved on purpose**, on 2 cores, `crowd` with seed 1 broke the same two checks as before: `resumes` 6 times, by
+gaps of up to 8.3 s, and `no_repeats` 10 times, with three unprovoked elections. The other 22 held. Its coordinators
+waited for a core 15 times as long as they ran, against twice on 8 cores. So starvation is enough to explain the two
+old failures. But it was not the only cause of repeats, and the guess would have hidden the race with the relay.
+
+Two changes to tests were reviewed too.
+
+- `85c8c5b` replaced a test of the `checking` field by one of the degraded count. The new one caught five planted
+  bugs in the count that the old one missed. It misses `checking` going off before the check has ended, which the
+  old one caught, and on which a draining node's spare copies still depend.
+- `dd81c01` made the judge faster. Its parent printed the same verdict and figures for all 20 records, and for one
+  with commit times moved by two days.
