@@ -93,3 +93,26 @@ soon as a rival serves. The slowest of the next 24 runs took 6 s.
 A rehearsal once stopped at the gate with every coordinator present, six entries short of the mark.
 It looked like a loss in reading the disks. Its script had killed one coordinator 40 ms before the
 other two, and then rolled both of those back. Stopping was right.
+
+## Removing a member can stop etcd's leader
+
+In the outside check, a partition healed just before the cut-off coordinator gave its member up. It removed that
+member half a second later, and nothing was committed for 8.6 s. etcd's leader was writing the backlog to a
+connection from before the cut. Applying a removal waits for that peer's writer, and Raft's loop waits with it.
+
+The first guess was TCP's back-off, whose seventh try fitted the time to 0.2 s. Bare etcd 3.4.23 says otherwise. With
+a follower cut off for good, under writes of 100 kB, the stall ends 11.1 s after the cut whenever the removal comes:
+the second that the socket takes to fill, 5 s for the write and 5 s for the close.
+
+| removed, after the cut | 2 s | 4 s | 8 s | 11 s |
+| --- | --- | --- | --- | --- |
+| longest time without a write, in two runs | 9.1; 9.2 | 7.1; 7.2 | 3.1; 3.1 | 0.1; 0.1 |
+
+| option | verdict |
+| --- | --- |
+| Wait 11 s at every rejoin | A killed member's kernel resets its connections, so every restart would pay for nothing. Not built |
+| Give the member longer before it is given up | Moves the moment at which a heal hurts, and no more. Not built |
+| Wait 11 s after giving up a member that lacked a quorum | Chosen. The others go on committing |
+
+Not covered: a machine that loses power under heavy load and rejoins within 11 s. The next retransmission then draws
+a reset, so by the arithmetic the stall is about 3 s at most.

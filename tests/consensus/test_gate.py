@@ -1,5 +1,7 @@
 """The start gate, with real etcd: an old or empty disk never costs an acknowledged entry."""
 
+import os
+import signal
 from pathlib import Path
 
 import pytest
@@ -231,6 +233,23 @@ async def test_two_of_five_rejoin_at_once(tmp_path: Path) -> None:
         await cluster.settled()
         members = await cluster.keepers["c3"].log.membership.store.gateway.members()
         assert sorted(one.name for one in members if not one.is_learner) == cluster.coordinators
+
+
+async def test_a_member_that_lost_its_quorum_is_not_replaced_at_once_but_a_killed_one_is(
+    tmp_path: Path, monkeypatch
+) -> None:
+    async with started(tmp_path) as cluster:
+        monkeypatch.setattr(membership, "LINGER_S", 1_000)
+        third = cluster.keepers["c3"].log.membership
+        before = await third.store.gateway.members()
+        monkeypatch.setattr(third, "_hopeless", lambda *_: True)
+        os.kill(third.process.pid, signal.SIGSTOP)
+        await cluster.until(lambda: "its last etcd member" in (cluster.waiting()["c3"] or ""))
+        leader = await cluster.write(3)
+        assert await leader.log.membership.store.gateway.members() == before
+        await cluster.kill("c3")
+        cluster.start("c3")
+        await cluster.settled()
 
 
 async def test_a_lone_survivor_and_one_that_returns_resume(tmp_path: Path) -> None:

@@ -33,6 +33,9 @@ MAX_STUCK_S = 120  # it doubles, or a machine that is slow to start etcd would s
 ABANDONED_S = 60  # a seat whose holder is out of reach; freeing it stops commits for a moment
 CATCH_UP_S = 300
 HAND_OVER_S = 0.5
+# A write of etcd's leader can hang for 10 s on a connection from before a partition. To remove
+# that peer meanwhile would stop the leader, and every commit, for the rest of that time.
+LINGER_S = 11
 
 
 class Membership:
@@ -45,6 +48,7 @@ class Membership:
         self.alarms: Alarms | None = None
         self._damage = asyncio.Queue[Corrupt](1)
         self._stuck_s: float = STUCK_S
+        self._cut_off: tuple[Generation, float] | None = None  # when it last lacked a quorum
         self._name, self._folder, self._peers, self._blobs = name, folder, peers, blobs
         self._ssl = security.etcd_ssl(peers.site, name)
 
@@ -142,6 +146,7 @@ class Membership:
         remote = Store(self._gateway(etcd, sponsor), local.generation)
         await self._check_versions(sponsor, remote, etcd)
         await self._fetch_blobs(remote)
+        await self._linger(local.generation)
         seat = await self._take_seat(remote)
         self.gate.wait_for(f"its log to catch up with {sponsor}'s")
         my_id, added = await self._replace_member(remote.gateway)
@@ -182,6 +187,13 @@ class Membership:
         if sponsor in said and versions.minor(said[sponsor].cluster) > mine:
             await remote.close()
             raise Unavailable(f"a new generation, since this one has left etcd 3.{mine} behind")
+
+    async def _linger(self, generation: Generation) -> None:
+        if self._cut_off is None or self._cut_off[0] != generation:
+            return
+        if (left_s := self._cut_off[1] + LINGER_S - time.monotonic()) > 0:
+            self.gate.wait_for("the others' connections to its last etcd member to close")
+            await asyncio.sleep(left_s)
 
     async def _take_seat(self, remote: Store) -> int:
         """One joins at a time, so that etcd's quorum is always a majority of all coordinators."""
@@ -247,6 +259,7 @@ class Membership:
                     self.gate.wait_for("its etcd member to find a quorum")
                 self.gate.standing.phase, self.leader = Phase.VOTER, None
                 others = await self.gate.survey()
+                self._cut_off = local.generation, time.monotonic()
                 if len(others) + 1 < self._peers.roster.majority:
                     self.gate.wait_for("a majority of the coordinators to be in reach")
                     alone_at = time.monotonic()
