@@ -167,6 +167,27 @@ async def test_a_wiped_node_is_noticed_and_its_outputs_are_copied_back(cluster):
     await cluster.healthy(range(TASKS))
 
 
+async def test_a_wiped_node_counts_as_unchecked_until_all_its_losses_are_known(cluster):
+    await cluster.commit(range(TASKS))
+    await cluster.take_away("s1")
+    cluster.wipe("s1")
+    seen, step = set(), cluster.engine.step
+
+    def watched(now):
+        ready = step(now)
+        if cluster.live("s1").peer is not None:
+            believed = {task for task in range(TASKS) if "s1" in cluster.holders(task)}
+            mistaken = bool(believed - set(cluster.on_disk("s1")))
+            seen.add((mistaken, "s1" in cluster.custody.unchecked()))
+        return ready
+
+    cluster.engine.step = watched
+    await cluster.start("s1")
+    await cluster.healthy(range(TASKS))
+    assert (True, True) in seen and (True, False) not in seen
+    assert not cluster.custody.unchecked()
+
+
 async def test_a_repair_that_found_only_silent_nodes_goes_on_when_one_wakes(cluster):
     await cluster.commit(range(TASKS))
     await cluster.write_off("s4")
