@@ -120,6 +120,10 @@ passed because the hot file lay elsewhere.
 | Take the copy off the books, and put it back when the node wakes | A second way to square the books, beside the hello, with copies half-reported in between. Not built |
 | After 5 s of silence, close the connection, and treat the node as away | Chosen. A node that restarts closes its own connection, so it keeps its 10 s. The price is a write-off 9 s sooner, in this case only |
 
+At first the core also forgot the node in the step that closed its connection. The trials called that "recalled
+twice" in 3 of 5,000 fresh seeds, since the leader had not yet seen the connection end. It now waits to be told, as
+for any other, which is less code. The trials' rule is unchanged, and does not ask whether the closing was due.
+
 A node that is killed with the hot file can still stop those tasks for 10 s, since nothing tells it from a restart.
 
 ## Silent workers

@@ -135,7 +135,6 @@ class Context:
         self.node_at: dict[Peer, LiveNode] = {}
         self.next_id = first_id(epoch) + 1  # of a copy, an attempt, a visit or a token
         self.new_barriers: list[Wait] = []  # for the roster to send
-        self.hang_ups: list[Peer] = []  # for the engine to close
         self._timers: list[tuple[float, int, Callable[[], None]]] = []
         self._timer_order = count()
 
@@ -163,11 +162,6 @@ class Context:
     def send_eager(self, peer: Peer, message: Message) -> None:
         """At once, perhaps ahead of earlier `send`s: for Payload, Assign and tape orders."""
         self.ready.eager.append((peer, message))
-
-    def hang_up(self, peer: Peer) -> None:
-        """Close its connection in the next step."""
-        self.hang_ups.append(peer)
-        self.wake(self.now)
 
     def run(self, work: Callable[[], T], then: Callable[[T], None]) -> None:
         """Run `work` on another thread. It must copy, beforehand, any column that may change."""

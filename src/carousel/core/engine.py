@@ -134,9 +134,6 @@ class Engine(Generic[S]):
         if dismissed:
             self.scheduler.dismissed(dismissed)
             self.custody.dismissed(dismissed)
-        while context.hang_ups:
-            if (peer := context.hang_ups.pop()) in self._peers:
-                self._drop(peer)
         context.fire_timers()
         if self._roster.advance():
             context.ready.eager.extend((peer, self._roster.directory) for peer in self._peers)

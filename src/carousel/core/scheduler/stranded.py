@@ -43,7 +43,7 @@ def review(context: Context, buffer: Buffer, lanes: Lanes, over_budget: Set[int]
             if node.peer is None:
                 buffer.unbook(copy)
             else:  # only a new hello would bring the copy back onto the books
-                context.hang_up(node.peer)
+                context.ready.drops.append(node.peer)
 
 
 def patience_ends(context: Context, node: LiveNode, away_since: float) -> float:
