@@ -20,6 +20,8 @@ OTHERS = ["s1", "s2", "s3", "s4", "tape", "w1", "w2"]
 FILES = 1500
 # Past the default link_lease_s plus worker_grace_s, and plus storage_grace_s.
 WORKER_LOST_S, STORAGE_LOST_S = 35, 80
+# Past the default link_lease_s, and past that plus a sixth of storage_grace_s.
+PAST_LEASE_S, HOT_S = 20, 35
 PILOTS = 70
 
 
@@ -48,6 +50,26 @@ def crowd(lab: Lab) -> None:
     for how, seconds in (("kill", SHORT_S), ("pause", WORKER_LOST_S), ("cut", WORKER_LOST_S)):
         lab.strike("follower", how, seconds)
         lab.strike("leader", how, OUTAGE_S)
+
+
+def relays(lab: Lab) -> None:
+    """A follower that relays workers loses the leader, and at first only the leader."""
+    lab.find("w1").add_pilots(PILOTS)
+    until(lambda: lab.client.status().pools[0].workers > PILOTS, "the pilots")
+    for how in ("cut-leader", "mute-to-leader", "deaf-to-leader", "mute", "deaf"):
+        lab.strike(scenes.relay(lab).name, how, PAST_LEASE_S)
+
+
+def aimed(lab: Lab) -> None:
+    """Faults at the worst place or moment, which the other parts meet only by luck."""
+    for how in ("pause", "cut", "cut-coordinators", "kill"):
+        with scenes.hot_file(lab, f"hot-{how}") as node:
+            lab.strike(node.name, how, HOT_S)
+    # A coordinator gives its member up after about 17 s.
+    for seconds in range(13, 19):
+        lab.strike("leader", "cut-etcd", seconds)
+        if seconds % 2 == 0:
+            lab.strike("follower", "cut-etcd", seconds)
 
 
 def storage(lab: Lab) -> None:
@@ -270,6 +292,8 @@ PARTS = {
         crashes,
         partitions,
         crowd,
+        relays,
+        aimed,
         storage,
         others,
         outages,

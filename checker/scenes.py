@@ -1,12 +1,14 @@
 """Troubles that are not a node's: bad tape, full output areas and stalled campaigns.
 
 Each adds campaigns of its own to the load, and takes a look at the cluster before it is put right.
+The last few scenes only prepare for a node's fault.
 """
 
 import csv
 import os
 import re
 import signal
+import subprocess
 import time
 import tomllib
 from collections.abc import Iterable, Iterator
@@ -19,6 +21,8 @@ from checker import archive, payload
 from checker.judge import GO_ON_S
 from checker.lab import Held, Lab
 from checker.local import noted, until
+from checker.machines import Machine
+from checker.watch import Folder
 
 TASK_S = 0.2
 STILL_S = GO_ON_S + 3
@@ -39,6 +43,9 @@ NO_RETRIES = f'retries = 0\nenv.{payload.SOUND} = "1"'
 NEARLY_FULL_BYTES = 200_000_000
 # More than a cartridge holds.
 NEAR_FILES = 120
+# More than can dial a follower that relays nobody: the other 9 nodes, 2 etcds and 3 clients.
+RELAY_CALLERS = 20
+HEARD_MS = 1000
 
 
 def singles(files: Iterable[int]) -> dict[str, list[int]]:
@@ -208,3 +215,51 @@ def streaming(lab: Lab) -> None:
     until(busy, "every drive to read")
     rate = config["drive_bytes_per_s"] * config["time_scale"]
     lab.recorder.add("drives", count=config["drives"], bytes_per_s=rate)
+
+
+def holder(nodes: list[Machine], file: int) -> Machine | None:
+    """The storage node with the only good copy of this file."""
+    found = [node for node in nodes if file in Folder(node.data / "buffer").scan()[1]]
+    return found[0] if len(found) == 1 else None
+
+
+@contextmanager
+def hot_file(lab: Lab, name: str) -> Iterator[Machine]:
+    """Gives the node that holds the hot file, whose readers share an input with every task."""
+    files, nodes = range(1, lab.files), lab.of("storage")
+    campaigns = {
+        name: {f"t{n}": [n, archive.SHARED_FILE] for n in files},
+        f"beside-{name}": singles(files),
+    }
+    for campaign, tasks in campaigns.items():
+        lab.owner.submit(campaign, tasks, TASK_S)
+    until(lambda: all(lab.campaign(c).committed for c in campaigns), "their first commits")
+    until(lambda: holder(nodes, archive.SHARED_FILE) is not None, "one copy of the hot file")
+    yield holder(nodes, archive.SHARED_FILE)
+    for campaign in campaigns:
+        lab.owner.steer(campaign, "cancel")
+
+
+def callers(sockets: str) -> int:
+    """How many processes own a socket in this output of `ss` that has just heard something.
+
+    A search for the leader leaves an idle connection behind, and a relay sends heartbeats.
+    """
+    found = re.findall(r"\bpid=(\d+)(?:.*\blastrcv:(\d+))?", sockets)
+    return len({pid for pid, quiet_ms in found if int(quiet_ms or 0) < HEARD_MS})
+
+
+def relay(lab: Lab) -> Machine:
+    """Waits until a follower relays workers, and gives the one that talks to most processes."""
+    counts: dict[str, int] = {}
+
+    def relaying() -> bool:
+        counts.clear()
+        for node in (c.name for c in lab.client.status().coordinators if c.role == "follower"):
+            command = ["ss", "-HOtnpi", "state", "established", "dst", lab.machines[node].address]
+            counts[node] = callers(subprocess.check_output(command, text=True))
+        return max(counts.values(), default=0) > RELAY_CALLERS
+
+    until(relaying, "a follower to relay workers")
+    lab.recorder.add("relays", callers=counts)
+    return lab.machines[max(counts, key=counts.__getitem__)]

@@ -2,8 +2,9 @@
 
 import pytest
 
-from checker import archive, judge
+from checker import archive, judge, scenes
 from checker.history import History
+from checker.machines import Machine
 
 LOOK_AT = 100
 BYTES_PER_S = 100_000
@@ -192,3 +193,24 @@ def test_the_check_passes_a_good_record_and_fails_the_doctored_one(check, record
     assert list(check(History(rows))) == []
     doctor(rows)
     assert any(check(History(rows)))
+
+
+@pytest.mark.parametrize(
+    ("hot", "expected"), [([], None), (["s2"], "s2"), (["s1", "s2"], None)], ids=str
+)
+def test_a_holder_has_the_only_good_copy(tmp_path, hot, expected):
+    nodes = [Machine(f"s{number}", number, tmp_path, tmp_path) for number in (1, 2)]
+    content = archive.content(archive.SHARED_FILE)
+    for node in nodes:
+        buffer = node.data / "buffer"
+        buffer.mkdir(parents=True)
+        (buffer / "other").write_bytes(archive.content(1))
+        (buffer / "hot").write_bytes(content if node.name in hot else content[:-1])
+    found = scenes.holder(nodes, archive.SHARED_FILE)
+    assert (found and found.name) == expected
+
+
+def test_callers_are_processes_that_have_just_heard_something():
+    line = '0 0 127.0.0.1:40001 127.0.0.12:7406 users:(("python",pid={},fd=5)) lastsnd:9000 {}\n'
+    sockets = [(71, "lastrcv:40"), (71, "lastrcv:80"), (72, "lastrcv:9000"), (73, "")]
+    assert scenes.callers("".join(line.format(*socket) for socket in sockets)) == 2
