@@ -46,5 +46,19 @@ was the mistake. The answer now waits out `storage_grace_s` unless a plan has sh
 buffer would not do. Always waiting would be simpler still, but costs a minute for each campaign that is
 meant to queue behind another.
 
+**A read that was given up may still arrive.** The outside check paused a storage node for 35 s with 61 files in
+its sockets. Their deliveries had timed out, so the leader had them down for deletion. The node woke, staged all 61,
+and obeyed. Four were claimed and had no other copy. They were read again, so only time was lost, but the promise
+says "deleted". The trials had excused just this, as a delete decided before the leader knew the copy to be whole.
+
+| option | verdict |
+| --- | --- |
+| Name it as an exception | The copy is good and wanted. No |
+| Keep such a copy if a hello lists it | Leaves a shorter pause, in which the delete races the write on the live connection. Not built |
+| Refuse a body whose sender has hung up | The hang-up may be behind the body in the socket. Not built |
+| The delete says "unless whole", and the node decides | Chosen. The node alone knows, and does both in one thread. The guard already kept room for a lost copy |
+
+The excuse is gone from the trials. Their library never called a whole read failed, so one test now makes it do so.
+
 **A held task keeps its claims.** Running out of retries is not a decision by the owner, so it frees
 nothing. The owner can ask up front for `out_of_retries = "defer"`.

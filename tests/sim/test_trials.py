@@ -4,6 +4,11 @@ from collections import Counter
 
 import pytest
 
+from carousel.protocol import storage
+from carousel.protocol.storage import Delete
+from carousel.protocol.tape import ReadFailure
+from carousel.sim.library import TapeService
+from carousel.sim.trials.checks import Violation
 from carousel.sim.trials.nemesis import FAULTS
 from carousel.sim.trials.trial import Trial
 
@@ -66,3 +71,23 @@ def test_a_failover_repeats_no_read_and_no_run():
 def test_a_seed_repeats_exactly():
     first, second = Trial(3, faults=FAULTS), Trial(3, faults=FAULTS)
     assert (first.run(), first.clock.now) == (second.run(), second.clock.now)
+
+
+def report_some_whole_reads_as_failed(patch):
+    """As when a node stalls with the last bytes in its socket."""
+    ended = TapeService.read_ended
+
+    def read_ended(tape, drive, read, start_s, end_s, aborted):
+        ended(tape, drive, read, start_s, end_s, aborted)
+        if read.copy % 13 == 0 and read.copy in tape._storage[read.node].staged:
+            tape._failures.append(ReadFailure(read.copy, "node", "timed out"))
+
+    patch.setattr(TapeService, "read_ended", read_ended)
+
+
+def test_a_copy_that_comes_whole_after_its_read_was_given_up_is_kept(monkeypatch):
+    report_some_whole_reads_as_failed(monkeypatch)
+    assert reach(batch(12))["commits"]
+    monkeypatch.setattr(storage, "Delete", lambda copies, why, unless_whole: Delete(copies, why))
+    with pytest.raises(Violation, match="early delete"):
+        reach(batch(12))

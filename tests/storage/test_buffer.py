@@ -179,6 +179,17 @@ async def test_no_share_raises_the_nodes_own_limit(tmp_path):
             await rig.tape.deliver(read_of(2, SMALL), SMALL)
 
 
+async def test_the_delete_of_a_given_up_read_spares_a_whole_copy(rig):
+    await rig.tape.deliver(read_of(3, SMALL), SMALL)
+    held, arriving = await begin(rig, 1)
+    rig.send(m.Delete([1, 2, 3], "lost", unless_whole=True))
+    assert (await rig.barrier()).buffer_bytes == len(SMALL)
+    assert sorted(rig.removed()) == [1, 2] and len(rig.buffer_files()) == 1
+    held.go.set()
+    with pytest.raises(Conflict):
+        await arriving
+
+
 async def test_a_delete_ends_an_arriving_copy_and_bars_a_late_one(rig):
     held, arriving = await begin(rig, 1)
     rig.send(m.Delete([1, 2]))

@@ -76,6 +76,9 @@ class Delete(Message):
     copies: list[int]
     reason: Literal["released", "lost"] = "released"
     sequence: int = 0  # of the log, durable when this was sent; only for the node's event log
+    # For reads that were given up. One that has come whole after all is kept, and is answered by
+    # its Staged or by the hello.
+    unless_whole: bool = False
 
 
 class Barrier(Message):

@@ -114,7 +114,10 @@ class StorageNode(Node):
 
     def receive(self, message: Message, now: float) -> None:
         if isinstance(message, Delete):
-            self._delete(message.copies, message.reason, now, ordered=True)
+            copies = message.copies
+            if message.unless_whole:
+                copies = [copy for copy in copies if copy not in self.staged]
+            self._delete(copies, message.reason, now, ordered=True)
         elif isinstance(message, SetShare):
             self.share_bytes = min(message.share_bytes, self.most_bytes)
         elif isinstance(message, Barrier):

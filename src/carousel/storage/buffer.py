@@ -264,12 +264,14 @@ class Buffer:
         if not good:
             raise self._condemn(self._find(copy), "fails its checksum")
 
-    def delete(self, copies: list[int], reason: str, sequence: int = 0) -> None:
+    def delete(
+        self, copies: list[int], reason: str, sequence: int = 0, unless_whole: bool = False
+    ) -> None:
         for copy in copies:
             entry = self._entries.get(copy)
             if entry is None:
                 self._bury(copy)
-            elif entry.state != "leaving":
+            elif entry.state == "arriving" or (entry.state == "staged" and not unless_whole):
                 entry.reason, entry.sequence = reason, sequence
                 self._remove(entry)
 

@@ -137,8 +137,8 @@ class StorageNode:
 
     def _receive(self, message: Message) -> None:
         match message:
-            case m.Delete(copies, reason, sequence):
-                self.buffer.delete(copies, reason, sequence)
+            case m.Delete(copies, reason, sequence, unless_whole):
+                self.buffer.delete(copies, reason, sequence, unless_whole)
             case m.Barrier(token):
                 self._barrier(token)
             case m.SetShare(share_bytes):

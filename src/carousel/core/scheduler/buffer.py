@@ -45,6 +45,7 @@ class Store:
     """One node's part of the buffer."""
 
     __slots__ = (
+        "abandoned",
         "copies",
         "name",
         "node",
@@ -60,8 +61,9 @@ class Store:
         self.copies: dict[int, Copy] = {}
         self.used_bytes = 0
         self.room_bytes = 0
-        self.released: list[int] = []  # this and the next are deletes that are yet to be sent
+        self.released: list[int] = []  # this and the next two are deletes yet to be sent
         self.spare: list[int] = []
+        self.abandoned: list[int] = []  # on their way, so the node keeps any that is whole
         self.unbooked: list[int] = []  # copies that it may have, until its next hello
 
 
@@ -178,6 +180,7 @@ class Buffer:
         if valid and file not in self.by_file:
             self.by_file[file] = copy
         else:
+            copy.staged_at = None if whole else NEVER
             self._delete(copy, "lost")
         return copy
 
@@ -186,7 +189,8 @@ class Buffer:
         arrived, copies, claims = [], store.copies, self._files.claims.data
         for row in rows:
             copy = copies.get(row.copy)
-            if copy is None:
+            if copy is None or copy.staged_at == NEVER:
+                self.removed(store, [row.copy])
                 copy = self.adopt(store, row.copy, row.file, row.size, whole=True)
             elif copy.state is ORDERED:
                 copy.staged_at = self._context.now
@@ -253,9 +257,12 @@ class Buffer:
         listed = {row.copy for row in hello.staged} | {row.copy for row in hello.arriving}
         store.released.clear()
         store.spare.clear()
+        store.abandoned.clear()
         store.unbooked.clear()
         for copy in list(store.copies.values()):
-            if copy.state is DELETING:  # the delete was valid only on the old connection
+            if copy.staged_at == NEVER:  # a delete was valid only on the old connection
+                store.abandoned.append(copy.id)
+            elif copy.state is DELETING:
                 spare = copy.file in self.by_file or not self._unclaimed(copy.file)
                 (store.spare if spare else store.released).append(copy.id)
             elif copy.id not in listed and (copy.state is STAGED or copy.visit is None):
@@ -288,12 +295,17 @@ class Buffer:
                 self._send(store, store.released, "released")
             if store.spare:
                 self._send(store, store.spare, "lost")
+            if store.abandoned:
+                self._send(store, store.abandoned, "lost", unless_whole=True)
 
-    def _send(self, store: Store, numbers: list[int], reason: Reason) -> None:
+    def _send(
+        self, store: Store, numbers: list[int], reason: Reason, unless_whole: bool = False
+    ) -> None:
         if store.node.peer is not None:
             for first in range(0, len(numbers), MAX_DELETES_PER_MESSAGE):
                 batch = numbers[first : first + MAX_DELETES_PER_MESSAGE]
-                self._context.send(store.node.peer, storage.Delete(batch, reason))
+                order = storage.Delete(batch, reason, unless_whole=unless_whole)
+                self._context.send(store.node.peer, order)
         numbers.clear()
 
     def _unclaimed(self, file: int) -> bool:
@@ -303,7 +315,10 @@ class Buffer:
         self._disown(copy)
         copy.since = self._context.now
         self.deleting[copy.id] = copy
-        (copy.store.released if reason == "released" else copy.store.spare).append(copy.id)
+        if reason == "released":
+            copy.store.released.append(copy.id)
+        else:
+            (copy.store.abandoned if copy.staged_at == NEVER else copy.store.spare).append(copy.id)
         self._deletes_due = True
 
     def _disown(self, copy: Copy) -> None:

@@ -106,7 +106,7 @@ class Checker(Observer):
         name, books = stay.node.name, self.books
         if not whole or name in books.written_off or copy.copy < books.floors[name]:
             return
-        if reason == "lost" and (stay.rivalled or copy.copy in self._doubted):
+        if reason == "lost" and stay.rivalled:
             return
         task = books.promised_to(copy.file)
         if task and reason == "lost" and stay.returned and books.recorded_as_gone(copy.copy):
