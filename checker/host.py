@@ -10,6 +10,7 @@ from collections.abc import Iterator
 from contextlib import AbstractContextManager, contextmanager, suppress
 from pathlib import Path
 
+from checker.local import until
 from checker.machines import Machine
 from checker.record import Recorder
 
@@ -70,6 +71,17 @@ class Host(Machine):
             )
         (self.home / log).with_suffix(".pid").write_text(identity(process.pid))
         return process
+
+    def replace_disk(self, label: str | None) -> None:
+        """What a killed worker left running may be removing the same files."""
+
+        def removed() -> bool:
+            shutil.rmtree(self.data, ignore_errors=True)
+            return not self.data.exists()
+
+        until(removed, f"{self.data} to be removed")
+        self.data.mkdir()
+        super().replace_disk(label)
 
     @contextmanager
     def full_disk(self) -> Iterator[None]:
