@@ -1,0 +1,55 @@
+# Faults on real machines
+
+## The problem
+
+The checker's `lab` shares one kernel and one clock. On separate machines, no run that had partitions and
+power cuts had been judged in full. All runs below were on 11 virtual machines over TLS, with seed 1. In the last
+two, each coordinator and storage node had one core. [The checker's manual](../checker/README.md#on-separate-machines)
+has the schedule: 88 faults, and a copy of each disk.
+
+## The runs
+
+| revision | what happened | what changed |
+| --- | --- | --- |
+| `a41738e` | Faults came at fixed times, and twice one struck during a repair ([independent-check.md](independent-check.md)) | The schedule waits for each repair |
+| `6fd7320` | Failed, and was stopped unjudged. After 70 faults, from about 45,000 commits, the one-core leader was drowned by manifests whose callers had left, and lost its lease again and again | Such work is dropped ([abandoned-requests.md](abandoned-requests.md)) |
+| `dec9045` | Cut off after 28,000 commits, and never judged | |
+| `dd81c01` | `complete` was broken once, by the checker. The other checks were kept | The checker's wipe |
+| `dd81c01` again | All checks were kept | |
+
+| on `dd81c01` | first | second |
+| --- | --- | --- |
+| campaigns; commits; staged copies | 246; 72,356; 50,302 | 209; 62,120; 42,437 |
+| longest without a commit: one coordinator's fault | 2.9 s | 2.8 s |
+| a storage node away | 25.5 s, with no task that could do without it | 1.8 s |
+| a worker away | 1.5 s | 2.0 s |
+| a storage node away, and the leader killed | 3.3 s | **5.9 s** |
+| longest repair | 17.7 s | 16.5 s |
+| peak buffer, of 12,000,000 bytes | 11,992,216 | 11,972,190 |
+| slowest removal | 2.8 s | 2.9 s |
+| last copies that went while claimed: power cut; wipe; roll-back; write-off | 372; 18; 68; 36 | 447; 176; 59; 0 |
+| manifests: p99; timeouts outside coordinators' faults and outages | 0.19 s; none | 0.25 s; none |
+
+## The checker's own failure
+
+`strike` killed a worker and began to remove its scratch folder, in which a folder vanished under it. It crashed,
+and never started the worker. The script went on to kill the tape service, and that repair's 180 s ran out with
+"1 of 2 workers are linked". Once started, the worker was back in 4.1 s. The run was finished and judged as it
+stood. The wipe now repeats until the folder is gone, and one repeat was played from empty disks, with the same
+schedule, limits and seed.
+
+## What the verdict does not show
+
+- **A failover while a storage node is away stops new reads.** In the second run another coordinator led after
+  0.4 s, and the staged work was done after 4.9 s. Nothing then committed until the node returned, though 1,128
+  tasks had no input on it. [The manual says so](../docs/scheduling.md#what-waits-for-an-absent-storage-node), and
+  `resumes` counts only staged work there. The node was away for 15 s; a longer absence was not tried.
+- Seven checks had nothing to judge, since only the `lab` plays their scenes: `losses_are_told`, `restores`,
+  `spares_retries`, `holds_only_the_unreadable`, `waits_for_room`, `delays_only_the_linked` and `streams`.
+
+## Wrong guesses
+
+- The 180 s limit was sized for the minute that a wiped storage node had taken on `a41738e`. Such repairs now took
+  10 to 18 s, at up to 71,000 outputs.
+- Clocks that agreed at the start were taken to stay so. They drifted apart by up to 1.2 ms a minute, from 51 to
+  87 ms over the first run, and the judge allows 100. They were set before the second, and ended within 43 ms.
