@@ -176,3 +176,20 @@ hoped to saturate at 28,000. The busy VM once made 33,783, but the quiet ones, o
 TLS, made 19,800 to 24,300, and their followers were then 84 to 93% busy too. Under such overload
 the last of 1,000 workers took up to 75 s to connect. uvloop accepts one connection in each turn of
 a loop, which is the first suspect. These runs predate `net/lobby.py`, which changed how servers accept.
+
+## The same load on other machines
+
+20,500 results a second, by run. Each row with two revisions took them in turns on one VM. The p99 follows the
+machine and not the revision, and we had published the figure of the fastest machines.
+
+| revision | p99 wait, ms | leader's cores | runs under 20,000 a second | Dask, tasks a second |
+| --- | --- | --- | --- | --- |
+| `8c8bff1` | 200; 251; 181 | 0.81 to 0.88 | | 1,910 to 1,950 |
+| `8c8bff1`, without TLS | 176; 179; 167 | 0.82 to 0.87 | | the same runs |
+| `a41738e` | 158; 140; 141 | 0.70 to 0.82 | | |
+| `6fd7320`, then `ed345bf` | 434; 467; 285, and 272; 657; 456 | | | |
+| `6fd7320`, then `dd81c01` | 421; 801; 282; 604; 388, and 3,212; 521; 545; 324; 392 | 0.92 to 1.02 | `dd81c01`: 17,588 | 1,403 to 1,844 |
+| `6fd7320`, then `5c6610c` | 358; 372; 540; 1,348; 783, and 184; 492; 362; 389; 984 | 0.88 to 1.01 | `6fd7320`: 19,711 | 1,415 to 1,896 |
+
+In turns with `8c8bff1`, the tag `first-end-to-end` made 12,482, 15,780 and 14,669 a second without TLS, with p99
+waits of 5 to 9 s, and 11,517 with it.
