@@ -233,13 +233,13 @@ each run once. `crowd` had 8 cores, and the other parts 6 for two; those cores w
 
 | finding | cause | outcome |
 | --- | --- | --- |
-| With a follower cut off or paused, 2 and 3 finished attempts were started again | Its workers left it after 1 s, and the leader, whose patience is also 1 s, sent 12 to 25 of them back. Each waited 3 s more, which is past the 3.75 s for a duplicate | Changed in `3eb9aa3` |
-| No commit for 10.2 s, with 142 tasks that had no input on the cut-off node | It held the hot file, whose readers' other inputs used up their budget, and all 142 shared an input with them. The file was read again only after the lease and a sixth of the grace: 25 s | Changed in `429324f` |
-| No commit for 8.6 s, 2 s after a cut of one etcd member had healed | Its coordinator gave that member up, and removed it. etcd's leader then sent no heartbeat for 8 s, until its old stream to that member had closed | Open when this was written |
+| With a follower cut off or paused, 2 and 3 finished attempts were started again | Its workers left it after 1 s, and the leader, whose patience is also 1 s, sent 12 to 25 of them back. Each waited 3 s more, which is past the 3.75 s for a duplicate | A worker that leaves a silent relay now stays with the leader ([leader-throughput.md](leader-throughput.md#when-a-relay-fails)) |
+| No commit for 10.2 s, with 142 tasks that had no input on the cut-off node | It held the hot file, whose readers' other inputs used up their budget, and all 142 shared an input with them. The file was read again only after the lease and a sixth of the grace: 25 s | A silent node with a hot file now gets 5 s ([absent-nodes.md](absent-nodes.md#a-hot-file-on-a-silent-node)) |
+| No commit for 8.6 s, 2 s after a cut of one etcd member had healed | Its coordinator gave that member up, and removed it. etcd's leader then sent no heartbeat for 8 s, until its old stream to that member had closed | It now waits 11 s before the removal ([start-gate.md](start-gate.md#removing-a-member-can-stop-etcds-leader)) |
 
-These runs do not test either change. The third is probably a write blocked on a connection from before the cut.
-With three bare etcd 3.4.23, 5 of 22 such removals stopped writes at once, each with 3.9 MB unsent on an open
-connection, but for only 1.2 to 1.3 s.
+The [repeat](#the-repeat-on-5c6610c) tests these fixes. The third finding is a write blocked on a connection from
+before the cut. In a first try with three bare etcd 3.4.23, 5 of 22 such removals stopped writes at once, each with
+3.9 MB unsent on an open connection, but for only 1.2 to 1.3 s. Heavier writes then gave the whole stall.
 
 | seed 1, all parts | |
 | --- | --- |
@@ -258,6 +258,54 @@ Two changes to tests were reviewed too.
 
 - `85c8c5b` replaced a test of the `checking` field by one of the degraded count. The new one caught five planted
   bugs in the count that the old one missed. It misses `checking` going off before the check has ended, which the
-  old one caught, and on which a draining node's spare copies still depend.
+  old one caught, and on which a draining node's spare copies still depend. `c908ccc` brought that back.
 - `dd81c01` made the judge faster. Its parent printed the same verdict and figures for all 20 records, and for one
   with commit times moved by two days.
+
+## The repeat on `5c6610c`
+
+Another model, which had written none of the fixes, fixed a plan of 23 runs in advance, and played 14 of them, once
+each. Their cores were 6 to 30% idle. **Thirteen kept all 24 checks, among them the four that had failed. One broke
+`claims`.** The other nine were not run, since a check of the next revision took the cores.
+
+| seed | kept all | broke | not run |
+| --- | --- | --- | --- |
+| 1 | `crowd`, `storage`, `stalls`, `reads`, `retries`, `relays` | `aimed`: `claims` | `crashes`, `partitions`, `others`, `outages`, `five`, `upkeep`, `drives`, `outputs` |
+| 2001 | `crowd`, `partitions` | | |
+| 2002 | `crowd` | | |
+| 2003 | `crowd`, `storage`, `relays`, `aimed` | | `partitions` |
+
+A seed fixes the load, and not the timing: this time `storage` with seed 1 had the hot file on neither node that it
+cut off for long. So two new parts, `relays` and `aimed`, play the three findings on purpose.
+
+| played | seen | longest time without a commit |
+| --- | --- | --- |
+| a follower that relays workers, cut off in five ways; 10 faults | cut off from the leader alone, it let its 34 to 36 workers go within 2.5 s. No attempt was repeated | 1.2 s |
+| the hot file's node paused or cut off; 6 | the file came again after 6.3 to 6.5 s, where it had been 25 | 4.3 s |
+| that node killed; 2 | after 10.4 and 10.5 s | 6.9 s |
+| a cut of etcd that heals after 13 to 18 s; 18 | 11 members were given up, and each time the removal waited | 3.7 s |
+
+**The new finding is against promise 1.** A storage node was paused for 35 s with 61 files in its sockets. It woke,
+staged them whole, and deleted them 0.4 s later, since their reads had been given up. Four were claimed and had no
+other copy, and were read again. `32ea363` is the fix ([promise-one.md](promise-one.md)), and these runs do not test it.
+
+| all 14 runs | |
+| --- | --- |
+| load | 134 faults noted; 735 campaigns, 231,463 commits, 156,631 staged copies |
+| longest time without a commit: a minority of coordinators; a worker, in `retries` alone | 4.5 s; 1.0 s |
+| the same with a storage node away: with tasks free to run; with none | 6.9 s; 15.3 s |
+| slowest answer to a command | 33.1 s, a `submit` in `aimed` |
+| peak buffer; slowest removal | 11,990,808 bytes of 12,000,000; 6.7 s |
+| elections that no fault provoked | one, as the 70 pilots of `relays` started, with a gap of 3.7 s |
+
+`outputs_lost` was zero in all 48,360 statuses, and `outputs_degraded` was above zero in all 5,904 that showed a
+storage node as away. But a node that is only silent is shown as up, with no output degraded. That was seen over 6 s
+into a fault, and nothing but the lease of 15 s need end it.
+
+The check's own mistake: `relays` first looked for a relay by its open connections, which every search for the leader
+leaves behind. The workers' logs show that each follower that it struck did relay. It now counts only connections
+that have just heard something, which was tried on a live cluster and not in a whole run.
+
+The changes to tests since `dd81c01` only add. The five new tests of the fixes fail on the old source, and the one of
+`checking` catches both planted bugs that had been missed in the core. The scheduler's rig now closes a connection
+when the core asks, which none of its 163 older tests reaches.
