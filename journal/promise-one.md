@@ -56,8 +56,10 @@ says "deleted". The trials had excused just this, as a delete decided before the
 | Name it as an exception | The copy is good and wanted. No |
 | Keep such a copy if a hello lists it | Leaves a shorter pause, in which the delete races the write on the live connection. Not built |
 | Refuse a body whose sender has hung up | The hang-up may be behind the body in the socket. Not built |
-| The delete says "unless whole", and the node decides | Chosen. The node alone knows, and does both in one thread. The guard already kept room for a lost copy |
+| The delete says "unless whole", and the node decides | Chosen. The node alone knows. The guard already kept room for a lost copy |
 
+A review found that a small copy lies whole on the disk a moment before the node calls it staged, so those that are
+being written are kept too. An older node ignores the condition, which is why storage nodes are upgraded first.
 The excuse is gone from the trials. Their library never called a whole read failed, so one test now makes it do so.
 
 **A held task keeps its claims.** Running out of retries is not a decision by the owner, so it frees

@@ -381,6 +381,19 @@ async def test_a_stalled_disk_holds_up_no_fetch_and_a_delete_follows_its_write(r
     assert (rig.staged(), rig.removed(), len(rig.buffer_files())) == ([1], [2], 1)
 
 
+async def test_the_delete_of_a_given_up_read_spares_a_small_copy_in_mid_write(rig, monkeypatch):
+    go, write = threading.Event(), streams.write_new
+    monkeypatch.setattr(streams, "write_new", lambda *what: write(*what) or go.wait(30))
+    arriving = asyncio.create_task(rig.tape.deliver(read_of(1, SMALL), SMALL))
+    await until(rig.buffer_files)
+    rig.send(m.Delete([1], "lost", unless_whole=True))
+    await rig.listing("s1")
+    go.set()
+    await arriving
+    await rig.barrier()
+    assert (rig.staged(), rig.removed()) == ([1], [])
+
+
 async def test_a_full_disk_is_no_room_and_leaks_no_space(rig, monkeypatch):
     def full(file, data):
         raise OSError(errno.ENOSPC, "No space left on device")

@@ -188,6 +188,14 @@ async def test_a_wiped_node_counts_as_unchecked_until_all_its_losses_are_known(c
     assert not cluster.custody.unchecked()
 
 
+async def test_the_outputs_of_a_silent_node_count_as_degraded(cluster):
+    await cluster.commit(range(TASKS))
+    await cluster.settled()
+    for over, degraded in ((False, TASKS), (True, 0)):
+        cluster.engine.receive(cluster.now, cluster.live("s1").peer, [m.Silence(over=over)])
+        assert cluster.custody.degraded(0) == degraded
+
+
 async def test_a_repair_that_found_only_silent_nodes_goes_on_when_one_wakes(cluster):
     await cluster.commit(range(TASKS))
     await cluster.write_off("s4")

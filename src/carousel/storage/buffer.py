@@ -271,7 +271,9 @@ class Buffer:
             entry = self._entries.get(copy)
             if entry is None:
                 self._bury(copy)
-            elif entry.state == "arriving" or (entry.state == "staged" and not unless_whole):
+            elif unless_whole and (entry.state == "staged" or entry.batched):
+                continue  # a batched copy has been checked, and its write will end in news
+            elif entry.state != "leaving":
                 entry.reason, entry.sequence = reason, sequence
                 self._remove(entry)
 

@@ -254,14 +254,16 @@ class Buffer:
 
     def hello(self, store: Store, hello: storage.StorageHello) -> list[Copy]:
         """Square the books with a node's listing, and return the copies that it has staged."""
-        listed = {row.copy for row in hello.staged} | {row.copy for row in hello.arriving}
+        whole = {row.copy for row in hello.staged}
+        listed = whole | {row.copy for row in hello.arriving}
         store.released.clear()
         store.spare.clear()
         store.abandoned.clear()
         store.unbooked.clear()
         for copy in list(store.copies.values()):
             if copy.staged_at == NEVER:  # a delete was valid only on the old connection
-                store.abandoned.append(copy.id)
+                if copy.id not in whole:
+                    store.abandoned.append(copy.id)
             elif copy.state is DELETING:
                 spare = copy.file in self.by_file or not self._unclaimed(copy.file)
                 (store.spare if spare else store.released).append(copy.id)
