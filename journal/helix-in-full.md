@@ -21,7 +21,7 @@ the one that we caused.
 
 ## What it showed
 
-[docs/performance.md](../docs/performance.md#whole-system) has the figures. It passed at the first attempt.
+It passed at the first attempt.
 
 - The leader's own memory was 2.55 GB after 8% of the tasks and 2.77 GB at 50%. Its successor ended at 2.55 GB.
 - We expected the disk to run out. The coordinators' folders grew by 110 MB each in one early minute and a
@@ -31,6 +31,10 @@ the one that we caused.
   hold the files, and reading them again is what a failover must not do. The drives had an hour's reads
   queued, which at this scale is under 4 s. At real speed the wait is at most 75 s of that hour, so the rule stays.
 - Checking took 12 minutes after the last commit, and the referee 2.5 more.
+
+That run, on seed 901, took 67.65 days, for an efficiency of 0.9866, with 2.3 GB mapped by the leader. A second, of
+`dd81c01` on seed 2001, took 67.73 days (0.9854), and is the one in the manual. Neither had a violation. Without the
+outage's 0.35 days both would be at 99%.
 
 ## The highest time scale
 
