@@ -71,6 +71,9 @@ def server_ssl(site: Site, name: str) -> ssl.SSLContext | None:
     if not site.cluster.tls:
         return None
     context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
+    # Or a node that stops reading an upload answers with an alert, and not with its reason. Every
+    # body has its length, so a cut one is noticed anyway. The default varies with Python's version.
+    context.options |= ssl.OP_IGNORE_UNEXPECTED_EOF
     _load_identity(context, node_files(site, name))
     return context
 
