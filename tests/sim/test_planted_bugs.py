@@ -118,7 +118,7 @@ def a_failed_recall_leaks_its_space(patch):
     def give_up(real, buffer, copy):
         real(copy)
         if len(buffer.deleting) == 1:  # seldom, so that the rest can finish
-            copy.store.spare.clear()
+            copy.store.abandoned.clear()
 
     wrap(patch, Buffer, "give_up", give_up)
 
