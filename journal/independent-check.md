@@ -287,7 +287,8 @@ cut off for long. So two new parts, `relays` and `aimed`, play the three finding
 
 **The new finding is against promise 1.** A storage node was paused for 35 s with 61 files in its sockets. It woke,
 staged them whole, and deleted them 0.4 s later, since their reads had been given up. Four were claimed and had no
-other copy, and were read again. `32ea363` is the fix ([promise-one.md](promise-one.md)), and these runs do not test it.
+other copy, and were read again. `32ea363` and `8c9c524` are the fix ([promise-one.md](promise-one.md)), which these runs
+do not test.
 
 | all 14 runs | |
 | --- | --- |
@@ -309,3 +310,44 @@ that have just heard something, which was tried on a live cluster and not in a w
 The changes to tests since `dd81c01` only add. The five new tests of the fixes fail on the old source, and the one of
 `checking` catches both planted bugs that had been missed in the core. The scheduler's rig now closes a connection
 when the core asks, which none of its 163 older tests reaches.
+
+## All 15 parts on `8c9c524`
+
+A further model, which had written none of the code, played a plan fixed in advance, each run once: all 15 parts with
+seed 1, the other runs that had failed (`crowd` 2001 and 2002, `partitions` 2001), and `aimed` and `storage` with the
+fresh seed 2004. Their cores were 8 to 54% idle. **All 20 runs kept all 24 checks.** The plan had been begun on
+`32ea363`. There `crowd` with seed 1 kept all, and three runs were stopped unjudged when the source changed.
+
+| all 20 runs | |
+| --- | --- |
+| load | 265 faults noted; 787 campaigns, 267,649 commits, 169,719 staged copies |
+| longest time without a commit: a minority of coordinators; a worker | 4.4 s; 1.0 s |
+| the same with a storage node away: with tasks free to run; with none | 9.1 s; 34.2 s |
+| slowest answer to a command | 75.7 s, a `submit` in `storage` |
+| peak buffer; slowest removal | 11,989,219 bytes of 12,000,000; 7.8 s. `drives` has a larger cap, and used 21% of it |
+| in the four stalls, tasks that waited; of those, linked only by a chain | 1,836, 2,073, 1,211 and 1,924; 940, 0, 4 and 1,205 |
+
+Two passes were narrow.
+
+- The 9.1 s, against a limit of 10, came with the hot file's node killed, and 2,367 tasks that had no input on it.
+  Such a node is still given 10 s to restart, so a load that stops sooner could break `goes_on`.
+- The 4.4 s, against 5, followed a failover of 2.8 s, with one batch of 37 commits between them. All 285 open tasks
+  had their inputs staged, and a new leader [holds such tasks](../docs/scheduling.md) for 3 s after the last worker's hello.
+
+**`aimed` kept `claims` both times, but that says little about its fix.** In neither run did a file land in the first
+second after the paused node woke. The evidence is from a review of `32ea363`, which found two gaps:
+
+| gap | shown by | on `8c9c524` |
+| --- | --- | --- |
+| Small copies lie whole on the disk until their batch ends, and still count as arriving. The conditional delete took them | a real node with one write slowed: three whole copies went | all are kept |
+| The leader sent the delete even for a copy that the hello listed whole, and gave up the second read. An older node ignores the condition, so both went | that order, played to the leader's books | it is not sent. The race on a live connection remains, so storage nodes are upgraded first |
+
+The review found no leak and no space freed twice. In 300 trials with a fifth of whole reads reported as failed, 1,742
+copies came whole after being given up, and none was deleted early. One trial, seed 5162, stopped at "recalled twice".
+It passes without the planted failure, which made the leader read again before any delete had gone out, and the
+trials do not allow for that. On `32ea363`, 150 trials with nodes that ignore the condition showed nothing but those deletes.
+
+The change to the trials' check only removes an excuse. Two older ones now reach further: a kept copy was named in a
+delete, which excuses a second read of its file, and a copy that once had a rival may still be deleted as a spare.
+
+`outputs_lost` was zero in all 60,011 statuses. A silent node's outputs counted as degraded within 1.7 s.
