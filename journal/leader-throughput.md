@@ -190,6 +190,7 @@ machine and not the revision, and we had published the figure of the fastest mac
 | `6fd7320`, then `ed345bf` | 434; 467; 285, and 272; 657; 456 | | | |
 | `6fd7320`, then `dd81c01` | 421; 801; 282; 604; 388, and 3,212; 521; 545; 324; 392 | 0.92 to 1.02 | `dd81c01`: 17,588 | 1,403 to 1,844 |
 | `6fd7320`, then `5c6610c` | 358; 372; 540; 1,348; 783, and 184; 492; 362; 389; 984 | 0.88 to 1.01 | `6fd7320`: 19,711 | 1,415 to 1,896 |
+| `6fd7320`, then `0c3686f` | 316; 313; 1,647, and 273; 499; 2,148 | 0.93 to 1.02 | `0c3686f`: 19,626 | 1,548 to 1,866 |
 
 In turns with `8c8bff1`, the tag `first-end-to-end` made 12,482, 15,780 and 14,669 a second without TLS, with p99
 waits of 5 to 9 s, and 11,517 with it.
