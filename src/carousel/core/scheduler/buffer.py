@@ -189,8 +189,10 @@ class Buffer:
         arrived, copies, claims = [], store.copies, self._files.claims.data
         for row in rows:
             copy = copies.get(row.copy)
-            if copy is None or copy.staged_at == NEVER:
-                self.removed(store, [row.copy])
+            if copy is not None and copy.staged_at == NEVER:  # it came whole after all
+                self.removed(store, [copy.id])
+                copy = None
+            if copy is None:
                 copy = self.adopt(store, row.copy, row.file, row.size, whole=True)
             elif copy.state is ORDERED:
                 copy.staged_at = self._context.now
