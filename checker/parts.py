@@ -43,10 +43,14 @@ def partitions(lab: Lab) -> None:
     lab.strike("leader", "cut", WORKER_LOST_S)
 
 
-def crowd(lab: Lab) -> None:
+def add_crowd(lab: Lab) -> None:
     """Enough workers that followers relay some of their links."""
     lab.find("w1").add_pilots(PILOTS)
     until(lambda: lab.client.status().pools[0].workers > PILOTS, "the pilots")
+
+
+def crowd(lab: Lab) -> None:
+    add_crowd(lab)
     for how, seconds in (("kill", SHORT_S), ("pause", WORKER_LOST_S), ("cut", WORKER_LOST_S)):
         lab.strike("follower", how, seconds)
         lab.strike("leader", how, OUTAGE_S)
@@ -54,8 +58,7 @@ def crowd(lab: Lab) -> None:
 
 def relays(lab: Lab) -> None:
     """A follower that relays workers loses the leader, and at first only the leader."""
-    lab.find("w1").add_pilots(PILOTS)
-    until(lambda: lab.client.status().pools[0].workers > PILOTS, "the pilots")
+    add_crowd(lab)
     for how in ("cut-leader", "mute-to-leader", "deaf-to-leader", "mute", "deaf"):
         lab.strike(scenes.relay(lab).name, how, PAST_LEASE_S)
 
