@@ -351,3 +351,14 @@ The change to the trials' check only removes an excuse. Two older ones now reach
 delete, which excuses a second read of its file, and a copy that once had a rival may still be deleted as a spare.
 
 `outputs_lost` was zero in all 60,011 statuses. A silent node's outputs counted as degraded within 1.7 s.
+
+## `relays` fails once
+
+To try two refactorings (`1dcea81`), `relays` ran again with seed 1, on 8 cores of its own while the test suite ran on
+others. **It broke `no_repeats` six times,** and kept the other 23. It had passed three times before. It was not run again.
+
+The five that the judge printed came in the first fault, a follower cut off from the leader alone, just as workers were
+being moved to it. It let them go 3.0 s after the fault was noted, where 2.25 is meant. The last had a new link at 4.5 s,
+and duplicates began at 4.6 s. So the relay's lease leaves too little of the 3.75 s. That load stretched its ticks, and
+the handshakes, is a guess. This is open. One cure, not tried: start no duplicate for a worker whose relay has just
+fallen silent.
