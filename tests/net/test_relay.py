@@ -11,6 +11,7 @@ from carousel.errors import BadInput, Unavailable
 from carousel.net import http, link, relay, wire
 from carousel.net.hub import LINK_ROLES
 from carousel.net.link import LeaderLink
+from carousel.protocol.relay import Detour
 from carousel.protocol.worker import Report, Resources, Verdicts, WorkerHello
 from tests.support import sites
 from tests.support.sites import fake_leader, make_site, running, until
@@ -175,3 +176,29 @@ async def test_a_relay_that_hears_no_leader_lets_its_workers_go_before_the_lease
         before = [worker.link.connection for worker in team]
         mute(monkeypatch, leader.hub, leader.hub._followers)
         await until(lambda: all(w.link.connection > n for w, n in zip(team, before, strict=True)))
+
+
+def excused(leader):
+    return {peer for peer, message in leader.heard if isinstance(message, Detour)}
+
+
+async def test_the_core_is_told_why_workers_are_moved_or_lose_their_relay(site):
+    async with fake_leader(site) as leader, workers(site, 4):
+        await until(lambda: len(leader.peers) == 4)
+        direct = set(leader.peers)
+        async with follower(site):
+            await until(lambda: loads(leader) == [4])
+            carried = set(relayed(leader))
+            moved = {peer for peer, m in leader.heard if isinstance(m, WorkerHello)} - carried
+            assert excused(leader) == moved >= direct
+        await until(lambda: not relayed(leader))
+        assert excused(leader) == moved | carried
+
+
+async def test_the_core_is_told_of_a_silent_relay_while_it_still_has_its_workers(site, monkeypatch):
+    async with fake_leader(site) as leader, follower(site) as carrier, workers(site, 4):
+        await until(lambda: loads(leader) == [4])
+        carried = set(relayed(leader))
+        monkeypatch.setattr(carrier._link._outbox, "tick", lambda _: None)
+        await until(lambda: carried <= excused(leader))
+        assert set(relayed(leader)) == carried

@@ -6,6 +6,7 @@ import pytest
 
 from carousel.core.scheduler.blame import PATIENCE_RUNS
 from carousel.protocol.commands import ChangeNode
+from carousel.protocol.relay import Detour
 from carousel.protocol.storage import Delete, Silence
 from carousel.protocol.worker import Assign, WorkerHello
 from carousel.sim import workers
@@ -262,13 +263,63 @@ def test_the_attempts_of_a_paused_worker_run_elsewhere_long_before_it_is_lost():
     assert site.now < paused_at + 1_000
 
 
+def detoured():
+    """A worker that is no longer heard, and whose link is known to be why."""
+    site = Site(tidy(400), shares=(20, 20, 20), drives=8, pools={"grid": (3, 8)})
+    context = site.engine.context
+    context.settings = replace(context.settings, worker_grace_s=400)
+    site.submit("all", each(range(400)))
+    site.until(lambda: site.status("all").committed > 100)
+    worker = site.nodes.workers[0]
+    worker.send(Detour())
+    worker.send = lambda message: None
+    assert worker.running
+    return site, worker
+
+
+def repeats(site):
+    return len(site.runs) - len({run.attempt.task for run in site.runs})
+
+
+@pytest.mark.parametrize("closed", [False, True])
+def test_no_attempt_is_repeated_while_its_worker_looks_for_a_new_link(closed):
+    site, worker = detoured()
+    if closed:
+        worker.disconnect()
+    site.wait(190)
+    worker.disconnect()
+    del worker.send
+    site.dial()
+    site.finish()
+    assert not repeats(site)
+
+
+def test_a_worker_that_finds_no_new_link_is_excused_only_once():
+    site, worker = detoured()
+    held = [run.attempt.task for run in worker.running.values()]
+    site.wait(190)
+    type(worker).send(worker, Detour())
+    site.wait(100)
+    assert site.catalog.campaign("all").state[held].all()
+
+
+def test_a_worker_that_is_heard_again_has_no_excuse():
+    site, worker = detoured()
+    del worker.send
+    site.wait(25)
+    pause(worker)
+    assert worker.running
+    site.wait(150)
+    assert repeats(site)
+
+
 def test_slow_workers_that_answer_get_only_the_usual_few_duplicates():
     slow = [Event(kind="pool_slow", pool="slow", factor=10, from_s=300, to_s=100_000)]
     pools = {"grid": (1, 40), "slow": (20, 1)}
     site = Site(tidy(600), shares=(40, 40, 40), drives=30, pools=pools, events=slow)
     site.submit("all", each(range(600)))
     site.wait(300 + 60)
-    assert len(site.runs) - len({run.attempt.task for run in site.runs}) <= 4
+    assert repeats(site) <= 4
 
 
 def test_nothing_is_duplicated_for_silence_when_most_workers_are_silent():

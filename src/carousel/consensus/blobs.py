@@ -118,8 +118,11 @@ class BlobStore:
             await asyncio.to_thread(path.unlink)
 
     async def _keep(self, path: Path, name: str) -> None:
-        with room.writing(self._folder):
-            await in_thread(lambda: files.move(path, self._place(name)))
+        try:
+            with room.writing(self._folder):
+                await in_thread(lambda: files.move(path, self._place(name)))
+        except FileNotFoundError as error:  # the scratch folder was cleared to make room
+            raise room.DiskFull(self._folder) from error
         self._good[name] = True
 
     def _place(self, name: str) -> Path:

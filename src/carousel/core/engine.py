@@ -15,7 +15,7 @@ from carousel.core.intake import Intake
 from carousel.core.interface import Job, Peer, Ready, Settings
 from carousel.core.roster import Roster
 from carousel.errors import CarouselError
-from carousel.protocol import storage, tape, worker
+from carousel.protocol import relay, storage, tape, worker
 from carousel.protocol.base import Message
 from carousel.protocol.commands import CampaignSpec, Command, Outcome, Redo
 
@@ -48,6 +48,7 @@ class Engine(Generic[S]):
         self._routes: dict[type, Callable[[Peer, Any], None]] = {
             worker.Report: self._report,
             worker.WorkerHello: self._worker_hello,
+            relay.Detour: self.scheduler.receive,
             storage.StorageHello: self._storage_hello,
             storage.Staged: self.scheduler.receive,
             storage.Removed: self.scheduler.receive,

@@ -6,7 +6,7 @@ on the messages of hundreds of workers in one frame.
 
 import asyncio
 import logging
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 from typing import Any, NoReturn, cast
 
@@ -19,7 +19,7 @@ from carousel.net import http, wire
 from carousel.net.hub import Hub, new_peer
 from carousel.net.link import LeaderLink
 from carousel.protocol.base import Message
-from carousel.protocol.relay import FromWorkers, RelayHello, ToWorkers
+from carousel.protocol.relay import Detour, FromWorkers, RelayHello, ToWorkers
 from carousel.protocol.worker import WorkerHello
 
 log = logging.getLogger(__name__)
@@ -30,7 +30,7 @@ MOVED_PER_TICK = 20  # of workers that came while the cluster was small, or had 
 UNEVEN = 1.05  # a follower with more than this times its share gives up workers
 FIRST_PATIENCE_TICKS = 20  # for those that were moved to arrive; it doubles whenever they do not
 FRESH_TICKS = 4  # a relay that has been silent for longer is given no more workers
-LEASE_TICKS = 8  # a relay that hears no leader lets its workers go, before their tasks seem late
+LEASE_TICKS = 8  # a relay that hears no leader lets its workers go
 GATHER_S = 0.005  # for which a follower collects workers' messages into one frame
 
 
@@ -144,12 +144,21 @@ class RelayingHub(Hub):
         for follower in self._followers.values():
             follower.offered = 0
             follower.wait_ticks -= 1
+            link = self._connections.get(follower.peer)
+            if link and link.silent_ticks == FRESH_TICKS + 1:
+                self._excuse(follower.peers.values())
         workers, fresh = len(self._direct) + len(self._relayed), self._fresh_followers()
         if fresh and workers > 2 * DIRECT_WORKERS:
             here = (peer for peer in self._direct if peer in self._connections)
             due = [peer for peer in here if self._connections[peer].stay_ticks <= 0]
-            for peer in due[:MOVED_PER_TICK] or self._surplus(fresh):
+            moved = due[:MOVED_PER_TICK] or self._surplus(fresh)
+            self._excuse(moved)
+            for peer in moved:
                 self.drop(peer)
+
+    def _excuse(self, workers: Iterable[Peer]) -> None:
+        for peer in workers:
+            self._deliver(peer, [Detour()])
 
     def _surplus(self, fresh: list[_Follower]) -> list[Peer]:
         """Some of the busiest follower's workers. They will be sent to the idlest as they return.
@@ -214,7 +223,8 @@ class RelayingHub(Hub):
 
     def _left(self, peer: Peer) -> None:
         self._direct.pop(peer, None)
-        follower = self._followers.pop(peer, None)
+        if follower := self._followers.pop(peer, None):
+            self._excuse(follower.peers.values())
         for gone in follower.peers.values() if follower else (peer,):
             self._relayed.pop(gone, None)
             self._report_gone(gone)

@@ -12,6 +12,12 @@ class RelayHello(Message):
     url: str
 
 
+class Detour(Message):
+    """No node sends this. The leader's end of the link puts it among a worker's messages when the
+    worker has to find a new link through no fault of its own: it is moved, or its relay fails.
+    """
+
+
 class FromWorkers(Message):
     batches: list[tuple[int, list[WorkerHello | Report]]] = []  # an empty one: the worker has gone
 

@@ -74,7 +74,8 @@ class Dispatcher:
         for runs in islice(lane.runs.values(), MAX_RUNS_EXAMINED):
             if runs[0].started >= before:
                 break
-            old.append(runs[0])
+            if not runs[0].worker.on_its_way(now):
+                old.append(runs[0])
         overdue = [
             (lateness, run.task, run)
             for run, lateness in _late(old, times, now)

@@ -27,15 +27,14 @@ from carousel.core.scheduler.planning import BY_THE_OWNER, LATER_SWEEP, Planning
 from carousel.core.scheduler.turns import Turns
 from carousel.core.scheduler.visits import Visits
 from carousel.errors import CarouselError
-from carousel.protocol import storage, tape, worker
+from carousel.protocol import relay, storage, tape, worker
 from carousel.protocol.base import Message
 from carousel.protocol.commands import CampaignSpec
 from carousel.protocol.status import CartridgeMap, Sample, Status
 
 ROUNDS_PER_RUN = 4  # looks for stragglers, probes and the like, in the shortest typical run time
 LEAST_ROUND_SHARE = 1 / 150  # of the worker grace: the least time between rounds
-# Of the worker grace. A result can be so late only because a coordinator on its way has failed.
-LEAST_OVERDUE_SHARE = 1 / 4
+LEAST_OVERDUE_SHARE = 1 / 4  # of the worker grace: a result may be so late through mere load
 # A new leader takes the workers to be back once none has said hello for this share of their grace.
 QUIET_SHARE = 1 / 5
 MAX_TASKS_BY_NAME = 10_000  # a change to more is quicker to follow by going through the window
@@ -65,6 +64,7 @@ class Scheduler:
         self._receivers: dict[type, Callable[[Peer, Any], None]] = {
             worker.Report: self.workforce.report,
             worker.WorkerHello: self.workforce.hello,
+            relay.Detour: lambda peer, _: self.workforce.detour(peer),
             storage.Staged: self._staged,
             storage.Removed: self._removed,
             storage.Silence: self._silence,

@@ -33,7 +33,8 @@ def review(context: Context, lanes: Lanes, workforce: Workforce, patience_s: flo
         if not worker.silent:
             worker.silent = True
             workforce.review(worker)
-        _duplicate_late(now, lanes, worker)
+        if not worker.on_its_way(now):
+            _duplicate_late(now, lanes, worker)
 
 
 def _duplicate_late(now: float, lanes: Lanes, worker: Worker) -> None:

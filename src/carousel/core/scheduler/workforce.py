@@ -14,6 +14,7 @@ from carousel.protocol.worker import Cancel, Ended, Report, Resources, Result, W
 
 SLOTS_PER_WAITING = 8  # a worker may hold one waiting attempt for so many slots, and at least one
 DEADLINE_MARGIN = 1.5  # times the typical run time: a pilot with less time left gets no task
+DETOUR_SHARE = 1 / 2  # of the worker grace: a relay's lease and a dial that times out fit into it
 NOT_STARTED = -math.inf
 
 
@@ -52,12 +53,18 @@ class Worker:
         self.leaving = False
         self.usable = False  # connected, not silent, not leaving, and its host is not drained
         self.heard_at = self.polled_at = -math.inf
+        self.detour = (-math.inf, -math.inf)  # since when it needs a new link, and by when
         self.answers_polls, self.silent = hello.answers_polls, False
         self.deadline = math.inf
         self.runs: dict[int, Run] = {}  # by attempt, until each has ended or has a verdict
         self.load = 0  # of those, the ones that hold a slot or wait for one
         self.taken = [0, 0, 0]  # their cores, memory and scratch space
         self.payloads: dict[int, int] = {}  # campaign: the revision sent on this connection
+
+    def on_its_way(self, now: float) -> bool:
+        """Whether its link explains why nothing is heard of its attempts."""
+        since, until = self.detour
+        return now < until and self.heard_at <= since
 
     def suits(self, lane: Lane, now: float) -> bool:
         """Whether it could take one of the lane's tasks if it had nothing else to do."""
@@ -156,6 +163,12 @@ class Workforce:
             self.review(worker)
             grace_s = context.settings.worker_grace_s
             context.at(context.now + grace_s, partial(self._grace_over, worker, peer))
+
+    def detour(self, peer: Peer) -> None:
+        worker, context = self._by_peer.get(peer), self._context
+        if worker and not worker.silent:
+            patience_s = DETOUR_SHARE * context.settings.worker_grace_s
+            worker.detour = context.now, context.now + patience_s
 
     def report(self, peer: Peer, report: Report) -> None:
         worker = self._by_peer.get(peer)
