@@ -1,12 +1,13 @@
 """The local log: what it acknowledges is there after a restart, and damage is never silent."""
 
+import hashlib
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
 
 import pytest
 
 from carousel.config import Site
-from carousel.consensus import blobs
+from carousel.consensus import blobs, room
 from carousel.consensus.interface import MAX_ENTRY_BYTES, Checkpoint, Entry, Log, Lost, Term
 from carousel.consensus.open import bootstrap, open_log
 from carousel.errors import Conflict, Corrupt, NotFound, TooLarge, VersionMismatch
@@ -134,3 +135,15 @@ def test_another_format_is_refused(site: Site) -> None:
     marker.write_text(marker.read_text().replace('"version":1', '"version":2'))
     with pytest.raises(VersionMismatch, match="format 2"):
         open_log(site, "c1", site.data("c1"))
+
+
+async def test_a_blob_whose_draft_is_cleared_for_room_is_refused_as_on_a_full_disk(tmp_path):
+    store = blobs.BlobStore(tmp_path / "blobs")
+
+    async def chunks() -> AsyncIterator[bytes]:
+        yield b"tasks"
+        store.clear_scratch()
+
+    with pytest.raises(room.DiskFull):
+        await store.receive(hashlib.sha256(b"tasks").hexdigest(), chunks())
+    assert not store.names()

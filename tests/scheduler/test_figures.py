@@ -1,6 +1,7 @@
 """What operators are told about drives, slots and copies."""
 
 import pytest
+from msgspec.structs import replace
 
 from carousel.cli import views
 from carousel.protocol.commands import ChangeNode, DrainWorker
@@ -120,3 +121,30 @@ def test_a_large_buffer_can_be_counted_ahead_of_status(monkeypatch):
     job.then(job.work())
     assert counter.slow_count() is None
     assert site.status().buffer == inline and inline.shared_bytes == 10 * FILE_BYTES
+
+
+def test_rates_do_not_count_the_rest_before_the_work():
+    site = Site(tidy(200, per_cartridge=100))
+    site.wait(86_400)
+    site.submit("all", each(range(200)))
+    site.wait(150)
+    status = site.status()
+    assert status.campaigns[0].committed > 10
+    assert status.campaigns[0].tasks_per_s == pytest.approx(status.campaigns[0].committed / 150)
+    assert status.tape.bytes_per_s == pytest.approx(status.tape.read_bytes / 150)
+
+
+@pytest.mark.parametrize("could_be_faster", [1, 10])
+def test_why_tells_when_the_drives_deliver_far_less_than_they_could(could_be_faster):
+    site = Site(tidy(400, per_cartridge=100))
+    site.submit("all", each(range(400)))
+    visits = site.engine.scheduler.visits
+    rate = could_be_faster * visits.timing.drive_bytes_per_s
+    visits.timing = replace(visits.timing, drive_bytes_per_s=rate)
+    told = []
+    for _ in range(30):
+        site.wait(50)
+        why = site.status("all").why
+        assert why.limit == "drives"
+        told.append("waiting for the storage nodes or the leader" in why.message)
+    assert any(told) == told[-1] == (could_be_faster > 1)

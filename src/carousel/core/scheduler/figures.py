@@ -3,6 +3,7 @@
 from collections import deque
 from dataclasses import dataclass
 from functools import partial
+from itertools import pairwise
 from typing import TYPE_CHECKING, Literal
 
 import numpy as np
@@ -42,6 +43,8 @@ PHASES: dict[Phase, s.CampaignState] = {
 class _Mark:
     at: float
     read_bytes: int
+    mounts: int
+    drives_taken: int
     committed: dict[int, int]
 
 
@@ -64,7 +67,28 @@ class Figures:
 
     def mark(self) -> None:
         committed = {lane.id: _committed(lane) for lane in self._of.lanes.all}
-        self._marks.append(_Mark(self._context.now, self._of.visits.read_bytes, committed))
+        now, visits = self._context.now, self._of.visits
+        taken = sum([visit.mounted for visit in visits.open.values()])
+        self._marks.append(_Mark(now, visits.read_bytes, visits.mounts, taken, committed))
+
+    def set_in_motion(self) -> None:
+        """A long rest would drag down the rates of the work that follows it."""
+        first, last = self._marks[0], self._marks[-1]
+        if self._context.now - last.at > last.at - first.at:
+            self._marks.clear()
+            self.mark()
+
+    def drives_at_work(self) -> float:
+        """Of the time for which drives lately held cartridges, the share that reads and mounts
+        explain. It is 1 until there is enough to go by.
+        """
+        marks, timing = self._marks, self._of.timing
+        held_s = sum([b.drives_taken * (b.at - a.at) for a, b in pairwise(marks)])
+        mounts = marks[-1].mounts - marks[0].mounts
+        if len(marks) < RATE_MARKS or not (timing and held_s):
+            return 1.0
+        read_s = (marks[-1].read_bytes - marks[0].read_bytes) / timing.drive_bytes_per_s
+        return (read_s + mounts * (timing.mount_s + timing.unmount_s)) / held_s
 
     def status(self) -> s.Status:
         context, files, count = self._context, self._catalog.files, self._counted()

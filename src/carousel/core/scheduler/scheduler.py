@@ -142,6 +142,7 @@ class Scheduler:
         buffer.send_deletes()
         if self._round_at == math.inf and self._in_motion():
             self._round_at = context.now + self._round_s()
+            self.figures.set_in_motion()
         context.wake(self._round_at)
 
     def review(

@@ -15,6 +15,7 @@ if TYPE_CHECKING:
 
 MAX_BLOCKERS = 20
 LASTING_RUNS = 4
+HELD_UP_SHARE = 1 / 2
 
 
 def why(context: Context, of: "Scheduler", lane: Lane) -> Why:
@@ -236,4 +237,9 @@ def _by_tape(context: Context, of: "Scheduler", lane: Lane) -> Why:
         )
         return Why(limit="buffer", message=message, commands=lift * limited)
     message = f"it goes at the pace of {count(admission.drives, 'drive')}"
+    if (share := of.figures.drives_at_work()) < HELD_UP_SHARE:
+        message += (
+            f", but reads and mounts lately took only {share:.0%} of their time: the rest went on "
+            "seeks, or on waiting for the storage nodes or the leader"
+        )
     return Why(limit="drives", message=message, commands=[] if site.drive_limit is None else lift)
