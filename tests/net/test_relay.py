@@ -195,6 +195,18 @@ async def test_the_core_is_told_why_workers_are_moved_or_lose_their_relay(site):
         assert excused(leader) == moved | carried
 
 
+async def test_a_worker_that_leaves_of_its_own_accord_has_no_excuse(site):
+    async with fake_leader(site) as leader, follower(site):
+        async with workers(site, 4):
+            await until(lambda: loads(leader) == [4])
+            carried = set(relayed(leader))
+        async with workers(site, 1):
+            await until(lambda: len(leader.hub._direct) + len(relayed(leader)) == 1)
+            carried |= set(leader.peers)
+        await until(lambda: not leader.peers)
+        assert not carried & excused(leader)
+
+
 async def test_the_core_is_told_of_a_silent_relay_while_it_still_has_its_workers(site, monkeypatch):
     async with fake_leader(site) as leader, follower(site) as carrier, workers(site, 4):
         await until(lambda: loads(leader) == [4])

@@ -313,6 +313,54 @@ def test_a_worker_that_is_heard_again_has_no_excuse():
     assert repeats(site)
 
 
+@pytest.mark.parametrize("between_links", [False, True])
+def test_a_hello_that_a_relay_delivers_late_changes_nothing(between_links):
+    site = Site(tidy(400), shares=(20, 20, 20), drives=8, pools={"grid": (3, 8)})
+    site.submit("all", each(range(400)))
+    site.until(lambda: site.status("all").committed > 100)
+    worker, stuck = site.nodes.workers[0], []
+    worker.send = stuck.append
+    worker.greet(site.now)
+    del worker.send
+    worker.disconnect()
+    site.dial()
+    site.wait(30)
+    if between_links:
+        worker.disconnect()
+        site.wait(1)
+    link = worker.peer
+    site.engine.receive(site.now, 10**9, stuck)
+    site.wait(1)
+    assert worker.peer == link
+    site.engine.gone(site.now, 10**9)
+    site.dial()
+    site.finish()
+    assert not repeats(site)
+
+
+def test_a_link_whose_hello_was_overtaken_by_one_that_has_ended_is_closed():
+    """Left open, it would get no tasks, and its worker would never dial again."""
+    site = Site(tidy(1), pools={"grid": (1, 1)})
+    worker, stuck = site.nodes.workers[0], []
+    worker.send = stuck.append
+    worker.greet(site.now)
+    del worker.send
+    worker.disconnect()
+    site.wait(1)
+    site.dial()
+    site.engine.receive(site.now, worker.peer + 1, stuck)
+    site.engine.gone(site.now, worker.peer + 1)
+    site.wait(1)
+    assert not worker.peer
+
+
+def test_a_worker_that_has_gone_for_good_is_forgotten():
+    site = Site(tidy(1))
+    site.set_pool("grid", False)
+    site.wait(2 * site.engine.context.settings.worker_grace_s)
+    assert not site.engine._links._latest
+
+
 def test_slow_workers_that_answer_get_only_the_usual_few_duplicates():
     slow = [Event(kind="pool_slow", pool="slow", factor=10, from_s=300, to_s=100_000)]
     pools = {"grid": (1, 40), "slow": (20, 1)}

@@ -144,6 +144,7 @@ async def test_a_new_leader_learns_everything_and_nothing_runs_again(site):
             [hello] = leader.of(WorkerHello)
     waiting = {held.attempt: held.running_s < 0 for held in hello.attempts}
     assert waiting == {1: False, 2: False, 3: False, 4: True, 5: True}
+    assert hello.connection == 2
     assert [result.attempt for result in leader.of(Report)[0].results] == [1]
     assert puppet.started == [1, 2, 3]
 

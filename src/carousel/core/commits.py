@@ -15,24 +15,19 @@ SHA256_BYTES = 32
 class Judge:
     def __init__(self, context: Context) -> None:
         self._context = context
-        self._workers: dict[Peer, tuple[str, str]] = {}  # name and host
-        self._peers: dict[str, Peer] = {}
+        self._hosts: dict[Peer, str] = {}
         self._offers: list[tuple[Peer, str, list[Result]]] = []
 
     def hello(self, peer: Peer, hello: WorkerHello) -> None:
         """Note the worker, and strike out attempts that this catalog cannot have assigned."""
-        self._workers[peer], self._peers[hello.worker] = (hello.worker, hello.host), peer
+        self._hosts[peer] = hello.host
         foreign = [held.attempt for held in hello.attempts if not self._known(held)]
         if foreign:
             hello.attempts = [held for held in hello.attempts if self._known(held)]
             self._context.send(peer, Cancel(foreign))
 
     def gone(self, peer: Peer) -> None:
-        if peer in self._workers:
-            del self._peers[self._workers.pop(peer)[0]]
-
-    def peer_of(self, worker: str) -> Peer | None:
-        return self._peers.get(worker)
+        self._hosts.pop(peer, None)
 
     def report(self, peer: Peer, report: Report) -> None:
         """Take the report's results for `judge`, striking out likewise."""
@@ -45,7 +40,7 @@ class Judge:
                 self._context.send(peer, Verdicts(refused=foreign))
                 break
         if report.results:
-            self._offers.append((peer, self._workers[peer][1], report.results))
+            self._offers.append((peer, self._hosts[peer], report.results))
 
     def judge(self) -> list[Result]:
         """Commit the winners and answer every offer. Return those that end with no commit."""

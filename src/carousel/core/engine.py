@@ -13,6 +13,7 @@ from carousel.core.controls import Controls, Tasks
 from carousel.core.custody import Custody
 from carousel.core.intake import Intake
 from carousel.core.interface import Job, Peer, Ready, Settings
+from carousel.core.links import WorkerLinks
 from carousel.core.roster import Roster
 from carousel.errors import CarouselError
 from carousel.protocol import relay, storage, tape, worker
@@ -35,6 +36,7 @@ class Engine(Generic[S]):
     ) -> None:
         self.context = context = Context(catalog, settings, epoch, now)
         self._roster = Roster(context)
+        self._links = WorkerLinks(context)
         self._judge = Judge(context)
         context.observers.append(lambda record, _: self._roster.applied(record))
         self.scheduler = scheduler(context)
@@ -161,6 +163,7 @@ class Engine(Generic[S]):
             del self._peers[peer]
             self.scheduler.gone(peer)
             self.custody.gone(peer)
+            self._links.gone(peer)
             self._judge.gone(peer)
             self._roster.gone(peer)
 
@@ -175,13 +178,13 @@ class Engine(Generic[S]):
         self.scheduler.receive(peer, report)
 
     def _worker_hello(self, peer: Peer, hello: worker.WorkerHello) -> None:
-        # By way of a relay, an old hello can come last. The worker then has to say hello again.
-        earlier = self._judge.peer_of(hello.worker)
-        if earlier is not None:
-            self._drop(min(earlier, peer))
-            if earlier > peer:
+        outdated = self._links.outdated(peer, hello)
+        if outdated is not None:
+            self._drop(outdated)
+            if outdated == peer:
                 return
         self._greet(peer)
+        self._links.hello(peer, hello)
         self._judge.hello(peer, hello)
         self.scheduler.receive(peer, hello)
 

@@ -134,6 +134,7 @@ class WorkerHello(Message):
     seconds_left: float | None = None  # until the pilot's deadline
     draining: bool = False
     answers_polls: bool = False  # if not, its silence means nothing until its lease is over
+    connection: int = 0  # rises with each of its links; 0 from an older worker or relay
 
 
 class Cramped(Row):

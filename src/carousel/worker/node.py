@@ -185,7 +185,9 @@ class Worker:
         offer = self.offer
         left_s = None if offer.deadline is None else offer.deadline - now
         place = (offer.host, offer.pool, offer.slots, offer.resources)
-        return WorkerHello(self._id, *place, attempts, left_s, self.draining, answers_polls=True)
+        state = (attempts, left_s, self.draining)
+        number = self._link.connection
+        return WorkerHello(self._id, *place, *state, answers_polls=True, connection=number)
 
     def _receive(self, message: Message) -> None:
         if self._closed:

@@ -144,8 +144,6 @@ class Workforce:
             pool.slots += worker.slots
             self.last_hello_at = context.now  # one that merely changes its link brings no news
             host.workers += 1
-        elif peer < worker.last_peer:
-            return
         self._by_peer.pop(worker.last_peer, None)
         self._by_peer[peer] = worker
         worker.peer = worker.last_peer = peer
