@@ -185,6 +185,12 @@ class Lab:
         yield
         until(lambda: not spoiled(), "the corrupt copies to go")
 
+    def unlinked(self, one: Machine, other: Machine) -> AbstractContextManager:
+        """Cuts two coordinators apart, and leaves their etcd members in touch."""
+        config = tomllib.loads((one.cluster / "cluster.toml").read_text())
+        ports = ",".join({str(c["port"]) for c in config["coordinator"]})
+        return self.network.dropping(both_ways(one, [other]), ports)
+
     def _holding(self, m: Machine, how: str) -> AbstractContextManager:
         others = [other for other in self.of() if other is not m]
         peers = [other for other in self.of("coordinator") if other is not m]

@@ -25,12 +25,14 @@ NO_MAJORITY_S = 4
 LAST_SAMPLE_S = 1.5
 
 
-def until(condition: Callable[[], bool], what: str, patience_s: float = PATIENCE_S) -> None:
+def until(
+    condition: Callable[[], bool], what: str, patience_s: float = PATIENCE_S, pause_s: float = 0.1
+) -> None:
     deadline = time.monotonic() + patience_s
     while not condition():
         if time.monotonic() > deadline:
             raise TimeoutError(f"waited {patience_s} s for {what}")
-        time.sleep(0.1)
+        time.sleep(pause_s)
 
 
 @contextmanager

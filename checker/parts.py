@@ -23,6 +23,8 @@ WORKER_LOST_S, STORAGE_LOST_S = 35, 80
 # Past the default link_lease_s, and past that plus a sixth of storage_grace_s.
 PAST_LEASE_S, HOT_S = 20, 35
 PILOTS = 70
+# Each ends shortly before TCP sends again what was lost at its start.
+FLAPS_S = (2.8, 5.5) * 4
 
 
 def crashes(lab: Lab) -> None:
@@ -61,6 +63,25 @@ def relays(lab: Lab) -> None:
     add_crowd(lab)
     for how in ("cut-leader", "mute-to-leader", "deaf-to-leader", "mute", "deaf"):
         lab.strike(scenes.relay(lab).name, how, PAST_LEASE_S)
+
+
+def flaps(lab: Lab) -> None:
+    """A relay loses the leader again just as workers are moved back to it, and returns within the
+    leader's lease. What they said to it meanwhile then arrives late.
+    """
+    add_crowd(lab)
+    for seconds in FLAPS_S:
+        follower, leader = scenes.relay(lab), lab.find("leader")
+        (other,) = set(lab.of("coordinator")) - {follower, leader}
+        with noted(lab.recorder, follower.kind, follower.name, "flap"):
+            with lab.unlinked(follower, leader):
+                time.sleep(SHORT_S)
+                before = scenes.connections(other)
+            scenes.until_moved(other, before)
+            with lab.unlinked(follower, leader):
+                time.sleep(seconds)
+            time.sleep(SHORT_S)
+            lab.mend()
 
 
 def aimed(lab: Lab) -> None:
@@ -296,6 +317,7 @@ PARTS = {
         partitions,
         crowd,
         relays,
+        flaps,
         aimed,
         storage,
         others,

@@ -46,6 +46,8 @@ NEAR_FILES = 120
 # More than can dial a follower that relays nobody: the other 9 nodes, 2 etcds and 3 clients.
 RELAY_CALLERS = 20
 HEARD_MS = 1000
+# Half of the workers that the leader moves at a time.
+MOVED = 10
 
 
 def singles(files: Iterable[int]) -> dict[str, list[int]]:
@@ -263,3 +265,14 @@ def relay(lab: Lab) -> Machine:
     until(relaying, "a follower to relay workers")
     lab.recorder.add("relays", callers=counts)
     return lab.machines[max(counts, key=counts.__getitem__)]
+
+
+def connections(server: Machine) -> set[str]:
+    """The callers' ends of those that are open."""
+    command = ["ss", "-Htn", "state", "established", "dst", server.address]
+    return {row.split()[2] for row in subprocess.check_output(command, text=True).splitlines()}
+
+
+def until_moved(server: Machine, before: set[str]) -> None:
+    """Returns while the workers that were made to leave it are still dialling."""
+    until(lambda: len(before - connections(server)) >= MOVED, "workers to be moved", pause_s=0)
