@@ -196,14 +196,16 @@ async def test_the_core_is_told_why_workers_are_moved_or_lose_their_relay(site):
 
 
 async def test_a_worker_that_leaves_of_its_own_accord_has_no_excuse(site):
-    async with fake_leader(site) as leader, follower(site):
-        async with workers(site, 4):
-            await until(lambda: loads(leader) == [4])
-            carried = set(relayed(leader))
+    async with fake_leader(site) as leader:
         async with workers(site, 1):
-            await until(lambda: len(leader.hub._direct) + len(relayed(leader)) == 1)
-            carried |= set(leader.peers)
+            await until(lambda: leader.peers)
         await until(lambda: not leader.peers)
+        assert not excused(leader)
+        async with follower(site):
+            async with workers(site, 4):
+                await until(lambda: loads(leader) == [4])
+                carried = set(relayed(leader))
+            await until(lambda: not leader.peers)
         assert not carried & excused(leader)
 
 
