@@ -169,6 +169,36 @@ sending heartbeats to its workers, and kept them for the whole lease of 15 s.
 | Pass on only the leader's heartbeats | Every worker would probe in each failover, and leave its relay after any stall of the leader over 1.3 s. Not built |
 | The relay lets its workers go after 2 s without the leader | Chosen. It is what happens when a leader is killed, and a leader that stalls for so long is about to lose its lease anyway |
 
+### Two timers that race
+
+Both cures only shortened a worker's way back, and left it racing the duplicate. Under load it lost: the relay let go
+after 3.0 s, the last worker was back at 4.5, and [six attempts were repeated](independent-check.md#relays-fails-once).
+
+| option | verdict |
+| --- | --- |
+| A shorter lease for relays | The same race, and every stall of the leader would scatter the workers. Not built |
+| Twice the wait before any duplicate | A paused worker would pin a small buffer for twice as long. Not built |
+| The leader knows when it moves a worker or loses a relay, so it starts no duplicate for that worker until it is heard, or for 7.5 s | Chosen. With workers slowed during the cut, repeats fell from 176 in 7 cuts to 1 in 7 |
+
+The price: a worker that dies together with its relay gets its duplicates after about 10 s, not 5. A worker that is
+already known to be silent gets no new excuse, so a relay that keeps failing cannot shield it.
+
+### A hello that comes last
+
+The review of that cure found an older fault, which no run had met because every cut lasted 20 s. A hello waits in a
+cut-off follower's socket. The worker finds another link and gets new attempts. The cut heals within the lease, and the
+hello arrives. The leader numbered a relayed link when it first heard of it, so the old hello counted as the newest,
+and every attempt that it did not list was started again: 394 repeats in 28 cuts. We had a rule for a late hello, and
+a comment that said it covered relays. It compared those same numbers.
+
+| option | verdict |
+| --- | --- |
+| The leader drops a relay after 2 s of silence too | Timers again, and a late hello within those 2 s would still count. Not built |
+| Each worker numbers its own links, and the leader ignores a lower number | Chosen. No repeats in 23 cuts. Old workers and old relays give no number, and keep the fault |
+
+Writing it showed a third case. If the late hello's link had ended before the good link's hello came, one part of the
+core accepted the good link and another ignored it, so that its worker would get no more tasks. One class now decides.
+
 ## Where it ended
 
 On quiet VMs, five runs of six held the p99 at 20,500 a second, with the leader 81 to 88% busy. We had
@@ -191,6 +221,8 @@ machine and not the revision, and we had published the figure of the fastest mac
 | `6fd7320`, then `dd81c01` | 421; 801; 282; 604; 388, and 3,212; 521; 545; 324; 392 | 0.92 to 1.02 | `dd81c01`: 17,588 | 1,403 to 1,844 |
 | `6fd7320`, then `5c6610c` | 358; 372; 540; 1,348; 783, and 184; 492; 362; 389; 984 | 0.88 to 1.01 | `6fd7320`: 19,711 | 1,415 to 1,896 |
 | `6fd7320`, then `0c3686f` | 316; 313; 1,647, and 273; 499; 2,148 | 0.93 to 1.02 | `0c3686f`: 19,626 | 1,548 to 1,866 |
+| `a92a7d1`, then `67b411f` | 542; 503; 349, and 3,212; 567; 898 | 0.96 to 1.02 | `67b411f`: 19,021 | 1,496 to 1,828 |
+| the same on another VM, since that looked like a regression | 315; 428; 239; 1,179; 1,909; 2,255; 253, and 344; 498; 505; 939; 1,299; 580; 291 | 0.88 to 1.00 | | |
 
 In turns with `8c8bff1`, the tag `first-end-to-end` made 12,482, 15,780 and 14,669 a second without TLS, with p99
 waits of 5 to 9 s, and 11,517 with it.
