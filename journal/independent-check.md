@@ -360,5 +360,50 @@ others. **It broke `no_repeats` six times,** and kept the other 23. It had passe
 The five that the judge printed came in the first fault, a follower cut off from the leader alone, just as workers were
 being moved to it. It let them go 3.0 s after the fault was noted, where 2.25 is meant. The last had a new link at 4.5 s,
 and duplicates began at 4.6 s. So the relay's lease leaves too little of the 3.75 s. That load stretched its ticks, and
-the handshakes, is a guess. This is open. One cure, not tried: start no duplicate for a worker whose relay has just
-fallen silent.
+the handshakes, is a guess. The next section tests the cure.
+
+## Two cures, and all 16 parts on `27bdcc7`
+
+With `824a012` the leader starts no duplicate, for up to 7.5 s, for a worker that it has moved or whose relay has failed.
+A further model, which had written none of the code, reviewed that and found an older fault. If a cut heals within the
+lease, the relay delivers a worker's old hello, and all attempts assigned since are repeated. `67b411f` ignores such a
+hello. [leader-throughput.md](leader-throughput.md#two-timers-that-race) has the options for both.
+
+A rare race needs a directed test. So a follower that relayed about half of 72 workers lost its link to the leader over and
+over, with 7 cores for each revision. The first two columns ran side by side, and the third after them. One
+more pair of runs was stopped early, since one of them shared its cores, and is left out.
+
+| repeated attempts, in so many cuts | `a92a7d1` | `824a012` | `67b411f` |
+| --- | --- | --- | --- |
+| a plain cut of 7.5 s | 0 in 7 | 0 in 7 | |
+| the same, with the follower paused for 0.4 s in each 0.43 | 22 in 15 | 0 in 14 | 0 in 13 |
+| the same, with its workers paused from 2 s to 4.8 s | 176 in 7 | 1 in 7, cause not found | 0 in 12 |
+| a cut of 2.8 or 5.5 s, just as workers are moved to it | | 394 in 28 | 0 in 23 |
+| the cuts of 7 s between those | | 31 in 28 | 0 in 23 |
+
+- The last two rows became the part `flaps`. On `824a012` it breaks `no_repeats` 126 times.
+- Workers that were paused for 13 s from the start of a cut got nearly all duplicates after 9 to 11 s, where it had been 4 to 7.
+- With one coordinator and half the pilots on `a92a7d1`, as follower and then as leader, the repeats remained. The other
+  23 checks were kept. Once, a leader that was being stopped logged 11 tracebacks from aiohttp's shutdown.
+- The tests of `824a012` fail on the old source, and the new tests caught 14 of 18 planted bugs. `67b411f` and `3a55418`
+  added tests for the rest.
+- By reading, a worker still has its attempts repeated if it needs over 7.5 s for a new link, or reaches a new leader
+  over 3 s after the others.
+
+The plan was fixed in advance, each run once: all 16 parts with seed 1, the three other runs that had ever failed, and
+six with fresh seeds (`relays` twice, `flaps`, `crowd`, `others` and `aimed`). **All 25 runs kept all 24 checks,** and
+no node logged a traceback.
+
+| all 25 runs | |
+| --- | --- |
+| load | 299 faults noted; 1,082 campaigns, 357,886 commits, 237,053 staged copies |
+| longest time without a commit: a minority of coordinators; a worker | 4.7 s; 2.7 s |
+| the same with a storage node away: with tasks free to run; with none | 9.1 s; 7.0 s |
+| slowest answer to a command | 46.4 s, a `submit` in `relays` |
+| peak buffer; slowest removal | 11,993,585 bytes of 12,000,000; 4.8 s. `drives` has a larger cap, and used 27% of it |
+
+Two passes were narrow. The 4.7 s, against 5, came with the leader cut off from the storage nodes: it stood down after
+4.5 s. The 9.1 s, against 10, again came with the hot file's node killed.
+
+The slow `submit` breaks no check. It waited out two faults of one follower, while 18 others were answered within 2.5 s.
+A push of its task list has no time limit, and the other follower had just been cut off, so a dead connection is our guess.
