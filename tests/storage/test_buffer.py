@@ -7,6 +7,7 @@ import random
 import select
 import socket
 import threading
+import tracemalloc
 
 import msgspec
 import pytest
@@ -247,6 +248,27 @@ async def test_a_slow_unlink_keeps_its_space_and_holds_a_new_connections_barrier
     assert (await barrier).buffer_bytes == 0
     assert rig.removed() == [1]
     assert -1 not in [passed.token for passed in rig.leader.of(m.BarrierPassed)]
+
+
+async def test_many_barriers_behind_many_unlinks_take_little_memory(rig, monkeypatch):
+    go, do = threading.Event(), buffer.Buffer._do
+    copies, tokens = list(range(1, 501)), list(range(-1_000, 0))
+    await asyncio.gather(*(rig.tape.deliver(read_of(copy, SMALL), SMALL) for copy in copies))
+    monkeypatch.setattr(buffer.Buffer, "_do", lambda *job: go.wait(30) and do(*job))
+    rig.send(m.Delete(copies))
+    await rig.listing("s1")
+    tracemalloc.start()
+    try:
+        for token in tokens:
+            rig.send(m.Barrier(token))
+        await rig.listing("s1")
+        _, peak_bytes = tracemalloc.get_traced_memory()
+    finally:
+        tracemalloc.stop()
+        go.set()
+    assert (await rig.barrier()).buffer_bytes == 0
+    assert [each.token for each in rig.leader.of(m.BarrierPassed) if each.token < 0] == tokens
+    assert peak_bytes < 4_000 * len(tokens)
 
 
 async def test_a_stalled_reader_keeps_no_blocks_of_a_deleted_copy(rig):

@@ -27,6 +27,7 @@ from carousel.protocol.base import NO_CHECKSUM, Message
 from carousel.protocol.storage import Copy, CopyListing, NewsPace, Removed, Staged
 from carousel.storage import disk
 from carousel.storage.batcher import Batcher, Done
+from carousel.storage.removals import Removals
 from carousel.storage.wire import SMALL_BYTES
 
 log = logging.getLogger(__name__)
@@ -67,6 +68,7 @@ class Buffer:
     ) -> None:
         self.most_bytes = most_bytes
         self.used_bytes = 0
+        self.removals = Removals()
         self._share_bytes: int | None = None  # none until the leader has spoken
         self._folder = folder
         self._prefix = f"{folder}{os.sep}"
@@ -75,7 +77,6 @@ class Buffer:
         self._loop = asyncio.get_running_loop()
         self._entries: dict[int, Entry] = {}
         self._tombstones: OrderedDict[int, None] = OrderedDict()
-        self._leaving: dict[int, asyncio.Future[None]] = {}
         self._rechecks: dict[int, asyncio.Future[int]] = {}
         self._staged: list[Copy] = []  # these two are news that has not been sent yet
         self._removed: list[int] = []
@@ -125,8 +126,10 @@ class Buffer:
     async def close(self) -> None:
         """Unlinks under way finish. Copies not yet fsynced are checked at the next start."""
         await self._small.idle()
-        if self._leaving:
-            await asyncio.wait(self._leaving.values(), timeout=UNLINK_RETRY_S)
+        unlinked = asyncio.Event()
+        self.removals.after(unlinked.set)
+        with contextlib.suppress(TimeoutError):
+            await asyncio.wait_for(unlinked.wait(), UNLINK_RETRY_S)
         for chore in self._chores:
             chore.cancel()
         self._syncers.shutdown(wait=False, cancel_futures=True)
@@ -173,10 +176,6 @@ class Buffer:
         if self._removed:
             self._send(Removed(self._removed))
         self._staged, self._removed = [], []
-
-    def unlinks(self) -> list[asyncio.Future[None]]:
-        """The removals that have been ordered and have not finished."""
-        return list(self._leaving.values())
 
     def put(self, copy: int, file: int, size: int, adler32: int, data: bytes, done: Done) -> None:
         """Stage a small copy. It is never fsynced: checking it at a restart costs less."""
@@ -391,8 +390,7 @@ class Buffer:
 
     def _remove(self, entry: Entry) -> None:
         entry.state = "leaving"
-        if entry.copy not in self._leaving:
-            self._leaving[entry.copy] = self._loop.create_future()
+        self.removals.begin(entry.copy)
         if entry.batched:  # and so after its own write, if that is still to come
             self._small.add((entry, None), 0, partial(self._unlinked, entry))
         elif entry.deadline is None:
@@ -440,8 +438,7 @@ class Buffer:
             "removed", at, entry.copy, entry.file, entry.size, entry.reason, entry.sequence
         )
         self._bury(entry.copy)
-        if waiter := self._leaving.pop(entry.copy, None):
-            waiter.set_result(None)
+        self.removals.end(entry.copy)
 
     def _bury(self, copy: int) -> None:
         self._tombstones[copy] = None

@@ -73,7 +73,6 @@ class StorageNode:
         self._exporter = Exporter(name, self.outputs)
         self._client = StorageClient(site, "node")
         self._large_copies = asyncio.Semaphore(LARGE_COPIES_AT_ONCE)
-        self._last_barrier: asyncio.Task[None] | None = None
         self._tasks: set[asyncio.Task[None]] = set()
         self._failed: asyncio.Future[BaseException] = asyncio.get_running_loop().create_future()
 
@@ -106,7 +105,7 @@ class StorageNode:
             if self._tasks:
                 await asyncio.wait(self._tasks)
 
-    def _spawn(self, work: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
+    def _spawn(self, work: Coroutine[Any, Any, None]) -> None:
         """A task that fails stops the node."""
 
         def ended(task: asyncio.Task[None]) -> None:
@@ -117,7 +116,6 @@ class StorageNode:
         task = asyncio.create_task(work)
         self._tasks.add(task)
         task.add_done_callback(ended)
-        return task
 
     def _hello(self) -> m.StorageHello:
         space = self.outputs.tell_space()
@@ -158,7 +156,7 @@ class StorageNode:
             case m.DeliverOutputs():
                 self._answer(lambda: self._exporter.deliver(message))
 
-    def _answer(self, work: Callable[[], Awaitable[Message]]) -> asyncio.Task[None]:
+    def _answer(self, work: Callable[[], Awaitable[Message]]) -> None:
         """An answer is for the connection that asked, which waits for it however long it takes."""
         connection = self._link.connection
 
@@ -174,26 +172,18 @@ class StorageNode:
                     self._link.send(message)
                 return
 
-        return self._spawn(answer())
+        self._spawn(answer())
 
     def _barrier(self, token: int) -> None:
         """It waits for unlinks that an earlier connection ordered, too."""
-        earlier: list[asyncio.Future[None]] = self.buffer.unlinks()
-        if self._last_barrier and not self._last_barrier.done():
-            earlier.append(self._last_barrier)
+        connection = self._link.connection
 
-        def passed() -> m.BarrierPassed:
-            self.buffer.flush()
-            return m.BarrierPassed(token, self.buffer.used_bytes)
+        def passed() -> None:
+            if connection == self._link.connection:
+                self.buffer.flush()
+                self._link.send(m.BarrierPassed(token, self.buffer.used_bytes))
 
-        async def wait() -> m.BarrierPassed:
-            await asyncio.wait(earlier)
-            return passed()
-
-        if earlier:
-            self._last_barrier = self._answer(wait)
-        else:
-            self._link.send(passed())
+        self.buffer.removals.after(passed)
 
     async def _list(self, ask: m.ListOutputs) -> m.OutputListing:
         columns = await self.outputs.read(lambda shelf: shelf.listing(ask.after_attempt, ask.limit))
