@@ -244,6 +244,28 @@ def test_a_hot_file_whose_arrival_was_never_reported_is_read_again_too():
     assert site.reads[0] == 2 and site.status("hot").committed
 
 
+def test_a_claimed_copy_that_an_old_disk_brings_back_before_its_delete_is_answered_is_kept():
+    site = four_nodes(1)
+    site.submit("one", each([0]), seconds=1_000)
+    site.until(lambda: site.status("one").running)
+    node = holder(site, 0)
+    staged, used_bytes = dict(node.staged), node.used_bytes
+    node.kill(site.now)
+    node.lose(list(staged), site.now)
+    node.restart(site.now)
+    node.receive = lambda *_: None
+    site.dial()
+    site.wait(0.1)
+    node.kill(site.now)
+    del node.receive
+    node.staged, node.used_bytes = dict(staged), used_bytes
+    node.restart(site.now)
+    site.dial()
+    site.wait(0.1)
+    assert node.staged == staged
+    site.finish()
+
+
 def pause(worker):
     """Its connection stays open, but it does nothing and says nothing."""
     worker.receive = worker.finish = lambda *_: None

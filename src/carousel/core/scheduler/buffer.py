@@ -18,7 +18,7 @@ if TYPE_CHECKING:
 
 Reason = Literal["released", "lost"]
 MAX_DELETES_PER_MESSAGE = 20_000
-NEVER = math.inf  # when a copy was staged, if it was given up on its way
+NEVER = math.inf  # when a copy was staged, if it was given up while not known to be whole
 
 
 class State(Enum):
@@ -270,6 +270,7 @@ class Buffer:
                 spare = copy.file in self.by_file or not self._unclaimed(copy.file)
                 (store.spare if spare else store.released).append(copy.id)
             elif copy.id not in listed and (copy.state is STAGED or copy.visit is None):
+                copy.staged_at = NEVER  # so that it is kept if an old disk brings it back
                 self.give_up(copy)
         self._deletes_due = True
         for row in hello.arriving:
