@@ -62,5 +62,10 @@ A review found that a small copy lies whole on the disk a moment before the node
 being written are kept too. An older node ignores the condition, which is why storage nodes are upgraded first.
 The excuse is gone from the trials. Their library never called a whole read failed, so one test now makes it do so.
 
+**A copy that was missing may return.** Seed 9007700, one of 20,000 fresh trials, wiped a node. The leader ordered the
+missing copy's delete, to square its books. The node died before it answered, and came back with its old disk and the
+copy, which was still claimed. The delete was sent again. This is the case above from the other side, so such a delete
+now says "unless whole" too.
+
 **A held task keeps its claims.** Running out of retries is not a decision by the owner, so it frees
 nothing. The owner can ask up front for `out_of_retries = "defer"`.
