@@ -407,3 +407,35 @@ Two passes were narrow. The 4.7 s, against 5, came with the leader cut off from 
 
 The slow `submit` breaks no check. It waited out two faults of one follower, while 18 others were answered within 2.5 s.
 A push of its task list has no time limit, and the other follower had just been cut off, so a dead connection is our guess.
+
+## The repeat on `94529e1`
+
+Two fixes followed: [barriers wait in a queue](barriers.md), and the leader keeps a claimed copy that an old disk brings
+back before its delete is answered. A model that had written neither reviewed both. Their two regression tests fail on
+`27bdcc7`, and so does trial 9007700, which now passes.
+
+| fix | tried with | result |
+| --- | --- | --- |
+| barriers | a real node with slow unlinks and dropped links, and 632 barriers | Each of the 298 answers came in order, after the earlier removals, on the connection that asked. The rest had lost their connection |
+| the copy that returns | 200 random orders of wipes, old disks, unheard deletes and failovers, on the real core | 179 last copies were deleted while claimed on `27bdcc7`, and none now. No leak, and no space freed twice. The same with a node that ignores the delete's condition |
+
+One small fault is new, and is open in this revision. It needs `--journal`. If the event log cannot be written just as a
+barrier passes, the rest of that batch of removals never ends, and the node answers no barrier until it is restarted.
+A planted write error showed that, and `27bdcc7` recovered from the same one.
+
+The plan was fixed in advance, each run once: all 16 parts with seed 1, and `storage` with the fresh seed 4001.
+**All 17 runs kept all 24 checks.**
+
+| all 17 runs | |
+| --- | --- |
+| load | 237 faults noted; 633 campaigns, 218,099 commits, 137,053 staged copies |
+| longest time without a commit: a minority of coordinators; a worker | 4.1 s; 1.9 s |
+| the same with a storage node away: with tasks free to run; with none | at most 2 s; 26.6 s |
+| slowest answer to a command | 77.7 s, a `submit` that waited for a write-off |
+| peak buffer; slowest removal | 11,993,591 bytes of 12,000,000; 4.7 s. `drives` has a larger cap, and used 24% of it |
+
+The narrowest pass, 4.1 s against 5, again came with the leader cut off from the storage nodes. The 9.1 s above came on a
+seed that this plan left out, and neither fix bears on it.
+
+Nodes logged four tracebacks, and no check broke with them. Three came from aiohttp's shutdown, in two leaders that were
+being stopped. One was an error that nobody retrieved, from copying an input on a worker whose disk was full.
