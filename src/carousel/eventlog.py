@@ -5,6 +5,7 @@ writes a new file, `NAME.STARTED_NS.PID.events`, of JSON lines after a header wi
 """
 
 import asyncio
+import logging
 import os
 import time
 from collections.abc import Iterator
@@ -14,6 +15,8 @@ from typing import Any
 import msgspec
 
 from carousel.errors import VersionMismatch
+
+log = logging.getLogger(__name__)
 
 HEADER = b'["carousel events",1]\n'
 SUFFIX = ".events"
@@ -62,8 +65,11 @@ class EventLog:
 
     def _write(self, rows: list[tuple[object, ...]]) -> None:
         if rows and self._file is not None:
-            self._file.write(self._encoder.encode_lines(rows))
-            self._file.flush()
+            try:
+                self._file.write(self._encoder.encode_lines(rows))
+                self._file.flush()
+            except OSError as error:  # raising would leave the node's own work half done
+                log.error("the event log is incomplete", extra={"cause": str(error)})
 
 
 def files(folder: Path, prefix: str = "") -> list[Path]:

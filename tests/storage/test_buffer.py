@@ -23,6 +23,7 @@ from carousel.errors import (
     Unavailable,
     VersionMismatch,
 )
+from carousel.eventlog import EventLog
 from carousel.net import security
 from carousel.protocol import storage as m
 from carousel.protocol.base import NO_CHECKSUM
@@ -248,6 +249,25 @@ async def test_a_slow_unlink_keeps_its_space_and_holds_a_new_connections_barrier
     assert (await barrier).buffer_bytes == 0
     assert rig.removed() == [1]
     assert -1 not in [passed.token for passed in rig.leader.of(m.BarrierPassed)]
+
+
+async def test_an_event_log_on_a_full_disk_stops_no_removal(rig, monkeypatch, caplog):
+    go, do, write = threading.Event(), buffer.Buffer._do, EventLog._write
+
+    def write_to_full_disk(log, rows):
+        with open("/dev/full", "wb", buffering=0) as full, monkeypatch.context() as patch:
+            patch.setattr(log, "_file", full)
+            write(log, rows)
+
+    await asyncio.gather(*(rig.tape.deliver(read_of(copy, SMALL), SMALL) for copy in (1, 2)))
+    monkeypatch.setattr(buffer.Buffer, "_do", lambda *job: go.wait(30) and do(*job))
+    for message in (m.Delete([1]), m.Barrier(-1), m.Delete([2])):
+        rig.send(message)
+    await rig.listing("s1")
+    monkeypatch.setattr(EventLog, "_write", write_to_full_disk)
+    go.set()
+    assert (await rig.barrier()).buffer_bytes == 0
+    assert rig.removed() == [1, 2] and "the event log is incomplete" in caplog.text
 
 
 async def test_many_barriers_behind_many_unlinks_take_little_memory(rig, monkeypatch):
