@@ -33,8 +33,9 @@ It passed at the first attempt.
 - Checking took 12 minutes after the last commit, and the referee 2.5 more.
 
 That run, on seed 901, took 67.65 days, for an efficiency of 0.9866, with 2.3 GB mapped by the leader. A second, of
-`dd81c01` on seed 2001, took 67.73 days (0.9854), and is the one in the manual. Neither had a violation. Without the
-outage's 0.35 days both would be at 99%.
+`dd81c01` on seed 2001, took 67.73 days (0.9854). A third, of `67b411f` on seed 3001, took 67.86 (0.9835), and is the
+one in the manual. None had a violation. Without the outage's 0.35 days the first two would be at 99%, and the third at 98.9%.
+Each was slower than the last. With one run and one seed for each revision, we cannot say whether that is the code.
 
 ## The highest time scale
 
