@@ -44,7 +44,7 @@ workers they made 11,000, 12,600 and 14,700 tasks/s on 3, 6 and 12 storage nodes
 
 ## Then on 26 machines
 
-They were had for half an hour. [docs/scaling.md](../docs/scaling.md) has the figures.
+They were had for half an hour. [The last section](#the-runs-of-each-revision) has the figures.
 
 ### A leader that never answered again
 
@@ -93,7 +93,50 @@ but still 0.93 at 6. The rate hardly moved, since the coordinators and storage n
   machines were released before the error was read. Four small ones stood in. The large ones' bare network, at
   50 to 290 MB/s, would have been the limit too, or else their disks, at 180 to 300 MB/s.
 
+## Again on 26 machines
+
+These were other machines of the same sizes, for 22 minutes. [docs/scaling.md](../docs/scaling.md) has their figures. The
+rows with 6 and 12 nodes ran on one cluster: 6 nodes, 12 twice, 50 ms, the failover, the cut, 500 workers, and commands.
+
+### A storage node that hung
+
+The first run, on `27bdcc7`, had 3 storage nodes. Two of them fell silent under the load. All 200,000 tasks committed, in
+under two minutes, but `s1` did not recover, and 21,500 unclaimed files stayed on the books. It used a whole core and grew to 3.6 GB.
+Of 202 samples of its stack, 199 were in a barrier's `asyncio.wait`.
+
+The leader asks for a barrier when a visit to a cartridge has ended with reads unaccounted for. The node made each barrier
+wait on every unlink under way, so the cost was their product. It had 17,000 files to remove; the barriers were not counted.
+A restart did not help, since the leader sends again every barrier that a node owes: after 50 s it had 1.6 GB, and had lost its
+link again. The cluster was given up under three minutes after its last commit, so promise 4's limit was not reached; the node
+was still removing files, slowly. That
+run has no rate, and its outputs were not checked.
+
+[Barriers now wait in a queue](barriers.md), at a constant cost for each. On `94529e1` the same row, from
+empty disks, ended with an empty buffer and at most 240 MB on a node. That is one run, and no node fell silent in it, so it may
+not have met the same backlog.
+
+### The rate after a failover
+
+Spreading works: the followers had equal shares of the workers about 20 s after the kill. The rate then was 69% of what it had
+been, where it had been half, and it did not rise in 100 s. The new leader's core was full.
+
+- **Its machine was slower,** at 12 ms for the loop against 10 to 11 under load. Single timings on each ran from 7 to 15 ms, so
+  that could be a third of the loss, or most of it. With 500 workers the same leader took 0.89 of a core for 9,500 tasks/s.
+- **Profiles show nothing new.** `Leader._step` had 60% of 293 samples on the old leader, and 64% of 392 on the new, with
+  much the same parts.
+- **The loss is not steady.** The same leader made 12,000 to 15,500 tasks/s for the 7 s before the cut, early in the next
+  campaign, and 10,000 after it. It also spent 6 s in every 30 on a checkpoint, of a catalog that had grown to 2.8 million tasks.
+
+A run as long, with no failover, would tell these apart, and was not made.
+
+The dip came back, as in the first failover on `785b0fc`: 2,100 tasks/s from 5 to 17 s after the kill, with 7 seconds under 2,000. About 1,000
+links were moved in the first 15 s. Meanwhile the leader took 10 s
+over a checkpoint, and the old one rejoined. After the cut, too, the rate stayed under 7,000 until the moves had ended, at
+19 s. So the moves are the suspect, but no run was made without them.
+
 ## The runs of each revision
+
+These are from the first 26 machines, where the loop took 7, 16 and 11 ms on `c1`, `c2` and `c3`.
 
 | storage nodes | workers | revision, leader | tasks/s | of a possible | result to verdict, p50 / p99 in ms | cores: leader | busier follower | a storage node | tape |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -117,3 +160,6 @@ but still 0.93 at 6. The rate hardly moved, since the coordinators and storage n
 | seconds with under 2,000 commits | 9 | 2 |
 | extra attempts | 228 | 0 |
 | tasks/s for the rest of the run | about 8,500 | about 7,800 |
+
+On `56354ad`, after a cut of 35 s, commits resumed in 1.6 s, all workers had a link in 4.7 s, and the rate was over 14,000 in
+7 s. There were 9,900 extra attempts.
