@@ -50,3 +50,12 @@ def test_a_file_that_took_anothers_place_is_not_counted_with_it(tmp_path, monkey
     walks = iter([{"gone": 5, "stays": 2, "came": 5}, {"stays": 3, "came": 5, "later": 1}])
     monkeypatch.setattr(disks, "_walk", lambda _: next(walks))
     assert disks.bytes_at_once([tmp_path]) == 7
+
+
+@pytest.mark.parametrize(("found", "removed"), [([], 5.0), ([("found", 5.0, 1, 1, 9)], None)])
+def test_a_copy_that_came_twice_is_gone_only_if_the_next_start_lacks_it(tmp_path, found, removed):
+    write(tmp_path, "worker-grid")
+    torn = [("found", 1.0, 1, 1, 9), ("removed", 1.5, 1, 1, 9, "torn", 0)]
+    write(tmp_path, "storage-s1", ("start", 0.0), *torn, ("begin", 2.0, 1, 1, 9))
+    write(tmp_path, "storage-s1", ("start", 5.0), *found)
+    assert logs.read(tmp_path).stays["removed"].to_list() == [removed]

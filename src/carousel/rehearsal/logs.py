@@ -91,10 +91,10 @@ def _stays(runs: list[dict[str, pl.DataFrame]], node: str) -> pl.DataFrame:
     removals = [run["removed"].select("copy", "t", "reason") for run in runs]
     for run, following in pairwise(runs):
         # Wiped, or unlinked just before a kill. The next start is the first proof that it is gone.
-        vanished = (
-            pl.concat([run["found"], run["begin"]])
-            .join(run["removed"], on="copy", how="anti")
-            .join(following["found"], on="copy", how="anti")
+        came = pl.concat([run["found"], run["begin"]]).group_by("copy").agg(came=col("t").max())
+        left = run["removed"].join(came, on="copy").filter(col("t") >= col("came"))
+        vanished = came.join(left, on="copy", how="anti").join(
+            following["found"], on="copy", how="anti"
         )
         when = pl.lit(following["start"]["t"][0], pl.Float64)
         removals.append(vanished.select("copy", t=when, reason=pl.lit("lost")))
