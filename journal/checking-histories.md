@@ -56,3 +56,4 @@ The first seeds that failed, and whose fault each was:
 | the same, in three seeds | The fault. A rolled-back storage disk brings deleted copies back, the leader adopts them, and tasks rightly use them. A trace gives each read one removal and cannot show this. Stretching the stay over the gap would have put a file in the trace that was not on the disk, so random rollbacks now leave such files out, and the full fault is scripted (`resurrect`) and judged by the history checker |
 | a run never ended, though all was done | The rehearsal. It waited for a status dated after the last fault, and an idle leader's status kept the time of its last step |
 | all three coordinators waited for good, in a scripted test | The test. It rolled back two disks of three, and the last six entries were on those two alone. The gate was right. The test had passed whenever the third happened to be level |
+| "copy never removed", in seed 7 on `94529e1` | The judge. A copy was found torn, removed and sent again in one life of its node, and a rollback then erased it. The first removal hid the loss. Read again, the same logs differ in that one row of 21,715; the seed was not played again. A review found that a copy which an old disk brings back for good could pass as removed, so that is now flagged too. One that comes back and goes again is still judged by its first removal |

@@ -59,3 +59,11 @@ def test_a_copy_that_came_twice_is_gone_only_if_the_next_start_lacks_it(tmp_path
     write(tmp_path, "storage-s1", ("start", 0.0), *torn, ("begin", 2.0, 1, 1, 9))
     write(tmp_path, "storage-s1", ("start", 5.0), *found)
     assert logs.read(tmp_path).stays["removed"].to_list() == [removed]
+
+
+def test_a_copy_that_an_old_disk_brings_back_for_good_was_never_removed(tmp_path):
+    write(tmp_path, "worker-grid")
+    write(tmp_path, "storage-s1", ("start", 0.0), ("begin", 2.0, 1, 1, 9))
+    write(tmp_path, "storage-s1", ("start", 5.0))
+    write(tmp_path, "storage-s1", ("start", 8.0), ("found", 8.0, 1, 1, 9))
+    assert logs.read(tmp_path).stays["removed"].to_list() == [None]

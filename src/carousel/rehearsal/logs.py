@@ -85,17 +85,21 @@ def _attempts(tables: dict[str, pl.DataFrame], pool: str) -> pl.DataFrame:
     )
 
 
+def _remaining(runs: list[dict[str, pl.DataFrame]], removals: pl.DataFrame) -> pl.DataFrame:
+    """The copies that have not been removed since they last came or were found."""
+    arrivals = pl.concat(run[kind] for run in runs for kind in ("found", "begin"))
+    came = arrivals.group_by("copy").agg(came=col("t").max())
+    left = removals.join(came, on="copy").filter(col("t") >= col("came"))
+    return came.join(left, on="copy", how="anti")
+
+
 def _stays(runs: list[dict[str, pl.DataFrame]], node: str) -> pl.DataFrame:
     """A row for each copy that one node has held, and when it left the disk after it last came."""
     runs = [run for run in runs if len(run["start"])] or runs
     removals = [run["removed"].select("copy", "t", "reason") for run in runs]
     for run, following in pairwise(runs):
         # Wiped, or unlinked just before a kill. The next start is the first proof that it is gone.
-        came = pl.concat([run["found"], run["begin"]]).group_by("copy").agg(came=col("t").max())
-        left = run["removed"].join(came, on="copy").filter(col("t") >= col("came"))
-        vanished = came.join(left, on="copy", how="anti").join(
-            following["found"], on="copy", how="anti"
-        )
+        vanished = _remaining([run], run["removed"]).join(following["found"], on="copy", how="anti")
         when = pl.lit(following["start"]["t"][0], pl.Float64)
         removals.append(vanished.select("copy", t=when, reason=pl.lit("lost")))
     # If a node dies before it answers, the copy is sent again, and a wiped node takes it anew.
@@ -108,6 +112,7 @@ def _stays(runs: list[dict[str, pl.DataFrame]], node: str) -> pl.DataFrame:
         pl.concat(removals)
         .join(arrivals.select("copy", "begun"), on="copy")
         .filter(col("t") >= col("begun"))
+        .join(_remaining(runs, pl.concat(removals)), on="copy", how="anti")
         .sort("t")
         .unique("copy", keep="first")
         .select("copy", "reason", removed="t")
