@@ -129,7 +129,9 @@ def a_changed_cartridge(rows):
 
 
 def a_slow_failover(rows):
-    start = fault(rows, "coordinator").start
+    """Without the storage node's fault, which would excuse it if it began within these seconds."""
+    start, node = fault(rows, "coordinator").start, fault(rows, "storage").node
+    rows[:] = [r for r in rows if r["kind"] not in ("begin", "end") or r["node"] != node]
     rows[:] = [
         r for r in rows if r["kind"] not in ("status", "end") or not 0 < r["at"] - start < 5.1
     ]
