@@ -132,9 +132,10 @@ def a_slow_failover(rows):
     """Without the storage node's fault, which would excuse it if it began within these seconds."""
     start, node = fault(rows, "coordinator").start, fault(rows, "storage").node
     rows[:] = [r for r in rows if r["kind"] not in ("begin", "end") or r["node"] != node]
-    rows[:] = [
-        r for r in rows if r["kind"] not in ("status", "end") or not 0 < r["at"] - start < 5.1
-    ]
+    rows[:] = [r for r in rows if r["kind"] != "status" or not 0 < r["at"] - start < 5.1]
+    for row in of(rows, "end"):
+        if 0 < row["at"] - start < 5.1:
+            row["at"] = start + 5.1
 
 
 def a_standstill_that_outlasts_its_fault(rows):
