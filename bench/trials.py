@@ -15,11 +15,14 @@ from collections import Counter, defaultdict
 from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 from multiprocessing import get_context
+from pathlib import Path
 
-from carousel.sim.trials.checks import Violation
-from carousel.sim.trials.nemesis import FAULTS
-from carousel.sim.trials.sites import TRAITS
-from carousel.sim.trials.trial import Trial
+sys.path.insert(0, str(Path(__file__).parent.parent))
+
+from tests.trials.checks import Violation
+from tests.trials.nemesis import FAULTS
+from tests.trials.sites import TRAITS
+from tests.trials.trial import Trial
 
 SEEDS_SHOWN = 12
 

@@ -9,8 +9,8 @@ from collections import Counter
 
 from carousel.core.scheduler import planner, proposals
 from carousel.core.scheduler.admission import Admission
-from carousel.sim.trials.checks import Violation
-from carousel.sim.trials.trial import Trial
+from tests.trials.checks import Violation
+from tests.trials.trial import Trial
 
 TRAITS = ["joins", "strays", "hot", "tiny", "split", "late"]
 FAULTS = ["commands", "node_wipe", "rot", "failover", "deposed", "node_drain", "node_destroyed"]

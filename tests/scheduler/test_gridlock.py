@@ -15,9 +15,9 @@ from carousel.errors import TooLarge
 from carousel.protocol.commands import Limit
 from carousel.protocol.storage import Copy
 from carousel.protocol.tape import Recall
-from carousel.sim.trials.trial import Trial
 from tests.scheduler.rig import FILE_BYTES, Site, each, groups, inventory, tidy
 from tests.scheduler.test_planner import demand
+from tests.trials.trial import Trial
 
 # In a buffer of four files these fit only in this order, or its reverse.
 CHAIN = [[0, 4, 5, 6], [0, 1, 2, 3], [1, 7, 8, 9]]

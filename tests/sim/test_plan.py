@@ -12,9 +12,9 @@ from carousel.core.scheduler import Scheduler
 from carousel.core.scheduler.demand import Demand
 from carousel.inputs import inventory
 from carousel.sim import scenario, world
-from carousel.sim.trials.trial import Trial
 from tests.support.clusters import GZIP, Shell, write_files
 from tests.support.workloads import workload
+from tests.trials.trial import Trial
 
 GB = 10**9
 OFFLINE = ("--inventory", "tape.csv", "--drives", 2, "--drive-speed", "100MB")

@@ -22,8 +22,8 @@ from carousel.protocol.commands import Outcome
 from carousel.protocol.storage import StorageHello
 from carousel.protocol.worker import Assign, Verdicts
 from carousel.sim.clock import Clock
-from carousel.sim.trials.checks import Checker
-from carousel.sim.trials.network import Network
+from tests.trials.checks import Checker
+from tests.trials.network import Network
 
 Answer = Outcome | CarouselError
 

@@ -15,9 +15,9 @@ from carousel.core.records import Phase, TaskState
 from carousel.errors import CarouselError
 from carousel.protocol import commands as c
 from carousel.sim.nodes import Nodes
-from carousel.sim.trials.checks import Checker, require
-from carousel.sim.trials.leaders import Answer, Council, Term
-from carousel.sim.trials.sites import FOR_GOOD, Declaration, RandomSite
+from tests.trials.checks import Checker, require
+from tests.trials.leaders import Answer, Council, Term
+from tests.trials.sites import FOR_GOOD, Declaration, RandomSite
 
 MAX_NAMED_TASKS = 6
 _TASK_VERBS: list[Literal["retry", "defer", "abandon"]] = ["retry", "retry", "defer", "abandon"]

@@ -13,10 +13,10 @@ from carousel.protocol.storage import Copy, Delete, Directory, Staged, StorageHe
 from carousel.protocol.tape import Recall
 from carousel.protocol.worker import Assign, Report
 from carousel.sim.storage import StorageNode
-from carousel.sim.trials.books import CLAIMING, Account, Books
-from carousel.sim.trials.sites import Declaration, RandomSite
 from carousel.sim.wire import Fate, Node, Observer, Reason
 from carousel.sim.workers import OUTPUT_COPIES, Run
+from tests.trials.books import CLAIMING, Account, Books
+from tests.trials.sites import Declaration, RandomSite
 
 RELEASE_LIMIT_S = 300
 HOT_READERS = 8

@@ -8,9 +8,9 @@ from carousel.protocol import storage
 from carousel.protocol.storage import Delete
 from carousel.protocol.tape import ReadFailure
 from carousel.sim.library import TapeService
-from carousel.sim.trials.checks import Violation
-from carousel.sim.trials.nemesis import FAULTS
-from carousel.sim.trials.trial import Trial
+from tests.trials.checks import Violation
+from tests.trials.nemesis import FAULTS
+from tests.trials.trial import Trial
 
 SEEDS_A_TEST = 20
 

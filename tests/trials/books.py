@@ -8,7 +8,7 @@ from dataclasses import dataclass, field
 from carousel.core import records as r
 from carousel.core.records import Phase, TaskState
 from carousel.core.scheduler import census
-from carousel.sim.trials.sites import Declaration, RandomSite
+from tests.trials.sites import Declaration, RandomSite
 
 CLAIMING = (TaskState.OPEN, TaskState.HELD, TaskState.UNREADABLE)
 

@@ -10,10 +10,10 @@ from carousel.protocol.storage import Copy, OutputKey
 from carousel.protocol.tape import ReadFailure
 from carousel.sim.nodes import Nodes
 from carousel.sim.storage import StorageNode
-from carousel.sim.trials.leaders import Council
-from carousel.sim.trials.network import Weather
-from carousel.sim.trials.owners import Owners
 from carousel.sim.wire import Node
+from tests.trials.leaders import Council
+from tests.trials.network import Weather
+from tests.trials.owners import Owners
 
 Fault = Literal[
     "late", "repeats", "lost", "failover", "no_majority", "deposed",

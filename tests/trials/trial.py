@@ -12,14 +12,14 @@ from carousel.core.bulk import FileBatch
 from carousel.protocol.status import Status
 from carousel.sim.clock import Clock
 from carousel.sim.nodes import Nodes
-from carousel.sim.trials import sites
-from carousel.sim.trials.checks import Checker, Violation, require
-from carousel.sim.trials.leaders import Council, Term
-from carousel.sim.trials.nemesis import FAULTS, Fault, Nemesis
-from carousel.sim.trials.network import Network
-from carousel.sim.trials.owners import Owners
-from carousel.sim.trials.sites import TRAITS, Trait
 from carousel.sim.workers import Script
+from tests.trials import sites
+from tests.trials.checks import Checker, Violation, require
+from tests.trials.leaders import Council, Term
+from tests.trials.nemesis import FAULTS, Fault, Nemesis
+from tests.trials.network import Network
+from tests.trials.owners import Owners
+from tests.trials.sites import TRAITS, Trait
 
 AUDIT_EVERY_S = 50
 AUDITS_PER_STATUS = 10

@@ -16,8 +16,8 @@ from carousel.core.scheduler.buffer import STAGED, Buffer
 from carousel.core.scheduler.planning import Planning
 from carousel.errors import TooLarge
 from carousel.protocol.storage import CollectOutputs, Delete, OutputKey, OutputsLost
-from carousel.sim.trials.checks import HOT_READERS, Violation
-from carousel.sim.trials.trial import Trial
+from tests.trials.checks import HOT_READERS, Violation
+from tests.trials.trial import Trial
 
 MAX_SEEDS = 150
 
