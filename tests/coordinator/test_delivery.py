@@ -48,6 +48,6 @@ async def test_an_outage_s_alarm_ends_although_its_node_never_delivers_again():
         await until(lambda: campaign.facts.delivered == 1)
         nodes.failing = {"s2"}
         commit(1, 2)
-        await until(core.engine.custody.alarms)
+        await until(lambda: core.engine.context.alarms)
         await until(lambda: campaign.facts.delivered == 3)
-        await until(lambda: not core.engine.custody.alarms())
+        await until(lambda: not core.engine.context.alarms)

@@ -373,7 +373,7 @@ async def test_a_drain_with_nowhere_to_go_removes_nothing_and_says_so(cluster):
     cluster.command(ChangeNode(node="s1", verb="drain"))
     cluster.now += GRACE_S + 1
     await cluster.settled()
-    assert "5 outputs wait" in cluster.custody.alarms()[0]
+    assert "5 outputs wait" in cluster.custody.alarms()[0].text
     assert cluster.on_disk("s1") == list(range(5))
     await cluster.start("s3")
     await until(lambda: not cluster.on_disk("s1"))
@@ -385,7 +385,7 @@ async def test_losing_both_copies_is_recorded_and_loud(cluster):
     await cluster.commit(range(5, 9), on=("s2", "s3"))
     await cluster.write_off("s1", "s2")
     assert cluster.custody.lost(0) == 5
-    assert "Bring back s1 or s2" in cluster.custody.alarms()[0]
+    assert "Bring back s1 or s2" in cluster.custody.alarms()[0].text
 
     cluster.wipe("s1")
     cluster.command(ChangeNode(node="s2", verb="destroyed"))
@@ -395,7 +395,9 @@ async def test_losing_both_copies_is_recorded_and_loud(cluster):
     await cluster.hub.close()
     cluster.lead()
     assert cluster.custody.lost(0) == 5
-    assert cluster.custody.alarms()[0].startswith("LOST: every copy of 5 committed outputs of reco")
+    assert cluster.custody.alarms()[0].text.startswith(
+        "LOST: every copy of 5 committed outputs of reco"
+    )
 
 
 async def test_a_spare_copy_saves_an_output_whose_holders_are_both_gone(cluster):

@@ -24,6 +24,7 @@ from carousel.core.catalog import COMMITTED, Unclaimed
 from carousel.core.context import LiveNode
 from carousel.core.custody.needs import Tasks, pages
 from carousel.errors import Unavailable
+from carousel.protocol.alarms import Alarm
 from carousel.protocol.commands import Destination
 from carousel.protocol.destination import render
 from carousel.protocol.storage import DeliverOutputs, OutputKey, OutputsDelivered, Parcel
@@ -249,16 +250,19 @@ class Route:
 
     def _show(self) -> None:
         name, url = self._campaign.name, self._destination.url
-        alarm = None
+        context = self._desk.engine.context
+        context.clear_alarm("delivery_refused", name)
+        context.clear_alarm("delivery_failing", name)
         if self._refusal:
-            alarm = (
+            message = (
                 f"some outputs of {name} cannot be delivered to {url}, and are kept. Move away "
                 f"what is in their way, such as for {self._refusal}"
             )
+            context.raise_alarm(Alarm("delivery_refused", name, message))
         elif self._outages:
             cause = next(iter(self._outages.values()))
-            alarm = f"deliveries of {name} to {url} fail, and are being tried again ({cause})"
-        self._desk.engine.custody.set_alarm(f"delivery of {name}", alarm)
+            message = f"deliveries of {name} to {url} fail, and are being tried again ({cause})"
+            context.raise_alarm(Alarm("delivery_failing", name, message))
 
 
 def _orders(rows: list[Row]) -> Iterator[list[Row]]:

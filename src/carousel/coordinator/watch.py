@@ -11,6 +11,7 @@ from carousel.config import CoordinatorConfig, Site
 from carousel.coordinator.leader import Leader
 from carousel.errors import CarouselError
 from carousel.net import http
+from carousel.protocol.alarms import Alarm
 from carousel.protocol.status import CoordinatorStatus, Sample, Status
 
 MAX_SAMPLES = 600
@@ -47,12 +48,16 @@ class Watch:
             replace(x, role="follower") if x.role == "leader" else x for x in self._others.values()
         ]
         status.coordinators = sorted([me, *others], key=lambda row: row.name)
-        status.alarms += engine.custody.alarms()
-        status.alarms += [
-            f"coordinator {row.name} is {row.role}" + f" for {row.detail}" * bool(row.detail)
+        status.add_alarms(engine.custody.alarms())
+        status.add_alarms(
+            Alarm(
+                "coordinator_missing",
+                row.name,
+                f"coordinator {row.name} is {row.role}" + f" for {row.detail}" * bool(row.detail),
+            )
             for row in self._others.values()
             if row.role in ("waiting", "unreachable")
-        ]
+        )
         return status
 
     async def poll_others(self) -> None:

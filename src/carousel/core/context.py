@@ -15,6 +15,7 @@ from carousel.core.campaign import Campaign
 from carousel.core.catalog import Catalog, Node, Unclaimed
 from carousel.core.interface import Job, Peer, Ready, Settings
 from carousel.errors import CarouselError
+from carousel.protocol.alarms import Alarm, AlarmKey, AlarmKind
 from carousel.protocol.base import Message, first_id
 from carousel.protocol.commands import CampaignSpec
 from carousel.protocol.worker import Result
@@ -135,6 +136,7 @@ class Context:
         self.node_at: dict[Peer, LiveNode] = {}
         self.next_id = first_id(epoch) + 1  # of a copy, an attempt, a visit or a token
         self.new_barriers: list[Wait] = []  # for the roster to send
+        self.alarms: dict[AlarmKey, Alarm] = {}  # those that cannot be read off the state
         self._timers: list[tuple[float, int, Callable[[], None]]] = []
         self._timer_order = count()
 
@@ -185,6 +187,13 @@ class Context:
         written off. With `nodes`, the others need only have been fenced.
         """
         self.new_barriers.append(Wait(what, self.now, nodes, then))
+
+    def raise_alarm(self, alarm: Alarm) -> None:
+        """It stands, with its latest words, until it is cleared or the term ends."""
+        self.alarms[alarm.key] = alarm
+
+    def clear_alarm(self, kind: AlarmKind, subject: str) -> None:
+        self.alarms.pop((kind, subject), None)
 
     def fire_timers(self) -> None:
         while self._timers and self._timers[0][0] <= self.now:

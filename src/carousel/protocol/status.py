@@ -1,8 +1,11 @@
 """What `carousel status`, the web page and the metrics show. Times are Unix times."""
 
+from collections.abc import Iterable
 from typing import Literal
 
 import msgspec
+
+from carousel.protocol.alarms import Alarm
 
 CampaignState = Literal[
     "queued", "running", "paused", "suspended", "aside", "held", "done", "cancelled"
@@ -148,7 +151,13 @@ class Status(View, kw_only=True):
     pools: list[PoolStatus]
     storage: list[NodeStatus]
     coordinators: list[CoordinatorStatus] = []
-    alarms: list[str] = []
+    alarms: list[str] = []  # the text of each of `alarm_details`
+    alarm_details: list[Alarm] = []
+
+    def add_alarms(self, alarms: Iterable[Alarm]) -> None:
+        for alarm in alarms:
+            self.alarms.append(alarm.text)
+            self.alarm_details.append(alarm)
 
 
 class CartridgeMap(View, kw_only=True):

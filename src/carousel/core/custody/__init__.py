@@ -15,6 +15,7 @@ from carousel.core.custody.reconcile import Reconciler
 from carousel.core.custody.repair import Repair
 from carousel.core.interface import Peer
 from carousel.protocol import storage as m
+from carousel.protocol.alarms import Alarm
 from carousel.protocol.base import Message
 from carousel.protocol.worker import Result
 
@@ -38,7 +39,6 @@ class Custody:
         # Lost between its receipt and its commit: by attempt, then by node id.
         self._lost_early: dict[int, dict[int, m.OutputKey]] = {}
         self._due: list[tuple[int, m.OutputKey]] = []  # those that have now committed
-        self._alarms: dict[str, str] = {}
 
     @property
     def _routine_s(self) -> float:
@@ -71,13 +71,6 @@ class Custody:
 
     def forget(self, token: int) -> None:
         self._questions.pop(token, None)
-
-    def set_alarm(self, subject: str, alarm: str | None) -> None:
-        """For trouble with outputs that is found outside the core."""
-        if alarm is None:
-            self._alarms.pop(subject, None)
-        else:
-            self._alarms[subject] = alarm
 
     def strike(self, node: int, keys: Sequence[m.OutputKey]) -> None:
         """A node has said that it has no good copy of these."""
@@ -174,29 +167,31 @@ class Custody:
             for page in pages(campaign)
         )
 
-    def alarms(self) -> list[str]:
-        context, alarms, waiting = self._context, list(self._alarms.values()), 0
+    def alarms(self) -> list[Alarm]:
+        context, alarms, waiting = self._context, [], 0
         for campaign in context.catalog.campaigns:
+            name = campaign.name
             if count := self._count(campaign.id, Need.LOST):
-                alarms.append(
-                    f"LOST: every copy of {count:,} committed outputs of {campaign.name} is gone. "
-                    f"`carousel outputs {campaign.name}` names them, and `carousel redo` runs "
+                message = (
+                    f"LOST: every copy of {count:,} committed outputs of {name} is gone. "
+                    f"`carousel outputs {name}` names them, and `carousel redo` runs "
                     "their tasks again"
                 )
+                alarms.append(Alarm("outputs_lost", name, message))
             if count := self._count(campaign.id, Need.STRANDED):
                 away = [n.facts.name for n in context.nodes if n.facts.standing == "written_off"]
-                alarms.append(
-                    f"{count:,} committed outputs of {campaign.name} cannot be read: their only "
+                message = (
+                    f"{count:,} committed outputs of {name} cannot be read: their only "
                     f"copies are on written-off nodes. Bring back {' or '.join(sorted(away))}"
                 )
+                alarms.append(Alarm("outputs_stranded", name, message))
             waiting += self._count(campaign.id, Need.COPY, Need.MOVE)
+        message = f"{waiting:,} outputs wait for a second copy, and "
         if waiting and sum(node.writable for node in context.nodes) < 2:
-            alarms.append(
-                f"{waiting:,} outputs wait for a second copy, and fewer than two storage nodes "
-                "have room: bring a node back, or add one"
-            )
+            message += "fewer than two storage nodes have room: bring a node back, or add one"
+            alarms.append(Alarm("outputs_degraded", "", message))
         elif waiting and self._repair.failures:
-            alarms.append(f"{waiting:,} outputs wait for a second copy, and copying has failed")
+            alarms.append(Alarm("outputs_degraded", "", message + "copying has failed"))
         return alarms
 
     def _count(self, campaign: int, *needs: Need) -> int:

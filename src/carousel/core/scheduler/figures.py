@@ -12,11 +12,12 @@ from carousel.core.campaign import LAST_CLAIMING
 from carousel.core.context import Context, LiveNode
 from carousel.core.interface import Job
 from carousel.core.records import Phase, TaskState
+from carousel.core.scheduler.alarms import alarms
 from carousel.core.scheduler.buffer import ORDERED
 from carousel.core.scheduler.demand import Ints, meets, sums
 from carousel.core.scheduler.itinerary import Itinerary
 from carousel.core.scheduler.lanes import Lane
-from carousel.core.scheduler.why import absence, why
+from carousel.core.scheduler.why import why
 from carousel.core.scheduler.workforce import NOT_STARTED, Pool
 from carousel.protocol import status as s
 from carousel.protocol.tape import Drive
@@ -30,7 +31,6 @@ MAX_READERS_SAMPLED = 256  # of one file, to see which campaigns claim it
 # Counting the buffer by campaign takes time in proportion to its files, so a count stands for a
 # second for each this many.
 FILES_PER_COUNT_S = 20_000
-LONG_WAIT_SHARE = 1 / 12  # of the storage grace: a barrier that takes longer raises an alarm
 PHASES: dict[Phase, s.CampaignState] = {
     Phase.QUEUED: "queued",
     Phase.ASIDE: "aside",
@@ -94,7 +94,7 @@ class Figures:
         context, files, count = self._context, self._catalog.files, self._counted()
         left = self._left_by_step()
         campaigns = [self._campaign(lane, count, left) for lane in self._of.lanes.all]
-        return s.Status(
+        status = s.Status(
             at=context.now,
             epoch=context.epoch,
             files=len(files),
@@ -105,8 +105,9 @@ class Figures:
             tape=self._tape(int(left.sum())),
             pools=[self._pool(pool) for pool in self._of.workforce.pools.values()],
             storage=[self._node(node) for node in context.nodes],
-            alarms=self._alarms(campaigns),
         )
+        status.add_alarms(alarms(context, self._of, status))
+        return status
 
     def sample(self) -> s.Sample:
         of, count = self._of, self._counted()
@@ -442,33 +443,6 @@ class Figures:
             output_bytes=node.output_bytes,
             output_limit_bytes=node.output_limit_bytes,
         )
-
-    def _alarms(self, campaigns: list[s.CampaignStatus]) -> list[str]:
-        of, alarms = self._of, []
-        itinerary, names = of.admission.itinerary, self._catalog.files.cartridge_names
-        if itinerary and not itinerary.proven(of.buffer.shares) and itinerary.todo.any():
-            alarms.append(
-                f"the live buffer of {size(sum(of.buffer.shares))} is too small to prove that the "
-                "campaigns can finish: bring storage back, or suspend a campaign"
-            )
-        alarms += [
-            f"every task of {lane.campaign.name} is failing; `carousel failures` shows how"
-            for lane in of.lanes.live.values()
-            if lane.failing
-        ]
-        alarms += [f"{c.name}: {c.why.message}" for c in campaigns if c.why.limit == "outputs"]
-        alarms += [f"cartridge {names[c]} is unreadable" for c in of.media.unreadable]
-        return alarms + self._long_waits()
-
-    def _long_waits(self) -> list[str]:
-        context, alarms = self._context, []
-        before = context.now - LONG_WAIT_SHARE * context.settings.storage_grace_s
-        for node in context.nodes:
-            whats = dict.fromkeys(wait.what for wait in node.waits.values() if wait.since < before)
-            if whats:
-                wait = "waits" if len(whats) == 1 else "wait"
-                alarms.append(f"{', '.join(whats)} {wait} for {absence(context, node)}")
-        return alarms
 
 
 def _committed(lane: Lane) -> int:

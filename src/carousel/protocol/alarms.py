@@ -1,0 +1,53 @@
+"""What needs an operator. `carousel status`, the page and the metrics show the same alarms."""
+
+from typing import Literal
+
+import msgspec
+
+AlarmKind = Literal[
+    # The subject is a campaign.
+    "campaign_stalled",
+    "campaign_failing",
+    "tasks_held",
+    "tasks_overdue",
+    "tasks_outlast_workers",
+    "inputs_unreadable",
+    "outputs_cramped",
+    "outputs_lost",
+    "outputs_stranded",
+    "delivery_failing",
+    "delivery_refused",
+    # The subject is a cartridge.
+    "cartridge_unreadable",
+    "reads_stuck",
+    # The subject is a node.
+    "storage_awaited",
+    "storage_away",
+    "storage_slow",
+    "coordinator_missing",
+    # These concern the whole site. The subject, if there is one, tells several causes apart.
+    "buffer_too_small",
+    "outputs_degraded",
+    "tape_down",
+    "tape_trouble",
+    "release_lag",
+]
+AlarmKey = tuple[AlarmKind, str]
+
+
+class Alarm(msgspec.Struct, frozen=True):
+    """It is the same alarm for as long as its kind and subject are, whatever its words."""
+
+    kind: AlarmKind
+    subject: str
+    message: str  # names the thing, and makes sense alone
+    commands: tuple[str, ...] = ()  # that would help, quoted for a shell
+
+    @property
+    def key(self) -> AlarmKey:
+        return self.kind, self.subject
+
+    @property
+    def text(self) -> str:
+        helps = " or ".join(f"`{command}`" for command in self.commands)
+        return f"{self.message}. Try {helps}" if helps else self.message
