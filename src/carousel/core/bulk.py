@@ -62,11 +62,13 @@ class Places:
 
 
 class FileBatch:
-    """Rows of the inventory: new ones, or with `ids` those that a repack has moved."""
+    """Rows of the inventory: new ones, or with `ids` known ones that have changed."""
 
     def __init__(self, table: pa.Table) -> None:
         self.names = table["file"]
         self.ids = _numbers(table["id"]) if "id" in table.column_names else None
+        # One batch retires all its files or none.
+        self.retired = "retired" in table.column_names and bool(table["retired"][0].as_py())
         self.size: NDArray[np.int64] = _numbers(table["size"])
         self.adler32: NDArray[np.int64] = _numbers(table["adler32"])
         self.first = Places(table["cartridge"], table["position"])
@@ -88,6 +90,13 @@ class TaskBatch:
         # Known only after `Files.tally`. The readers of each file are kept until they are claims.
         self.input_bytes: int | None = None
         self.readers: NDArray[np.integer] | None = None
+
+    def tasks_at(self, chosen: NDArray[np.bool_]) -> NDArray[np.int32]:
+        """The task of each chosen entry of `inputs`."""
+        rows = np.flatnonzero(chosen)
+        if len(self.inputs) != self.count:
+            rows = np.searchsorted(self.offsets, rows, "right") - 1
+        return rows.astype(np.int32)
 
     def inputs_of(self, tasks: NDArray[Any]) -> NDArray[np.int32]:
         """The inputs of these tasks, one task's after another's."""

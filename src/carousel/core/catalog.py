@@ -48,7 +48,7 @@ class Node(msgspec.Struct):
 class SiteFacts(msgspec.Struct):
     """All that is durable outside the campaigns and the inventory's columns."""
 
-    inventory: list[r.FilesAdded | r.FilesMoved] = []
+    inventory: list[r.FilesAdded | r.FilesMoved | r.FilesCorrected] = []
     nodes: list[Node] = []
     drive_limit: int | None = None
     buffer_limit_bytes: int | None = None
@@ -70,6 +70,7 @@ class Catalog:
         self._appliers: dict[type, Callable[[Any], Unclaimed | None]] = {
             r.FilesAdded: self._files_changed,
             r.FilesMoved: self._files_changed,
+            r.FilesCorrected: self._files_corrected,
             r.Declared: self._declared,
             r.PhaseChanged: self._phase_changed,
             r.Settled: self._settled,
@@ -127,6 +128,19 @@ class Catalog:
         if not isinstance(batch, FileBatch):
             raise TypeError(f"blob {record.blob} is not an inventory")
         (self.files.add if isinstance(record, r.FilesAdded) else self.files.move)(batch)
+        self.site.inventory.append(record)
+
+    def _files_corrected(self, record: r.FilesCorrected) -> None:
+        batch, before = self._attached.pop(record.blob), self.files.size
+        if not isinstance(batch, FileBatch):
+            raise TypeError(f"blob {record.blob} is not an inventory")
+        self.files.correct(batch, record.floor)
+        resized = self.files.size != before
+        for campaign in self.campaigns:
+            chosen = resized[campaign.tasks.inputs]
+            unread = campaign.state[campaign.tasks.tasks_at(chosen)] < COMMITTED
+            files = campaign.tasks.inputs[chosen][unread]
+            campaign.facts.input_bytes += int((self.files.size[files] - before[files]).sum())
         self.site.inventory.append(record)
 
     def _declared(self, record: r.Declared) -> None:
@@ -211,8 +225,10 @@ class Catalog:
             campaign.failures[tasks] = 0
         elif state == TaskState.DEFERRED:
             campaign.flags[tasks] |= np.uint8(TaskFlag.WAS_DEFERRED)
-        elif state == TaskState.UNREADABLE:
+        elif state == TaskState.UNREADABLE and len(tasks):
             campaign.facts.unreadable = record.reason
+            latest = r.Failure(campaign.id, int(tasks[0]), 0, 0, 0, "", record.reason, "")
+            _group(campaign, "input", record.reason, FailureGroup(len(tasks), latest, record.at))
         if state != TaskState.SUPERSEDED:
             campaign.attempt[tasks[(before > LAST_CLAIMING) | (state > LAST_CLAIMING)]] = (
                 record.floor
@@ -276,11 +292,7 @@ class Catalog:
             cartridge = self.files.cartridge_names[self.files.cartridge[campaign.inputs(task)[0]]]
             keys = {"cause": failure.cause, "host": failure.host, "cartridge": cartridge}
             for kind, key in keys.items():
-                groups = campaign.facts.failure_groups.setdefault(kind, {})
-                if key not in groups and len(groups) >= MAX_FAILURE_GROUPS:
-                    key = OTHERS
-                count = groups[key].count if key in groups else 0
-                groups[key] = FailureGroup(count + 1, failure, record.at)
+                _group(campaign, kind, key, FailureGroup(1, failure, record.at))
 
     def _blamed(self, record: r.Blamed) -> None:
         campaign = self.campaigns[record.campaign]
@@ -340,6 +352,14 @@ class Catalog:
             campaign.facts.floor = record.floor
         for node in self.site.nodes:  # the file ids of their copies may now mean other files
             node.copy_floor = record.floor
+
+
+def _group(campaign: Campaign, kind: str, key: str, more: FailureGroup) -> None:
+    groups = campaign.facts.failure_groups.setdefault(kind, {})
+    if key not in groups and len(groups) >= MAX_FAILURE_GROUPS:
+        key = OTHERS
+    more.count += groups[key].count if key in groups else 0
+    groups[key] = more
 
 
 def _decided(campaign: Campaign, record: r.Record, what: str) -> None:

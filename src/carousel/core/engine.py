@@ -10,6 +10,7 @@ from carousel.core.catalog import Catalog
 from carousel.core.commits import Judge
 from carousel.core.context import Context, Scheduling
 from carousel.core.controls import Controls, Tasks
+from carousel.core.corrections import Corrections
 from carousel.core.custody import Custody
 from carousel.core.intake import Intake
 from carousel.core.interface import Job, Peer, Ready, Settings
@@ -43,6 +44,7 @@ class Engine(Generic[S]):
         self.custody = Custody(context)
         self._intake = Intake(context, self.scheduler)
         self._controls = Controls(context, self.scheduler, self._intake)
+        self.corrections = Corrections(context, self.scheduler, self._intake)
         context.observers += [self.scheduler.applied, self.custody.applied]
         context.observers.append(lambda record, _: self._intake.applied(record))
         self._peers: dict[Peer, None] = {}  # ordered, so that a seeded run repeats
@@ -88,20 +90,31 @@ class Engine(Generic[S]):
         request: int,
         added: tuple[str, FileBatch] | None,
         moved: tuple[str, FileBatch] | None = None,
+        corrected: tuple[str, FileBatch] | None = None,
     ) -> None:
         """Each is a blob's name and content, made by comparing with the inventory as it is now."""
         context = self.context
-        context.now = now
-        for kind, change in ((r.FilesAdded, added), (r.FilesMoved, moved)):
-            if change:
-                context.catalog.attach(*change)
-                context.record(kind(now, change[0]))
         counts = [len(change[1].size) if change else 0 for change in (added, moved)]
-        message = (
-            f"{counts[0]:,} files added and {counts[1]:,} moved; "
-            f"the inventory has {len(context.catalog.files):,}"
-        )
-        context.ready.replies.append((request, Outcome(changed=any(counts), message=message)))
+
+        def answer(outcome: Outcome) -> None:
+            files = context.catalog.files
+            parts = [f"{counts[0]:,} files added and {counts[1]:,} moved"]
+            parts = parts * (any(counts) or not corrected) + [outcome.message] * bool(corrected)
+            parts.append(f"the inventory has {len(files) - len(files.retired):,}")
+            outcome.message = "; ".join(parts)
+            context.ready.replies.append((request, outcome))
+
+        with self._answering(now, request):
+            if corrected:
+                self.corrections.review(corrected[1])  # a refusal must change nothing
+            for kind, change in ((r.FilesAdded, added), (r.FilesMoved, moved)):
+                if change:
+                    context.catalog.attach(*change)
+                    context.record(kind(now, change[0]))
+            if corrected:
+                self.corrections.apply(*corrected, answer)
+            else:
+                answer(Outcome(changed=any(counts), message=""))
 
     def submit(
         self,

@@ -42,6 +42,9 @@ class Files:
         self.position: NDArray[np.int64] = np.zeros(0, np.int64)
         self._second_cartridge: NDArray[np.int32] = np.zeros(0, np.int32)  # plus one; 0: none
         self._second_position: NDArray[np.int64] = np.zeros(0, np.int64)
+        # Copies and attempts numbered below this had a content that has since been corrected.
+        self.floor: NDArray[np.int64] = np.zeros(0, np.int64)
+        self.retired: NDArray[np.int32] = np.zeros(0, np.int32)  # ids, in rising order
         # How many tasks claim each file. It follows from the tasks' states and from nothing else.
         self.claims: NDArray[np.int32] = np.zeros(0, np.int32)
         self.claims_at = self.claims.data
@@ -82,6 +85,7 @@ class Files:
         grown.position = _extended(self.position, rows.stop)
         grown._second_cartridge = _extended(self._second_cartridge, rows.stop)
         grown._second_position = _extended(self._second_position, rows.stop)
+        grown.floor = _extended(self.floor, rows.stop)
         grown.size[rows] = batch.size
         grown.total_bytes += int(batch.size.sum())
         grown.largest_bytes = int(batch.size.max(initial=self.largest_bytes))
@@ -102,6 +106,19 @@ class Files:
             raise ValueError("moved files need an `id` column")
         self._prepared = None
         self._place(batch.ids, batch)
+
+    def correct(self, batch: FileBatch, floor: int) -> None:
+        """`size` becomes a new array, since a plan that is being made may be reading it."""
+        self.move(batch)
+        ids = np.asarray(batch.ids)
+        self.total_bytes -= self.bytes_of(np.setdiff1d(ids, self.retired))
+        self.size = self.size.copy()
+        self.size[ids], self.floor[ids] = batch.size, floor
+        self.retired = (np.union1d if batch.retired else np.setdiff1d)(self.retired, ids)
+        self.total_bytes += 0 if batch.retired else int(batch.size.sum())
+        listed = np.ones(len(self), np.bool_)
+        listed[self.retired] = False
+        self.largest_bytes = int(self.size.max(initial=0, where=listed))
 
     def _place(self, rows: slice | NDArray[Any], batch: FileBatch) -> None:
         self.adler32[rows] = batch.adler32

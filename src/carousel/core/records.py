@@ -64,6 +64,13 @@ class FilesMoved(Record):
     blob: str  # inventory rows, with an `id` column
 
 
+class FilesCorrected(Record):
+    """Files have another content, or are retired. Copies and attempts below `floor` had the old."""
+
+    blob: str  # inventory rows, with the columns `id` and `retired`
+    floor: int
+
+
 class Declared(Record):
     """A new campaign, QUEUED. Its id is the number of campaigns before it."""
 
@@ -210,12 +217,13 @@ AnyRecord = (
     FilesAdded | FilesMoved | Declared | PhaseChanged | Settled | Paused | Amended | TasksChanged
     | Committed | Failed | NodeJoined | ShareChanged | WrittenOff | NodeDraining | OutputsMoved
     | OutputsFlagged | Limited | CartridgeHeld | HostDrained | Noted | RestoredFromBackup | Blamed
+    | FilesCorrected
 )  # fmt: skip
 
 
 def blobs_of(record: Record) -> list[str]:
     """The bulk files that a record names. The first must be attached before it is applied."""
-    if isinstance(record, FilesAdded | FilesMoved):
+    if isinstance(record, FilesAdded | FilesMoved | FilesCorrected):
         return [record.blob]
     if isinstance(record, Declared):
         return [record.blob, record.skipped_blob] if record.skipped_blob else [record.blob]

@@ -39,6 +39,7 @@ class Input(Row):
     size: int
     shared: bool = False  # many tasks read it, so it is worth caching
     path: str = ""  # the file's name in the inventory; the core leaves it to the coordinator
+    edition: int = 0  # changes when the inventory's entry is corrected
 
 
 class Attempt(Row):

@@ -10,7 +10,7 @@ from typing import Generic, TypeVar
 from carousel.protocol.worker import Input
 
 T = TypeVar("T")
-_Key = tuple[int, str]  # the id and the name of a file
+_Key = tuple[int, str, int]  # the id, the name and the edition of a file
 
 
 @dataclass(slots=True)
@@ -22,8 +22,8 @@ class _Entry(Generic[T]):
 
 
 class Cache(Generic[T]):
-    """The least recently used go first, never while in use. A file's bytes never change, so a copy
-    that is staged again is still a hit. Its id is not enough, since a restore may hand it out anew.
+    """The least recently used go first, never while in use. An edition's bytes never change, so a
+    copy that is staged again is a hit. An id is not enough, since a restore may hand it out anew.
     """
 
     def __init__(self, limit_bytes: int, evict: Callable[[T], None]) -> None:
@@ -36,7 +36,7 @@ class Cache(Generic[T]):
         self, wanted: Input, load: Callable[[], Awaitable[T]]
     ) -> AsyncIterator[T | None]:
         """Yields None for a file that is not shared or has no room: fetch that one yourself."""
-        file = wanted.file, wanted.path
+        file = wanted.file, wanted.path, wanted.edition
         entry = self._entries.get(file)
         if entry is None:
             if not wanted.shared or not self._make_room(wanted.size):

@@ -174,7 +174,7 @@ class Buffer:
         store.used_bytes += size
         self.used_bytes += size
         known = 0 <= file < len(self.servable_at) and self._files.size.item(file) == size
-        valid = known and number >= store.node.facts.copy_floor
+        valid = known and number >= max(store.node.facts.copy_floor, self._files.floor.item(file))
         if valid and whole and file in self.by_file and not self.servable_at[file]:
             self.give_up(self.by_file[file])  # it is only ordered, or its node is away
         if valid and file not in self.by_file:
@@ -244,6 +244,12 @@ class Buffer:
         if copy.state is not DELETING:
             self._delete(copy, "lost")
             self.lost.append(copy)
+
+    def give_up_outdated(self) -> None:
+        """Copies from before their file was corrected, wherever they are, must never be served."""
+        floor = self._files.floor.data
+        for copy in [copy for copy in self.by_file.values() if copy.id < floor[copy.file]]:
+            self.give_up(copy)
 
     def doomed(self) -> list[Copy]:
         """The copies of claimed files that may be whole, and whose deletes have no answer yet."""

@@ -188,6 +188,7 @@ class Dispatcher:
         campaign, context, ready, runs = lane.campaign, self._context, lane.ready, lane.runs
         by_file, servable = self._buffer.by_file, self._buffer.servable_at
         claims, revision = context.catalog.files.claims_at, len(campaign.facts.commands)
+        floors = context.catalog.files.floor.data
         attempts, attempt, taken_bytes = [], context.next_id, 0
         while most:
             since, task, size = ready.popleft()
@@ -206,9 +207,8 @@ class Dispatcher:
                 if not servable[file]:
                     break
                 copy = by_file[file]
-                inputs.append(
-                    Input(file, copy.id, copy.store.name, copy.size, claims[file] >= SHARED_CLAIMS)
-                )
+                shared, node = claims[file] >= SHARED_CLAIMS, copy.store.name
+                inputs.append(Input(file, copy.id, node, copy.size, shared, "", floors[file]))
             else:
                 worker.take(attempt, lane, task, size)
                 attempts.append(Attempt(attempt, lane.id, task, revision, number, inputs))

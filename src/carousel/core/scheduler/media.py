@@ -20,7 +20,7 @@ class Media:
         self.detours: dict[int, tuple[int, int]] = {}  # file: where its second copy is
         self.unreadable: dict[int, str] = {}  # cartridge: why
         self.rerouted = False  # since the planner last looked
-        self.recheck = False  # more tasks may now depend on an unreadable cartridge
+        self.recheck = True  # more tasks may now need an unreadable cartridge or a retired file
         self._notes: OrderedDict[int, tuple[int, int, int]] = OrderedDict()  # by copy
         self._file_faults: dict[int, int] = {}
         self._cartridge_faults: dict[int, set[int]] = {}  # the visits that failed in a row
@@ -65,11 +65,13 @@ class Media:
         self.rerouted |= bool(self.detours or self.unreadable)
         for known in (self.detours, self.unreadable, self._file_faults, self._cartridge_faults):
             known.clear()
+        self.recheck = True
 
     def hold_tasks(self, on_disk: Container[int]) -> None:
         """Hold the open tasks that need a file which is neither on disk nor to be had."""
-        if self.recheck:
+        if self.recheck and self._lanes.readers:
             self.recheck = False
+            self._doom_retired()
             for cartridge, why in self.unreadable.items():
                 here = np.flatnonzero(self._files.cartridge == cartridge).tolist()
                 files = [file for file in here if file not in self.detours]
@@ -79,10 +81,19 @@ class Media:
             files, why = self._dead.pop()
             missing = np.array([file for file in files if file not in on_disk], np.int32)
             for lane, tasks in self._lanes.open_readers(missing):
-                defer = lane.campaign.spec.out_of_retries == "defer"
-                state = TaskState.DEFERRED if defer else TaskState.UNREADABLE
-                self._context.set_tasks(lane.id, tasks, state, why)
+                self._context.set_tasks(lane.id, tasks, TaskState.UNREADABLE, why)
+                if lane.campaign.spec.out_of_retries == "defer":
+                    self._context.set_tasks(lane.id, tasks, TaskState.DEFERRED, why)
                 self.rerouted = True
+
+    def _doom_retired(self) -> None:
+        """A `retry`, a `redo` or a submission that was on its way can claim a retired file."""
+        files = self._files
+        claimed = files.retired[files.claims[files.retired] > 0].tolist()
+        if claimed:
+            more = f" and {len(claimed) - 1:,} more" * (len(claimed) > 1)
+            why = f"retired from the inventory: {files.names[claimed[0]]}{more}"
+            self._dead.append((claimed, why))
 
     def _give_up(self, files: list[int], why: str) -> None:
         dead = []

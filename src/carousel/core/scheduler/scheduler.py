@@ -274,6 +274,10 @@ class Scheduler:
             case r.FilesMoved():
                 self.media.forget()
                 self.planning.replan(incomplete=True)
+            case r.FilesCorrected():
+                self.buffer.give_up_outdated()
+                self.media.forget()
+                self.planning.replan(incomplete=True)
             case r.WrittenOff():
                 self.buffer.write_off(self.buffer.store(record.node))
             case r.Limited() | r.CartridgeHeld():
