@@ -8,7 +8,8 @@ from carousel.core import records as r
 from carousel.core.bulk import FileBatch, TaskBatch
 from carousel.core.catalog import Catalog
 from carousel.core.engine import Engine
-from carousel.core.interface import Ready, Settings
+from carousel.core.interface import Settings
+from carousel.core.outbox import Outbox, Sends
 from carousel.protocol.commands import CampaignSpec
 from carousel.protocol.storage import Barrier, BarrierPassed, StorageHello
 from carousel.protocol.worker import Receipt, Report, Resources, Result, Verdicts, WorkerHello
@@ -70,6 +71,15 @@ class Obliging:
     receive = gone = applied = dismissed = review_buffer_limit = _ignore
 
 
+def outbox_to(send, answer=lambda request, answer: None) -> Outbox:
+    """For a core that needs no log, closes no connection and runs no job."""
+
+    def ignore(_):
+        pass
+
+    return Outbox(store=ignore, send=send, answer=answer, drop=ignore, run=ignore)
+
+
 class Harness:
     """Nodes s1 to s3 and a worker. The nodes answer barriers, unless they are `deaf`."""
 
@@ -83,6 +93,7 @@ class Harness:
         self.on_disk: dict[str, int] = {}
         self.replies: dict[int, object] = {}
         self.sent: list[tuple[int, object]] = []
+        self._outbox = outbox_to(self._send, self.replies.__setitem__)
         if catalog is None:
             self.engine.add_files(0, -1, ("files", FileBatch(inventory(50))))
         for name in settings.storage_nodes:
@@ -111,14 +122,13 @@ class Harness:
 
     def settle(self) -> None:
         for _ in range(20):
-            self._carry_out(self.engine.step(self.now))
+            self._outbox.carry_out_at_once(self.engine.step(self.now))
             assert sum(node.share_bytes for node in self.catalog.site.nodes) <= 900
 
-    def _carry_out(self, ready: Ready) -> None:
-        self.replies.update(ready.replies)
-        self.sent += ready.eager + ready.sends
+    def _send(self, sends: Sends) -> None:
+        self.sent += sends
         names = {peer: name for name, peer in self.peer.items() if name not in self.deaf}
-        for peer, message in ready.sends:
+        for peer, message in sends:
             if isinstance(message, Barrier) and peer in names:
                 passed = BarrierPassed(message.token, self.on_disk.get(names[peer], 0))
                 self.engine.receive(self.now, peer, [passed])

@@ -10,6 +10,7 @@ import pyarrow as pa
 from carousel.core.bulk import FileBatch, TaskBatch
 from carousel.core.catalog import Catalog
 from carousel.core.engine import Engine
+from carousel.core.outbox import Outbox
 from carousel.core.scheduler import Scheduler
 from carousel.inputs.resolve import TASKS_SCHEMA
 from carousel.protocol.commands import CampaignSpec, ChangeCampaign, ChangeTasks
@@ -88,6 +89,13 @@ class Site(Observer):
         self._jobs, self._requests = [], 0
         scenario = Scenario(Path(), library, self.cap_bytes, pools, [], list(events))
         self.nodes = Nodes(scenario, FileBatch(table), self, shares, keeps_outputs=True)
+        self._outbox = Outbox(
+            store=lambda records: None,
+            send=lambda sends: self.nodes.deliver(sends, self.now),
+            answer=lambda request, answer: request and self.replies.update({request: answer}),
+            drop=self._drop,
+            run=lambda job: self._jobs.append((self.now + self.planning_s, job, job.work())),
+        )
         self.catalog = Catalog()
         self.engine = Engine(self.catalog, self.nodes.settings(0), 1, 0.0, Scheduler)
         self.engine.add_files(0.0, 0, ("inventory", FileBatch(table)))
@@ -205,9 +213,9 @@ class Site(Observer):
             engine.job_done(now, *self._jobs.pop(0)[1:])
         ready = engine.step(now)
         self._wake_s = ready.wake_at
-        self._jobs += [(now + self.planning_s, job, job.work()) for job in ready.jobs]
-        self.replies |= {request: reply for request, reply in ready.replies if request}
-        nodes.deliver(ready.eager + ready.sends, now)
-        for peer in nodes.wire.nodes.keys() & set(ready.drops):
-            nodes.wire.nodes[peer].disconnect()
+        self._outbox.carry_out_at_once(ready)
         nodes.advance(now)
+
+    def _drop(self, peer):
+        if node := self.nodes.wire.nodes.get(peer):
+            node.disconnect()

@@ -24,7 +24,7 @@ from carousel.protocol.commands import CampaignSpec, ChangeCampaign, ChangeNode
 from carousel.protocol.worker import Report, Resources, Result, WorkerHello
 from carousel.storage.shelf import PAGE_BYTES, Layout, Shelf
 from carousel.storage.wire import SMALL_BYTES
-from tests.core.harness import Obliging, inventory, task_table
+from tests.core.harness import Obliging, inventory, outbox_to, task_table
 from tests.storage.rig import Nodes, spoil_output
 from tests.support.sites import make_site, running, until
 
@@ -64,12 +64,11 @@ class Cluster(Nodes):
         engine.receive(self.now, WORKER, [WorkerHello("w", "host", "grid", 1, Resources(), [])])
 
     async def shell(self) -> None:
+        outbox = outbox_to(lambda sends: [self.hub.send(*send) for send in sends])
         while True:
             if all(n.peer is not None or n.facts.standing != "good" for n in self.context.nodes):
                 self.now += TICK_S
-            ready = self.engine.step(self.now)
-            for peer, message in ready.eager + ready.sends:
-                self.hub.send(peer, message)
+            outbox.carry_out_at_once(self.engine.step(self.now))
             await asyncio.sleep(0.002)
 
     @property

@@ -1,7 +1,6 @@
 """The coordinators, reduced to what the core can tell of them: one durable log, and its leaders."""
 
 import math
-from collections import deque
 from collections.abc import Callable
 from functools import partial
 from random import Random
@@ -14,18 +13,14 @@ from carousel.core import snapshot
 from carousel.core.bulk import Bulk
 from carousel.core.catalog import Catalog
 from carousel.core.engine import Engine
-from carousel.core.interface import Job, Peer, Ready, Settings
+from carousel.core.interface import Job, Peer, Settings
+from carousel.core.outbox import Answer, Outbox, Sends
 from carousel.core.scheduler import Scheduler
-from carousel.errors import CarouselError
 from carousel.protocol.base import Message
-from carousel.protocol.commands import Outcome
 from carousel.protocol.storage import StorageHello
-from carousel.protocol.worker import Assign, Verdicts
 from carousel.sim.clock import Clock
 from tests.trials.checks import Checker
 from tests.trials.network import Network
-
-Answer = Outcome | CarouselError
 
 _DECODER: msgspec.msgpack.Decoder[r.Record] = msgspec.msgpack.Decoder(r.AnyRecord)
 
@@ -69,7 +64,15 @@ class Term:
         self._council, self._clock = council, council.clock
         catalog = council.log.rebuild(council.rng.random() < 0.7)
         self.engine = Engine(catalog, council.settings, epoch, self._clock.now, Scheduler)
-        self._pending: deque[tuple[list[bytes], Ready]] = deque()
+        self._outbox = Outbox(
+            store=lambda records: self._gathered.extend(map(msgspec.msgpack.encode, records)),
+            send=self._send,
+            answer=council.answered,
+            drop=council.network.sever,
+            run=lambda job: self._clock.after(council.delay_s(), partial(self._finish, job)),
+        )
+        self._gathered: list[bytes] = []
+        self._in_flight: list[bytes] | None = None
         self._closed: set[Peer] = set()
         self._storage: dict[str, Peer] = {}  # the latest connection of each storage node
 
@@ -95,44 +98,15 @@ class Term:
         linked = {name for name, peer in self._storage.items() if peer not in self._closed}
         council.checker.decided(self.epoch, ready, self.deposed, linked)
         self.wake_s = ready.wake_at
-        entries = [msgspec.msgpack.encode(record) for record in ready.records]
-        self._pending.append((entries, ready))
-        self._route_eager(ready)
-        for peer in ready.drops:
-            council.network.sever(peer)
-        for job in ready.jobs:
-            self._clock.after(council.delay_s(), partial(self._finish, job))
-        if entries or ready.replies or len(self._pending) > 1:
-            self._clock.after(council.delay_s(), self._append)
-        else:
-            self._release(self._pending.pop()[1])
-
-    def _route_eager(self, ready: Ready) -> None:
-        """As a coordinator does: assignments go with their worker's verdicts, and nothing goes
-        ahead of new file ids or a campaign's start.
-        """
-        judged = {peer for peer, message in ready.sends if isinstance(message, Verdicts)}
-        paired = [send for send in ready.eager if send[0] in judged and isinstance(send[1], Assign)]
-        eager = [send for send in ready.eager if send not in paired]
-        for _, batch in reversed(self._pending):
-            if any(isinstance(record, r.FilesAdded | r.Settled) for record in batch.records):
-                if batch is ready:
-                    paired = eager + paired
-                else:
-                    batch.sends += eager
-                break
-        else:
-            for peer, message in eager:
-                self._council.network.carry_down(peer, message)
-        ready.sends[:0] = paired
+        self._outbox.carry_out(ready)
+        self._begin_append()
 
     def depose(self) -> None:
-        """Appends that were on their way may have landed, though the leader never hears so."""
+        """An append that was on its way may have landed, though the leader never hears so."""
         if not self.deposed:
             self.deposed = True
-            landed = self._council.rng.randint(0, len(self._pending))
-            for entries, _ in list(self._pending)[:landed]:
-                self._council.log.append(entries)
+            if self._in_flight and self._council.rng.random() < 0.5:
+                self._council.log.append(self._in_flight)
 
     def end(self, noticed_within_s: float | None = None) -> None:
         self.depose()
@@ -144,17 +118,22 @@ class Term:
             self.engine.job_done(self._clock.now, job, job.work())
             self.stir()
 
-    def _append(self) -> None:
-        if not self.deposed:
-            entries, ready = self._pending.popleft()
-            self._council.log.append(entries)
-            self._release(ready)
+    def _begin_append(self) -> None:
+        if self._outbox.append_due and self._in_flight is None:
+            self._outbox.appending()
+            self._in_flight, self._gathered = self._gathered, []
+            self._clock.after(self._council.delay_s(), self._end_append)
 
-    def _release(self, ready: Ready) -> None:
-        for peer, message in ready.sends:
+    def _end_append(self) -> None:
+        if not self.deposed:
+            entries, self._in_flight = self._in_flight, None
+            self._council.log.append(entries)
+            self._outbox.appended()
+            self._begin_append()
+
+    def _send(self, sends: Sends) -> None:
+        for peer, message in sends:
             self._council.network.carry_down(peer, message)
-        for request, answer in ready.replies:
-            self._council.answered(request, answer)
 
 
 class Council:

@@ -1,7 +1,4 @@
-"""One term as the leader: the core, between the links and the log.
-
-The core runs ahead of the log. Whatever depends on a record waits here until it is durable.
-"""
+"""One term as the leader: the core, between the links and the log."""
 
 import asyncio
 import itertools
@@ -9,7 +6,6 @@ import time
 from collections import defaultdict, deque
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass, field
 from functools import partial
 from typing import Any, TypeVar, TypeVarTuple
 
@@ -24,7 +20,8 @@ from carousel.coordinator.replica import Replica
 from carousel.core import records as r
 from carousel.core.catalog import Catalog
 from carousel.core.engine import Engine
-from carousel.core.interface import Job, Peer, Ready, Settings
+from carousel.core.interface import Job, Peer, Settings
+from carousel.core.outbox import Outbox
 from carousel.core.scheduler import Scheduler
 from carousel.errors import CarouselError, Unavailable
 from carousel.net.relay import RelayingHub
@@ -50,21 +47,6 @@ MIN_APPEND_PAUSE_S, MAX_APPEND_PAUSE_S = 0.002, 0.02
 SLOW_APPEND_S = 0.04  # no pause goes on past this from the append's start: commits wait for both
 
 
-@dataclass(slots=True)
-class _Pending:
-    """A batch, and all that waits for it."""
-
-    batch: Batch = field(default_factory=Batch)
-    campaigns: set[int] = field(default_factory=set)  # for the ledger
-    sends: list[tuple[Peer, Message]] = field(default_factory=list)
-    then: list[Callable[[], None]] = field(default_factory=list)
-    # Until it is durable, a file id could yet mean another file, or a campaign not have started.
-    holds_eager: bool = False
-
-    def __bool__(self) -> bool:
-        return bool(self.batch.records or self.then)
-
-
 class Leader:
     def __init__(self, site: Site, replica: Replica, term: Term, offload: Offload) -> None:
         cluster = site.cluster
@@ -83,7 +65,15 @@ class Leader:
         self._inbox: deque[tuple[Peer, list[Message] | None]] = deque()  # None: the peer has gone
         self._checkpoints = Checkpoints(replica, term, offload, self._seal)
         self._threads = ThreadPoolExecutor(JOB_THREADS, "core-job")
-        self._next, self._in_flight = _Pending(), _Pending()
+        self._outbox = Outbox(
+            store=self._store,
+            send=self._send,
+            answer=self._reply,
+            drop=self.hub.drop,
+            run=self._start_job,
+        )
+        self._batch = Batch()  # the next to be appended
+        self._batch_campaigns: set[int] = set()  # for the ledger
         self._append_due = asyncio.Event()
         self._requests = itertools.count()
         self._replies: dict[int, asyncio.Future[Outcome]] = {}
@@ -139,7 +129,7 @@ class Leader:
     async def confirm(self) -> None:
         """Return once all that the catalog holds now is durable, and we are known to lead."""
         done: asyncio.Future[None] = self._loop.create_future()
-        self._next.then.append(partial(done.set_result, None))
+        self._outbox.when_durable(partial(done.set_result, None))
         self._append_due.set()
         await self._unless_ended(done)
 
@@ -151,7 +141,7 @@ class Leader:
         return future.result()
 
     async def _seal(self, segment: Segment) -> None:
-        self._next.batch.sealed.append(segment)
+        self._batch.sealed.append(segment)
         await self.confirm()
 
     def _guarded(self, call: Callable[[*Arguments], None], *arguments: *Arguments) -> None:
@@ -181,12 +171,9 @@ class Leader:
     def _step(self) -> None:
         self._take_in()
         ready = self.engine.step(self.now())
-        self._route(ready)
-        for peer in ready.drops:
-            self.hub.drop(peer)
-        for job in ready.jobs:
-            running = self._loop.run_in_executor(self._threads, job.work)
-            running.add_done_callback(partial(self._job_done, job))
+        self._outbox.carry_out(ready)
+        if self._outbox.append_due:
+            self._append_due.set()
         if ready.wake_at < (self._alarm_at if self._alarm else float("inf")):
             if self._alarm:
                 self._alarm.cancel()
@@ -209,29 +196,17 @@ class Leader:
         self._alarm = None
         self._step_soon()
 
+    def _start_job(self, job: Job) -> None:
+        running = self._loop.run_in_executor(self._threads, job.work)
+        running.add_done_callback(partial(self._job_done, job))
+
     def _job_done(self, job: Job, running: asyncio.Future[Any]) -> None:
         if not running.cancelled():
             self.feed(lambda now: self.engine.job_done(now, job, running.result()))
 
-    def _route(self, ready: Ready) -> None:
-        waiting, in_flight = self._next, self._in_flight
-        for record in ready.records:
-            waiting.holds_eager |= isinstance(record, r.FilesAdded | r.Settled)
-        waiting.campaigns |= campaigns_in(ready.records)
-        waiting.batch.records.extend(map(batches.compact, ready.records))
-        # Even an answer that changed nothing takes an append: a deposed leader's may be stale.
-        waiting.then.extend(partial(self._reply, *reply) for reply in ready.replies)
-        if waiting.holds_eager or in_flight.holds_eager:
-            (waiting if waiting.holds_eager else in_flight).sends.extend(ready.eager)
-        else:
-            self._send(ready.eager)
-        if waiting:
-            waiting.sends.extend(ready.sends)
-            self._append_due.set()
-        elif in_flight:
-            in_flight.sends.extend(ready.sends)
-        else:
-            self._send(ready.sends)
+    def _store(self, records: list[r.Record]) -> None:
+        self._batch_campaigns |= campaigns_in(records)
+        self._batch.records.extend(map(batches.compact, records))
 
     def _reply(self, request: int, answer: Outcome | CarouselError) -> None:
         reply = self._replies.pop(request)
@@ -256,21 +231,19 @@ class Leader:
             if self.ended.done():
                 await self.ended
             self._append_due.clear()
-            self._in_flight = pending = self._next
-            self._next, began = _Pending(), self.now()
-            data = batches.encode(pending.batch)
-            entries = batches.to_entries(pending.batch, data, replica.sequence)
+            self._outbox.appending()
+            batch, campaigns, began = self._batch, self._batch_campaigns, self.now()
+            self._batch, self._batch_campaigns = Batch(), set()
+            data = batches.encode(batch)
+            entries = batches.to_entries(batch, data, replica.sequence)
             sequence = entries[-1].sequence
-            replica.note_spans(sequence, pending.batch)
+            replica.note_spans(sequence, batch)
             self._checkpoints.offer(sequence)
             for entry in entries:
                 await self.term.append(entry)
-            replica.note_durable(sequence, pending.batch, data, pending.campaigns)
+            replica.note_durable(sequence, batch, data, campaigns)
             self._checkpoints.durable(sequence)
-            self._in_flight = _Pending()
-            self._send(pending.sends)
-            for then in pending.then:
-                then()
+            self._outbox.appended()
             left_s = began + SLOW_APPEND_S - self.now()
             pause_s = min(len(data) * APPEND_PAUSE_S_PER_BYTE, MAX_APPEND_PAUSE_S, left_s)
             if pause_s >= MIN_APPEND_PAUSE_S:

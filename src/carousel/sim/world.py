@@ -23,7 +23,8 @@ from carousel.core.bulk import FileBatch, TaskBatch
 from carousel.core.catalog import Catalog
 from carousel.core.context import Context, Scheduling
 from carousel.core.engine import Engine
-from carousel.core.interface import Peer, Ready
+from carousel.core.interface import Job, Peer
+from carousel.core.outbox import Answer, Outbox
 from carousel.errors import CarouselError
 from carousel.inputs import inventory
 from carousel.protocol.base import Message
@@ -178,6 +179,14 @@ class _World:
         nodes.farm.scripts = {script.name: script for script, _ in plays}
         self._retries: Counter[tuple[str, int]] = Counter()
         self._clock = Clock()
+        self._jobs: list[Job] = []
+        self._outbox = Outbox(
+            store=self._note,
+            send=lambda sends: nodes.deliver(sends, self._clock.now),
+            answer=self._answered,
+            drop=self._drop,
+            run=self._jobs.append,
+        )
         self._write_plot()
 
     def _write_plot(self) -> None:
@@ -213,10 +222,12 @@ class _World:
         feed(engine, now, nodes.wire.take())
         while True:
             ready = engine.step(now)
-            self._carry_out(ready)
-            if not ready.jobs:
+            self._wake_s = ready.wake_at
+            self._outbox.carry_out_at_once(ready)
+            if not self._jobs:
                 return
-            for job in ready.jobs:
+            while self._jobs:
+                job = self._jobs.pop(0)
                 engine.job_done(now, job, job.work())
 
     def _converse(self) -> None:
@@ -226,9 +237,9 @@ class _World:
             if not self._nodes.wire.sent and self._wake_s > self._clock.now:
                 return
 
-    def _carry_out(self, ready: Ready) -> None:
-        now, nodes = self._clock.now, self._nodes
-        for record in ready.records:
+    def _note(self, records: list[r.Record]) -> None:
+        now = self._clock.now
+        for record in records:
             if isinstance(record, r.Committed):
                 self._progress_s = self._last_commit_s = now
             elif isinstance(record, r.PhaseChanged):
@@ -236,17 +247,16 @@ class _World:
                 self._recorder.activity(name, record.phase == r.Phase.ACTIVE, now)
             elif isinstance(record, r.TasksChanged) and record.state == r.TaskState.HELD:
                 self._plan_retry(self._catalog.campaigns[record.campaign].name, record.tasks)
-        nodes.deliver(ready.eager, now)
-        nodes.deliver(ready.sends, now)
-        for request, answer in ready.replies:
-            name = self._unanswered.pop(request, "")
-            if name and isinstance(answer, CarouselError):
-                self._refusals[name] = str(answer)
-        for peer in ready.drops:
-            if node := nodes.wire.nodes.get(peer):
-                node.disconnect()
-                node.connect(now)
-        self._wake_s = ready.wake_at
+
+    def _answered(self, request: int, answer: Answer) -> None:
+        name = self._unanswered.pop(request, "")
+        if name and isinstance(answer, CarouselError):
+            self._refusals[name] = str(answer)
+
+    def _drop(self, peer: Peer) -> None:
+        if node := self._nodes.wire.nodes.get(peer):
+            node.disconnect()
+            node.connect(self._clock.now)
 
     def _plan_retry(self, name: str, held: bytes) -> None:
         """The owner retries held tasks a few times, once any bad release is over."""

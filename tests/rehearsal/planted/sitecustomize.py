@@ -8,17 +8,17 @@ import sys
 
 def early_delete():
     """Deletes leave as soon as the core decides, milliseconds before their commits are durable."""
-    from carousel.coordinator.leader import Leader
+    from carousel.core.outbox import Outbox
     from carousel.protocol.storage import Delete
 
-    route = Leader._route
+    carry_out = Outbox.carry_out
 
     def hasty(self, ready):
         ready.eager += [send for send in ready.sends if isinstance(send[1], Delete)]
         ready.sends = [send for send in ready.sends if not isinstance(send[1], Delete)]
-        route(self, ready)
+        carry_out(self, ready)
 
-    Leader._route = hasty
+    Outbox.carry_out = hasty
 
 
 def no_fencing():
