@@ -14,6 +14,19 @@ groups:
           summary: No coordinator leads, so nothing commits and nothing is released.
           action: Bring a majority of the coordinators back. Their logs say what they wait for.
 
+      # Whatever keeps a campaign from advancing raises an alarm. The kinds that are left out have
+      # rules of their own below. A new leader needs some seconds to raise its alarms again.
+      - alert: CarouselAlarm
+        expr: |
+          max by (job, kind, subject) (max_over_time(carousel_alarm{
+            kind!~"coordinator_missing|storage_away|outputs_lost|outputs_stranded|release_lag"
+          }[2m]))
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The alarm {{ $labels.kind }} {{ $labels.subject }} has been raised."
+          action: carousel status names the cause, and a command that helps.
+
       - alert: CarouselCoordinatorMissing
         expr: sum by (job) (carousel_coordinators{role=~"waiting|unreachable"}) > 0
         for: 10m

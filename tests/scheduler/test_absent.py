@@ -94,7 +94,7 @@ def test_a_campaign_that_reads_a_file_with_an_unanswered_delete_waits_and_says_f
     (alarm,) = site.status().alarms
     assert node.name in alarm and "second" in alarm
     site.until(lambda: request in site.replies, within_s=GRACE_S)
-    assert not site.status().alarms
+    assert [alarm.key for alarm in site.status().alarm_details] == [("storage_away", node.name)]
     site.finish("second")
 
 

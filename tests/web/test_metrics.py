@@ -9,6 +9,7 @@ from pathlib import Path
 import pytest
 from prometheus_client.parser import text_string_to_metric_families
 
+from carousel.protocol.alarms import Alarm
 from carousel.protocol.status import CoordinatorStatus
 from carousel.web import metrics
 from tests.web import views
@@ -73,6 +74,11 @@ def scrape(fault, step):
             status.coordinators[2].role = "unreachable"
         case "node":
             status.storage[0].state = "away"
+            status.add_alarms([Alarm("storage_away", "s0", "nothing is heard from s0")])
+        case "tape":
+            status.add_alarms([Alarm("tape_down", "", "the tape service is not connected")])
+        case "blocked":
+            status.add_alarms([Alarm("campaign_stalled", "reco", "reco has not advanced")])
         case "lost":
             reco.outputs_lost = 1
     return None if fault in ("quorum", "silence") else status
@@ -85,6 +91,8 @@ def scrape(fault, step):
         (None, None),
         ("pause", None),
         ("stall", "CampaignStalled"),
+        ("tape", "Alarm"),
+        ("blocked", "Alarm"),
         ("lag", "ReleaseLag"),
         ("quorum", "QuorumLost"),
         ("silence", "QuorumLost"),

@@ -12,7 +12,7 @@ CampaignState = Literal[
 ]
 Limiter = Literal[
     "none", "drives", "slots", "buffer", "campaign", "held", "cartridge", "breaker", "outputs",
-    "owner",
+    "owner", "task",
 ]  # fmt: skip
 
 
@@ -27,6 +27,7 @@ class Why(View, kw_only=True):
     message: str
     blockers: list[str] = []  # campaigns, cartridges or pools
     commands: list[str] = []
+    blocked: bool = False  # waiting will not end it: somebody has to act
 
 
 class CampaignStatus(View, kw_only=True):
@@ -65,6 +66,8 @@ class CampaignStatus(View, kw_only=True):
     forecast_at: float | None
     deadline: float | None
     why: Why
+    no_forecast: str = ""  # why an unfinished campaign has no `forecast_at`
+    stalled_s: float | None = None  # if it has stopped advancing: for at least how long
 
 
 class BufferStatus(View, kw_only=True):

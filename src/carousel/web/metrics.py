@@ -1,4 +1,4 @@
-"""The status in Prometheus' text format. No label names a file, a task or a cartridge."""
+"""The status in Prometheus' text format. No label names a file or a task."""
 
 from collections import Counter
 from collections.abc import Iterable, Iterator, Sequence
@@ -12,6 +12,7 @@ from prometheus_client.registry import Collector
 from carousel.protocol.status import CampaignState, CoordinatorStatus, Status
 
 CONTENT_TYPE = CONTENT_TYPE_PLAIN_0_0_4
+MAX_ALARMS_OF_A_KIND = 100  # a site has thousands of cartridges
 
 _TASK_STATES = ("committed", "open", "held", "unreadable", "deferred", "abandoned", "superseded")
 # Each row: the metric, the field of the status that it shows, and its help.
@@ -115,7 +116,16 @@ def _site(status: Status) -> Iterator[Metric]:
     yield _family("coordinators", "Coordinators, as the leader sees them", ("role",), roles.items())
     yield _single("tape_held_cartridges", "Cartridges on hold", len(status.tape.held_cartridges))
     yield _single("alarms", "Alarms that `carousel status` shows", len(status.alarms))
+    yield _family("alarm", "1 for each of those", ("kind", "subject"), _alarms(status))
     yield _single("epoch", "Rises with each new leader", status.epoch)
+
+
+def _alarms(status: Status) -> Iterator[Point]:
+    shown = Counter[str]()
+    for kind, subject in sorted({alarm.key for alarm in status.alarm_details}):
+        shown[kind] += 1
+        if shown[kind] <= MAX_ALARMS_OF_A_KIND:
+            yield (kind, subject), 1
 
 
 def _fields(

@@ -17,7 +17,9 @@ from carousel.core.scheduler.buffer import ORDERED
 from carousel.core.scheduler.demand import Ints, meets, sums
 from carousel.core.scheduler.itinerary import Itinerary
 from carousel.core.scheduler.lanes import Lane
-from carousel.core.scheduler.why import why
+from carousel.core.scheduler.runtimes import OVERDUE_FACTOR
+from carousel.core.scheduler.stalls import Stalls, committed, mean_run_s
+from carousel.core.scheduler.why import tape_obstacle, why
 from carousel.core.scheduler.workforce import NOT_STARTED, Pool
 from carousel.protocol import status as s
 from carousel.protocol.tape import Drive
@@ -63,13 +65,15 @@ class Figures:
         self._order: Ints = np.zeros(0, np.int64)  # of the cartridges on the map
         self._ordered_for: Ints | None = None
         self._totals: tuple[int, Ints] = (-1, np.zeros(0, np.int64))
+        self.stalls = Stalls(context, scheduler)
         self.mark()
 
     def mark(self) -> None:
-        committed = {lane.id: _committed(lane) for lane in self._of.lanes.all}
+        self.stalls.observe()
+        done = {lane.id: committed(lane) for lane in self._of.lanes.all}
         now, visits = self._context.now, self._of.visits
         taken = sum([visit.mounted for visit in visits.open.values()])
-        self._marks.append(_Mark(now, visits.read_bytes, visits.mounts, taken, committed))
+        self._marks.append(_Mark(now, visits.read_bytes, visits.mounts, taken, done))
 
     def set_in_motion(self) -> None:
         """A long rest would drag down the rates of the work that follows it."""
@@ -93,6 +97,7 @@ class Figures:
     def status(self) -> s.Status:
         context, files, count = self._context, self._catalog.files, self._counted()
         left = self._left_by_step()
+        self.stalls.observe()
         campaigns = [self._campaign(lane, count, left) for lane in self._of.lanes.all]
         status = s.Status(
             at=context.now,
@@ -124,7 +129,7 @@ class Figures:
             buffer_by_campaign={
                 of.lanes.all[c].campaign.name: total for c, total in count.by_campaign.items()
             },
-            committed={lane.campaign.name: _committed(lane) for lane in of.lanes.all},
+            committed={lane.campaign.name: committed(lane) for lane in of.lanes.all},
         )
 
     def cartridge_map(self) -> s.CartridgeMap:
@@ -249,14 +254,11 @@ class Figures:
 
     def _campaign(self, lane: Lane, count: _Count, left: Ints) -> s.CampaignStatus:
         campaign, facts = lane.campaign, lane.campaign.facts
-        counts, committed, reason = (
-            facts.counts,
-            _committed(lane),
-            why(self._context, self._of, lane),
-        )
-        rate = self._rate(committed, self._marks[0].committed.get(lane.id, 0))
-        resting = lane.stalled and not lane.runs
-        moving = reason.limit in ("none", "drives", "slots", "buffer") and not lane.stalled
+        counts, done, reason = facts.counts, committed(lane), why(self._context, self._of, lane)
+        rate = self._rate(done, self._marks[0].committed.get(lane.id, 0))
+        stalled, ended = self.stalls.stalled(lane, reason), not campaign.unfinished
+        resting = stalled or (lane.stalled and not lane.runs)
+        unknown = "" if ended else self._no_forecast(lane, reason, stalled)
         return s.CampaignStatus(
             name=campaign.name,
             state=self._state(lane),
@@ -282,10 +284,12 @@ class Figures:
             output_bytes=facts.output_bytes,
             buffer_bytes=count.by_campaign.get(lane.id, 0) if lane.live else 0,
             tasks_per_s=rate if lane.live and lane.open_tasks and not resting else 0.0,
-            mean_task_s=facts.committed_seconds / committed if committed else None,
+            mean_task_s=facts.committed_seconds / done if done else None,
             submitted_at=facts.declared.at,
             finished_at=facts.finished_at,
-            forecast_at=self._forecast(lane, left) if moving else None,
+            forecast_at=None if unknown or ended else self._forecast(lane, left),
+            no_forecast=unknown,
+            stalled_s=self.stalls.still_s(lane) if stalled else None,
             deadline=campaign.spec.deadline,
             why=reason,
         )
@@ -301,11 +305,31 @@ class Figures:
         sweep_due = facts.counts[TaskState.DEFERRED] and not self._of.turns.swept(lane)
         return "running" if lane.open_tasks or sweep_due else "held"
 
-    def _forecast(self, lane: Lane, left: Ints) -> float | None:
+    def _no_forecast(self, lane: Lane, reason: s.Why, stalled: bool) -> str:
+        """Why its end is not known, or nothing if it is."""
+        of, run_s = self._of, mean_run_s(lane)
+        usual = reason.limit in ("none", "drives", "slots", "buffer")
+        if stalled or reason.blocked or not (usual and lane.live and lane.open_tasks):
+            return reason.message
+        if obstacle := tape_obstacle(self._context, of, lane):
+            return obstacle.message
+        if not of.admission.itinerary:
+            return "the leader is still making its plan"
+        if run_s is None:
+            return "no task has finished yet, and the campaign gives no estimate"
+        if hung := self.stalls.hung(lane):
+            return f"task {lane.campaign.tasks.names[hung[0].task]} runs far longer than expected"
+        first = next(iter(lane.runs.values()))[0] if lane.runs and not committed(lane) else None
+        if first and NOT_STARTED < first.started < self._context.now - OVERDUE_FACTOR * run_s:
+            return f"no task has finished yet, though the estimate was {duration(run_s)}"
+        return ""
+
+    def _forecast(self, lane: Lane, left: Ints) -> float:
         """The later of when the drives reach its last file and when its slots can be through."""
         of, itinerary, timing = self._of, self._of.admission.itinerary, self._of.timing
-        if not (lane.live and lane.open_tasks and itinerary and timing and of.drives):
-            return None
+        run_s = mean_run_s(lane) or 0
+        if not (itinerary and timing and of.drives):  # so all its files are staged
+            return self._context.now + run_s * max(lane.open_tasks / lane.slots, 1)
         its = meets(itinerary.union, itinerary.row(itinerary.bits([lane.id]))) & (left > 0)
         before = left[: np.flatnonzero(its)[-1] + 1] if its.any() else left[:0]
         priority = lane.campaign.facts.priority
@@ -318,10 +342,10 @@ class Figures:
         mounts_s = int(np.count_nonzero(before)) * (timing.mount_s + timing.unmount_s)
         tape_s = (tape_bytes / timing.drive_bytes_per_s + mounts_s) / of.drives
         # Each task that shares a file with one of its own runs in the same stretch of the sweep.
-        running = len(lane.runs)
+        running = min(len(lane.runs), lane.slots)
         crowded = lane.id in of.lanes.waiting and running
-        slots_s = _run_s(lane) * lane.open_tasks / (running if crowded else lane.slots)
-        return self._context.now + max(tape_s + _run_s(lane), slots_s)
+        slots_s = run_s * lane.open_tasks / (running if crowded else lane.slots)
+        return self._context.now + max(tape_s + run_s, slots_s)
 
     def _buffer(self, count: _Count) -> s.BufferStatus:
         buffer, now = self._of.buffer, self._context.now
@@ -443,17 +467,6 @@ class Figures:
             output_bytes=node.output_bytes,
             output_limit_bytes=node.output_limit_bytes,
         )
-
-
-def _committed(lane: Lane) -> int:
-    return sum(lane.campaign.facts.counts[TaskState.COMMITTED :])
-
-
-def _run_s(lane: Lane) -> float:
-    committed = _committed(lane)
-    if committed:
-        return lane.campaign.facts.committed_seconds / committed
-    return lane.campaign.spec.estimate_s or 0.0
 
 
 def _slots(pool: Pool) -> int:

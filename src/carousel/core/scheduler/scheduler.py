@@ -90,6 +90,7 @@ class Scheduler:
 
     def gone(self, peer: Peer) -> None:
         self.workforce.gone(peer)
+        self.figures.stalls.gone(peer)
         self.visits.gone(peer)
         if peer in self._context.node_at:
             self.buffer.away(self._store(peer))

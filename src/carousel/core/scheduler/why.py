@@ -7,6 +7,8 @@ from carousel.core.context import Context, LiveNode
 from carousel.core.records import Phase, TaskState
 from carousel.core.scheduler.admission import Lack
 from carousel.core.scheduler.lanes import Lane
+from carousel.core.scheduler.stalls import MAX_RUNS_EXAMINED, committed
+from carousel.core.scheduler.workforce import NOT_STARTED, Run
 from carousel.protocol.status import Why
 from carousel.units import count, duration, size
 
@@ -25,7 +27,9 @@ def why(context: Context, of: "Scheduler", lane: Lane) -> Why:
         or _by_owner(context, of, lane)
         or _by_outputs(lane)
         or _by_storage(context, lane)
+        or _by_hung(context, of, lane)
         or _by_workers(context, of, lane)
+        or tape_obstacle(context, of, lane)
         or _by_others(context, of, lane)
         or _by_tape(context, of, lane)
     )
@@ -60,6 +64,7 @@ def _by_owner(context: Context, of: "Scheduler", lane: Lane) -> Why | None:
             message="all its tasks were failing, so only a probe runs now and then, using no "
             f"retry; the next is due in {duration(max(lane.breaker.probe_at - context.now, 0))}",
             commands=[f"carousel failures {name}", f"carousel amend {name} -- COMMAND"],
+            blocked=True,
         )
     over_budget = lane.id in of.admission.budgets.hard and lane.held_bytes > lane.backlog_bytes
     if lane.open_tasks and not over_budget:
@@ -73,12 +78,13 @@ def _by_owner(context: Context, of: "Scheduler", lane: Lane) -> Why | None:
             message += f", {counts[TaskState.UNREADABLE]:,} with an input that cannot be read"
             if latest := lane.campaign.facts.unreadable:
                 message += f". The latest: {latest}"
-            return Why(limit="cartridge", message=message, commands=verbs)
-        return Why(limit="held", message=message, commands=[f"carousel failures {name}", *verbs])
+            return Why(limit="cartridge", message=message, commands=verbs, blocked=True)
+        commands = [f"carousel failures {name}", *verbs]
+        return Why(limit="held", message=message, commands=commands, blocked=True)
     deferred = count(counts[TaskState.DEFERRED], "deferred task")
     if of.turns.swept(lane):
         message = f"{deferred} failed again in the later sweep"
-        return Why(limit="held", message=message, commands=verbs[:1])
+        return Why(limit="held", message=message, commands=verbs[:1], blocked=True)
     return Why(limit="drives", message=f"{deferred} will run in a later sweep", commands=verbs[:1])
 
 
@@ -126,12 +132,76 @@ def absence(context: Context, node: LiveNode) -> str:
     return f"storage node {node.facts.name}, which is written off in {left} unless it returns"
 
 
+def _by_hung(context: Context, of: "Scheduler", lane: Lane) -> Why | None:
+    """Once they are all that is left to run, or have all the slots."""
+    hung = of.figures.stalls.hung(lane)
+    if not hung or len(hung) < min(lane.open_tasks, lane.slots, MAX_RUNS_EXAMINED):
+        return None
+    return overdue(context, of, lane, hung)
+
+
+def overdue(context: Context, of: "Scheduler", lane: Lane, hung: list[Run]) -> Why:
+    name, run, longest_s = lane.campaign.name, hung[0], of.figures.stalls.longest_run_s(lane)
+    tasks = [lane.campaign.tasks.names[run.task] for run in hung[:MAX_BLOCKERS]]
+    started = min(other.started for other in lane.runs[run.task] if other.started != NOT_STARTED)
+    message = f"task {tasks[0]} has run for {duration(context.now - started)} on "
+    message += run.worker.host.name
+    if longest_s is None:
+        message += ", and none has finished"
+    else:
+        known = "others took up to" if committed(lane) else "the estimate is"
+        message += f", where {known} {duration(longest_s)}"
+    message += f"; {len(hung):,} tasks or more are overdue" * (len(hung) > 1)
+    commands = [
+        shlex.join(["carousel", verb, name, tasks[0]]) for verb in ("story", "defer", "abandon")
+    ]
+    return Why(limit="task", message=message, blockers=tasks, commands=commands)
+
+
+def tape_outage(context: Context, of: "Scheduler") -> Why | None:
+    """Why nothing at all can be read. A connection that has only just broken is no outage."""
+    visits = of.visits
+    if visits.peer is None:
+        away_s = context.now - of.figures.stalls.tape_lost_at
+        if away_s <= context.settings.worker_grace_s:
+            return None
+        message = f"the tape service is not connected, and has not been for {duration(away_s)}"
+        command = "carousel tape"
+    elif not visits.drives_up:
+        message, command = "every drive is down", "carousel status"
+    elif not of.drives:
+        message, command = "every drive is lent out", "carousel limit --lift"
+    else:
+        return None
+    return Why(limit="drives", message=message, commands=[command], blocked=True)
+
+
+def tape_obstacle(context: Context, of: "Scheduler", lane: Lane) -> Why | None:
+    """An outage, if the campaign still has files to read."""
+    outage, itinerary = tape_outage(context, of), of.admission.itinerary
+    if outage is None or lane.ready_tasks() + len(lane.runs) >= lane.open_tasks:
+        return None
+    unread = not itinerary or itinerary.owed or itinerary.cartridges_for(itinerary.bits([lane.id]))
+    return outage if unread or of.visits.reading else None
+
+
+def _silent_tape(context: Context, of: "Scheduler", silent_s: float) -> Why:
+    known, visits = context.catalog.files.cartridge_names, of.visits.open.values()
+    names = [known[visit.cartridge] for visit in visits if visit.cartridge >= 0][:MAX_BLOCKERS]
+    message = f"no file has come from tape for {duration(silent_s)}"
+    message += f", though reads from {', '.join(names)} are on order" * bool(names)
+    commands = ["carousel status", *(shlex.join(["carousel", "hold", n]) for n in names[:1])]
+    return Why(limit="drives", message=message, blockers=names, commands=commands)
+
+
 def _by_workers(context: Context, of: "Scheduler", lane: Lane) -> Why | None:
     pools = sorted(lane.pools)
     more = [f"carousel worker --pool {pool}" for pool in pools]
     if not lane.slots:
         message, undo = _no_worker(context, of, lane)
-        return Why(limit="slots", message=message, blockers=pools, commands=undo + more)
+        return Why(
+            limit="slots", message=message, blockers=pools, commands=undo + more, blocked=True
+        )
     if lane.id not in of.lanes.waiting:
         return None
     if of.dispatcher.outputs_blocked:
@@ -177,8 +247,12 @@ def _by_others(context: Context, of: "Scheduler", lane: Lane) -> Why | None:
     ]
     if not blockers:
         return None
-    message = f"its remaining files wait for {_names(blockers)}, which cannot keep up"
-    return _blocked("campaign", message, blockers)
+    standing = [other for other in blockers if other.standing]
+    trouble = "cannot run" if standing else "cannot keep up"
+    message = f"its remaining files wait for {_names(standing or blockers)}, which {trouble}"
+    found = _blocked("campaign", message, standing or blockers)
+    found.blocked = bool(standing) and not of.visits.reading
+    return found
 
 
 def _names(lanes: list[Lane]) -> str:
@@ -215,6 +289,8 @@ def _by_tape(context: Context, of: "Scheduler", lane: Lane) -> Why:
         return Why(limit="none", message="all its files are staged, and its last tasks are running")
     if of.visits.peer is None:
         return Why(limit="drives", message="the tape service is not connected")
+    if silent_s := of.visits.reading and of.figures.stalls.tape_silent_s():
+        return _silent_tape(context, of, silent_s)
     if cartridges and cartridges <= admission.closed:
         names = sorted(context.catalog.files.cartridge_names[c] for c in cartridges)[:MAX_BLOCKERS]
         return Why(
@@ -222,6 +298,7 @@ def _by_tape(context: Context, of: "Scheduler", lane: Lane) -> Why:
             message="all that it still needs is on cartridges that are held",
             blockers=names,
             commands=[shlex.join(["carousel", "hold", name, "--undo"]) for name in names],
+            blocked=True,
         )
     if not itinerary.proven(of.buffer.shares) and admission.lack is not Lack.NOTHING:
         live = f"{size(sum(of.buffer.shares))}, on {count(len(of.buffer.shares), 'node')}"
