@@ -4,6 +4,9 @@ from typing import Literal
 
 from carousel.protocol.base import Message, Row
 
+MAX_NAMED = 5  # files, in an alarm
+ObstacleKind = Literal["unreachable", "credentials", "busy", "failing", "overdue", "download"]
+
 
 class Timing(Row):
     """What tape costs, in the wall seconds and the bytes that the cluster sees."""
@@ -63,16 +66,33 @@ class Drive(Row):
     bytes: int
 
 
+class Obstacle(Row):
+    """Something at a site that keeps reads waiting. The gateway goes on trying.
+
+    `unreachable`, `credentials`, `busy` and `failing` concern the whole site: the last says that it
+    answers, but serves no file. `overdue`: these files have long been queued there, and their
+    visits have given up their drives. `download`: these are staged there, but cannot be fetched.
+    """
+
+    kind: ObstacleKind
+    detail: str
+    names: list[str]  # of a few files that wait, as in the inventory
+    copies: list[int] = []  # for the last two kinds: all of them
+
+
 class TapeHello(Message):
     timing: Timing
     drives: list[Drive]
     visits: list[Visit]
+    obstacles: list[Obstacle] = []
 
 
 class ReadFailure(Row):
-    """`node`: the storage node was out of reach or refused. `drive`: a drive died or went down.
-    `media`: the read was short or corrupt. `cartridge`: it cannot be mounted. `missing`: the tape
-    system does not know the file. Partial bytes are the storage node's to remove.
+    """`node`: the storage node was out of reach or refused. `drive`: a drive or the site
+    failed, and the file is not to blame. `media`: the read was short or corrupt. `cartridge`: it
+    cannot be mounted. `missing`: the tape system has no file of this name and size.
+
+    Partial bytes are the storage node's to remove.
     """
 
     copy: int
@@ -92,3 +112,4 @@ class TapeReport(Message):
     mounted: list[int] = []  # visits that got a drive
     ended: list[int] = []  # visits that will read no more
     drives: list[Drive] = []  # those that began or ended a visit, went down or came back
+    obstacles: list[Obstacle] | None = None  # all that there are now, if that has changed

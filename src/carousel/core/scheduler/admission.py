@@ -178,7 +178,8 @@ class Admission:
             if file not in self._buffer.by_file:
                 by_cartridge.setdefault(self._media.cartridge(file), []).append(file)
         self._size_orders()
-        for cartridge in sorted(by_cartridge.keys() - self.closed)[: self.drives]:
+        shut = self.closed | self._visits.obstacles.resting.keys()
+        for cartridge in sorted(by_cartridge.keys() - shut)[: self.drives]:
             if self._fetch(itinerary, cartridge, by_cartridge[cartridge]) is Lack.NOTHING:
                 self.rescues, self.obstructed = self.rescues + 1, True
 
@@ -399,6 +400,7 @@ class Admission:
 
     def _open_visit(self, itinerary: Itinerary) -> Lack:
         busy = {visit.cartridge for visit in self._visits.open.values()} | self.closed
+        busy |= self._visits.obstacles.resting.keys()
         lacks = set()
         for cartridge, files in self._owed(itinerary, busy):
             lacks.add(self._fetch(itinerary, cartridge, files))

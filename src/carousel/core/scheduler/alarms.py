@@ -42,7 +42,8 @@ def alarms(context: Context, of: "Scheduler", status: Status) -> list[Alarm]:
 def _of_nodes(context: Context, of: "Scheduler", status: Status) -> Iterator[Alarm]:
     outage = tape_outage(context, of)
     waiting = [lane for lane in of.lanes.live.values() if tape_obstacle(context, of, lane)]
-    if outage and (of.visits.peer is None or waiting):
+    yield from of.visits.obstacles.alarms()
+    if outage and (of.visits.peer is None or waiting) and not of.visits.obstacles.outage:
         yield Alarm("tape_down", "", outage.message, tuple(outage.commands))
     awaited = {alarm.subject: alarm for alarm in _long_waits(context)}
     yield from awaited.values()

@@ -40,10 +40,11 @@ class Media:
         if len(self._notes) > MAX_NOTES:
             self._notes.popitem(last=False)
 
-    def failed(self, failure: ReadFailure) -> None:
+    def failed(self, failure: ReadFailure) -> tuple[int, int] | None:
+        """Returns the file and its cartridge, unless the news is stale."""
         file, cartridge, visit = self._notes.pop(failure.copy, (-1, -1, -1))
         if file < 0 or cartridge != self.cartridge(file):
-            return
+            return None
         why = failure.detail or failure.cause
         if failure.cause == "cartridge":
             self._cartridge_faults.setdefault(cartridge, set()).add(visit)
@@ -56,6 +57,7 @@ class Media:
                 del self._file_faults[file]
                 name = self._files.names[file]
                 self._give_up([file], f"{name} cannot be read from {self._name(cartridge)}: {why}")
+        return file, cartridge
 
     def worked(self, cartridge: int) -> None:
         self._cartridge_faults.pop(cartridge, None)

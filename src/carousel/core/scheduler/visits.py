@@ -8,6 +8,7 @@ from carousel.core.context import Context
 from carousel.core.interface import Peer
 from carousel.core.scheduler.buffer import DELETING, ORDERED, Buffer, Copy, Store
 from carousel.core.scheduler.media import Media
+from carousel.core.scheduler.obstacles import Obstacles
 from carousel.protocol.tape import (
     Drive,
     Read,
@@ -45,6 +46,7 @@ class Visits:
     def __init__(self, context: Context, buffer: Buffer, media: Media) -> None:
         self._context, self._buffer, self._media = context, buffer, media
         self._files = context.catalog.files
+        self.obstacles = Obstacles(context, self._rested)
         self.peer: Peer | None = None
         self.trusted = False  # every read of an earlier connection is accounted for
         self.timing: Timing | None = None
@@ -67,6 +69,7 @@ class Visits:
         if self.peer is not None and peer < self.peer:
             return
         self.peer, self.timing, self.trusted = peer, hello.timing, False
+        self.obstacles.report(hello.obstacles)
         self.drives.clear()
         self._note_drives(hello.drives)
         known = self._draining | self.open
@@ -91,23 +94,30 @@ class Visits:
     def gone(self, peer: Peer) -> None:
         if peer == self.peer:
             self.peer, self.trusted = None, False
+            self.obstacles.report([])
 
     def report(self, peer: Peer, report: TapeReport) -> None:
         if peer != self.peer:
             return
+        if report.obstacles is not None:
+            self.obstacles.report(report.obstacles)
         for failure in report.failed:
             self._failed(failure)
         for number in report.mounted:
             self._mounted(number)
         for number in report.ended:
-            if number in self.open:
-                self._end(self.open[number])
+            if visit := self.open.get(number):
+                self._end(visit)
+                if not visit.read_files and self.obstacles.reported:
+                    self.obstacles.rest(visit.cartridge, self._context.now - visit.since)
         self._note_drives(report.drives)
         for drive in report.drives:  # a visit that ended and began again within one report
             if drive.visit in self._draining and drive.state in ("mounting", "reading"):
                 self._revive(self._draining[drive.visit])
 
     def arrived(self, copies: list[Copy]) -> None:
+        if self.obstacles.setbacks:
+            self.obstacles.arrived(copy.file for copy in copies)
         for copy in copies:
             visit = copy.visit
             if visit is not None:
@@ -115,6 +125,7 @@ class Visits:
                 self.read_files += 1
                 if not visit.read_files:
                     self._media.worked(visit.cartridge)
+                    self.obstacles.worked(visit.cartridge)
                 visit.read_bytes += copy.size
                 visit.read_files += 1
                 self.settle(copy, visit)
@@ -248,7 +259,11 @@ class Visits:
                 context.at(context.now + pause_s, self._buffer.forgive)
         if copy and visit:
             self._media.note(copy.id, copy.file, visit.cartridge, visit.id)
-        self._media.failed(failure)
+        if (place := self._media.failed(failure)) and self.timing:
+            self.obstacles.failed(failure, *place, self.timing.mount_s + self.timing.unmount_s)
+
+    def _rested(self) -> None:
+        self.changed = True
 
     def _stop_feeding(self, visit: Visit) -> None:
         visit.files, visit.places = [], []
@@ -278,14 +293,23 @@ class Visits:
 
     def _ask_for_strays(self, visit: Visit) -> None:
         """A node can lose a copy in a restart before it has told anyone. Nothing else finds it."""
-        if visit.ended and visit.pending:
-            self._take_back += visit.pending
-            nodes = {copy.store.node.facts.id for copy in visit.pending.values()}
+        if not visit.ended:
+            return
+        if strays := self._unexplained(visit):
+            self._take_back += [copy.id for copy in strays]
+            nodes = {copy.store.node.facts.id for copy in strays}
             drop = partial(self._drop_strays, visit)
             self._later(
                 partial(self._context.barrier, drop, "a read that may be lost", nodes), visit
             )
+        elif visit.pending:
+            self._later(partial(self._ask_for_strays, visit), visit)
 
     def _drop_strays(self, visit: Visit) -> None:
         if visit.ended and self.trusted:
-            self._abandon(list(visit.pending.values()))
+            self._abandon(self._unexplained(visit))
+            if not self.obstacles.copies.isdisjoint(visit.pending):
+                self._later(partial(self._ask_for_strays, visit), visit)
+
+    def _unexplained(self, visit: Visit) -> list[Copy]:
+        return [copy for copy in visit.pending.values() if copy.id not in self.obstacles.copies]

@@ -9,6 +9,7 @@ from carousel.core.scheduler.admission import Lack
 from carousel.core.scheduler.lanes import Lane
 from carousel.core.scheduler.stalls import MAX_RUNS_EXAMINED, committed
 from carousel.core.scheduler.workforce import NOT_STARTED, Run
+from carousel.protocol.alarms import Alarm
 from carousel.protocol.status import Why
 from carousel.units import count, duration, size
 
@@ -167,6 +168,8 @@ def tape_outage(context: Context, of: "Scheduler") -> Why | None:
             return None
         message = f"the tape service is not connected, and has not been for {duration(away_s)}"
         command = "carousel tape"
+    elif alarm := visits.obstacles.outage:
+        return _from_alarm(alarm)
     elif not visits.drives_up:
         message, command = "every drive is down", "carousel status"
     elif not of.drives:
@@ -174,6 +177,10 @@ def tape_outage(context: Context, of: "Scheduler") -> Why | None:
     else:
         return None
     return Why(limit="drives", message=message, commands=[command], blocked=True)
+
+
+def _from_alarm(alarm: Alarm) -> Why:
+    return Why(limit="drives", message=alarm.message, commands=list(alarm.commands), blocked=True)
 
 
 def tape_obstacle(context: Context, of: "Scheduler", lane: Lane) -> Why | None:
@@ -291,6 +298,9 @@ def _by_tape(context: Context, of: "Scheduler", lane: Lane) -> Why:
         return Why(limit="drives", message="the tape service is not connected")
     if silent_s := of.visits.reading and of.figures.stalls.tape_silent_s():
         return _silent_tape(context, of, silent_s)
+    if not of.visits.open and cartridges <= of.visits.obstacles.resting.keys():
+        for alarm in of.visits.obstacles.alarms():
+            return _from_alarm(alarm)
     if cartridges and cartridges <= admission.closed:
         names = sorted(context.catalog.files.cartridge_names[c] for c in cartridges)[:MAX_BLOCKERS]
         return Why(

@@ -1,0 +1,104 @@
+"""Reads that tape does not deliver, though nothing says that the file is bad.
+
+No task is held for these. Their cartridge rests between tries, for longer each time, so that the
+drives go on with others, and each has an alarm until it has passed.
+"""
+
+import shlex
+from collections.abc import Callable, Iterable, Iterator
+from typing import NamedTuple
+
+from carousel.core.context import Context
+from carousel.protocol.alarms import Alarm
+from carousel.protocol.tape import MAX_NAMED, Obstacle, ReadFailure
+from carousel.units import count
+
+FREE_SETBACKS = 4  # drives and nodes fail now and then; a file that fails more often is no accident
+MAX_DOUBLINGS = 5  # of a cartridge's rest
+
+_WORDING = {
+    "unreachable": "the tape site does not answer, so reads wait",
+    "credentials": "the tape site does not accept our credentials, so reads wait",
+    "busy": "the tape site keeps saying that it is too busy, so reads wait",
+    "failing": "the tape site fails every file, so reads wait and one is tried now and then",
+    "overdue": "the tape site is long overdue with {files}, while the drives go on with others",
+    "download": "the tape site has staged {files}, which cannot be downloaded",
+}
+
+
+class _Setback(NamedTuple):
+    failures: int
+    detail: str
+
+
+class Obstacles:
+    def __init__(self, context: Context, rested: Callable[[], None]) -> None:
+        self._context, self._files, self._rested = context, context.catalog.files, rested
+        self.reported: list[Obstacle] = []
+        self.copies: set[int] = set()  # that the tape service is still trying to get
+        self.resting: dict[int, float] = {}  # cartridge: until when
+        self.setbacks: dict[int, _Setback] = {}  # by file
+        self._rests: dict[int, int] = {}  # cartridge: how many, since it last gave a file
+
+    def report(self, obstacles: list[Obstacle]) -> None:
+        """Once trouble with the whole site has passed, every cartridge gets another chance."""
+        site_wide = {old.kind for old in self.reported if not old.copies}
+        if self.resting and site_wide - {new.kind for new in obstacles}:
+            self.resting.clear()
+            self._rested()
+        self.reported = obstacles
+        self.copies = {copy for obstacle in obstacles for copy in obstacle.copies}
+
+    def failed(self, failure: ReadFailure, file: int, cartridge: int, mount_s: float) -> None:
+        if failure.cause in ("drive", "node"):
+            failures = self.setbacks[file].failures + 1 if file in self.setbacks else 1
+            self.setbacks[file] = _Setback(failures, failure.detail or failure.cause)
+            if failures > FREE_SETBACKS:
+                self.rest(cartridge, mount_s)
+
+    def arrived(self, files: Iterable[int]) -> None:
+        for file in files:
+            self.setbacks.pop(file, None)
+
+    def rest(self, cartridge: int, first_s: float) -> None:
+        if cartridge in self.resting:
+            return
+        rests = self._rests[cartridge] = self._rests.get(cartridge, 0) + 1
+        until = self._context.now + first_s * 2 ** min(rests - 1, MAX_DOUBLINGS)
+        self.resting[cartridge] = until
+
+        def wake() -> None:
+            if self.resting.get(cartridge) == until:
+                del self.resting[cartridge]
+                self._rested()
+
+        self._context.at(until, wake)
+
+    def worked(self, cartridge: int) -> None:
+        self._rests.pop(cartridge, None)
+        if self.resting.pop(cartridge, None) is not None:
+            self._rested()
+
+    @property
+    def outage(self) -> Alarm | None:
+        """Trouble with the whole site."""
+        return next((_reported(it) for it in self.reported if not it.copies), None)
+
+    def alarms(self) -> Iterator[Alarm]:
+        yield from map(_reported, self.reported)
+        self.setbacks = {f: known for f, known in self.setbacks.items() if self._files.claims[f]}
+        if files := [f for f, known in self.setbacks.items() if known.failures > FREE_SETBACKS]:
+            wording = "the reads of {files} keep failing, and are tried ever less often"
+            names = [self._files.names[file] for file in files[:MAX_NAMED]]
+            yield _alarm("reads", wording, names, len(files), self.setbacks[files[0]].detail)
+
+
+def _reported(it: Obstacle) -> Alarm:
+    return _alarm(it.kind, _WORDING[it.kind], it.names, len(it.copies), it.detail)
+
+
+def _alarm(subject: str, wording: str, names: list[str], total: int, detail: str) -> Alarm:
+    others = f" and {count(total - len(names), 'other file')}" * (total > len(names))
+    message = f"{wording.format(files=', '.join(names) + others)}: {detail}"
+    commands = tuple(shlex.join(["carousel", "library", "check", name]) for name in names[:1])
+    return Alarm("tape_trouble", subject, message, commands)
