@@ -10,7 +10,7 @@ from carousel.config import LibraryConfig, RestConfig
 from carousel.errors import BadInput, Forbidden, Unavailable
 from carousel.eventlog import EventLog
 from carousel.net.ports import free_port
-from carousel.tape.rest import client, schema, server
+from carousel.tape.rest import check, client, schema, server
 from carousel.tape.rest.dialects import DIALECTS
 from carousel.tape.rest.site import TapeSite
 from tests.support.sites import make_site, until
@@ -79,12 +79,15 @@ async def test_a_client_certificate_is_enough_and_the_server_is_checked(tmp_path
     async with served(tmp_path, "eos", tls=tls) as (_, port, names):
 
         def probe(**keys):
-            config = RestConfig(url=f"davs://127.0.0.1:{port}/raw", staged_bytes=1, **keys)
-            return client.probe(config, tmp_path, names[0].removeprefix("/raw"))
+            config = RestConfig(
+                url=f"davs://127.0.0.1:{port}/raw", staged_bytes=1, poll_s=0.1, **keys
+            )
+            return check.check(config, tmp_path, names[0].removeprefix("/raw"), 30, print)
 
         trust = {"authorities": str(files.authority)}
         found = await probe(certificate_file="proxy.pem", **trust)
         assert (found.path, found.locality) == (names[0], "TAPE")
+        assert found.bytes and not found.error
         pair = {"certificate_file": str(files.certificate), "key_file": str(files.key)}
         assert (await probe(**pair, **trust)).locality == "TAPE"
         with pytest.raises(Unavailable):
@@ -99,7 +102,7 @@ async def test_a_wrong_token_is_named_as_the_cause(tmp_path):
     async with served(tmp_path, "storm", token_file=tmp_path / "right") as (_, port, names):
         config = RestConfig(url=f"http://127.0.0.1:{port}", staged_bytes=1, token_file="wrong")
         with pytest.raises(Forbidden, match="check the token"):
-            await client.probe(config, tmp_path, names[0])
+            await check.check(config, tmp_path, names[0], 30, print)
 
 
 @pytest.mark.parametrize(

@@ -90,19 +90,25 @@ def verify(cluster: ClusterOption = DEFAULT_CLUSTER, as_json: JsonOption = False
 
 def check(
     file: Annotated[str, typer.Argument(help="A file's name, as in the inventory.")],
+    wait: Annotated[str, typer.Option(metavar="TIME", help="For the site to stage it.")] = "30 min",
     cluster: ClusterOption = DEFAULT_CLUSTER,
     as_json: JsonOption = False,
 ) -> None:
-    """Try the connection to a site's Tape REST API, and ask where a file is. Stages nothing."""
+    """Stage one file at the site, download it, check it and release it, as the gateway would."""
     import asyncio
 
-    from carousel.tape.rest import client
+    from carousel.tape.rest.check import check as try_out
 
     site = Site(cluster)
-    found = asyncio.run(client.probe(_rest(site), site.folder, file))
-    where = found.locality or found.error or "the site does not say"
-    common.emit(found, as_json, f"Site {found.site}, at {found.endpoint}\n{found.path}: {where}")
-    if not found.locality:
+    wait_s = units.parse_duration(wait)
+    found = asyncio.run(try_out(_rest(site), site.folder, file, wait_s, common.warn))
+    lines = [f"Site {found.site}, at {found.endpoint}"]
+    lines += [f"{found.path}: {found.locality}"] * bool(found.locality)
+    if found.bytes is not None:
+        lines.append(f"Downloaded {units.count(found.bytes, 'byte')}, adler32 {found.adler32}.")
+    lines += [f"{found.path}: {found.error}"] * bool(found.error)
+    common.emit(found, as_json, "\n".join(lines))
+    if found.error:
         raise typer.Exit(common.Exit.FAILED)
 
 

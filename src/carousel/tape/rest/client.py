@@ -10,10 +10,11 @@ import logging
 import random
 import re
 import time
+import uuid
 from collections.abc import AsyncIterator, Sequence
 from datetime import timedelta
 from pathlib import Path
-from typing import TypeVar
+from typing import NamedTuple, TypeVar
 from urllib.parse import quote
 
 import aiohttp
@@ -24,6 +25,7 @@ from carousel.config import Listener, RestConfig
 from carousel.errors import BadInput, CarouselError, Forbidden, TooFast, TooLarge, Unavailable
 from carousel.net import http
 from carousel.protocol.base import NO_CHECKSUM
+from carousel.protocol.tape import ObstacleKind
 from carousel.streams import ReadInto
 from carousel.tape.rest import schema
 from carousel.tape.rest.credentials import Credentials
@@ -36,7 +38,7 @@ CALL_TIMEOUT = aiohttp.ClientTimeout(total=300, sock_connect=30)
 COPY_TIMEOUT = aiohttp.ClientTimeout(sock_connect=30, sock_read=SILENCE_S)
 # Less than servers keep an idle connection: a POST on one that is closing is a lost reply.
 KEEPALIVE_S = 4
-LONGEST_PAUSE_POLLS = 5
+FIRST_PAUSE_POLLS, LONGEST_PAUSE_POLLS = 1 / 8, 5
 LONGEST_RETRY_AFTER_S = 3_600
 WARN_EVERY_S = 30
 _DENIED = (401, 403)
@@ -58,6 +60,11 @@ class Refused(Exception):
         self.status = status
 
 
+class Head(NamedTuple):
+    status: int  # 0 without an answer
+    size: int | None = None
+
+
 class _NotDone(Exception):
     def __init__(self, cause: CarouselError, retry_after_s: float = 0) -> None:
         super().__init__(str(cause))
@@ -71,8 +78,6 @@ class SiteClient:
         self._config, self._patient = config, patient
         self._root = _checked_url(config.url, "[tape] url")
         self._credentials = Credentials(config, folder)
-        self._credentials.headers()
-        self._credentials.context()
         self._session = aiohttp.ClientSession(
             connector=aiohttp.TCPConnector(limit=0, keepalive_timeout=KEEPALIVE_S),
             cookie_jar=aiohttp.DummyCookieJar(),
@@ -81,7 +86,9 @@ class SiteClient:
         )
         self._warned_at = -float("inf")
         self.down = False  # calls have been failing for a while, and not because the site is busy
-        self.changed = asyncio.Event()  # set when `down` changes
+        self.troubles: dict[object, tuple[ObstacleKind, str]] = {}  # of the calls that wait
+        self.changed = asyncio.Event()  # set when either changes
+        self._answers = 0
         self.site_name = ""
         self.base = URL()
 
@@ -120,13 +127,16 @@ class SiteClient:
             raise ReplyLost(f"the site gave {accepted.request_id!r} as a request's id")
         return accepted.request_id
 
-    async def poll(self, request: str) -> dict[str, schema.FileStatus]:
-        """By path. Empty if the site does not know the request, or lists no file of it yet."""
+    async def poll(self, request: str) -> dict[str, schema.FileStatus] | None:
+        """By path. Empty if the site does not know the request, or lists no file of it yet. None
+        if the site works, but has trouble with this request.
+        """
+        url = self._url("stage", request)
         try:
-            status = await self._call("GET", self._url("stage", request), None, schema.Status)
+            status = await self._call("GET", url, None, schema.Status, gives_way=True)
         except Refused as refusal:
-            log.warning("the site does not know request %s: %s", request, refusal)
-            return {}
+            log.warning("no news of request %s: %s", request, refusal)
+            return {} if refusal.status == 404 else None
         return {schema.canonical(file.path): file for file in status.files}
 
     async def cancel(self, request: str, paths: list[str]) -> None:
@@ -139,18 +149,35 @@ class SiteClient:
         await self._call("POST", url, schema.Paths(paths), schema.Body, repeatable=False)
 
     async def forget(self, request: str) -> None:
-        """Delete a finished request. It holds nothing by now, so one try is enough."""
-        with contextlib.suppress(Refused, ReplyLost, _NotDone):
-            await self._try("DELETE", self._url("stage", request), None)
+        """Delete a request that holds nothing any more."""
+        with contextlib.suppress(Refused):
+            await self._call(
+                "DELETE", self._url("stage", request), None, schema.Body, gives_way=True
+            )
 
-    async def locate(self, path: str) -> schema.ArchiveInfo:
-        """With neither a locality nor an error if the site will not say."""
-        url, body = self.base / "archiveinfo", schema.Paths([path])
+    async def locate(self, paths: list[str]) -> dict[str, schema.ArchiveInfo]:
+        """With neither a locality nor an error where the site will not say."""
+        url, body = self.base / "archiveinfo", schema.Paths(list(dict.fromkeys(paths)))
         try:
-            answers = await self._call("POST", url, body, list[schema.ArchiveInfo])
+            answers = await self._call("POST", url, body, list[schema.ArchiveInfo], gives_way=True)
         except Refused:
             answers = []
-        return answers[0] if answers else schema.ArchiveInfo(path)
+        found = {schema.canonical(answer.path): answer for answer in answers}
+        return {path: found.get(path) or schema.ArchiveInfo(path) for path in paths}
+
+    async def head(self, path: str) -> Head:
+        """What the site's WebDAV door says of a file, which need not be staged."""
+        try:
+            async with self._session.head(
+                self._root.with_path(path),
+                headers=self._credentials.headers(),
+                ssl=self._credentials.context(),
+                timeout=CALL_TIMEOUT,
+                allow_redirects=True,
+            ) as response:
+                return Head(response.status, response.content_length if response.ok else None)
+        except (*http.UNREACHABLE, BadInput):
+            return Head(0)
 
     @contextlib.asynccontextmanager
     async def download(self, path: str) -> AsyncIterator[tuple[AsyncIterator[bytes], int]]:
@@ -163,12 +190,15 @@ class SiteClient:
                 ssl=self._credentials.context(),
                 timeout=COPY_TIMEOUT,
             )
-        except (*http.UNREACHABLE, BadInput) as error:
+        except BadInput as error:
+            raise SourceBroke(str(error)) from None
+        except http.UNREACHABLE as error:
             # The error may name the address of a redirect, which can carry a secret.
             raise SourceBroke(f"GET {url} failed: {type(error).__name__}") from None
         async with response:
             if response.status != 200:
-                raise SourceBroke(f"GET {url} answered {response.status} {response.reason}")
+                detail = f"GET {url} answered {response.status} {response.reason}"
+                raise SourceBroke(detail, response.status)
             yield _chunks(response, url), _adler32(response.headers.getall("Digest", []))
 
     @contextlib.asynccontextmanager
@@ -194,29 +224,72 @@ class SiteClient:
         kind: type[T],
         repeatable: bool = True,
         final: Sequence[int] = (),
+        gives_way: bool = False,
     ) -> T:
-        """If `kind` is `Body`, any answer is ignored. A status in `final` is never waited out."""
+        """If `kind` is `Body`, any answer is ignored. A status in `final` is never waited out.
+
+        A call that `gives_way` raises Refused if it keeps failing while other calls work.
+        """
         poll_s = self._config.poll_s / self._config.time_scale
-        pause_s = poll_s / 8
-        while True:
+        call, polls = object(), FIRST_PAUSE_POLLS
+        try:
+            while True:
+                answers = self._answers
+                try:
+                    data = await self._try_surely(method, url, body, final)
+                    return _decode(b"{}" if kind is schema.Body else data, kind, url)
+                except ReplyLost as lost:
+                    if not repeatable:
+                        raise
+                    failure = _NotDone(Unavailable(str(lost)))
+                except _NotDone as not_done:
+                    failure = not_done
+                if not self._patient:
+                    raise failure.cause
+                self._note(call, failure.cause, polls)
+                busy = isinstance(failure.cause, TooFast)
+                pause_s = polls * poll_s * random.uniform(0.5, 1)
+                await asyncio.sleep(max(failure.retry_after_s, pause_s))
+                if gives_way and polls >= 1 and self._answers > answers and not busy:
+                    raise Refused(failure.cause.http_status, str(failure))
+                polls = min(2 * polls, LONGEST_PAUSE_POLLS)
+        finally:
+            if self.troubles.pop(call, None):
+                self._set_down(self.down and bool(self.troubles))
+                self.changed.set()
+
+    def _note(self, call: object, cause: CarouselError, polls: float) -> None:
+        """A call has failed, and will pause for so many polls."""
+        if time.monotonic() > self._warned_at + WARN_EVERY_S:
+            self._warned_at = time.monotonic()
+            log.warning("waiting for the site: %s", cause)
+        kind: ObstacleKind = "unreachable"
+        if isinstance(cause, TooFast):
+            kind = "busy"
+        elif isinstance(cause, Forbidden | BadInput):
+            kind = "credentials"
+        if polls >= (LONGEST_PAUSE_POLLS if kind == "busy" else 1):
+            self.troubles[call] = (kind, str(cause))
+            self._set_down(self.down or kind != "busy")
+            self.changed.set()
+
+    async def _try_surely(
+        self, method: str, url: URL, body: schema.Body | None, final: Sequence[int]
+    ) -> bytes:
+        """While its bulk service is down, dCache answers 400 to every call about a request. So a
+        400 stands only if it comes again after the site has disowned a request that never was.
+        """
+        try:
+            return await self._try(method, url, body, final)
+        except Refused as refusal:
+            if refusal.status != 400 or not self.site_name:
+                raise
             try:
-                data = await self._try(method, url, body, final)
-                return _decode(b"{}" if kind is schema.Body else data, kind, url)
-            except ReplyLost as lost:
-                if not repeatable:
-                    raise
-                failure = _NotDone(Unavailable(str(lost)))
-            except _NotDone as not_done:
-                failure = not_done
-            if not self._patient:
-                raise failure.cause
-            if pause_s >= poll_s and not isinstance(failure.cause, TooFast):
-                self._set_down(True)
-            if time.monotonic() > self._warned_at + WARN_EVERY_S:
-                self._warned_at = time.monotonic()
-                log.warning("waiting for the site: %s", failure)
-            await asyncio.sleep(max(failure.retry_after_s, pause_s * random.uniform(0.5, 1)))
-            pause_s = min(2 * pause_s, LONGEST_PAUSE_POLLS * poll_s)
+                await self._try("GET", self._url("stage", str(uuid.uuid4())), None)
+            except (Refused, ReplyLost) as control:
+                if isinstance(control, ReplyLost) or control.status == 400:
+                    raise _NotDone(Unavailable(str(refusal))) from None
+        return await self._try(method, url, body, final)
 
     def _set_down(self, down: bool) -> None:
         if down != self.down:
@@ -245,7 +318,8 @@ class SiteClient:
             raise _NotDone(http.explain(str(url.origin()), error)) from None
         except http.UNREACHABLE as error:
             raise ReplyLost(f"{method} {url} got no answer: {type(error).__name__}") from None
-        if response.status < 500 and response.status not in _DENIED:
+        if response.status < 300 or response.status in (404, 429):
+            self._answers += 1
             self._set_down(False)
         if response.status < 300:
             return data
@@ -255,22 +329,6 @@ class SiteClient:
             if response.status in final
             else _failure(response, detail)
         )
-
-
-class Probe(msgspec.Struct):
-    site: str
-    endpoint: str
-    path: str
-    locality: str | None
-    error: str | None
-
-
-async def probe(config: RestConfig, folder: Path, name: str) -> Probe:
-    """Discovery, and one call that needs the credentials."""
-    async with contextlib.aclosing(SiteClient(config, folder, patient=False)) as client:
-        await client.discover()
-        info = await client.locate(client.path_of(name))
-        return Probe(client.site_name, str(client.base), info.path, info.locality, info.error)
 
 
 def _failure(response: aiohttp.ClientResponse, detail: str) -> Exception:

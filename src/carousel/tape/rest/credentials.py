@@ -1,10 +1,19 @@
 """What the gateway shows a site. Tokens and proxies are short-lived, so both are read again."""
 
+import base64
 import ssl
+import time
 from pathlib import Path
+
+import msgspec
 
 from carousel.config import RestConfig
 from carousel.errors import BadInput
+from carousel.units import duration
+
+
+class _Claims(msgspec.Struct):
+    exp: float
 
 
 def read_token(path: Path) -> str:
@@ -15,6 +24,15 @@ def read_token(path: Path) -> str:
     if not token or not all(ord("!") <= byte <= ord("~") for byte in token):
         raise BadInput(f"{path} should hold a bearer token and nothing else")
     return token.decode()
+
+
+def _expiry_s(token: str) -> float | None:
+    """Of a JSON Web Token. Other tokens are opaque."""
+    try:
+        _, claims, _ = token.split(".")
+        return msgspec.json.decode(base64.urlsafe_b64decode(claims + "=="), type=_Claims).exp
+    except (ValueError, msgspec.DecodeError):
+        return None
 
 
 class Credentials:
@@ -32,9 +50,19 @@ class Credentials:
             raise BadInput("[tape] has a key_file but no certificate_file")
         self._stamp: list[int] = []
         self._context: ssl.SSLContext | None = None
+        if self._token:
+            read_token(self._token)
+        self.context()
 
     def headers(self) -> dict[str, str]:
-        return {"Authorization": f"Bearer {read_token(self._token)}"} if self._token else {}
+        """An expired token is never sent: EOS would not refuse it, but deny every file."""
+        if not self._token:
+            return {}
+        token = read_token(self._token)
+        if (expiry_s := _expiry_s(token)) is not None and expiry_s <= time.time():
+            ago = duration(time.time() - expiry_s)
+            raise BadInput(f"the token in {self._token} expired {ago} ago: renew it")
+        return {"Authorization": f"Bearer {token}"}
 
     def context(self) -> ssl.SSLContext:
         try:

@@ -19,6 +19,10 @@ SILENCE_S = 300
 class SourceBroke(Exception):
     """A download failed. Not a CarouselError, so that it is never put down to a storage node."""
 
+    def __init__(self, detail: str, status: int = 0) -> None:
+        super().__init__(detail)
+        self.status = status  # the site's, if it answered
+
 
 class _Redirects(urllib.request.HTTPRedirectHandler):
     def redirect_request(
@@ -59,12 +63,13 @@ class Download:
             self._response: HTTPResponse = opener.open(request, timeout=SILENCE_S)
         except HTTPError as refusal:
             refusal.close()
-            raise SourceBroke(f"GET {url} answered {refusal.code}") from None
+            raise SourceBroke(f"GET {url} answered {refusal.code}", refusal.code) from None
         except (OSError, HTTPException, ValueError) as error:
             raise SourceBroke(f"GET {url} failed: {type(error).__name__}") from None
         if self._response.status != 200:
             self.close()
-            raise SourceBroke(f"GET {url} answered {self._response.status}")
+            status = self._response.status
+            raise SourceBroke(f"GET {url} answered {status}", status)
         self.headers: Message = self._response.headers
 
     def read_into(self, space: memoryview) -> int:

@@ -50,6 +50,7 @@ class _Answer(Message):
     copy: int
     failure: ReadFailure | None = None
     broke: str | None = None
+    status: int = 0  # with which it broke
 
 
 async def download(
@@ -126,8 +127,9 @@ class Movers:
     async def copy(self, read: Read, path: str) -> ReadFailure | None:
         """As `download`."""
         order = _Order(read, path)
-        if not read.size:
-            return await self._courier.deliver(read, b"")
+        if not read.size and (size := (await self._client.head(path)).size):  # it was not staged
+            detail = f"{path} has {size:,} bytes at the site, and 0 in the inventory"
+            return ReadFailure(read.copy, "missing", detail)
         if read.size < LARGE_BYTES or not self._most:
             return await download(order, self._client, self._courier, self._events)
         while True:
@@ -143,7 +145,7 @@ class Movers:
             if child.ready:
                 break
         if answer.broke is not None:
-            raise SourceBroke(answer.broke)
+            raise SourceBroke(answer.broke, answer.status)
         return answer.failure
 
     def _shun(self, host: _Host) -> None:
@@ -227,7 +229,7 @@ async def _work(site: Site, config: RestConfig, journal: Path | None) -> None:
         try:
             answer = _Answer(order.read.copy, await download(order, client, courier, events, True))
         except SourceBroke as error:
-            answer = _Answer(order.read.copy, broke=str(error))
+            answer = _Answer(order.read.copy, broke=str(error), status=error.status)
         _say(msgspec.json.encode(answer) + b"\n")
 
     async with contextlib.aclosing(client), storage, asyncio.TaskGroup() as tasks:

@@ -2,7 +2,7 @@
 
 import re
 from datetime import timedelta
-from typing import Any
+from typing import Any, Literal
 
 import msgspec
 
@@ -54,6 +54,13 @@ class FileStatus(Body):
     started_at: int | None = None
     finished_at: int | None = None
 
+    @property
+    def needs_release(self) -> bool:
+        """Where there are states, a release names our request and can do no harm, while a cancel
+        may have come too late. On EOS it would lower a count that we never raised.
+        """
+        return bool(self.on_disk) or self.state not in (None, "FAILED")
+
 
 class Status(Body):
     files: list[FileStatus] = []
@@ -80,6 +87,18 @@ class Problem(Body):
     status: int
     title: str
     detail: str | None = None
+
+
+def news(file: FileStatus | None) -> Literal["queued", "started", "on_disk", "gone", "failed"]:
+    if file is None or file.state in ("CANCELLED", "CANCELED"):
+        return "gone"
+    if file.on_disk or file.state == "COMPLETED":
+        return "on_disk"
+    if file.error and file.error.startswith(NOT_REQUESTED):
+        return "gone"
+    if file.state == "FAILED" or (file.error and file.state is None):
+        return "failed"
+    return "started" if file.state == "STARTED" else "queued"
 
 
 def canonical(path: str) -> str:
