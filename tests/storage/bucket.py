@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 import hashlib
 from collections.abc import AsyncIterator
-from xml.etree import ElementTree
 
 from aiohttp import web
 
@@ -25,7 +24,6 @@ class Bucket:
         """With keys given, the library asks no one else for any."""
         return {
             "AWS_ENDPOINT_URL": f"http://127.0.0.1:{self.port}",
-            "AWS_ALLOW_HTTP": "true",
             "AWS_REGION": "us-east-1",
             "AWS_ACCESS_KEY_ID": "test",
             "AWS_SECRET_ACCESS_KEY": "test",
@@ -35,7 +33,6 @@ class Bucket:
     async def up(self) -> AsyncIterator[None]:
         app = web.Application(client_max_size=1 << 30)
         app.router.add_route("*", "/results/{key:.*}", self._handle)
-        app.router.add_post("/results", self._delete)
         runner = web.AppRunner(app, shutdown_timeout=0.1)
         await runner.setup()
         await web.TCPSite(runner, "127.0.0.1", self.port).start()
@@ -43,11 +40,6 @@ class Bucket:
             yield
         finally:
             await runner.cleanup()
-
-    async def _delete(self, request: web.Request) -> web.Response:
-        for key in ElementTree.fromstring(await request.read()).iterfind(".//{*}Key"):
-            del self.objects[key.text]
-        return web.Response(text="<DeleteResult><Deleted><Key/></Deleted></DeleteResult>")
 
     async def _handle(self, request: web.Request) -> web.Response:
         key, query, body = request.match_info["key"], request.query, await request.read()

@@ -11,7 +11,7 @@ from typing import Any, TypeVar, TypeVarTuple
 
 from carousel.config import Site
 from carousel.consensus.interface import Lost, Term
-from carousel.coordinator import batches
+from carousel.coordinator import batches, lookups
 from carousel.coordinator.batches import Batch, Segment
 from carousel.coordinator.checkpoints import Checkpoints
 from carousel.coordinator.ledger import campaigns_in
@@ -20,7 +20,7 @@ from carousel.coordinator.replica import Replica
 from carousel.core import records as r
 from carousel.core.catalog import Catalog
 from carousel.core.engine import Engine
-from carousel.core.interface import Job, Peer, Settings
+from carousel.core.interface import Job, Lookup, Peer, Settings
 from carousel.core.outbox import Outbox
 from carousel.core.scheduler import Scheduler
 from carousel.errors import CarouselError, Unavailable
@@ -71,7 +71,10 @@ class Leader:
             answer=self._reply,
             drop=self.hub.drop,
             run=self._start_job,
+            look_up=self._start_lookup,
         )
+        self._offload = offload
+        self._lookups: set[asyncio.Task[Any]] = set()
         self._batch = Batch()  # the next to be appended
         self._batch_campaigns: set[int] = set()  # for the ledger
         self._append_due = asyncio.Event()
@@ -103,6 +106,7 @@ class Leader:
             pass
         finally:
             self.ended.cancel()
+            tasks += self._lookups
             for task in tasks:
                 task.cancel()
             if self._alarm:
@@ -200,7 +204,13 @@ class Leader:
         running = self._loop.run_in_executor(self._threads, job.work)
         running.add_done_callback(partial(self._job_done, job))
 
-    def _job_done(self, job: Job, running: asyncio.Future[Any]) -> None:
+    def _start_lookup(self, lookup: Lookup) -> None:
+        running = asyncio.create_task(lookups.commits(self.replica, self._offload, lookup))
+        self._lookups.add(running)
+        running.add_done_callback(self._lookups.discard)
+        running.add_done_callback(partial(self._job_done, lookup))
+
+    def _job_done(self, job: Job | Lookup, running: asyncio.Future[Any]) -> None:
         if not running.cancelled():
             self.feed(lambda now: self.engine.job_done(now, job, running.result()))
 

@@ -13,7 +13,7 @@ from carousel import files
 from carousel.config import Site
 from carousel.consensus.interface import Lost, Term
 from carousel.consensus.open import open_log
-from carousel.coordinator import api, delivery, memory
+from carousel.coordinator import api, memory
 from carousel.coordinator.desk import Desk
 from carousel.coordinator.leader import Leader
 from carousel.coordinator.offload import Offload
@@ -77,8 +77,7 @@ class Coordinator:
             leader = Leader(self.site, self._replica, term, self._offload)
             self.desk = Desk(self.site, leader, self._offload, self._uploads)
             self._leading.set()
-            chores = self.watch.record_history(leader), delivery.run(self.desk)
-            await first(leader.run(), *chores, memory.keep_pages_huge())
+            await first(leader.run(), self.watch.record_history(leader), memory.keep_pages_huge())
         finally:
             self.desk = None
             self._leading.clear()

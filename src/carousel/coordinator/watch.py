@@ -34,6 +34,7 @@ class Watch:
         doubted = engine.custody.doubted()
         for row in status.campaigns:
             campaign = leader.catalog.campaign_ids[row.name]
+            engine.custody.deliveries.describe(row)
             row.outputs_lost = engine.custody.lost(campaign)
             row.outputs_degraded = engine.custody.degraded(campaign, doubted)
         unchecked = engine.custody.unchecked()

@@ -9,6 +9,7 @@ from numpy.typing import NDArray
 
 from carousel.core.bulk import TaskBatch
 from carousel.core.records import Declared, Failure, Phase, TaskState
+from carousel.protocol.commands import Destination
 
 NO_NODE = -1
 PAGE_SHIFT = 20  # a checkpoint writes only those pages of 2**20 tasks that have changed
@@ -56,6 +57,8 @@ class Facts(msgspec.Struct):
     failure_groups: dict[str, dict[str, FailureGroup]] = {}  # by "cause", "host" and "cartridge"
     decisions: list[Decision] = []
     unreadable: str = ""  # why tasks were last held for an input
+    later_destinations: list[Destination | None] = []  # after the one that was declared
+    destination_untried: bool = False  # it has another URL, to which nothing has been delivered
 
 
 class Campaign:
@@ -65,6 +68,8 @@ class Campaign:
         self.id, self.facts, self.tasks = id, facts, tasks
         self.spec = facts.declared.spec
         self.name = self.spec.name
+        self.root = self  # the campaign that it redoes, however many redos lie between
+        self.family = [self]  # its root and all redos of that, in order; they share this list
         self.state: NDArray[np.uint8] = np.zeros(tasks.count, np.uint8)  # a TaskState
         self.failures: NDArray[np.uint8] = np.zeros(tasks.count, np.uint8)  # that count
         self.flags: NDArray[np.uint8] = np.zeros(tasks.count, np.uint8)  # TaskFlags
@@ -84,6 +89,16 @@ class Campaign:
     @property
     def revision(self) -> int:
         return len(self.facts.commands)
+
+    @property
+    def destination(self) -> Destination | None:
+        later = self.facts.later_destinations
+        return later[-1] if later else self.spec.destination
+
+    @property
+    def destinations(self) -> list[Destination]:
+        """All that it has had, the latest last."""
+        return [each for each in (self.spec.destination, *self.facts.later_destinations) if each]
 
     @property
     def active(self) -> bool:

@@ -86,6 +86,8 @@ class Catalog:
             r.NodeDraining: self._node_draining,
             r.OutputsMoved: self._outputs_moved,
             r.OutputsFlagged: self._outputs_flagged,
+            r.DestinationChanged: self._destination_changed,
+            r.DeliveriesUndone: self._deliveries_undone,
             r.Limited: self._limited,
             r.CartridgeHeld: self._cartridge_held,
             r.HostDrained: self._host_drained,
@@ -119,6 +121,10 @@ class Catalog:
 
     def add_campaign(self, facts: Facts, tasks: TaskBatch) -> Campaign:
         campaign = Campaign(len(self.campaigns), facts, tasks)
+        if (parent := facts.declared.parent) is not None:
+            campaign.root = self.campaigns[parent].root
+            campaign.family = campaign.root.family
+            campaign.family.append(campaign)
         self.campaigns.append(campaign)
         self.campaign_ids[campaign.name] = campaign.id
         return campaign
@@ -331,7 +337,22 @@ class Catalog:
         campaign, tasks = self.campaigns[record.campaign], r.unpack(record.tasks)
         newly = np.uint8(record.flags) & ~campaign.flags[tasks]
         campaign.facts.delivered += int(np.count_nonzero(newly & np.uint8(TaskFlag.DELIVERED)))
+        campaign.facts.destination_untried &= not record.flags & TaskFlag.DELIVERED
         campaign.flags[tasks] |= np.uint8(record.flags)
+        campaign.touch(tasks)
+
+    def _destination_changed(self, record: r.DestinationChanged) -> None:
+        campaign, new = self.campaigns[record.campaign], record.destination
+        if new and [new.url] != [old.url for old in campaign.destinations[-1:]]:
+            campaign.facts.destination_untried = True
+        campaign.facts.later_destinations.append(new)
+        _decided(campaign, record, f"destination set to {new}" if new else "destination removed")
+
+    def _deliveries_undone(self, record: r.DeliveriesUndone) -> None:
+        campaign, tasks = self.campaigns[record.campaign], r.unpack(record.tasks)
+        delivered = np.uint8(TaskFlag.DELIVERED)
+        campaign.facts.delivered -= int(np.count_nonzero(campaign.flags[tasks] & delivered))
+        campaign.flags[tasks] &= ~delivered
         campaign.touch(tasks)
 
     def _limited(self, record: r.Limited) -> None:

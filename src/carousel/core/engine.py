@@ -13,7 +13,7 @@ from carousel.core.controls import Controls, Tasks
 from carousel.core.corrections import Corrections
 from carousel.core.custody import Custody
 from carousel.core.intake import Intake
-from carousel.core.interface import Job, Peer, Ready, Settings
+from carousel.core.interface import Job, Lookup, Peer, Ready, Settings
 from carousel.core.links import WorkerLinks
 from carousel.core.roster import Roster
 from carousel.errors import CarouselError
@@ -80,7 +80,7 @@ class Engine(Generic[S]):
         self._dropped.discard(peer)
         self._forget(peer)
 
-    def job_done(self, now: float, job: Job, result: object) -> None:
+    def job_done(self, now: float, job: Job | Lookup, result: Any) -> None:
         self.context.now = now
         job.then(result)
 

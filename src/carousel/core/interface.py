@@ -4,10 +4,13 @@ from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
 from typing import Any
 
+from numpy.typing import NDArray
+
 from carousel.core.records import Record
 from carousel.errors import CarouselError
 from carousel.protocol.base import Message
 from carousel.protocol.commands import Outcome
+from carousel.protocol.worker import OutputFile
 
 Peer = int  # one connection; a node that reconnects is a new peer, and opens with its hello
 
@@ -32,6 +35,29 @@ class Job:
 
 
 @dataclass(slots=True)
+class Commit:
+    """What the ledger knows of a committed output, and the catalog does not."""
+
+    campaign: int
+    task: int
+    attempt: int
+    revision: int
+    files: list[OutputFile]  # each with its checksum
+    superseded: list["Commit"] = field(default_factory=list)  # earlier outputs of the same task
+
+
+@dataclass(slots=True)
+class Lookup:
+    """Read these tasks' commits from the ledger. Hand them, or the reason why it cannot be read,
+    to `Engine.job_done`.
+    """
+
+    campaign: int
+    tasks: NDArray[Any]  # ascending
+    then: Callable[[list[Commit] | str], None]
+
+
+@dataclass(slots=True)
 class Ready:
     """One batch of instructions."""
 
@@ -42,6 +68,8 @@ class Ready:
     # These two wait until this batch's records, and all earlier ones, are durable. Order is kept.
     sends: list[tuple[Peer, Message]] = field(default_factory=list)
     replies: list[tuple[int, Outcome | CarouselError]] = field(default_factory=list)
+    # These wait likewise, since the ledger has only durable commits.
+    lookups: list[Lookup] = field(default_factory=list)
     # Connections to close.
     drops: list[Peer] = field(default_factory=list)
     jobs: list[Job] = field(default_factory=list)

@@ -9,7 +9,7 @@ from dataclasses import dataclass, field
 from functools import partial
 
 from carousel.core import records as r
-from carousel.core.interface import Job, Peer, Ready
+from carousel.core.interface import Job, Lookup, Peer, Ready
 from carousel.errors import CarouselError
 from carousel.protocol.base import Message
 from carousel.protocol.commands import Outcome
@@ -41,9 +41,10 @@ class Outbox:
         answer: Callable[[int, Answer], None],
         drop: Callable[[Peer], None],
         run: Callable[[Job], None],
+        look_up: Callable[[Lookup], None] = lambda _: None,  # only deliveries need a ledger
     ) -> None:
         self._store, self._send, self._answer = store, send, answer
-        self._drop, self._run = drop, run
+        self._drop, self._run, self._look_up = drop, run, look_up
         self._next: _Append | None = None
         self._in_flight: _Append | None = None
 
@@ -60,6 +61,8 @@ class Outbox:
         # Even an answer that changed nothing takes an append: a deposed leader's may be stale.
         for request, answer in ready.replies:
             self.when_durable(partial(self._answer, request, answer))
+        for lookup in ready.lookups:
+            self.when_durable(partial(self._look_up, lookup))
         pending = [append for append in (self._next, self._in_flight) if append]
         self._send_after([append for append in pending if append.holds_eager], ready.eager)
         self._send_after(pending, ready.sends)

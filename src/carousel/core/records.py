@@ -11,7 +11,7 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from carousel.protocol.base import Row
-from carousel.protocol.commands import CampaignSpec
+from carousel.protocol.commands import CampaignSpec, Destination
 from carousel.protocol.worker import Result
 
 
@@ -185,6 +185,18 @@ class OutputsFlagged(Record):
     flags: TaskFlag
 
 
+class DestinationChanged(Record):
+    campaign: int
+    destination: Destination | None
+
+
+class DeliveriesUndone(Record):
+    """The destination lacks these outputs: it is a new one, or a redo's have replaced them."""
+
+    campaign: int
+    tasks: bytes  # no repeats
+
+
 class Limited(Record):
     drives: int | None
     buffer_bytes: int | None
@@ -217,7 +229,7 @@ AnyRecord = (
     FilesAdded | FilesMoved | Declared | PhaseChanged | Settled | Paused | Amended | TasksChanged
     | Committed | Failed | NodeJoined | ShareChanged | WrittenOff | NodeDraining | OutputsMoved
     | OutputsFlagged | Limited | CartridgeHeld | HostDrained | Noted | RestoredFromBackup | Blamed
-    | FilesCorrected
+    | FilesCorrected | DestinationChanged | DeliveriesUndone
 )  # fmt: skip
 
 
@@ -232,7 +244,7 @@ def blobs_of(record: Record) -> list[str]:
 
 def tasks_of(record: Record) -> list[tuple[int, NDArray[np.int32]]]:
     """The tasks whose columns a record changes, by campaign."""
-    if isinstance(record, TasksChanged | Blamed | OutputsMoved | OutputsFlagged):
+    if isinstance(record, TasksChanged | Blamed | OutputsMoved | OutputsFlagged | DeliveriesUndone):
         return [(record.campaign, unpack(record.tasks))]
     tasks = defaultdict(list)
     for result in record.results if isinstance(record, Committed) else ():

@@ -23,6 +23,23 @@ class Destination(Strict, frozen=True, kw_only=True):
     url: str  # a folder or an object store
     path: str = "{campaign}/{task}/{file}"
     drop: bool = False  # remove outputs from the storage nodes once delivered
+    replace_superseded: bool = False  # a redo's outputs take the place of those that they supersede
+
+    def __str__(self) -> str:
+        rules = ["then dropped"] * self.drop + [
+            "replacing superseded ones"
+        ] * self.replace_superseded
+        return ", ".join([f"{self.url.rstrip('/')}/{self.path}", *rules])
+
+
+class DestinationChange(Strict, frozen=True, kw_only=True):
+    """None leaves a setting of the `Destination` as it is."""
+
+    url: str | None = None
+    path: str | None = None
+    drop: bool | None = None
+    replace_superseded: bool | None = None
+    remove: bool = False  # deliver no more
 
 
 class CampaignSpec(Strict, frozen=True, kw_only=True):
@@ -65,6 +82,7 @@ class Amend(Command, frozen=True, kw_only=True):
     campaign: str
     priority: Priority | None = None
     command: Argv | None = None  # a new revision
+    destination: DestinationChange | None = None  # of its redos too
 
 
 class Limit(Command, frozen=True, kw_only=True):
@@ -100,6 +118,7 @@ class Redo(Command, frozen=True, kw_only=True):
     revision: int | None = None  # those that this revision made,
     tasks: list[str] | None = None  # or these
     command: Argv | None = None  # none: the campaign's current command
+    replace_superseded: bool = False  # at the destination
 
 
 AnyCommand = (

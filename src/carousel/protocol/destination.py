@@ -24,23 +24,37 @@ def folder_of(url: str) -> Path | None:
 
 def check(destination: Destination) -> None:
     """Raise BadInput unless outputs could be delivered there."""
-    folder = folder_of(destination.url)
-    if _UNSAFE.search(str(folder or destination.url) + destination.path):
+    check_url(destination.url)
+    check_template(destination.path)
+
+
+def check_url(url: str) -> None:
+    folder = folder_of(url)
+    if _UNSAFE.search(str(folder or url)):
         raise BadInput("the destination has a control character in it")
     if folder and not folder.is_absolute():
-        raise BadInput(f"the destination {destination.url!r} must be an absolute path")
+        raise BadInput(f"the destination {url!r} must be an absolute path")
     if not folder:
-        _check_bucket(destination.url)
-    names = _PLACEHOLDER.findall(destination.path)
+        _check_bucket(url)
+
+
+def check_template(template: str) -> None:
+    if _UNSAFE.search(template):
+        raise BadInput("the destination's path has a control character in it")
+    names = _PLACEHOLDER.findall(template)
     if unknown := [name for name in names if name not in PLACEHOLDERS]:
         known = ", ".join(f"{{{name}}}" for name in PLACEHOLDERS)
         raise BadInput(f"the destination's path has {{{unknown[0]}}}; it may use {known}")
     if not {"task", "file", "attempt"} & set(names):
         raise BadInput("the destination's path needs {task} or {file}, or all would share one")
-    if any(part in _NOT_NAMES for part in destination.path.split("/")):
-        raise BadInput(
-            f"the destination's path {destination.path!r} must be relative, with no '.' or '..'"
-        )
+    if any(part in _NOT_NAMES for part in template.split("/")):
+        raise BadInput(f"the destination's path {template!r} must be relative, with no '.' or '..'")
+
+
+def may_clash(template: str) -> bool:
+    """Whether outputs of two attempts may be given one path."""
+    names = set(_PLACEHOLDER.findall(template))
+    return "attempt" not in names and not {"campaign", "task"} <= names
 
 
 def _check_bucket(url: str) -> None:
@@ -52,7 +66,9 @@ def _check_bucket(url: str) -> None:
         raise BadInput("the destination holds a secret: put it in the storage nodes' environment")
     if parts.scheme not in SCHEMES or not parts.netloc:
         kinds = ", ".join(f"{scheme}://BUCKET/PREFIX" for scheme in SCHEMES)
-        raise BadInput(f"the destination {url!r} must be a folder, or one of {kinds}")
+        hint = ". An S3 server's address goes in the storage nodes' AWS_ENDPOINT_URL"
+        hint *= parts.scheme in ("http", "https")
+        raise BadInput(f"the destination {url!r} must be a folder, or one of {kinds}{hint}")
 
 
 def render(template: str, **values: object) -> str:

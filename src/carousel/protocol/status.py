@@ -8,11 +8,11 @@ import msgspec
 from carousel.protocol.alarms import Alarm
 
 CampaignState = Literal[
-    "queued", "running", "paused", "suspended", "aside", "held", "done", "cancelled"
+    "queued", "running", "paused", "suspended", "aside", "held", "delivering", "done", "cancelled"
 ]
 Limiter = Literal[
     "none", "drives", "slots", "buffer", "campaign", "held", "cartridge", "breaker", "outputs",
-    "owner", "task",
+    "owner", "delivery", "task",
 ]  # fmt: skip
 
 
@@ -33,7 +33,8 @@ class Why(View, kw_only=True):
 class CampaignStatus(View, kw_only=True):
     """tasks = committed + open + held + unreadable + deferred + abandoned + superseded.
 
-    The state `held` says that only tasks which wait for their owner are left.
+    The state `held` says that only tasks or deliveries which wait for their owner are left.
+    `delivering` says that every task has ended, and that the destination lacks some outputs.
     """
 
     name: str
@@ -53,6 +54,7 @@ class CampaignStatus(View, kw_only=True):
     running: int
     failures: int
     delivered: int
+    undelivered: int = 0  # committed, and still owed to the destination
     outputs_lost: int  # committed, with no good copy left
     outputs_degraded: int  # not known to have two copies, nor to be lost
     input_bytes: int  # summed over tasks

@@ -6,6 +6,7 @@ from typing import Literal
 import msgspec
 
 from carousel.protocol.base import Message, Row
+from carousel.protocol.worker import OutputFile
 
 SILENT_S = 1.0  # a node that has sent not even a heartbeat for longer is silent
 
@@ -172,12 +173,22 @@ class OutputsLost(Message):
     keys: list[OutputKey]
 
 
-class Parcel(Row):
-    """An output, and where each of its files goes: a path under the destination, and a size."""
+class Version(Row):
+    """One output of a task, with all else that its paths at a destination are made of."""
 
+    template: str
+    campaign: str
+    attempt: int
+    revision: int
+    files: list[OutputFile]  # each with its checksum
+
+
+class Parcel(Row):
     key: OutputKey
-    sha256: bytes
-    files: list[tuple[str, int]]
+    task: str
+    version: Version
+    superseded: list[Version] = []  # the destination may have their files
+    holders: list[str] = []  # any of them may have begun to write it
 
 
 class DeliverOutputs(Message):
@@ -187,6 +198,15 @@ class DeliverOutputs(Message):
     url: str
     parcels: list[Parcel]
     first: bool  # nothing has been delivered yet, so a missing folder is made, and is no outage
+    replace_superseded: bool = False  # a file that still has the superseded content goes
+
+
+class Refusal(Row):
+    """Something else is in an output's way at the destination."""
+
+    attempt: int
+    cause: str
+    superseded: bool = False  # it is a file of an output that this one supersedes
 
 
 class OutputsDelivered(Message):
@@ -195,7 +215,7 @@ class OutputsDelivered(Message):
     token: int
     delivered: list[int]
     absent: list[int] = []  # this node has no good copy
-    refused: list[tuple[int, str]] = []  # something else is in the way at the destination
+    refused: list[Refusal] = []
     outage: str = ""  # the destination failed, and the rest were not tried
 
 

@@ -70,7 +70,7 @@ class StorageNode:
         self._link.heartbeat_ticks = 1
         self.buffer = Buffer(data / "buffer", self._config.buffer_bytes, events, self._link.send)
         self.outputs = Outputs(data / "outputs", self._config.output_bytes, self._link.send)
-        self._exporter = Exporter(name, self.outputs)
+        self._exporter = Exporter(name, self.outputs, data / "deliveries")
         self._client = StorageClient(site, "node")
         self._large_copies = asyncio.Semaphore(LARGE_COPIES_AT_ONCE)
         self._tasks: set[asyncio.Task[None]] = set()
@@ -89,6 +89,7 @@ class StorageNode:
             stack.push_async_callback(self._stop, plane)
             for part in (self._link.run(), self.outputs.watch(), self.outputs.scrub_for_ever()):
                 self._spawn(part)
+            self._spawn(self._exporter.tidy_for_ever())
             log.info("serving", extra={"buffer_bytes": self.buffer.used_bytes})
             raise await asyncio.shield(self._failed)
 
@@ -154,7 +155,11 @@ class StorageNode:
             case m.CopyOutputs():
                 self._answer(lambda: self._copy_all(message))
             case m.DeliverOutputs():
-                self._answer(lambda: self._exporter.deliver(message))
+                wanted = partial(self._is_connection, self._link.connection)
+                self._answer(lambda: self._exporter.deliver(message, wanted))
+
+    def _is_connection(self, connection: int) -> bool:
+        return connection == self._link.connection
 
     def _answer(self, work: Callable[[], Awaitable[Message]]) -> None:
         """An answer is for the connection that asked, which waits for it however long it takes."""

@@ -9,6 +9,7 @@ from carousel.core.campaign import NO_NODE, Campaign
 from carousel.core.catalog import Unclaimed
 from carousel.core.context import Context, LiveNode
 from carousel.core.custody import verdicts
+from carousel.core.custody.delivery import Deliveries
 from carousel.core.custody.doubts import Doubts
 from carousel.core.custody.needs import Need, Needs, Tasks, keys_of, pages
 from carousel.core.custody.reconcile import Reconciler
@@ -31,6 +32,7 @@ class Custody:
         self._repair = Repair(context, self._needs)
         self._doubts = Doubts(context)
         self._reconciler = Reconciler(context, self._needs, self._repair, self._doubts)
+        self.deliveries = Deliveries(context, self._needs)
         self._losses_seen = 0
         self._routine_at = context.now + self._routine_s
         self._tidy_at = context.now  # the earliest next look for garbage on full nodes
@@ -52,17 +54,20 @@ class Custody:
             # Whatever it told an earlier connection may have been lost with it.
             self._reconciler.start(peer, check=True)
             self._repair.nudge()
+            self.deliveries.joined()
         elif isinstance(message, m.OutputListing | m.OutputsChecked):
             self._reconciler.answered(peer, message)
         elif isinstance(message, m.OutputsCopied):
             self._repair.copied(node, message)
+        elif isinstance(message, m.OutputsDelivered):
+            self.deliveries.answered(node, message)
         elif isinstance(message, m.OutputsLost):
             self.strike(node.facts.id, message.keys)
 
     def ask(
         self, node: LiveNode, token: int, question: Message, then: Callable[[Message | None], None]
     ) -> None:
-        """For delivery and the audit. `then` gets the answer, or None if the node is away."""
+        """For the audit. `then` gets the answer, or None if the node is away."""
         if node.peer is None:
             then(None)
         else:
@@ -85,6 +90,7 @@ class Custody:
         if peer in self._context.node_at:
             self._reconciler.gone(peer)
             self._repair.gone(peer)
+            self.deliveries.gone(self._context.node_at[peer])
             for token in [token for token, asked in self._questions.items() if asked[0] == peer]:
                 self._questions.pop(token)[1](None)
 
@@ -105,6 +111,7 @@ class Custody:
     def applied(self, record: r.Record, unclaimed: Unclaimed) -> None:
         campaigns = self._context.catalog.campaigns
         self._doubts.applied(record)
+        self.deliveries.applied(record)
         if isinstance(record, r.Committed):
             for result in record.results if self._lost_early else ():
                 self._due += self._lost_early.pop(result.attempt, {}).items()
@@ -139,6 +146,7 @@ class Custody:
         if any(full for _, full in targets):
             self._tidy_full_nodes()
         self._repair.advance()
+        self.deliveries.advance()
 
     def unchecked(self) -> set[str]:
         """The connected nodes that have yet to be asked for every output that they should have."""
@@ -168,7 +176,7 @@ class Custody:
         )
 
     def alarms(self) -> list[Alarm]:
-        context, alarms, waiting = self._context, [], 0
+        context, alarms, waiting = self._context, self.deliveries.alarms(), 0
         for campaign in context.catalog.campaigns:
             name = campaign.name
             if count := self._count(campaign.id, Need.LOST):

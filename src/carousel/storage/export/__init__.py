@@ -1,0 +1,246 @@
+"""Writes outputs to a campaign's destination, and believes only what it reads back from there."""
+
+import asyncio
+import contextlib
+import hashlib
+import logging
+import os
+import threading
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+from functools import partial
+from io import FileIO
+from pathlib import Path
+from typing import NoReturn
+
+from carousel.errors import CarouselError, Conflict, Corrupt, NotFound, Unavailable
+from carousel.protocol import destination
+from carousel.protocol.storage import (
+    DeliverOutputs,
+    OutputsDelivered,
+    Parcel,
+    Refusal,
+    Version,
+)
+from carousel.protocol.worker import OutputFile
+from carousel.storage.export.bucket import Bucket, Store
+from carousel.storage.export.drafts import Drafts
+from carousel.storage.export.folder import Folder
+from carousel.storage.export.place import Draft, Place, Write
+from carousel.storage.outputs import Outputs
+from carousel.storage.shelf import Output
+
+log = logging.getLogger(__name__)
+
+PARCELS_AT_ONCE = 4  # of one order
+TIDY_EVERY_S = 10
+
+
+class _SupersededInTheWay(Conflict):
+    pass
+
+
+@dataclass(frozen=True, slots=True)
+class _Job:
+    order: DeliverOutputs
+    place: Place
+    wanted: Callable[[], bool]
+
+    def check_wanted(self) -> None:
+        if not self.wanted():
+            raise Unavailable("the order has lapsed")
+
+
+class Exporter:
+    def __init__(self, node: str, outputs: Outputs, notes: Path) -> None:
+        self._node, self._outputs, self._drafts = node, outputs, Drafts(notes)
+        self._buckets: dict[str, Bucket] = {}
+        self._opening: dict[str, threading.Lock] = {}  # by URL: probes of one node share a name
+        self._under_way: dict[str, asyncio.Event] = {}  # by the name of the note
+        self._stopping = threading.Event()
+
+    def close(self) -> None:
+        self._stopping.set()
+
+    async def deliver(self, order: DeliverOutputs, wanted: Callable[[], bool]) -> OutputsDelivered:
+        """Each order has threads of its own, so a destination that hangs holds up no other.
+
+        It stops once `wanted` is false: a later leader may have superseded what it carries.
+        """
+        answer, parcels = OutputsDelivered(order.token, []), order.parcels[::-1]
+        threads = ThreadPoolExecutor(PARCELS_AT_ONCE, "export")
+
+        async def work(job: _Job) -> None:
+            while parcels and not answer.outage:
+                attempt = (parcel := parcels.pop()).key.attempt
+                try:
+                    await self._deliver(job, parcel, threads)
+                    answer.delivered.append(attempt)
+                except (NotFound, Corrupt):
+                    answer.absent.append(attempt)
+                except Conflict as error:
+                    superseded = isinstance(error, _SupersededInTheWay)
+                    answer.refused.append(Refusal(attempt, str(error), superseded))
+                except (CarouselError, OSError) as error:
+                    answer.outage = str(error)
+
+        try:
+            loop = asyncio.get_running_loop()
+            place = await loop.run_in_executor(threads, self._open, order.url, order.first)
+            job = _Job(order, place, lambda: wanted() and not self._stopping.is_set())
+            await asyncio.gather(*(work(job) for _ in range(PARCELS_AT_ONCE)))
+        except (CarouselError, OSError) as error:
+            answer.outage = str(error)
+        finally:
+            threads.shutdown(wait=False)
+        if answer.outage:
+            self._buckets.pop(order.url, None)  # the next probe says what is wrong
+        return answer
+
+    async def tidy_for_ever(self) -> NoReturn:
+        """Clear away what interrupted writes left, also where nothing is delivered any more."""
+        while True:
+            down: set[str] = set()
+            for name in self._drafts.names():
+                note = self._drafts.read(name)
+                if name in self._under_way or (note and note.url in down):
+                    continue
+                url, threads = note.url if note else "", ThreadPoolExecutor(1, "tidy")
+                try:
+                    with self._working_on(name):
+                        await asyncio.get_running_loop().run_in_executor(threads, self._tidy, name)
+                except (CarouselError, OSError) as error:
+                    log.debug("cannot clear away a draft yet", extra={"cause": str(error)})
+                    down.add(url)
+                finally:
+                    threads.shutdown(wait=False)
+            await asyncio.sleep(TIDY_EVERY_S)
+
+    @contextlib.contextmanager
+    def _working_on(self, name: str) -> Iterator[None]:
+        self._under_way[name] = asyncio.Event()
+        try:
+            yield
+        finally:
+            self._under_way.pop(name).set()
+
+    async def _deliver(self, job: _Job, parcel: Parcel, threads: ThreadPoolExecutor) -> None:
+        name = Drafts.name(job.order.url, parcel.key.attempt)
+        while name in self._under_way:  # for an earlier order
+            await self._under_way[name].wait()
+        with self._working_on(name):
+            output = await self._outputs.get(parcel.key)
+            loop = asyncio.get_running_loop()
+            try:
+                await loop.run_in_executor(threads, self._send, job, parcel, output, name)
+            except Corrupt as error:
+                await self._outputs.verify(parcel.key)  # which removes a bad copy, and raises
+                raise Unavailable(str(error)) from None
+
+    def _open(self, url: str, first: bool) -> Place:
+        if folder := destination.folder_of(url):
+            return Folder(folder, first)
+        with self._opening.setdefault(url, threading.Lock()):
+            bucket = self._buckets[url] = self._buckets.get(url) or Bucket(_store(url), self._node)
+        return bucket
+
+    def _tidy(self, name: str, place: Place | None = None) -> None:
+        if note := self._drafts.read(name):
+            (place or self._open(note.url, first=False)).discard(note.draft)
+        self._drafts.forget(name)
+
+    def _send(self, job: _Job, parcel: Parcel, output: Output, name: str) -> None:
+        """A file that is right stays even if a later one is refused: another output with the same
+        name and content may have been delivered on the strength of it.
+        """
+        self._tidy(name, job.place)
+        files = _placed(parcel.version, parcel.task)
+        stale = {
+            (path, file.sha256)
+            for version in parcel.superseded
+            for path, file in _placed(version, parcel.task)
+        }
+        if job.order.replace_superseded:
+            ours = {path for path, _ in files}
+            for path, sha256 in stale:
+                if path not in ours and job.place.sha256(path) == sha256:
+                    job.check_wanted()
+                    job.place.remove(path)
+        start = 0
+        for path, file in files:
+            write = Write(
+                Draft(path, output.attempt, self._node),
+                file.size,
+                partial(self._pieces, job, output, start, file),
+                partial(self._drafts.note, job.order.url),
+                parcel.holders,
+                frozenset(version.attempt for version in parcel.superseded),
+                destination.may_clash(parcel.version.template),
+            )
+            _send_file(job, write, file.sha256, stale)
+            start += file.size
+        self._drafts.forget(name)
+
+    def _pieces(
+        self, job: _Job, output: Output, start: int, file: OutputFile, piece_bytes: int
+    ) -> Iterator[bytes]:
+        digest, end = hashlib.sha256(), start + file.size
+        for piece in self._read(output, start, end, piece_bytes):
+            job.check_wanted()
+            digest.update(piece)
+            yield piece
+        job.check_wanted()
+        if digest.digest() != file.sha256:
+            raise Corrupt(f"{file.name} of attempt {output.attempt} is not the file committed")
+
+    def _read(self, output: Output, start: int, end: int, piece_bytes: int) -> Iterator[bytes]:
+        if output.data is not None:
+            yield output.data[start:end]
+            return
+        try:
+            with FileIO(self._outputs.layout.file(output.attempt)) as file:
+                for offset in range(start, end, piece_bytes):
+                    yield os.pread(file.fileno(), min(piece_bytes, end - offset), offset)
+        except OSError as error:  # this disk's fault, and not the destination's
+            raise Corrupt(f"the output of attempt {output.attempt}: {error.strerror}") from None
+
+
+def _send_file(job: _Job, write: Write, sha256: bytes, stale: set[tuple[str, bytes]]) -> None:
+    place, path = job.place, write.draft.path
+    destination.check_path(path)
+    added = place.add(write, replace=False)
+    found = place.sha256(path)
+    if found != sha256 and (path, found) in stale:
+        if not job.order.replace_superseded:
+            raise _SupersededInTheWay(f"{path} is there already, from the output it supersedes")
+        added, found = place.add(write, replace=True), place.sha256(path)
+    if found == sha256:
+        return
+    if not added:
+        raise Conflict(f"{path} is there already, with other content")
+    place.remove(path)
+    raise Unavailable(f"{path} did not read back as it was written")
+
+
+def _placed(version: Version, task: str) -> list[tuple[str, OutputFile]]:
+    path = partial(
+        destination.render,
+        version.template,
+        campaign=version.campaign,
+        task=task,
+        attempt=version.attempt,
+        revision=version.revision,
+    )
+    return [(path(file=file.name), file) for file in version.files]
+
+
+def _store(url: str) -> Store:
+    """Each library takes a while to import, and most nodes need neither."""
+    if url.startswith("s3://"):
+        from carousel.storage.export.s3 import S3
+
+        return S3(url)
+    from carousel.storage.export.clouds import Cloud
+
+    return Cloud(url)

@@ -1,0 +1,70 @@
+"""Google's and Azure's object stores, through obstore."""
+
+import contextlib
+from collections.abc import Iterator
+from datetime import timedelta
+
+from obstore.exceptions import AlreadyExistsError, BaseError
+from obstore.store import from_url
+
+from carousel.errors import Unavailable
+from carousel.storage.export.bucket import PART_BYTES
+from carousel.storage.export.place import Write
+
+
+class Cloud:
+    """Credentials come from the storage node's environment."""
+
+    def __init__(self, url: str) -> None:
+        with _outages():
+            self._store = from_url(
+                url, retry_config={"max_retries": 2, "retry_timeout": timedelta(seconds=10)}
+            )
+
+    def exists(self, path: str) -> bool:
+        return self._size(path) is not None
+
+    def get(self, path: str) -> Iterator[bytes] | None:
+        size = self._size(path)
+        return None if size is None else self._ranges(path, size)
+
+    def put(self, path: str, data: bytes, replace: bool) -> bool:
+        with _outages(), contextlib.suppress(AlreadyExistsError):
+            self._store.put(path, data, mode="overwrite" if replace else "create")
+            return True
+        return False
+
+    def upload(self, write: Write, part_bytes: int) -> None:
+        with _outages():
+            pieces = write.pieces(part_bytes)
+            self._store.put(write.draft.path, pieces, chunk_size=part_bytes, max_concurrency=2)
+
+    def abort(self, path: str, upload_id: str) -> None:
+        """obstore tells no upload's id."""
+
+    def abort_all(self, path: str) -> None:
+        """obstore lists no uploads."""
+
+    def delete(self, path: str) -> None:
+        with _outages(), contextlib.suppress(FileNotFoundError):
+            self._store.delete(path)
+
+    def _size(self, path: str) -> int | None:
+        with _outages(), contextlib.suppress(FileNotFoundError):
+            return self._store.head(path)["size"]
+        return None
+
+    def _ranges(self, path: str, size: int) -> Iterator[bytes]:
+        """The library's time limit is for a whole request."""
+        with _outages():
+            for start in range(0, size, PART_BYTES):
+                end = min(size, start + PART_BYTES)
+                yield bytes(self._store.get_range(path, start=start, end=end))
+
+
+@contextlib.contextmanager
+def _outages() -> Iterator[None]:
+    try:
+        yield
+    except (BaseError, OSError) as error:
+        raise Unavailable(str(error).partition("\n")[0]) from None

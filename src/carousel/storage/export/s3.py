@@ -1,0 +1,134 @@
+"""S3, through botocore, which unlike obstore can abort an upload that another process began."""
+
+import contextlib
+import os
+from collections import deque
+from collections.abc import Iterator
+from concurrent.futures import Future, ThreadPoolExecutor
+from typing import Any
+from urllib.parse import unquote, urlsplit
+
+import botocore.session
+from botocore.config import Config
+from botocore.exceptions import BotoCoreError, ClientError
+from botocore.parsers import ResponseParserError
+from msgspec.structs import replace as changed
+
+from carousel.errors import Conflict, Unavailable
+from carousel.storage.export.place import Write
+
+PARTS_AT_ONCE = 2  # of one file
+READ_BYTES = 1 << 20
+MAX_KEY_BYTES = 1_024
+# Without the right to list a bucket, S3 answers 403 for a key that it lacks.
+_ABSENT = (403, 404)
+_TAKEN = 412
+# The store has nothing against other names.
+_BAD_NAME = ("KeyTooLongError", "XMinioInvalidObjectName", "XMinioObjectExistsAsDirectory")
+
+_CONFIG = Config(
+    connect_timeout=5,
+    read_timeout=60,
+    retries={"mode": "standard", "total_max_attempts": 2},
+    max_pool_connections=64,
+    # Each file is read back and compared, and many stores do not know these checksums.
+    request_checksum_calculation="when_required",
+    response_checksum_validation="when_required",
+    s3={"payload_signing_enabled": False},
+)
+
+
+class S3:
+    """Credentials, region and endpoint come from the storage node's environment."""
+
+    def __init__(self, url: str) -> None:
+        parts = urlsplit(url)
+        self._bucket, self._prefix = parts.netloc, unquote(parts.path).strip("/")
+        try:
+            self._client = botocore.session.Session().create_client(
+                "s3",
+                region_name=os.environ.get("AWS_REGION"),
+                endpoint_url=os.environ.get("AWS_ENDPOINT"),  # botocore reads AWS_ENDPOINT_URL
+                config=_CONFIG,
+            )
+        except (BotoCoreError, ValueError) as error:
+            raise Unavailable(f"the node's AWS settings are wrong: {error}") from None
+
+    def exists(self, path: str) -> bool:
+        return self._call("head_object", path, _ABSENT) is not None
+
+    def get(self, path: str) -> Iterator[bytes] | None:
+        found = self._call("get_object", path, _ABSENT)
+        return None if found is None else _pieces(found["Body"])
+
+    def put(self, path: str, data: bytes, replace: bool) -> bool:
+        condition = {} if replace else {"IfNoneMatch": "*"}
+        return self._call("put_object", path, (_TAKEN,), Body=data, **condition) is not None
+
+    def upload(self, write: Write, part_bytes: int) -> None:
+        path = write.draft.path
+        upload_id = self._call("create_multipart_upload", path)["UploadId"]
+        write.note(changed(write.draft, upload_id=upload_id))
+
+        def send(number: int, data: bytes) -> dict[str, Any]:
+            sent = self._call("upload_part", path, UploadId=upload_id, PartNumber=number, Body=data)
+            return {"PartNumber": number, "ETag": sent["ETag"]}
+
+        parts: list[dict[str, Any]] = []
+        sending: deque[Future[dict[str, Any]]] = deque()
+        with ThreadPoolExecutor(PARTS_AT_ONCE, "upload") as threads:
+            for number, data in enumerate(write.pieces(part_bytes), 1):
+                if len(sending) == PARTS_AT_ONCE:
+                    parts.append(sending.popleft().result())
+                sending.append(threads.submit(send, number, data))
+            parts += [future.result() for future in sending]
+        whole = {"Parts": parts}
+        self._call("complete_multipart_upload", path, UploadId=upload_id, MultipartUpload=whole)
+
+    def abort(self, path: str, upload_id: str) -> None:
+        self._call("abort_multipart_upload", path, (404,), UploadId=upload_id)
+
+    def abort_all(self, path: str) -> None:
+        key = self._key(path)
+        with contextlib.suppress(ClientError, BotoCoreError, ResponseParserError, Unavailable):
+            listing = self._client.list_multipart_uploads(Bucket=self._bucket, Prefix=key)
+            for upload in listing.get("Uploads", ()):
+                if upload["Key"] == key:
+                    self.abort(path, upload["UploadId"])
+
+    def delete(self, path: str) -> None:
+        self._call("delete_object", path, (404,))
+
+    def _key(self, path: str) -> str:
+        key = f"{self._prefix}/{path}" if self._prefix else path
+        if len(key.encode()) > MAX_KEY_BYTES:
+            raise Conflict(f"{path} makes a key of more than {MAX_KEY_BYTES:,} bytes")
+        return key
+
+    def _call(self, name: str, path: str, expected: tuple[int, ...] = (), **fields: Any) -> Any:
+        """None if the store answers with one of the `expected` statuses."""
+        with _outages():
+            try:
+                call = getattr(self._client, name)
+                return call(Bucket=self._bucket, Key=self._key(path), **fields)
+            except ClientError as error:
+                status = error.response["ResponseMetadata"]["HTTPStatusCode"]
+                if status in expected:
+                    return None
+                told = error.response.get("Error", {})
+                cause = f"{status} {told.get('Code', '')} to {error.operation_name}"
+                kind = Conflict if told.get("Code") in _BAD_NAME else Unavailable
+                raise kind(f"the store answers {cause} of {path}: {told.get('Message')}") from None
+
+
+def _pieces(body: Any) -> Iterator[bytes]:
+    with _outages(), contextlib.closing(body):
+        yield from body.iter_chunks(READ_BYTES)
+
+
+@contextlib.contextmanager
+def _outages() -> Iterator[None]:
+    try:
+        yield
+    except (BotoCoreError, ResponseParserError, KeyError) as error:  # a key that an answer lacks
+        raise Unavailable(str(error).partition("\n")[0]) from None
