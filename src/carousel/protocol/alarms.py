@@ -11,6 +11,7 @@ AlarmKind = Literal[
     "tasks_held",
     "tasks_overdue",
     "tasks_outlast_workers",
+    "tasks_restarting",
     "inputs_unreadable",
     "outputs_cramped",
     "outputs_lost",

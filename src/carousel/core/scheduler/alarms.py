@@ -15,7 +15,8 @@ if TYPE_CHECKING:
 LONG_WAIT_SHARE = 1 / 12  # of the storage grace: a barrier that takes longer raises an alarm
 RELEASE_LAG_S = 120  # the promise is 5 minutes
 SAYS_WHY_IT_STALLS = (
-    "campaign_failing", "tasks_overdue", "tasks_outlast_workers", "outputs_cramped",
+    "campaign_failing", "tasks_overdue", "tasks_outlast_workers", "tasks_restarting",
+    "outputs_cramped",
 )  # fmt: skip
 
 
@@ -65,6 +66,7 @@ def _of_nodes(context: Context, of: "Scheduler", status: Status) -> Iterator[Ala
 
 def _of_work(context: Context, of: "Scheduler", status: Status) -> Iterator[Alarm]:
     yield from context.alarms.values()
+    yield from of.blame.retries.alarms()
     itinerary, names = of.admission.itinerary, context.catalog.files.cartridge_names
     if itinerary and not itinerary.proven(of.buffer.shares) and itinerary.todo.any():
         message = (
@@ -73,7 +75,7 @@ def _of_work(context: Context, of: "Scheduler", status: Status) -> Iterator[Alar
         )
         yield Alarm("buffer_too_small", "", message)
     for lane in of.lanes.live.values():
-        if lane.failing:
+        if lane.failing and not (lane.outlasting and lane.outlasted):
             name = lane.campaign.name
             message = f"every task of {name} is failing"
             yield Alarm("campaign_failing", name, message, (f"carousel failures {name}",))

@@ -14,12 +14,17 @@ from carousel.core.context import Context
 from carousel.core.records import TaskState
 from carousel.core.scheduler.breaker import Strike
 from carousel.core.scheduler.lanes import Lane, Lanes
-from carousel.core.scheduler.workforce import Host, Run, Workforce
+from carousel.core.scheduler.retries import Retries
+from carousel.core.scheduler.workforce import FRESH_SHARE, NOT_STARTED, Host, Run, Workforce
 from carousel.protocol.worker import Ended
+from carousel.units import duration
 
 BREAKER_TASKS = 8  # so many tasks failing in a row trip a campaign's breaker
 BAR_TASKS = 4  # so many failing in a row on one host bar it from their campaign
 MAX_DEATHS = 5  # of workers, while they ran one task
+MAX_OUTLASTED = 5  # workers that left before one task had finished
+SUSPECT_OUTLASTED = 3  # fewer may be chance, unless a worker's whole life was too short
+QUICK_PROBES = 16  # the first probes follow each other without a pause
 # Pauses between probes, and bars, start at one run time and double up to these many.
 MAX_PROBE_RUNS = 4
 MAX_BAR_RUNS = 64
@@ -28,6 +33,7 @@ MAX_BAR_RUNS = 64
 PROBE_AGE_SHARE = 1 / 64
 PATIENCE_RUNS = 4  # how long a host may take to show that it works
 LEAST_PAUSE_SHARE = 1 / 15  # of the worker grace: stands in for the run time of a quick failure
+OUTLASTED = "outlasted its worker"  # the cause that `carousel failures` shows
 
 
 @dataclass(slots=True)
@@ -46,27 +52,33 @@ class Blame:
         self._parked: dict[int, set[int]] = {}  # tasks that may have used their last retry
         self._deaths: dict[int, dict[int, int]] = {}  # of workers, by campaign and task
         self._failures: list[r.Failure] = []
-        self._killers: list[tuple[Lane, int]] = []
+        self._hopeless: list[tuple[Lane, int, str]] = []  # tasks to give up, and why
+        self.retries = Retries(context, lanes)
 
     @property
     def unsettled(self) -> bool:
         """Whether `review` has something to come back to."""
-        return bool(self.doubts) or any(lane.failing for lane in self._lanes.live.values())
+        live = self._lanes.live.values()
+        return bool(self.doubts) or any(lane.failing or lane.outlasting for lane in live)
 
     def advance(self) -> None:
         if self._failures:
             failures, self._failures = self._failures, []
             self._context.record(r.Failed(self._context.now, failures))
-        while self._killers:
-            lane, task = self._killers.pop()
-            self._give_up(lane, [task], f"{MAX_DEATHS} workers died while they ran it")
+        while self._hopeless:
+            lane, task, reason = self._hopeless.pop()
+            self._give_up(lane, [task], reason)
         for lane in self._lanes.live.values():
             if lane.breaker.tripped and lane.breaker.won >= lane.breaker.trust_from:
-                self.reset(lane)
+                # If these were bad files, they must not trip the breaker again.
+                failed = list(lane.breaker.failed)
+                self._clear(lane)
+                lane.suspect[failed] = True
 
     def review(self, *, tape_idle: bool) -> None:
         """Let probes go, and charge the failures about which there is no doubt any more."""
         now = self._context.now
+        self.retries.forget_closed()
         for lane in self._lanes.live.values():
             breaker = lane.breaker
             if breaker.tripped and now >= breaker.probe_at:
@@ -85,8 +97,13 @@ class Blame:
             self._charge(lane, final=final)
 
     def reset(self, lane: Lane) -> None:
-        """The campaign works again, or has been mended: it starts with a clean sheet."""
+        """The owner has mended the campaign: it starts with a clean sheet."""
+        self._clear(lane)
+        self.retries.start_afresh(lane)
+
+    def _clear(self, lane: Lane) -> None:
         self._forgive(lane, None)
+        lane.breaker.failed = set()
         lane.breaker.set(tripped=False, next_attempt=self._context.next_id)
         for host in self.workforce.hosts.values():
             host.barred.pop(lane.id, None)
@@ -110,8 +127,12 @@ class Blame:
         return max(lane.times.typical_s or 0, least_s)
 
     def _ended(self, run: Run, ended: Ended) -> None:
-        context, lane, host = self._context, run.lane, run.worker.host
+        lane, host = run.lane, run.worker.host
         if not lane.campaign.can_win(run.task, run.attempt):
+            return
+        started = run.started != NOT_STARTED and ended.seconds > 0
+        if ended.outcome == "returned" and started and not lane.campaign.state_at[run.task]:
+            self._returned(run, ended)
             return
         if ended.outcome in ("cancelled", "returned"):
             self.workforce.run_again(run)
@@ -129,35 +150,66 @@ class Blame:
             return
         if ended.outcome == "worker":
             self._strike_host(run, first=True)
-        pause_s = LEAST_PAUSE_SHARE * context.settings.worker_grace_s
-        context.at(context.now + pause_s, partial(self.workforce.run_again, run, host.name))
+        self.retries.after_setback(run, ended.cause or ended.outcome)
+
+    def _returned(self, run: Run, ended: Ended) -> None:
+        lane, worker, seconds = run.lane, run.worker, ended.seconds
+        if not worker.leaving:
+            self.retries.after_setback(run, ended.cause or "it was handed back")
+            return
+        if lane.times.samples and seconds < (lane.times.typical_s or 0):
+            self.workforce.run_again(run)  # most tasks would have been cut short too
+            return
+        outlasted = self.retries.after_outlasting(run, seconds)
+        whole_life = seconds >= FRESH_SHARE * (worker.deadline - worker.joined_at)
+        if whole_life or outlasted >= SUSPECT_OUTLASTED:
+            names = (lane.id, run.task, run.attempt, ended.revision)
+            self._failures.append(r.Failure(*names, seconds, worker.host.name, OUTLASTED, ""))
+            if not lane.times.samples:
+                self._strike(run, seconds)
+        if outlasted >= MAX_OUTLASTED:
+            reason = f"{outlasted} workers left before it finished, the last after "
+            self._hopeless.append((lane, run.task, reason + duration(seconds)))
+
+    def _strike(self, run: Run, seconds: float) -> bool:
+        """Count the attempt against the release. Say whether that has tripped the breaker."""
+        lane, breaker = run.lane, run.lane.breaker
+        if breaker.tripped or lane.suspect_at[run.task]:
+            return False
+        lane.suspect_at[run.task] = True
+        breaker.strike(Strike(run.attempt, run.serial, run.worker.host.name, True))
+        if breaker.convicts(lane.assigned, BREAKER_TASKS, min(lane.hosts, 2)):
+            self._trip(lane, seconds)
+        return breaker.tripped
 
     def _failed(self, run: Run, ended: Ended) -> None:
         lane, task, host, breaker = run.lane, run.task, run.worker.host, run.lane.breaker
         current = ended.revision == lane.campaign.revision
+        if breaker.tripped and current:
+            breaker.failed.add(task)
+            if run.attempt >= breaker.trust_from and breaker.quick_probes:
+                breaker.probes, breaker.quick_probes = 1, breaker.quick_probes - 1
         if breaker.tripped or run.attempt < breaker.trust_from or not current:
             self.workforce.run_again(run, first=not breaker.tripped)
             return
         doubts = self.doubts.setdefault(lane.id, {}).setdefault(task, [])
-        first, lane.suspect_at[task] = not lane.suspect_at[task], True
+        first = not lane.suspect_at[task]
         doubts.append(Doubt(run.attempt, host, self._context.now, ended.cause))
-        if first:
-            breaker.strike(Strike(run.attempt, run.serial, host.name, first))
-        if first and breaker.convicts(lane.assigned, BREAKER_TASKS, min(lane.hosts, 2)):
-            self._trip(lane, ended.seconds)
-        else:
+        if not self._strike(run, ended.seconds):
             self._strike_host(run, first=first)
-        if len(self.doubts.get(lane.id, {}).get(task, ())) + lane.failures_at[task] <= (
-            lane.campaign.spec.retries
-        ):
+        failures = len(self.doubts.get(lane.id, {}).get(task, ())) + lane.failures_at[task]
+        if not failures or breaker.tripped:
             self.workforce.run_again(run, host.name)
+        elif failures <= lane.campaign.spec.retries:
+            self.retries.after_failure(run, failures, ended.seconds)
         elif not lane.queued_at[task]:
             lane.queued_at[task] = True
             self._parked.setdefault(lane.id, set()).add(task)
 
     def _trip(self, lane: Lane, seconds: float) -> None:
-        self.reset(lane)
-        breaker = lane.breaker
+        breaker, failed = lane.breaker, set(self.doubts.get(lane.id, ()))
+        self._clear(lane)
+        breaker.failed, breaker.quick_probes = failed, QUICK_PROBES
         breaker.set(tripped=True, next_attempt=self._context.next_id)
         breaker.pause_s = max(self._run_s(lane), seconds)
         breaker.probe_at = breaker.tripped_at = self._context.now
@@ -199,7 +251,8 @@ class Blame:
         counts = self._deaths.setdefault(run.lane.id, {})
         deaths = counts[run.task] = counts.get(run.task, 0) + 1
         if deaths >= MAX_DEATHS:
-            self._killers.append((run.lane, run.task))
+            reason = f"{MAX_DEATHS} workers died while they ran it"
+            self._hopeless.append((run.lane, run.task, reason))
         elif deaths == 1:
             self.workforce.run_again(run)
         else:  # tasks that keep dying together are parted, so that only the culprit goes on dying

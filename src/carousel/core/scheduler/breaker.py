@@ -20,7 +20,8 @@ class Breaker:
     """Attempt ids rise with time. A success speaks only for the attempts assigned before it."""
 
     __slots__ = (
-        "pause_s", "probe_at", "probes", "streak", "tripped", "tripped_at", "trust_from", "won",
+        "failed", "pause_s", "probe_at", "probes", "quick_probes", "streak", "tripped",
+        "tripped_at", "trust_from", "won",
     )  # fmt: skip
 
     def __init__(self) -> None:
@@ -29,6 +30,8 @@ class Breaker:
         self.tripped = False
         self.trust_from = 0  # earlier attempts belong to the last spell, good or bad
         self.probes = 0  # attempts that may start although it has tripped
+        self.quick_probes = 0  # so many more may each follow a failed one without a pause
+        self.failed: set[int] = set()  # the tasks that tripped it, or have failed since
         self.pause_s = self.probe_at = self.tripped_at = 0.0
 
     def strike(self, strike: Strike) -> None:

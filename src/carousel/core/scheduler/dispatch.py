@@ -9,7 +9,7 @@ from carousel.core.context import Context
 from carousel.core.interface import Peer
 from carousel.core.scheduler.buffer import Buffer
 from carousel.core.scheduler.lanes import Lane, Lanes
-from carousel.core.scheduler.runtimes import RunTimes
+from carousel.core.scheduler.runtimes import OVERDUE_FACTOR, RunTimes
 from carousel.core.scheduler.workforce import NOT_STARTED, Pool, Run, Worker, Workforce
 from carousel.protocol.worker import Assign, Attempt, Input, Payload
 
@@ -20,6 +20,8 @@ SHARED_CLAIMS = 8  # a file with so many tasks still to read it is worth a worke
 PREFETCH_BACKLOG = 1 / 8
 MAX_ASSIGNED_PER_STEP = 1_000
 MAX_RETRIES_EXAMINED = 8  # for one that need not avoid the worker at hand
+MAX_PROBES_EXAMINED = 256  # ready tasks, for one that has not failed
+GOLDEN_RATIO = (1 + math.sqrt(5)) / 2  # its multiples spread evenly over any queue
 MAX_RUNS_EXAMINED = 4_096  # the oldest, in one look for stragglers
 DUPLICATE_SHARE = 1 / 50  # of a campaign's running tasks may have a second attempt
 TAIL_DUPLICATE_SHARE = 1 / 4  # or so many, when nothing else is left to start
@@ -40,6 +42,8 @@ class Dispatcher:
 
     def advance(self) -> None:
         waiting = self._lanes.waiting
+        if self._workforce.last_hello_at == self._context.now:
+            self.place_outlasting()
         if not waiting or self.outputs_blocked:
             return
         self._allowance = MAX_ASSIGNED_PER_STEP
@@ -63,6 +67,33 @@ class Dispatcher:
         if self._allowance <= 0:
             self._context.wake(self._context.now)
 
+    def place_outlasting(self) -> None:
+        """Give the tasks that have outlasted a worker to those that should stay longest."""
+        pools = self._workforce.pools
+        for lane in [lane for lane in self._lanes.live.values() if lane.outlasting]:
+            workers = [w for name in sorted(lane.pools) for w in pools[name].workers.values()]
+            for task in sorted(lane.outlasting, key=lane.least_s.__getitem__):
+                if lane.campaign.state_at[task]:
+                    self._lanes.wake(lane, task)
+                elif not self._place(lane, task, workers):
+                    break
+
+    def _place(self, lane: Lane, task: int, workers: list[Worker]) -> bool:
+        now, least_s, breaker = self._context.now, lane.least_s[task], lane.breaker
+        able = [w for w in workers if w.usable and w.suits(lane, now) and w.lasts(least_s, now)]
+        lane.outlasted = not able
+        able = [w for w in able if w.load <= w.most and w.has(lane.needs, w.taken)]
+        barred = self.outputs_blocked or (breaker.tripped and not breaker.probes)
+        if not able or barred or not lane.campaign.may_run:
+            return False
+        # Of those that name no deadline, one that has already stayed so long, or else the newest.
+        worker = max(able, key=lambda w: (w.deadline, now - w.joined_at > least_s, w.joined_at))
+        self._lanes.wake(lane, task)
+        lane.again.rotate()
+        self._assign(worker, worker.last_peer, [lane], 1)
+        self._workforce.file(worker)
+        return True
+
     def duplicate_stragglers(self, lane: Lane, least_s: float) -> None:
         times, now = lane.times, self._context.now
         times.fit()
@@ -80,6 +111,7 @@ class Dispatcher:
             (lateness, run.task, run)
             for run, lateness in _late(old, times, now)
             if run.in_slot and run.started != NOT_STARTED and len(lane.runs[run.task]) == 1
+            if now - run.started > OVERDUE_FACTOR * lane.least_s.get(run.task, 0)
         ]
         most = math.ceil(DUPLICATE_SHARE * len(lane.runs))
         if lane.open_tasks <= len(lane.runs):
@@ -95,6 +127,7 @@ class Dispatcher:
 
     def rebalance(self) -> None:
         """Take back attempts that wait on busy workers while others have free slots."""
+        self.place_outlasting()
         for lane in self._lanes.waiting.values():
             for _ in range(len(lane.again)):  # a retry has now waited long enough for another host
                 task, size, _ = lane.again.popleft()
@@ -112,6 +145,7 @@ class Dispatcher:
                 if worker.load > worker.slots
                 for run in worker.runs.values()
                 if run.started == NOT_STARTED and pool.name in run.lane.pools
+                if run.task not in run.lane.least_s
             ]
             self._workforce.cancel(waiting[:free], only_waiting=True)
 
@@ -157,7 +191,9 @@ class Dispatcher:
                 most = 1
             if breaker.tripped:
                 most = min(breaker.probes, 1)
-            if most and lane.again:
+            if most and breaker.tripped and not (lane.again and lane.again[0][0] in lane.least_s):
+                _advance_probe(lane)
+            elif most and lane.again:
                 _advance_retry(lane, worker.host.name)
             if not (most and ready):
                 turn += 1
@@ -186,7 +222,7 @@ class Dispatcher:
         attempt. One that has lost an input is queued again when that is back.
         """
         campaign, context, ready, runs = lane.campaign, self._context, lane.ready, lane.runs
-        by_file, servable = self._buffer.by_file, self._buffer.servable_at
+        by_file, servable, least_s = self._buffer.by_file, self._buffer.servable_at, lane.least_s
         claims, revision = context.catalog.files.claims_at, len(campaign.facts.commands)
         floors = context.catalog.files.floor.data
         attempts, attempt, taken_bytes = [], context.next_id, 0
@@ -196,6 +232,9 @@ class Dispatcher:
             lane.queued_at[task] = False
             taken_bytes += size
             if campaign.state_at[task]:
+                continue
+            if task in least_s and not worker.lasts(least_s[task], context.now):
+                self._lanes.await_worker(lane, task)
                 continue
             number = lane.tries.get(task) or lane.failures_at[task]
             if task in runs:
@@ -226,6 +265,27 @@ def _advance_retry(lane: Lane, host: str) -> None:
         if avoid != host:
             del lane.again[number]
             lane.ready.appendleft((-math.inf, task, size))
+            return
+
+
+def _advance_probe(lane: Lane) -> None:
+    """Put a task that has not failed at the head, and one that lies far from the last probe's.
+
+    Bad files come up together, so the next in line says least about the release.
+    """
+    ready, breaker = lane.ready, lane.breaker
+    while lane.again:
+        task, size, _ = lane.again.popleft()
+        ready.appendleft((-math.inf, task, size))
+    if not ready:
+        return
+    start = int(len(ready) * (len(breaker.failed) * GOLDEN_RATIO % 1))
+    places = [len(ready) - 1] * (len(breaker.failed) % 2)  # by turns, the last to be staged
+    places += [(start + n) % len(ready) for n in range(min(len(ready), MAX_PROBES_EXAMINED))]
+    for place in places:
+        if (entry := ready[place])[1] not in breaker.failed:
+            del ready[place]
+            ready.appendleft(entry)
             return
 
 

@@ -3,6 +3,7 @@
 import math
 from bisect import bisect_right
 from collections import deque
+from dataclasses import dataclass
 from typing import TYPE_CHECKING
 
 import numpy as np
@@ -28,6 +29,14 @@ BULK_CHUNK = 1_024
 MAX_READY = 2**18  # a campaign with this many ready tasks gets no more reads, however small
 
 
+@dataclass(slots=True)
+class Rest:
+    """An open task with its inputs staged, kept out of the queues between two attempts."""
+
+    input_bytes: int
+    until: float = math.inf
+
+
 class Lane:
     def __init__(self, campaign: Campaign, pools: tuple[str, ...]) -> None:
         self.campaign, self.id = campaign, campaign.id
@@ -42,8 +51,13 @@ class Lane:
         self.again: deque[tuple[int, int, str]] = deque()  # task, input bytes, a host to avoid
         self.bulk: deque[Ints] = deque()
         self.ready_bytes = 0  # summed over `ready` and `again`
-        self.queued = np.zeros(campaign.tasks.count, np.bool_)  # in one of those three, or parked
+        self.queued = np.zeros(campaign.tasks.count, np.bool_)  # in those three, or kept out
         self.queued_at = self.queued.data
+        self.resting: dict[int, Rest] = {}  # by task
+        self.resting_bytes = 0
+        self.least_s: dict[int, float] = {}  # task: the time that a worker must have left for it
+        self.outlasting: dict[int, None] = {}  # the resting tasks that wait for such a worker
+        self.outlasted = False  # at the last look, no worker had the time for one of those
         self.failures_at = campaign.failures.data
         self.missing: dict[int, int] = {}  # task: at least this many inputs are yet to be staged
         self.runs: dict[int, tuple[Run, ...]] = {}  # by task, in order of assignment
@@ -69,8 +83,8 @@ class Lane:
 
     @property
     def backlog_bytes(self) -> float:
-        """About what its ready tasks pin."""
-        return self.ready_bytes * self.distinct
+        """About what its ready and resting tasks pin."""
+        return (self.ready_bytes + self.resting_bytes) * self.distinct
 
     @property
     def pinned_bytes(self) -> float:
@@ -137,6 +151,7 @@ class Lanes:
         lane.live, lane.ready_bytes, lane.held_bytes = False, 0, 0
         for collection in (lane.ready, lane.again, lane.bulk, lane.missing, lane.overdue):
             collection.clear()
+        lane.resting, lane.resting_bytes, lane.outlasting = {}, 0, {}
         lane.queued = np.zeros(len(lane.queued), np.bool_)
         lane.queued_at = lane.queued.data
         self.live.pop(lane.id, None)
@@ -227,9 +242,32 @@ class Lanes:
             lane.ready.append((self._context.now, task, size))
         self._gained(lane, size)
 
+    def rest(self, lane: Lane, task: int) -> Rest | None:
+        """Keep a task out of the queues until `wake`. None if it needs no further attempt."""
+        taken = lane.queued_at[task] or task in lane.runs
+        if taken or not lane.live or lane.campaign.state_at[task]:
+            return None
+        rest = lane.resting[task] = Rest(self.input_bytes(lane, task))
+        lane.queued_at[task] = True
+        lane.resting_bytes += rest.input_bytes
+        self.churn_bytes += rest.input_bytes
+        return rest
+
+    def await_worker(self, lane: Lane, task: int) -> None:
+        if self.rest(lane, task):
+            lane.outlasting[task] = None
+
+    def wake(self, lane: Lane, task: int, avoid: str = "") -> None:
+        lane.resting_bytes -= lane.resting.pop(task).input_bytes
+        lane.outlasting.pop(task, None)
+        lane.queued_at[task] = False
+        self.requeue(lane, task, avoid)
+
     def purge(self, lane: Lane) -> None:
-        """Drop the queued tasks that are no longer open."""
+        """Drop the queued and resting tasks that are no longer open."""
         state = lane.campaign.state_at
+        for task in [task for task in lane.resting if state[task]]:
+            self.wake(lane, task)
         lane.ready = deque(entry for entry in lane.ready if not state[entry[1]])
         lane.again = deque(entry for entry in lane.again if not state[entry[0]])
         lane.bulk = deque(

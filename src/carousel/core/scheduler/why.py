@@ -7,6 +7,7 @@ from carousel.core.context import Context, LiveNode
 from carousel.core.records import Phase, TaskState
 from carousel.core.scheduler.admission import Lack
 from carousel.core.scheduler.lanes import Lane
+from carousel.core.scheduler.retries import outlasting_alarm
 from carousel.core.scheduler.stalls import MAX_RUNS_EXAMINED, committed
 from carousel.core.scheduler.workforce import NOT_STARTED, Run
 from carousel.protocol.alarms import Alarm
@@ -25,6 +26,7 @@ def why(context: Context, of: "Scheduler", lane: Lane) -> Why:
     return (
         _by_barrier(context, of, lane)
         or _by_phase(of, lane)
+        or _by_resting(context, lane)
         or _by_owner(context, of, lane)
         or _by_outputs(lane)
         or _by_storage(context, lane)
@@ -55,6 +57,19 @@ def _by_phase(of: "Scheduler", lane: Lane) -> Why | None:
     if facts.phase == Phase.ASIDE and lane.slots and not lane.breaker.tripped:
         return Why(limit="campaign", message="it held other campaigns up, and stands aside for now")
     return None
+
+
+def _by_resting(context: Context, lane: Lane) -> Why | None:
+    all_rest = len(lane.resting) >= lane.open_tasks
+    if (all_rest or lane.failing or not lane.runs) and (alarm := outlasting_alarm(lane)):
+        message = alarm.message.removeprefix(f"{alarm.subject}: ")
+        return Why(limit="slots", message=message, commands=list(alarm.commands), blocked=True)
+    paused = [rest.until for task, rest in lane.resting.items() if task not in lane.outlasting]
+    if not (all_rest and paused):
+        return None
+    due = duration(max(min(paused) - context.now, 0))
+    message = f"{count(len(paused), 'task')} will be tried again after a pause, the first in {due}"
+    return Why(limit="none", message=message, commands=[f"carousel failures {lane.campaign.name}"])
 
 
 def _by_owner(context: Context, of: "Scheduler", lane: Lane) -> Why | None:

@@ -13,7 +13,8 @@ from carousel.core.scheduler.lanes import Lane, Lanes
 from carousel.protocol.worker import Cancel, Ended, Report, Resources, Result, WorkerHello
 
 SLOTS_PER_WAITING = 8  # a worker may hold one waiting attempt for so many slots, and at least one
-DEADLINE_MARGIN = 1.5  # times the typical run time: a pilot with less time left gets no task
+DEADLINE_MARGIN = 1.5  # times a task's likely run time: a pilot with less time left does not get it
+FRESH_SHARE = 0.9  # unless the pilot has this much of its life ahead, and so no like one has more
 DETOUR_SHARE = 1 / 2  # of the worker grace: a relay's lease and a dial that times out fit into it
 NOT_STARTED = -math.inf
 
@@ -42,7 +43,7 @@ class Pool:
 
 
 class Worker:
-    def __init__(self, hello: WorkerHello, host: Host, pool: Pool) -> None:
+    def __init__(self, hello: WorkerHello, host: Host, pool: Pool, now: float) -> None:
         self.name, self.host, self.pool = hello.worker, host, pool
         self.slots, self.resources = hello.slots, hello.resources
         self.most = hello.slots + max(hello.slots // SLOTS_PER_WAITING, 1)
@@ -52,10 +53,10 @@ class Worker:
         self.last_peer: Peer = -1
         self.leaving = False
         self.usable = False  # connected, not silent, not leaving, and its host is not drained
-        self.heard_at = self.polled_at = -math.inf
+        self.heard_at = self.polled_at = self.left_at = -math.inf
         self.detour = (-math.inf, -math.inf)  # since when it needs a new link, and by when
         self.answers_polls, self.silent = hello.answers_polls, False
-        self.deadline = math.inf
+        self.joined_at, self.deadline = now, math.inf
         self.runs: dict[int, Run] = {}  # by attempt, until each has ended or has a verdict
         self.load = 0  # of those, the ones that hold a slot or wait for one
         self.taken = [0, 0, 0]  # their cores, memory and scratch space
@@ -70,9 +71,14 @@ class Worker:
         """Whether it could take one of the lane's tasks if it had nothing else to do."""
         if self.host.barred and lane.id in self.host.barred:
             return False
-        if self.deadline - now < _least_time_s(lane):
+        if not self.lasts(lane.times.typical_s or 0, now):
             return False
         return not lane.has_needs or self.has(lane.needs, [0, 0, 0])
+
+    def lasts(self, seconds: float, now: float) -> bool:
+        """Whether it should be given a task that takes so long, or somewhat longer."""
+        fresh_s = FRESH_SHARE * (self.deadline - self.joined_at)
+        return self.deadline - now >= max(seconds, min(DEADLINE_MARGIN * seconds, fresh_s))
 
     def has(self, needs: Resources, taken: list[int]) -> bool:
         return all(
@@ -139,7 +145,7 @@ class Workforce:
         if worker is None:
             host = self.hosts.setdefault(hello.host, Host(hello.host))
             pool = self.pools.setdefault(hello.pool, Pool(hello.pool))
-            worker = self._by_name[hello.worker] = Worker(hello, host, pool)
+            worker = self._by_name[hello.worker] = Worker(hello, host, pool, context.now)
             pool.workers[worker.name] = worker
             pool.slots += worker.slots
             self.last_hello_at = context.now  # one that merely changes its link brings no news
@@ -157,7 +163,7 @@ class Workforce:
     def gone(self, peer: Peer) -> None:
         worker, context = self._by_peer.pop(peer, None), self._context
         if worker:
-            worker.peer = None
+            worker.peer, worker.left_at = None, context.now
             self.review(worker)
             grace_s = context.settings.worker_grace_s
             context.at(context.now + grace_s, partial(self._grace_over, worker, peer))
@@ -188,6 +194,9 @@ class Workforce:
             self.file(worker)
 
     def _troubled(self, worker: Worker, report: Report) -> None:
+        if report.draining and not worker.leaving:
+            worker.leaving = True
+            self.review(worker)
         for ended in report.ended:
             if run := worker.runs.get(ended.attempt):
                 self._forget(run)
@@ -195,9 +204,6 @@ class Workforce:
         for waiting in report.cramped:
             if run := worker.runs.get(waiting.attempt):
                 run.lane.cramped[run] = waiting.size
-        if report.draining and not worker.leaving:
-            worker.leaving = True
-            self.review(worker)
 
     def _offered(self, worker: Worker, results: list[Result]) -> None:
         self.offers.append((worker, results))
@@ -356,6 +362,9 @@ class Workforce:
             self._forget(run)
             if running and not worker.leaving:
                 self._died(run)
+            elif running:  # its batch system did not wait for it to hand the attempt back
+                names = (run.attempt, run.lane.id, run.task, run.lane.campaign.revision)
+                self._ended(run, Ended(*names, max(worker.left_at - run.started, 0), "returned"))
             else:
                 self.run_again(run)
         del self._by_name[worker.name], worker.pool.workers[worker.name]
