@@ -229,4 +229,7 @@ def _load(path: Path) -> Cluster:
 
         raise Document(path).invalid(error) from None
     except (msgspec.DecodeError, UnicodeDecodeError, BadInput) as error:
+        from carousel.inputs.document import Document
+
+        Document(path)  # which says more of a file that is not TOML
         raise BadInput(f"{path}: {error}") from None

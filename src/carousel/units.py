@@ -8,34 +8,47 @@ from carousel.errors import BadInput
 
 _LAST_MOMENT = 253_402_300_799  # the end of the year 9999
 _PREFIXES = "kMGTPE"
-_BYTES = {"b": 1} | {
+_BYTES = {"b": 1, "byte": 1, "bytes": 1} | {
     f"{prefix.lower()}{suffix}": base**power
     for power, prefix in enumerate(_PREFIXES, 1)
-    for suffix, base in (("b", 1_000), ("ib", 1_024))
+    for suffix, base in (("b", 1_000), ("ib", 1_024), ("i", 1_024), ("", 1_024))
 }
 _SECONDS = {
     name: seconds
     for seconds, names in {
-        1: "s sec second seconds",
-        60: "m min minute minutes",
-        3_600: "h hour hours",
+        1: "s sec secs second seconds",
+        60: "m min mins minute minutes",
+        3_600: "h hr hrs hour hours",
         86_400: "d day days",
         604_800: "w week weeks",
     }.items()
     for name in names.split()
 }
 _QUANTITY = re.compile(r"\s*([0-9]{1,20}(?:\.[0-9]{1,20})?)\s*([a-z]*)\s*")
+# Slurm's and HTCondor's ways of writing a time: 02:00:00, 1-12:00:00 and 1+12:00:00.
+_CLOCK = re.compile(r"\s*(?:([0-9]{1,9})[-+])?([0-9]{1,9}):([0-5][0-9]):([0-5][0-9])\s*")
+_NEXT_PART = re.compile(r"(?<=[a-z])\s*(?=[0-9])")
 
 
 def parse_size(text: str, bare: bool = True) -> int:
-    """`10 GB` is decimal, and `10 GiB` binary. A `bare` number, where allowed, is in bytes."""
+    """`10 GB` is decimal. `10 GiB` is binary, and so is `10G`, as it is to Slurm and to `df`.
+
+    A `bare` number, where allowed, is in bytes.
+    """
     return int(_parse(text, _BYTES, bare, 'a size with a unit, such as "500 MB" or "2 GiB"'))
 
 
 def parse_duration(text: str) -> float:
     """In seconds, as is a bare number."""
-    wanted = 'a time with a unit, such as "90 s", "30 min" or "2 h"'
-    return float(_parse(text, _SECONDS, True, wanted))
+    if clock := _CLOCK.fullmatch(text):
+        days, hours, minutes, seconds = (int(part or 0) for part in clock.groups())
+        return float(((days * 24 + hours) * 60 + minutes) * 60 + seconds)
+    parts = _NEXT_PART.split(text.lower())
+    try:
+        return float(sum(_parse(part, _SECONDS, len(parts) == 1, "a time") for part in parts))
+    except BadInput:
+        wanted = 'a time with a unit, such as "90 s" or "1h30m", or as HOURS:MINUTES:SECONDS'
+        raise BadInput(f"{text!r} is not {wanted}") from None
 
 
 def _parse(text: str, units: dict[str, int], bare: bool, wanted: str) -> Decimal:

@@ -211,7 +211,11 @@ def test_task_tables_agree_with_a_plain_model(pairs, named, with_shared):
     table = task_table([(t, names[f]) for t, f in pairs], shared=[names[f] for f in shared])
     resolved = resolve(table, ARCHIVE, skip_unknown=True)
     assert pl.DataFrame(resolved.tasks).rows() == list(whole.items())
-    assert resolved.skipped_tasks == len(model) - len(whole)
+    assert pl.DataFrame(resolved.skipped)["task", "inputs"].rows() == [
+        (task, [names[file] for file in {**files, **dict.fromkeys(shared)}])
+        for task, files in model.items()
+        if task not in whole
+    ]
 
 
 def test_a_task_may_have_a_thousand_inputs_and_no_more():

@@ -51,7 +51,7 @@ def test_a_damaged_file_is_read_or_refused_by_name(tmp_path, name):
         path.write_bytes(damaged(FILES[name], chance).encode())
         try:
             if path.suffix in (".csv", ".json"):
-                table, _ = inventory.compare(inventory.SCHEMA.empty_table(), inventory.read(path))
+                table, *_ = inventory.compare(inventory.SCHEMA.empty_table(), inventory.read(path))
             else:
                 _, chosen = campaign.read(tmp_path / "campaign.toml")
                 table = sample(resolve(chosen, known, skip_unknown=True).tasks, known, 1)

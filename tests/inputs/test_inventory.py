@@ -190,17 +190,17 @@ def test_a_bad_cta_listing_is_refused(read, content, message):
 def test_listings_of_two_copies_can_be_added_in_either_order(read, paths, step):
     dumps = [listing((1, "T1", 1, 1)), listing((1, "S1", 2, 2))][::step]
     earlier, later = (read(dump, "dump.json", paths=paths) for dump in dumps)
-    known, _ = inventory.compare(inventory.SCHEMA.empty_table(), earlier)
-    new, moved = inventory.compare(known, later)
+    known, *_ = inventory.compare(inventory.SCHEMA.empty_table(), earlier)
+    new, moved, _ = inventory.compare(known, later)
     assert new.num_rows == 0
     assert rows(moved, "id", "cartridge", "second_cartridge") == [(0, "T1", "S1")]
 
 
 def test_compare_finds_new_and_moved_files_and_keeps_what_is_known(read):
     known = read(CLEAN)
-    assert [part.num_rows for part in inventory.compare(known, known)] == [0, 0]
+    assert [part.num_rows for part in inventory.compare(known, known)] == [0, 0, 0]
     offered = read(HEAD + "/c,T1,0,7,,\n/raw/a,T5,8,4000000000,,\n")
-    new, moved = inventory.compare(known, offered)
+    new, moved, _ = inventory.compare(known, offered)
     assert new.equals(offered.slice(0, 1))
     assert rows(moved) == [(0, "/raw/a", "T5", 8, *EXPECTED[0][3:])]
 
@@ -219,7 +219,7 @@ def test_compare_refuses_a_contradiction(read, row, message):
 
 
 def test_estimated_positions_may_overlap_known_ones(read):
-    new, _ = inventory.compare(read(CLEAN), read("file,vid,fseq,size\n/c,T1,2,5\n"))
+    new, *_ = inventory.compare(read(CLEAN), read("file,vid,fseq,size\n/c,T1,2,5\n"))
     assert rows(new, "file") == [("/c",)]
 
 

@@ -15,22 +15,6 @@ if TYPE_CHECKING:
     from carousel.protocol.status import CampaignStatus
 
 
-def inventory_add(
-    inventory: Annotated[
-        Path, typer.Argument(help="CSV, Parquet, CTA's JSON listing, or a folder of them.")
-    ],
-    paths: Annotated[
-        Path | None, typer.Option(metavar="FILE", help="For CTA: the path of each disk id.")
-    ] = None,
-    cluster: ClusterOption = DEFAULT_CLUSTER,
-    as_json: JsonOption = False,
-) -> None:
-    """Tell the cluster which files are on tape, and where. Known files at new places have moved."""
-    with common.connect(cluster) as client:
-        outcome = client.add_inventory(inventory, paths)
-    common.emit(outcome, as_json, outcome.message)
-
-
 def submit(
     campaign: Annotated[Path, typer.Argument(help="The campaign's TOML file.")],
     skip_unknown: Annotated[
@@ -73,7 +57,7 @@ def _report_sample(client: "Client", name: str, as_json: bool) -> None:
 
     with Bars() as bars:
         (trial,) = client.wait([name], watch=bars.campaigns, breaker_patience_s=0)
-    failures = [group for group in client.failures(name) if group.by == "cause"]
+    failures = [group for group in client.failures(name) if group.by in ("input", "cause")]
     if trial.committed < trial.tasks:
         # A trial must not keep files in the buffer until somebody remembers it.
         client.command(ChangeCampaign(campaign=name, verb="cancel"))
@@ -197,8 +181,5 @@ def _fetch(
 
 
 def register(app: typer.Typer) -> None:
-    inventory = typer.Typer(no_args_is_help=True, help="The list of the files on tape.")
-    inventory.command("add")(inventory_add)
-    app.add_typer(inventory, name="inventory", rich_help_panel=common.CAMPAIGNS)
     for command in (submit, wait, outputs):
         app.command(rich_help_panel=common.CAMPAIGNS)(command)

@@ -213,6 +213,12 @@ def failures(name: str, groups: Sequence[FailureGroup]) -> str:
     if not groups:
         return f"{name} has had no failure."
     parts = [failure(group) for group in groups if group.by == "cause"]
+    if rows := [[g.count, g.task, g.key] for g in groups if g.by == "input"]:
+        parts.append(
+            table([">TASKS", "SUCH AS", "HELD FOR AN INPUT"], rows)
+            + "\nIf the inventory is wrong, use `carousel inventory correct` or `retire`. "
+            f"Once the tape is mended: `carousel retry {name}`."
+        )
     if rows := [[g.key, g.count, *_rate(g), g.cause] for g in groups if g.by == "host"]:
         parts.append(table(["HOST", ">FAILURES", ">COMMITTED", ">RATE", "LATEST CAUSE"], rows))
     if rows := [[g.key, g.count, g.cause] for g in groups if g.by == "cartridge"]:

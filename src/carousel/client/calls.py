@@ -110,13 +110,49 @@ class AsyncClient:
         self, inventory: "Path | str | pa.Table", paths: Path | str | None = None
     ) -> Outcome:
         """A file or a folder as `inventory add` takes, or a table of `inputs.inventory.SCHEMA`."""
+        return await self._offer_inventory(inventory, paths, api.InventoryRequest(upload=""))
+
+    async def correct_inventory(
+        self,
+        inventory: "Path | str | pa.Table",
+        paths: Path | str | None = None,
+        dry_run: bool = False,
+    ) -> Outcome:
+        """As `add_inventory`, but a file may have another content. Its tasks then start anew."""
+        request = api.InventoryRequest(upload="", verb="correct", dry_run=dry_run)
+        return await self._explained(self._offer_inventory(inventory, paths, request))
+
+    async def retire_files(self, names: Sequence[str], dry_run: bool = False) -> Outcome:
+        """Take files out of the inventory, and abandon the unfinished tasks that read them."""
+        import pyarrow as pa
+
+        return await self._with_upload(
+            pa.table({"file": [names] if isinstance(names, str) else list(names)}),
+            "/v1/inventory",
+            Outcome,
+            lambda upload: api.InventoryRequest(upload=upload, verb="retire", dry_run=dry_run),
+        )
+
+    async def outdated(self, campaign: str) -> "pa.Table":
+        """`task` and `file`, for each output that was made before an input's entry changed."""
+        return await self._table(f"{_campaign_path(campaign)}/outdated")
+
+    async def _offer_inventory(
+        self,
+        inventory: "Path | str | pa.Table",
+        paths: Path | str | None,
+        request: api.InventoryRequest,
+    ) -> Outcome:
         from carousel.inputs.inventory import locate, read
 
         inventory, paths = _as_path(inventory), _as_path(paths)
         table = read(inventory, paths) if isinstance(inventory, Path) else inventory
         try:
             return await self._with_upload(
-                table, "/v1/inventory", Outcome, lambda upload: api.InventoryRequest(upload=upload)
+                table,
+                "/v1/inventory",
+                Outcome,
+                lambda id: msgspec.structs.replace(request, upload=id),
             )
         except Conflict as refusal:
             if isinstance(inventory, Path):

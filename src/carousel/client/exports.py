@@ -33,7 +33,7 @@ def write_manifest(manifest: Path, path: Path) -> None:
 
 
 def write_remainder(manifest: Path, skipped: pa.Table | None, path: Path) -> int:
-    """The manifest's part `left`, and a task of its own for each skipped input."""
+    """The manifest's part `left`, and the tasks that were skipped."""
     tasks = 0
 
     def parts() -> Iterator[pl.DataFrame]:
@@ -45,7 +45,10 @@ def write_remainder(manifest: Path, skipped: pa.Table | None, path: Path) -> int
         if skipped is not None:
             names = pl.DataFrame(skipped)
             tasks += names.height
-            yield names.select(task="skipped:" + pl.col("name"), file="name")
+            if "inputs" in names.columns:
+                yield names.select("task", file="inputs").explode("file")
+            else:  # stored with no more than the unknown names
+                yield names.select(task="skipped:" + pl.col("name"), file="name")
 
     if _is_csv(path):
         _write_csv(map(_without_formulas, parts()), path)

@@ -11,7 +11,7 @@ from aiohttp.abc import AbstractStreamWriter
 
 from carousel.config import Role, Site
 from carousel.consensus.interface import BACKUP_PATH, Log
-from carousel.coordinator import audit, changes, inquiries, tables
+from carousel.coordinator import audit, changes, inquiries, inventory, tables
 from carousel.coordinator.callers import Caller
 from carousel.coordinator.desk import Desk
 from carousel.coordinator.watch import Watch
@@ -81,6 +81,7 @@ class Api:
             "/v1/campaigns/{name}/failures": _droppable(_failures),
             "/v1/campaigns/{name}/skipped": _skipped,
             "/v1/campaigns/{name}/manifest": _droppable(_manifest),
+            "/v1/campaigns/{name}/outdated": _outdated,
             "/v1/uploads/{id}": _download,
         }
         writes: dict[str, Handler] = {
@@ -248,6 +249,11 @@ async def _manifest(desk: Desk, request: web.Request) -> object:
     return _SentOnce(path)
 
 
+async def _outdated(desk: Desk, request: web.Request) -> object:
+    await inventory.write_outdated(desk, _campaign(desk, request), path := desk.uploads.fresh())
+    return _SentOnce(path)
+
+
 async def _download(desk: Desk, request: web.Request) -> object:
     return _parquet(desk.uploads.path(request.match_info["id"]))
 
@@ -259,9 +265,7 @@ async def _upload(desk: Desk, request: web.Request) -> object:
 
 
 async def _inventory(desk: Desk, request: web.Request) -> object:
-    return await changes.add_inventory(
-        desk, await _body(request, InventoryRequest), Caller(request)
-    )
+    return await inventory.change(desk, await _body(request, InventoryRequest), Caller(request))
 
 
 async def _submit(desk: Desk, request: web.Request) -> object:

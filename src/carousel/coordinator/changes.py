@@ -14,7 +14,6 @@ from typing import TypeVar
 
 import numpy as np
 
-from carousel import waits
 from carousel.coordinator import preparation, tables
 from carousel.coordinator.callers import Caller
 from carousel.coordinator.desk import Desk
@@ -22,39 +21,22 @@ from carousel.core import forecast
 from carousel.core.records import TaskState
 from carousel.errors import BadInput, Conflict
 from carousel.protocol import destination, template
-from carousel.protocol.api import InventoryRequest, Submission, Submitted
+from carousel.protocol.api import Submission, Submitted
 from carousel.protocol.commands import ChangeTasks, Command, DrainWorker, Outcome, Redo
 from carousel.protocol.forecast import Forecast
 
 B = TypeVar("B")
 
 
-async def add_inventory(desk: Desk, request: InventoryRequest, caller: Caller) -> Outcome:
-    upload = desk.uploads.path(request.upload)
-    async with desk.inventory_lock:  # new files are numbered from the inventory that they met
-        rows = tables.upload_rows(upload) + len(desk.catalog.files)
-        with desk.scratch() as added, desk.scratch() as moved:
-            paths = desk.inventory_paths(), upload, added, moved
-            await caller.awaits(desk.offload.run_large(rows, preparation.compare_inventory, *paths))
-            first, second = [
-                await _publish(desk, path, tables.load_files) if path.exists() else None
-                for path in (added, moved)
-            ]
-        if first:
-            await waits.in_thread(partial(desk.catalog.files.prepare, first[1]))
-        return await desk.leader.ask(desk.engine.add_files, first, second)
-
-
-async def _resolve(desk: Desk, submission: Submission, tasks: Path) -> Submitted:
-    """Write the submission's tasks, unless it is not accepted."""
+async def _resolve(desk: Desk, submission: Submission, tasks: Path, left: Path) -> Submitted:
+    """Write the submission's tasks, unless it is not accepted, and any that are left out."""
     template.check(submission.spec.command, submission.spec.required_outputs)
     if submission.spec.destination:
         destination.check(submission.spec.destination)
     upload, unknown = desk.uploads.path(submission.upload), desk.uploads.fresh()
     rows = tables.upload_rows(upload) + len(desk.catalog.files)
-    count, news = await desk.offload.run_large(
-        rows, preparation.resolve_tasks, desk.inventory_paths(), upload, submission, tasks, unknown
-    )
+    work = desk.inventory_paths(), upload, submission, tasks, unknown, left
+    count, news = await desk.offload.run_large(rows, preparation.resolve_tasks, *work)
     return Submitted(
         accepted=tasks.exists(),
         outcome=Outcome(changed=False, message=news),
@@ -64,19 +46,16 @@ async def _resolve(desk: Desk, submission: Submission, tasks: Path) -> Submitted
 
 
 async def submit(desk: Desk, submission: Submission, caller: Caller) -> Submitted:
-    with desk.scratch() as tasks:
-        answer = await caller.awaits(_resolve(desk, submission, tasks))
+    with desk.scratch() as tasks, desk.scratch() as left:
+        answer = await caller.awaits(_resolve(desk, submission, tasks, left))
         if not answer.accepted:
             return answer
         blob, batch = await _publish_tasks(desk, tasks)
-    skipped = None
-    if answer.unknown_upload:
-        with desk.scratch() as path:
-            path.hardlink_to(desk.uploads.path(answer.unknown_upload))
-            skipped = await desk.blobs.publish(path)
+        skipped = tables.upload_rows(left) if left.exists() else 0
+        skipped_blob = await desk.blobs.publish(left) if skipped else None
     news = answer.outcome.message
     answer.outcome = await desk.leader.ask(
-        desk.engine.submit, submission.spec, blob, batch, answer.unknown, skipped
+        desk.engine.submit, submission.spec, blob, batch, skipped, skipped_blob
     )
     if news:
         answer.outcome.message += f". Skipped: {news}"
@@ -85,8 +64,8 @@ async def submit(desk: Desk, submission: Submission, caller: Caller) -> Submitte
 
 async def plan(desk: Desk, submission: Submission) -> Forecast:
     """What `submit` would lead to."""
-    with desk.scratch() as path:
-        answer = await _resolve(desk, submission, path)
+    with desk.scratch() as path, desk.scratch() as left:
+        answer = await _resolve(desk, submission, path, left)
         if not answer.accepted:
             raise BadInput(answer.outcome.message)
         picture = forecast.of_cluster(desk.leader.engine_now())

@@ -2,7 +2,7 @@
 
 import asyncio
 from pathlib import Path
-from typing import Literal
+from typing import get_args
 
 import numpy as np
 import polars as pl
@@ -14,12 +14,19 @@ from carousel.core.campaign import LAST_CLAIMING, NO_NODE, Campaign
 from carousel.core.catalog import OTHERS
 from carousel.core.records import TaskFlag, TaskState
 from carousel.errors import NotFound
-from carousel.protocol.api import CampaignDetail, FailureGroup, ManifestPart, Moment, Story
+from carousel.protocol.api import (
+    CampaignDetail,
+    FailureGroup,
+    FailureKind,
+    ManifestPart,
+    Moment,
+    Story,
+)
 from carousel.units import duration, size
 
 MAX_STORY_LINES = 20  # inputs of a task, or readers of a file in one campaign
 FIRST_HELLOS_S, HELLO_POLL_S = 3, 0.02
-FAILURE_KINDS: tuple[Literal["cause", "host", "cartridge"], ...] = ("cause", "host", "cartridge")
+FAILURE_KINDS: tuple[FailureKind, ...] = get_args(FailureKind)
 
 
 def detail(desk: Desk, campaign: Campaign) -> CampaignDetail:
@@ -52,6 +59,19 @@ async def failures(desk: Desk, campaign: Campaign) -> list[FailureGroup]:
             campaign.facts.failure_groups.get(kind, {}).items(), key=lambda item: -item[1].count
         )
     ]
+    facts = campaign.facts
+    if facts.counts[TaskState.UNREADABLE] and "input" not in facts.failure_groups:
+        # Stored with only the latest cause.
+        task = campaign.tasks.names[int(np.argmax(campaign.state == TaskState.UNREADABLE))]
+        count, at, why = (
+            facts.counts[TaskState.UNREADABLE],
+            facts.decisions[-1].at,
+            facts.unreadable,
+        )
+        latest = FailureGroup(
+            by="input", key=why, count=count, at=at, task=task, host="", cause=why, log_tail=""
+        )
+        groups.insert(0, latest)
     if hosts := [g for g in groups if g.by == "host" and g.key not in ("", OTHERS)]:
         await desk.leader.confirm()
         pages = desk.ledger.pages([campaign])
@@ -114,6 +134,10 @@ async def file_story(desk: Desk, name: str) -> Story:
         f"{files.cartridge_names[files.cartridge[file]]} at {files.position[file]:,}",
         desk.leader.engine_now().scheduler.file_story(file),
     ]
+    if files.floor[file]:
+        now.append(
+            f"it was {'retired from' if file in files.retired else 'corrected in'} the inventory"
+        )
     readers, all_committed = {}, True
     for campaign in desk.catalog.campaigns.copy():
         tasks = await asyncio.to_thread(_readers, campaign, file)

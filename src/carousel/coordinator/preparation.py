@@ -14,23 +14,29 @@ from carousel.coordinator.ledger import Pages
 from carousel.errors import NotFound
 from carousel.inputs import inventory, lookup, resolve, sample
 from carousel.protocol.api import Submission
+from carousel.units import count as count_of
 
 MAX_SCANNED_NAMES = 10  # each takes a pass over the column; more are found by their hashes
 
 
-def compare_inventory(known: list[Path], upload: Path, added: Path, moved: Path) -> None:
-    """Write the new and the moved files, each only if there are any."""
-    held = tables.inventory(known, inventory.SCHEMA)
-    changes = inventory.compare(held, tables.read_upload(upload))
-    for table, path in zip(changes, (added, moved), strict=True):
+def compare_inventory(known: list[Path], upload: Path, verb: str, paths: list[Path]) -> None:
+    """Write each part of `inventory.Changes` that has any files."""
+    held, offered = tables.inventory(known, inventory.SCHEMA), tables.read_upload(upload)
+    if verb == "retire":
+        changes = inventory.retire(held, offered)
+    else:
+        changes = inventory.compare(held, offered, correct=verb == "correct")
+    for table, path in zip(changes, paths, strict=True):
         if len(table):
             tables.write(table, path)
 
 
 def resolve_tasks(
-    known: list[Path], upload: Path, submission: Submission, tasks: Path, unknown: Path
+    known: list[Path], upload: Path, submission: Submission, tasks: Path, unknown: Path, left: Path
 ) -> tuple[int, str]:
-    """Write the tasks if they may run, and any unknown inputs. Return their count and the news."""
+    """Write the tasks if they may run, any unknown inputs, and the tasks left out for them. Return
+    the count of the inputs and the news.
+    """
     held = tables.inventory(known, inventory.SCHEMA)
     resolved = resolve.resolve_parts(tables.upload_parts(upload), held, submission.skip_unknown)
     if len(resolved.tasks):
@@ -40,8 +46,9 @@ def resolve_tasks(
         return 0, ""
     pq.write_table(resolved.unknown, unknown)
     news = resolve.describe_unknown(resolved.unknown, advise=not submission.skip_unknown)
-    if resolved.skipped_tasks:
-        news += f"; {resolved.skipped_tasks:,} tasks that need one of them are left out"
+    if len(resolved.skipped):
+        pq.write_table(resolved.skipped, left)
+        news += f"; this leaves out {count_of(len(resolved.skipped), 'task')}"
     return len(resolved.unknown), news
 
 

@@ -50,17 +50,21 @@ def load(path: Path) -> bulk.Bulk:
 
 
 def inventory(paths: list[Path], schema: pa.Schema) -> pa.Table:
-    """The inventory as it stands after these additions and moves."""
+    """The inventory as it stands after these changes. If any file is retired, a column says so."""
     tables = [read(path) for path in paths]
     moves = [table for table in tables if "id" in table.column_names]
     added = [table for table in tables if "id" not in table.column_names]
     whole = pa.concat_tables(added) if added else schema.empty_table()
     if not moves:
         return whole
-    moved = pa.concat_tables(moves)
+    moved = pa.concat_tables(moves, promote_options="default")
     rows = np.arange(len(whole))
     np.maximum.at(rows, moved["id"].to_numpy(), len(whole) + np.arange(len(moved)))
-    return pa.concat_tables([whole, moved.drop_columns("id")]).take(rows)
+    latest = pa.concat_tables([whole, moved.select(schema.names)]).take(rows)
+    if "retired" not in moved.column_names:
+        return latest
+    retired = np.r_[np.zeros(len(whole), np.bool_), moved["retired"].fill_null(False)][rows]
+    return latest.append_column("retired", pa.array(retired)) if retired.any() else latest
 
 
 @contextmanager

@@ -1,6 +1,7 @@
 """The campaign file: a CampaignSpec in TOML, with a table `[inputs]`."""
 
 import datetime as dt
+import os
 import re
 from collections.abc import Callable, Collection, Mapping
 from pathlib import Path
@@ -16,7 +17,7 @@ from carousel.inputs import listings, selection, values
 from carousel.inputs.document import Document, Keys
 from carousel.inputs.selection import BytesPerTask, FilesPerTask, Rules
 from carousel.inputs.source import Source, shown
-from carousel.protocol import destination, template
+from carousel.protocol import destination, shell, template
 from carousel.protocol.commands import CampaignSpec, Destination, Strict
 
 Names = Annotated[list[str], msgspec.Meta(min_length=1)]
@@ -33,9 +34,9 @@ _FILE_READERS = {
     "list": listings.read_plain,
     "rucio": listings.read_rucio,
     "dirac": listings.read_dirac,
-    "tasks": selection.read_task_table,
 }
-_SOURCES = (*_FILE_READERS, "datasets", "files")
+_SOURCES = (*_FILE_READERS, "tasks", "datasets", "files")
+ANY_FOLDER = "*/"
 # An earlier number is a date without its dashes, or a count of days.
 _EARLIEST_UNIX_TIME = 10**9
 
@@ -92,7 +93,7 @@ def _read_spec(document: Document) -> CampaignSpec:
         if key in table:
             if field in table:
                 raise document.error((key,), f"give {key!r} or {field!r}, not both")
-            if not str(table[key]).rstrip()[-1:].isalpha():
+            if not re.search(r"[^\d\s.,]", str(table[key])):
                 raise document.error((key,), f'{key} needs a unit, as in "2 GB" or "30 min"')
             table[field], written[field] = _parsed(document, (key,), table.pop(key), parse), key
     if "deadline" in table:
@@ -100,6 +101,7 @@ def _read_spec(document: Document) -> CampaignSpec:
     if isinstance(table.get("command"), str):
         cause = 'the command runs without a shell, so write it as a list: ["program", "argument"]'
         raise document.error(("command",), cause)
+    _read_words(document, table)
     name = table.get("name", "x")
     try:
         msgspec.convert({"name": name, "command": ["x"]}, CampaignSpec)
@@ -111,9 +113,41 @@ def _read_spec(document: Document) -> CampaignSpec:
         url = table["destination"].get("url")
         if url == "":
             raise document.error(("destination", "url"), "destination.url is empty")
+        for key, value in table["destination"].items():
+            _refuse_variable(document, ("destination", key), value)
         if isinstance(url, str) and "://" not in url:
             table["destination"]["url"] = str(_beside(document, url).resolve())
     return document.convert((), table, CampaignSpec, written)
+
+
+def _read_words(document: Document, table: dict[str, Any]) -> None:
+    """A single name stands for a list of one, and a whole number for its digits."""
+
+    def word(keys: Keys, value: object) -> object:
+        if isinstance(value, bool | float | dt.date | dt.time):
+            cause = f"put {keys[-1]}'s value in quotes, so that its spelling is kept"
+            raise document.error(keys, cause)
+        return str(value) if isinstance(value, int) else value
+
+    for key in ("pools", "required_outputs"):
+        if isinstance(table.get(key), str):
+            table[key] = [table[key]]
+    if isinstance(table.get("command"), list):
+        table["command"] = [word(("command",), value) for value in table["command"]]
+    if isinstance(table.get("env"), dict):
+        env = table["env"] = {key: word(("env", key), x) for key, x in table["env"].items()}
+        for key, value in env.items():
+            if isinstance(value, str):
+                try:
+                    shell.check_value(value)
+                except BadInput as error:
+                    raise document.error(("env", key), str(error)) from error
+                env[key] = shell.literal(value)
+
+
+def _refuse_variable(document: Document, keys: Keys, value: object) -> None:
+    if isinstance(value, str) and (found := re.search(r"\$\{?[A-Za-z_]\w*\}?", value)):
+        raise document.error(keys, f"nothing expands {found[0]} here: write the path out")
 
 
 def _deadline(text: str) -> float:
@@ -178,21 +212,27 @@ def _read_inputs(document: Document) -> _Inputs:
 def _beside(document: Document, name: str) -> Path:
     if "\0" in name:
         raise document.error((), f"the path {shown(name)} has a NUL character")
-    return document.path.parent / (Path.home() / name[2:] if name.startswith("~/") else name)
+    return document.path.parent / os.path.expanduser(name)
 
 
 def _select(document: Document, inputs: _Inputs) -> pa.Table:
     key = next(key for key in _SOURCES if getattr(inputs, key) is not None)
-    if key in _FILE_READERS:
+    others: list[selection.Cell] = []
+    if key in (*_FILE_READERS, "tasks"):
         file = _beside(document, getattr(inputs, key))
         if not file.is_file():
+            _refuse_variable(document, ("inputs", key), getattr(inputs, key))
             raise document.error(("inputs", key), f"there is no file {shown(file)}")
-        source, rows = _FILE_READERS[key](file)
+        if key == "tasks":
+            source, rows, others = selection.read_task_table(file)
+        else:
+            source, rows = _FILE_READERS[key](file)
         if not rows.height:
             raise BadInput(f"{file}: the list is empty")
         if inputs.path is not None:
-            rows = listings.to_paths(rows, inputs.path)
-        rows = rows.drop("scope", strict=False)
+            rows = listings.to_paths(
+                source, rows, inputs.path.removeprefix(ANY_FOLDER * _by_name(inputs))
+            )
     else:
         source = Source(str(document.path))
         line = document.line(("inputs", key))
@@ -205,6 +245,7 @@ def _select(document: Document, inputs: _Inputs) -> pa.Table:
         files_per_task=inputs.files_per_task,
         bytes_per_task=inputs.bytes_per_task,
         shared=inputs.shared or [],
+        others=others,
         shared_place=document.place(("inputs", "shared")) if inputs.shared else "",
     )
     return selection.pack(rules, rows)
@@ -217,4 +258,8 @@ def _kind(inputs: _Inputs) -> selection.Kind:
         return "datasets"
     if inputs.files is not None:
         return "patterns"
-    return "basenames" if inputs.rucio is not None and inputs.path is None else "paths"
+    return "basenames" if _by_name(inputs) else "paths"
+
+
+def _by_name(inputs: _Inputs) -> bool:
+    return inputs.rucio is not None and inputs.path in (None, ANY_FOLDER + "{name}")

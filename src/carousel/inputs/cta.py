@@ -55,6 +55,9 @@ def read(path: Path, paths: Path | None) -> tuple[Source, pl.DataFrame]:
     files = sorted(path.glob("*.[jJ][sS][oO][nN]")) if path.is_dir() else [path]
     if not files:
         raise BadInput(f"{path}: the folder has no CTA listings (*.json)")
+    for unread in set(path.rglob("*.[jJ][sS][oO][nN]*")) - set(files) if path.is_dir() else ():
+        cause = "only the *.json files of the folder itself are read; unpack it, or move it"
+        raise BadInput(f"{unread}: this listing would be left out, since {cause}")
     listings = [_read_listing(file) for file in files]
     parts = tuple((str(file), rows.height) for file, rows in zip(files, listings, strict=True))
     source = Source(str(path), "entry", parts)

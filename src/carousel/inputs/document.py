@@ -3,6 +3,7 @@
 import difflib
 import re
 import tomllib
+import unicodedata
 from collections.abc import Collection, Mapping
 from pathlib import Path
 from typing import Any, TypeVar
@@ -23,6 +24,16 @@ def _dotted(keys: Keys) -> str:
     return "".join(f".{key}" if isinstance(key, str) else f"[{key}]" for key in keys)[1:]
 
 
+def _lookalike(text: str, error: Exception) -> str:
+    """Text pasted from a page or a word processor has spaces, quotes and dashes of its own."""
+    for line, column in re.findall(r"at line (\d+), column (\d+)", str(error)):
+        for character in text.split("\n")[int(line) - 1][int(column) - 1 :]:
+            if not character.isascii() and not character.isalnum():
+                name = unicodedata.name(character, "unnamed character").lower()
+                return f"; the line has a {name} (U+{ord(character):04X}): type it again in ASCII"
+    return ""
+
+
 class Document:
     def __init__(self, path: Path) -> None:
         self.path = path
@@ -33,7 +44,7 @@ class Document:
         try:
             self.data = tomllib.loads(text)
         except (ValueError, RecursionError) as error:
-            raise BadInput(f"{path}: not valid TOML: {error}") from error
+            raise BadInput(f"{path}: not valid TOML: {error}{_lookalike(text, error)}") from error
         self._lines = text.split("\n")
 
     def line(self, keys: Keys) -> int:

@@ -5,6 +5,7 @@ import polars as pl
 import pyarrow as pa
 from numpy.typing import NDArray
 
+from carousel.inputs import values
 from carousel.inputs.lookup import ABSENT, rows_of
 from carousel.inputs.selection import Rules
 from carousel.inputs.source import Source, shown
@@ -21,7 +22,7 @@ def by_rules(rules: Rules, ids: Ids, inventory: pa.Table, room: int) -> Offsets:
         return np.arange(len(ids) + 1)
     stops = np.minimum(np.arange(len(ids)) + most, len(ids))  # of a task that began at each file
     if rules.kind == "datasets":
-        runs = pl.Series(inventory["dataset"]).gather(ids).rle_id().to_numpy()
+        runs = values.look(pl.Series(inventory["dataset"]).gather(ids)).rle_id().to_numpy()
         np.minimum(stops, np.cumsum(np.bincount(runs))[runs], out=stops)
     if rules.bytes_per_task:
         sizes = inventory["size"].take(ids).to_numpy()
@@ -39,9 +40,9 @@ def by_rules(rules: Rules, ids: Ids, inventory: pa.Table, room: int) -> Offsets:
 
 def by_table(
     source: Source, rows: pl.DataFrame, ids: Ids, shared: Ids
-) -> tuple[NDArray[np.intp], Offsets, Ids, int]:
-    """Each task's first row, in order; where its inputs begin; the inputs, as listed; and how many
-    tasks were left out for an unknown input.
+) -> tuple[NDArray[np.intp], Offsets, Ids]:
+    """Each task's first row, in order; where its inputs begin; and the inputs, as listed. A task
+    with an unknown input is left out.
     """
     task = rows["task"]
     first = _first_rows(task)
@@ -63,7 +64,7 @@ def by_table(
         pl.lit(True),
         lambda row: f"task {shown(row['task'])} has over {MAX_INPUTS_PER_TASK:,} inputs",
     )
-    return heads, offsets, ids, len(lacking)
+    return heads, offsets, ids
 
 
 def _first_rows(task: pl.Series) -> Ids:

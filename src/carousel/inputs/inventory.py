@@ -1,15 +1,19 @@
 """The inventory: which files the archive holds, and where on tape."""
 
 from pathlib import Path
+from typing import NamedTuple
 
+import numpy as np
 import polars as pl
 import pyarrow as pa
+from numpy.typing import NDArray
 
-from carousel.errors import BadInput, Conflict, TooLarge
+from carousel.errors import BadInput, Conflict, NotFound, TooLarge
 from carousel.inputs import cta, layout, values
 from carousel.inputs.lookup import ABSENT, repeated, rows_of
 from carousel.inputs.source import Row, Source, quoted, shown
 from carousel.inputs.tables import FILE_NAMES, Columns, read_table
+from carousel.protocol.base import NO_CHECKSUM
 
 MAX_FILES = 2**31 - 1  # a file's id is an int32
 
@@ -35,7 +39,13 @@ COLUMNS = Columns(
         "position": ("position", "offset", "positionbytes", "offsetbytes"),
         "order": ("order", "fseq", "seq", "sequence"),
         "dataset": ("dataset",),
-        "adler32": ("adler32", "adler", "checksum"),
+        "adler32": ("adler32", "adler"),
+        "checksum": ("checksum",),
+        "checksum_type": (
+            *("checksumtype", "checksumalgorithm", "checksumalgo", "checksumname", "cksumtype"),
+            *("csumtype", "algorithm", "algo", "hashtype"),
+        ),
+        "unit": ("unit", "units", "sizeunit", "sizeunits"),
         "copy": ("copy", "copynb"),
         "second_cartridge": ("secondcartridge",),
         "second_position": ("secondposition",),
@@ -74,7 +84,32 @@ def _cells(path: Path, paths: Path | None) -> tuple[Source, pl.DataFrame]:
         return cta.read(path, paths)
     if paths is not None:
         raise BadInput(f"{path}: a list of paths goes only with CTA's listing (*.json)")
-    return read_table(path, COLUMNS)
+    source, cells = read_table(path, COLUMNS)
+    return source, _as_labelled(source, cells)
+
+
+def _as_labelled(source: Source, cells: pl.DataFrame) -> pl.DataFrame:
+    """Heed the columns that say what another column means."""
+    if "unit" in cells.columns:
+        source.refuse(
+            cells,
+            pl.col("unit").cast(pl.String).str.contains(r"(?i)^(?:[kmgtp]i?b?|blocks?)$"),
+            lambda row: f"the unit is {shown(row['unit'])}; give each size in bytes, exactly",
+        )
+    if "adler32" in cells.columns or "checksum" not in cells.columns:
+        return cells
+    if "checksum_type" in cells.columns:
+        kind = pl.col("checksum_type").cast(pl.String)
+        source.refuse(
+            cells,
+            pl.col("checksum").is_not_null()
+            & ~kind.str.contains(r"(?i)^(?:ad|adler[-_ ]?(?:32)?|none)$"),
+            lambda row: (
+                f"the checksum's type is {shown(row['checksum_type'])}, and only Adler-32 can be "
+                "checked. Empty that cell or delete the column, to check by size alone"
+            ),
+        )
+    return cells.rename({"checksum": "adler32"})
 
 
 def locate(path: Path, paths: Path | None, refusal: Conflict) -> Conflict:
@@ -95,15 +130,21 @@ def _copies(source: Source, cells: pl.DataFrame, place: str) -> pl.DataFrame:
     first = cells.select(
         "line",
         file=values.text(source, cells, "file", values.MAX_FILE_NAME_BYTES),
-        cartridge=values.text(source, cells, "cartridge", values.MAX_LABEL_BYTES),
+        cartridge=values.look(values.text(source, cells, "cartridge", values.MAX_LABEL_BYTES)),
         at=values.whole(source, cells, place),
         size=values.whole(source, cells, "size"),
-        dataset=dataset.fill_null(""),
+        dataset=values.look(dataset.fill_null("")),
         adler32=values.adler32(source, cells),
         copy=values.whole(source, cells, "copy", optional=True),
     )
     labels = values.text(source, cells, "second_cartridge", values.MAX_LABEL_BYTES, optional=True)
+    labels = values.look(labels)
     twice = labels.fill_null("") != ""
+    source.refuse(
+        cells.filter(~twice),
+        pl.col(second).is_not_null() & (pl.col(second).cast(pl.String) != "-1"),
+        lambda _: f"there is a {second}, but no second_cartridge",
+    )
     if not twice.any():
         return first
     seconds = first.filter(twice).with_columns(
@@ -132,10 +173,45 @@ def _to_arrow(files: pl.DataFrame) -> pa.Table:
     return pa.table(columns, schema=SCHEMA)
 
 
-def compare(known: pa.Table, offered: pa.Table) -> tuple[pa.Table, pa.Table]:
-    """The offered files that are new, and the known ones that change, with their `id`.
+class Changes(NamedTuple):
+    """Known files come with their `id`."""
 
-    A file may move, or gain a checksum, a dataset or a second copy. Its content may not change.
+    added: pa.Table
+    moved: pa.Table  # the same content
+    corrected: pa.Table  # another content, or retired; with the column `retired`
+
+
+def listed(known: pa.Table) -> NDArray[np.bool_]:
+    """Which files are not retired."""
+    if "retired" not in known.column_names:
+        return np.ones(len(known), np.bool_)
+    return ~np.asarray(known["retired"], np.bool_)
+
+
+def retire(known: pa.Table, offered: pa.Table) -> Changes:
+    """`offered` has the files' names."""
+    if offered.column_names != ["file"] or not len(offered):
+        raise BadInput("the files to retire must come as a table with the one column `file`")
+    source, rows = Source("the files to retire", "row"), pl.DataFrame(offered)
+    names = values.text(source, rows.with_row_index("line", 1), "file", values.MAX_FILE_NAME_BYTES)
+    ids = rows_of(names, pl.Series(known["file"]))
+    if ABSENT in ids:
+        raise NotFound(f"the inventory has no file named {shown(names[int(ids.argmin())])}")
+    ids = np.unique(ids[listed(known)[ids]])
+    files = pl.DataFrame(known.select(SCHEMA.names).take(ids)).with_columns(id=ids)
+    return Changes(SCHEMA.empty_table(), SCHEMA.empty_table(), _with_ids(files, retired=True))
+
+
+def _with_ids(files: pl.DataFrame, retired: bool | None = None) -> pa.Table:
+    table = _to_arrow(files).add_column(0, "id", files["id"].to_arrow())
+    if retired is None:
+        return table
+    return table.append_column("retired", pa.array(np.full(len(table), retired)))
+
+
+def compare(known: pa.Table, offered: pa.Table, correct: bool = False) -> Changes:
+    """A file may move, or gain a checksum, a dataset or a second copy. Only to `correct` may it
+    change otherwise. One that was retired comes back as it is offered.
     """
     # Estimates from different listings may well overlap, and do no harm.
     estimated = _ESTIMATED.items() <= (offered.schema.metadata or {}).items()
@@ -145,11 +221,34 @@ def compare(known: pa.Table, offered: pa.Table) -> tuple[pa.Table, pa.Table]:
     new = offer.filter(ids == ABSENT)
     if held.height + new.height > MAX_FILES:
         raise TooLarge(f"an inventory holds {MAX_FILES:,} files at most")
-    moved = _changes(held, offer.with_columns(ids).filter(ids != ABSENT))
-    del offered, offer
+    offer = offer.with_columns(ids).filter(ids != ABSENT)
+    both = offer.hstack(held.select(pl.col(SCHEMA.names[1:]).name.prefix("old_"))[offer["id"]])
+    both = both.with_columns(values.look(both["old_dataset"]))
+    stays = listed(known)
+    other = ~stays[both["id"].to_numpy()]
+    if correct:
+        other |= both.select(_rewritten(estimated)).to_series().to_numpy()
+    dataset = pl.when(pl.col("dataset") != "").then("dataset").otherwise("old_dataset")
+    corrected = both.filter(other).with_columns(dataset).select("id", *SCHEMA.names)
+    moved = _moves(both.filter(~other) if corrected.height else both, correct)
+    del offered, offer, both
     if not estimated:
-        _refuse_overlaps(held, new, moved)
-    return _to_arrow(new), _to_arrow(moved).add_column(0, "id", moved["id"].to_arrow())
+        stays[moved["id"]] = stays[corrected["id"]] = False
+        arriving = pl.concat([new, moved.drop("id"), corrected.drop("id")])
+        _refuse_overlaps(held.filter(stays), arriving)
+    return Changes(_to_arrow(new), _with_ids(moved), _with_ids(corrected, retired=False))
+
+
+def _rewritten(estimated: bool) -> pl.Expr:
+    """In a correction, only equal checksums show that a file at a new place has its old content."""
+
+    def differs(column: str) -> pl.Expr:
+        return pl.col(column) != pl.col(f"old_{column}")
+
+    summed = (pl.col("adler32") != NO_CHECKSUM) & (pl.col("old_adler32") != NO_CHECKSUM)
+    elsewhere = differs("cartridge") | (differs("position") & (not estimated))
+    elsewhere &= pl.col("cartridge").ne_missing(pl.col("old_second_cartridge"))
+    return differs("size") | pl.when(summed).then(differs("adler32")).otherwise(elsewhere)
 
 
 def _checked(offered: pa.Table) -> pl.DataFrame:
@@ -174,20 +273,18 @@ def _checked(offered: pa.Table) -> pl.DataFrame:
     )
 
 
-def _changes(held: pl.DataFrame, offer: pl.DataFrame) -> pl.DataFrame:
-    facts = SCHEMA.names[1:]
-    both = offer.hstack(held.select(pl.col(facts).name.prefix("old_"))[offer["id"]])
-    kept = []
+def _moves(both: pl.DataFrame, correct: bool) -> pl.DataFrame:
+    facts, kept = SCHEMA.names[1:], []
     for column, absent in layout.FIXED.items():
         now, old = pl.col(column), pl.col(f"old_{column}")
         clash = both.filter((now != old) & (now != absent) & (old != absent))
-        if clash.height:
+        if clash.height and not correct:
             file, *pair = clash.select("file", now, old).row(0)
             here, there = (layout.shown_fact(column, value) for value in pair)
             more = f" ({clash.height - 1:,} more like it)" if clash.height > 1 else ""
             raise Conflict(
                 f"{shown(file)} is in the inventory with {column} {there}, not {here}{more}. "
-                "A file may move, but not change"
+                "If the listing is right, use `carousel inventory correct`"
             )
         kept.append(pl.when(now != absent).then(now).otherwise(old))
     only_second = pl.col("cartridge").eq_missing(pl.col("second_cartridge"))
@@ -202,9 +299,8 @@ def _changes(held: pl.DataFrame, offer: pl.DataFrame) -> pl.DataFrame:
     return both.with_columns(kept).filter(changed).select("id", *SCHEMA.names)
 
 
-def _refuse_overlaps(held: pl.DataFrame, new: pl.DataFrame, moved: pl.DataFrame) -> None:
-    arriving = _places(pl.concat([new, moved.drop("id")])).with_columns(offered=True)
-    staying = _places(held.filter(~pl.int_range(pl.len()).is_in(moved["id"].implode())))
+def _refuse_overlaps(staying: pl.DataFrame, arriving: pl.DataFrame) -> None:
+    arriving, staying = _places(arriving).with_columns(offered=True), _places(staying)
     staying = staying.filter(pl.col("cartridge").is_in(arriving["cartridge"].unique().implode()))
     copies = pl.concat([arriving, staying.with_columns(offered=False)])
     found = layout.clashes(copies, ordinal=False).filter(
@@ -213,7 +309,8 @@ def _refuse_overlaps(held: pl.DataFrame, new: pl.DataFrame, moved: pl.DataFrame)
     if found.height:
         raise Conflict(
             f"{_overlap(found.row(0, named=True))}. After a repack, list the new places of "
-            "a cartridge's old files before, or along with, the files that replace them"
+            "a cartridge's old files before, or along with, the files that replace them, "
+            "or retire those that are gone"
         )
 
 

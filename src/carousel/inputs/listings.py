@@ -7,10 +7,12 @@ from pathlib import Path
 import polars as pl
 
 from carousel.inputs import values
+from carousel.inputs.lookup import repeated
 from carousel.inputs.source import Source, shown
 from carousel.inputs.tables import read_lines
 
 PLACEHOLDER = re.compile(r"\{([^{}]*)\}")
+SCOPED_PATH = 'a template, such as path = "/prefix/{scope}/{hash}/{name}"'
 _RUCIO_CELLS = ["did", "guid", "adler32", "size", "events"]
 _RUCIO_COMMANDS = "`rucio --robot list-files --csv` or `rucio did content list --short`"
 
@@ -60,7 +62,7 @@ def read_rucio(path: Path) -> tuple[Source, pl.DataFrame]:
     )
 
 
-def to_paths(rows: pl.DataFrame, template: str) -> pl.DataFrame:
+def to_paths(source: Source, rows: pl.DataFrame, template: str) -> pl.DataFrame:
     """Fill in `{name}` and, for Rucio, `{scope}` and `{hash}` (its two hashed folders)."""
     pieces = []
     for place, piece in enumerate(PLACEHOLDER.split(template)):
@@ -71,7 +73,24 @@ def to_paths(rows: pl.DataFrame, template: str) -> pl.DataFrame:
             pieces.append(pl.lit(pl.Series(map(_hash_folders, dids), dtype=pl.String)))
         else:
             pieces.append(pl.col(piece))
-    return rows.with_columns(name=pl.concat_str(pieces).str.replace(r"^([^:]*?)//+", "$1/"))
+    path = pl.concat_str(pieces).str.replace(r"^([^:]*?)//+", "$1/")
+    if "scope" in rows.columns:
+        refuse_namesakes(source, rows, rows.select(path).to_series())
+    return rows.with_columns(name=path).drop("scope", strict=False)
+
+
+def refuse_namesakes(source: Source, rows: pl.DataFrame, files: pl.Series) -> None:
+    """One name in two scopes is two files. `files` has what each row is taken for."""
+    did = pl.concat_str("scope", "name", separator=":")
+    alike = rows.select("line", did=did, file=files).filter(repeated(files))
+    source.refuse(
+        alike.with_columns(first=pl.col("did").first().over("file")),
+        pl.col("did") != pl.col("first"),
+        lambda row: (
+            f"{shown(row['did'])} and {shown(row['first'])} would be taken for one file; "
+            f"tell them apart with {SCOPED_PATH}"
+        ),
+    )
 
 
 def _hash_folders(did: str) -> str:

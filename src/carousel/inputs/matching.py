@@ -4,10 +4,13 @@ import re
 
 import numpy as np
 import polars as pl
+import pyarrow as pa
 from numpy.typing import NDArray
 
+from carousel.inputs import listings, values
 from carousel.inputs.lookup import ABSENT, Index, repeated, rows_of
 from carousel.inputs.source import Source, shown
+from carousel.protocol.base import NO_CHECKSUM
 
 # Each one is a pass over every name.
 MAX_WILDCARD_PATTERNS = 100
@@ -26,7 +29,9 @@ def by_path(names: pl.Series, files: Index) -> NDArray[np.int32]:
     return ids
 
 
-def by_basename(source: Source, rows: pl.DataFrame, files: pl.Series) -> NDArray[np.int32]:
+def by_basename(
+    source: Source, rows: pl.DataFrame, files: pl.Series, inventory: pa.Table
+) -> NDArray[np.int32]:
     basenames = files.str.extract(r"([^/]*)$")
     ids = rows_of(rows["name"], basenames)
     ambiguous = np.append(repeated(basenames), False)[ids]
@@ -34,11 +39,36 @@ def by_basename(source: Source, rows: pl.DataFrame, files: pl.Series) -> NDArray
         rows,
         pl.lit(pl.Series(ambiguous)),
         lambda row: (
-            f"several files are called {shown(row['name'])}; "
-            'say which with a template, such as path = "/prefix/{scope}/{hash}/{name}"'
+            f"several files are called {shown(row['name'])}; say which with {listings.SCOPED_PATH}"
         ),
     )
+    if "scope" in rows.columns:
+        found, its = rows.filter(ids != ABSENT), ids[ids != ABSENT]
+        listings.refuse_namesakes(source, found, found["name"])
+        held = pl.DataFrame(inventory.select(["size", "adler32", "dataset"]).take(its))
+        held = held.select(pl.all().name.prefix("held_"), path=files.gather(its))
+        _refuse_other_scopes(source, found.hstack(held))
     return ids
+
+
+def _refuse_other_scopes(source: Source, rows: pl.DataFrame) -> None:
+    """A name alone does not show that a file is the listed one. Its folder or its content does."""
+    scope, path = pl.col("scope"), "/" + pl.col("path")
+    folders = [scope, scope.str.replace_all(".", "/", literal=True)]  # user.jdoe is user/jdoe
+    proofs = [path.str.contains("/" + folder + "/", literal=True) for folder in folders]
+    proofs.append(pl.col("held_dataset").str.starts_with(scope + ":"))
+    if {"size", "adler32"} <= set(rows.columns):  # one that differs is refused by its own message
+        proofs.append(pl.col("size").is_not_null())
+        proofs.append((pl.col("adler32") != NO_CHECKSUM) & (pl.col("held_adler32") != NO_CHECKSUM))
+    source.refuse(
+        rows,
+        ~pl.any_horizontal(proofs).fill_null(False),
+        lambda row: (
+            f"nothing shows that {shown(row['path'])} is of the scope {shown(row['scope'])}. "
+            f"List sizes and checksums too, or give {listings.SCOPED_PATH}; "
+            'path = "*/{name}" goes by the name alone'
+        ),
+    )
 
 
 def by_pattern(
@@ -53,8 +83,9 @@ def by_pattern(
     if len(wild) > MAX_WILDCARD_PATTERNS:
         cause = f"{len(wild):,} patterns, but the limit is {MAX_WILDCARD_PATTERNS}; use a list"
         raise source.error(rows["line"][0], cause)
+    names, patterns = (values.look(x) if len(wild) else x for x in (names, rows["name"]))
     for index in wild.tolist():
-        pattern = rows["name"][index]
+        pattern = patterns[index]
         try:
             matches = names.str.contains(_regex(pattern)).to_numpy()
         except pl.exceptions.ComputeError as error:

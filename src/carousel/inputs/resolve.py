@@ -11,10 +11,11 @@ import pyarrow as pa
 from numpy.typing import NDArray
 
 from carousel.errors import BadInput
-from carousel.inputs import grouping, matching
+from carousel.inputs import grouping, matching, values
 from carousel.inputs.grouping import Ids
+from carousel.inputs.inventory import listed
 from carousel.inputs.lookup import ABSENT, Index
-from carousel.inputs.selection import Rules, unpack
+from carousel.inputs.selection import Rules, more_inputs, unpack
 from carousel.inputs.source import Source, shown
 from carousel.protocol.base import NO_CHECKSUM
 from carousel.protocol.commands import MAX_INPUTS_PER_TASK
@@ -23,13 +24,18 @@ TASKS_SCHEMA = pa.schema({"task": pa.large_string(), "files": pa.large_list(pa.i
 UNKNOWN_SCHEMA = pa.schema(
     {"name": pa.large_string(), "source": pa.large_string(), "line": pa.int64()}
 )
+# The first unknown input of each, and all that it would have read.
+SKIPPED_SCHEMA = pa.schema(
+    [*UNKNOWN_SCHEMA, ("task", pa.large_string()), ("inputs", pa.large_list(pa.large_string()))]
+)
 _UNKNOWN_SHOWN = 3
 
 
 class Resolved(NamedTuple):
     tasks: pa.Table  # empty if there are unknown inputs that may not be skipped
     unknown: pa.Table  # every name or pattern that the inventory lacks, once
-    skipped_tasks: int = 0  # of a task table: a task never runs with only some of its inputs
+    # The tasks that are left out, since one never runs with only some of its inputs.
+    skipped: pa.Table = SKIPPED_SCHEMA.empty_table()
 
 
 def resolve(selection: pa.Table, inventory: pa.Table, skip_unknown: bool) -> Resolved:
@@ -47,16 +53,18 @@ def resolve_parts(parts: Iterator[pa.Table], inventory: pa.Table, skip_unknown: 
         missing = rows.filter(~known)
     else:
         ids, rows, missing = _look_up(source, _matched(rules, source, frames, inventory), inventory)
-    missing = missing.unique("name", keep="first", maintain_order=True)
+    lacking, missing = missing, missing.unique("name", keep="first", maintain_order=True)
     unknown = missing.select("name", source=pl.lit(source.name), line="line").to_arrow()
     unknown = unknown.cast(UNKNOWN_SCHEMA)
     if missing.height and not skip_unknown:
         return Resolved(TASKS_SCHEMA.empty_table(), unknown)
-    skipped = 0
     if rules.kind == "tasks":
-        heads, offsets, ids, skipped = grouping.by_table(source, rows, ids, shared)
+        skipped = _skipped(rules, _inputs_of_skipped(rows, ids, lacking, inventory))
+        heads, offsets, ids = grouping.by_table(source, rows, ids, shared)
         names = rows["task"].gather(heads)
     else:
+        alone = missing.with_columns(task="skipped:" + pl.col("name"), known=False)
+        skipped = _skipped(rules, alone)
         ids = _first_mentions(ids[(ids != ABSENT) & ~np.isin(ids, shared)])
         offsets = grouping.by_rules(rules, ids, inventory, room=MAX_INPUTS_PER_TASK - len(shared))
         names = pl.int_range(len(offsets) - 1, eager=True)
@@ -72,6 +80,28 @@ def resolve_parts(parts: Iterator[pa.Table], inventory: pa.Table, skip_unknown: 
         pa.LargeListArray.from_arrays(offsets, ids),
     ]
     return Resolved(pa.table(columns, schema=TASKS_SCHEMA), unknown, skipped)
+
+
+def _inputs_of_skipped(
+    rows: pl.DataFrame, ids: Ids, lacking: pl.DataFrame, inventory: pa.Table
+) -> pl.DataFrame:
+    beside = rows["task"].is_in(lacking["task"].implode()).to_numpy() & (ids != ABSENT)
+    names = pl.Series(inventory["file"].take(ids[beside]), dtype=pl.String)
+    parts = (
+        rows.filter(beside).with_columns(name=names, known=True),
+        lacking.with_columns(known=False),
+    )
+    return pl.concat([part.select("line", "task", "name", "known") for part in parts]).sort("line")
+
+
+def _skipped(rules: Rules, rows: pl.DataFrame) -> pa.Table:
+    unknown = pl.col("name", "line").filter(~pl.col("known")).first()
+    tasks = rows.group_by("task", maintain_order=True).agg(unknown, inputs="name")
+    inputs = pl.concat_list("inputs", *map(pl.lit, rules.shared)).list.unique(maintain_order=True)
+    tasks = tasks.with_columns(
+        pl.col("task").cast(pl.String), source=pl.lit(rules.source), inputs=inputs
+    )
+    return tasks.select(SKIPPED_SCHEMA.names).to_arrow().cast(SKIPPED_SCHEMA)
 
 
 def describe_unknown(unknown: pa.Table, advise: bool = True) -> str:
@@ -90,7 +120,15 @@ def describe_unknown(unknown: pa.Table, advise: bool = True) -> str:
 
 
 def _strings(inventory: pa.Table, column: str) -> pl.Series:
-    return pl.Series(inventory[column]).cast(pl.String)
+    """A retired file has no name to be found by."""
+    texts = pl.Series(inventory[column]).cast(pl.String)
+    if column == "dataset":
+        return values.look(texts)
+    return (
+        texts.set(pl.Series(~listed(inventory)), "")
+        if "retired" in inventory.column_names
+        else texts
+    )
 
 
 def _shared_ids(rules: Rules, inventory: pa.Table) -> Ids:
@@ -113,9 +151,13 @@ def _matched(
     files = _strings(inventory, "file")
     if rules.kind == "basenames":
         rows = pl.concat(frames)
-        yield rows, matching.by_basename(source, rows, files)
+        yield rows, matching.by_basename(source, rows, files, inventory)
     else:
         index = Index(files)
+        others = pl.Series([cell.text for cell in rules.others], dtype=pl.String)
+        for place in np.flatnonzero(matching.by_path(others, index) != ABSENT)[:1]:
+            cell = rules.others[place]
+            raise source.error(cell.line, more_inputs(cell.column, cell.text))
         yield from ((rows, matching.by_path(rows["name"], index)) for rows in frames)
 
 
@@ -127,8 +169,9 @@ def _look_up(
     doubts: dict[str, list[pl.DataFrame]] = {}
     for rows, ids in matched:
         found.append(ids)
-        kept.append(rows.drop("name", "size", "adler32", strict=False))
-        missing.append(rows.filter(ids == ABSENT))
+        kept.append(rows.drop("name", "scope", "size", "adler32", strict=False))
+        whole = pl.concat_str(pl.col("^scope$"), "name", separator=":").alias("name")
+        missing.append(rows.filter(ids == ABSENT).with_columns(whole))
         for column in filter(rows.columns.__contains__, ("size", "adler32")):
             held = pl.Series("held", inventory[column].take(ids[ids != ABSENT]))
             both = rows.filter(ids != ABSENT).with_columns(held)
@@ -159,11 +202,13 @@ def _expand(
     """The files that patterns match, and which patterns match any."""
     if rules.kind == "datasets":
         datasets = _strings(inventory, "dataset")
-        distinct = datasets.unique()
-        matched, used = matching.by_pattern(source, rows, distinct)
+        distinct = datasets.filter(listed(inventory)).unique()
+        patterns = rows.with_columns(values.look(rows["name"]))
+        matched, used = matching.by_pattern(source, patterns, distinct)
         chosen = datasets.is_in(distinct.filter(matched).implode()).to_numpy()
     else:
         chosen, used = matching.by_pattern(source, rows, _strings(inventory, "file"))
+    chosen = chosen & listed(inventory)
     ids = np.flatnonzero(chosen).astype(np.int32)
     if rules.bytes_per_task or (rules.files_per_task or 1) > 1:
         # By name rather than by place, so that a repack does not regroup a repeated submission.

@@ -24,6 +24,10 @@ SEPARATORS = ",;\t|"
 # Splits nothing in a real list, so that each line is one cell.
 _NO_SEPARATOR = "\x1f"
 
+OTHER = "column "
+# What a row under the header may say of each column, if it changes nothing.
+_PLAIN_UNIT = r"(?i)^[\[(]?(?:[-\u2013\u2014=:]+|b|bytes?|hex|text)[\])]?$"
+
 FILE_NAMES = ("file", "path", "lfn", "filename", "filepath", "name")
 
 
@@ -33,6 +37,12 @@ class Columns:
 
     headings: Mapping[str, Sequence[str]]
     required: Sequence[str]
+    keep_others: bool = False  # each under its heading, after OTHER
+
+    def chosen(self, cells: Sequence[str]) -> dict[str, int]:
+        found = self.find(cells)
+        others = [place for place in range(len(cells)) if place not in found.values()]
+        return found | {f"{OTHER}{p + 1} ({shown(cells[p])})": p for p in others * self.keep_others}
 
     def find(self, cells: Sequence[str]) -> dict[str, int]:
         plain = [_plain(cell) for cell in cells]
@@ -102,7 +112,7 @@ def _read_parquet(path: Path, columns: Columns) -> pl.DataFrame:
             names = pyarrow.parquet.read_schema(stream).names
         if fault := columns.fault(names):
             raise BadInput(f"{path}: {fault}")
-        wanted = {column: pl.nth(place) for column, place in columns.find(names).items()}
+        wanted = {column: pl.nth(place) for column, place in columns.chosen(names).items()}
         rows = pl.scan_parquet(path.absolute(), glob=False).select(**wanted)
         return rows.with_row_index("line", offset=1).collect()
     except (pa.ArrowException, pl.exceptions.PolarsError) as error:
@@ -113,6 +123,8 @@ def _head(path: Path) -> list[str]:
     with pa.input_stream(path) as stream:
         start = stream.read(MAX_LINE_BYTES)
     lines = b"\n".join(start.splitlines()[: MAX_LINES_ABOVE_HEADER + 1])
+    if start.startswith(b"PK\3\4"):
+        raise BadInput(f"{path}: this is a workbook or a ZIP archive; save the sheet as CSV")
     if b"\0" in lines:
         raise not_utf8(Source(str(path)), lines.count(b"\n", 0, lines.index(b"\0")) + 1)
     if len(lines) == MAX_LINE_BYTES:
@@ -166,7 +178,24 @@ def _read_delimited(path: Path, source: Source, columns: Columns) -> pl.DataFram
         remark,
         lambda row: f"{shown(row['0'])} may be a comment or data; delete the line or the '#'",
     )
-    return frame.select("line", **{column: str(place) for column, place in places.items()})
+    frame = frame.select("line", **{c: str(place) for c, place in columns.chosen(header).items()})
+    return _without_units(source, frame, list(places))
+
+
+def _without_units(source: Source, frame: pl.DataFrame, wanted: list[str]) -> pl.DataFrame:
+    """A row under the header with no name and no digit gives the columns' units, or is a rule."""
+    cells = pl.col(wanted)
+    units = frame.head(1).filter(
+        pl.col("file").str.contains(r"^\W+$").fill_null(True),
+        pl.any_horizontal(cells.is_not_null()),
+        ~pl.any_horizontal(cells.str.contains(r"\d").fill_null(False)),
+    )
+    source.refuse(
+        units,
+        ~pl.all_horizontal(cells.str.contains(_PLAIN_UNIT).fill_null(True)),
+        lambda _: "file is empty. If this is a row of units, delete it, and give sizes in bytes",
+    )
+    return frame.slice(units.height)
 
 
 def _parse(path: Path, source: Source, separator: str, width: int, skip: int) -> pl.DataFrame:

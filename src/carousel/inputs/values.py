@@ -12,10 +12,13 @@ MAX_DATASET_BYTES = 1_024
 # A petabyte: beyond any cartridge, and exact as a float.
 MAX_NUMBER = 10**15
 
-# One comma or dot could be a decimal mark, so it takes two to show that they group digits.
+# One comma or dot could be a decimal mark, so it takes two, in some number of the table, to show
+# that they group digits.
 _GROUPED = (
     r"^[0-9]{1,3}(?:(?:[ _'\u00a0\u202f\u2019][0-9]{3})+|(?:,[0-9]{3}){2,}|(?:\.[0-9]{3}){2,})$"
 )
+_ONCE_GROUPED = r"^[1-9][0-9]{0,2}[.,][0-9]{3}$"
+_NUMBER_COLUMNS = ("size", "position", "second_position")
 _NO_CHECKSUM = ["", "-", "-1", "none", "(none)", "null", "na", "n/a", "nan"]
 _HEX_PREFIX = r"^(?:(?:adler-?32|ad)\s*[:= ]\s*)?(?:0x)?"
 
@@ -43,13 +46,25 @@ def text(
     return frame[column]
 
 
+def look(names: pl.Series) -> pl.Series:
+    """The same text for names that a reader cannot tell apart: by their spaces, by characters that
+    do not show, or by how their accents are encoded.
+    """
+    odd = names.str.contains(r"[^ -~]|  ").fill_null(False)
+    if not odd.any():
+        return names
+    plain = names.filter(odd).str.normalize("NFC").str.replace_all(r"\p{Cf}", "")
+    plain = plain.str.replace_all(r"\s+", " ").str.strip_chars()
+    return names.clone().scatter(odd.arg_true(), plain)
+
+
 def whole(source: Source, frame: pl.DataFrame, column: str, optional: bool = False) -> pl.Series:
     """Exact, non-negative integers."""
     cells = frame[column]
     if cells.dtype.is_integer() or cells.dtype == pl.Null:
         numbers = cells.cast(pl.Int64, strict=False)
     elif cells.dtype in (pl.String, pl.Float64, pl.Decimal):
-        numbers = _parse_whole(cells.cast(pl.String))
+        numbers = _parse_whole(cells.cast(pl.String), frame)
     else:
         raise BadInput(f"{source.name}: column {column!r} must hold integers, not {cells.dtype}")
 
@@ -60,7 +75,7 @@ def whole(source: Source, frame: pl.DataFrame, column: str, optional: bool = Fal
             return f"{column} {shown(row['cell'])} is not between 0 and {MAX_NUMBER:,}"
         return (
             f"{column} {shown(row['cell'])} is not an exact whole number; "
-            "give every digit, with no unit, exponent or rounding"
+            "give every digit, with no unit, exponent, separator or rounding"
         )
 
     wrong = ~pl.col("number").is_between(0, MAX_NUMBER).fill_null(False)
@@ -70,16 +85,18 @@ def whole(source: Source, frame: pl.DataFrame, column: str, optional: bool = Fal
     return numbers
 
 
-def _parse_whole(cells: pl.Series) -> pl.Series:
+def _parse_whole(cells: pl.Series, frame: pl.DataFrame) -> pl.Series:
     numbers = cells.cast(pl.Int64, strict=False)
     if numbers.null_count() == cells.null_count():
         return numbers
-    cell = pl.lit(cells)
-    digits = (
-        pl.when(cell.str.contains(_GROUPED))
-        .then(cell.str.replace_all(r"[^0-9]", ""))
-        .otherwise(cell.str.replace(r"[.,]00?$", ""))
-    )
+    cell = pl.lit(cells).str.replace(r"[.,]00?$", "")
+    grouped = cell.str.contains(_GROUPED)
+    beside = [frame[c] for c in _NUMBER_COLUMNS if frame.schema.get(c) == pl.String]
+    for mark in ",.":
+        twice = rf"^[0-9]{{1,3}}(?:[{mark}][0-9]{{3}}){{2}}"
+        if any(column.str.contains(twice).any() for column in (cells, *beside)):
+            grouped |= cell.str.contains(_ONCE_GROUPED) & cell.str.contains(mark, literal=True)
+    digits = pl.when(grouped).then(cell.str.replace_all(r"[^0-9]", "")).otherwise(cell)
     return pl.select(digits.cast(pl.Int64, strict=False).alias(cells.name)).to_series()
 
 

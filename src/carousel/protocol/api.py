@@ -10,6 +10,7 @@ from carousel.protocol.status import View
 MAX_UPLOAD_BYTES = 8 * 2**30
 MAX_ROWS = 100_000_000  # in one upload
 
+FailureKind = Literal["input", "cause", "host", "cartridge"]  # input: it could not be read
 ManifestPart = Literal["all", "committed", "left"]  # left: the tasks with no output to show
 
 
@@ -20,7 +21,9 @@ class Upload(View, kw_only=True):
 
 
 class InventoryRequest(Strict, frozen=True, kw_only=True):
-    upload: str  # of a normalized inventory
+    upload: str  # of a normalized inventory; to retire, of the one column `file`
+    verb: Literal["add", "correct", "retire"] = "add"
+    dry_run: bool = False
 
 
 class Submission(Strict, frozen=True, kw_only=True):
@@ -55,7 +58,7 @@ class CampaignDetail(View, kw_only=True):
 
 
 class FailureGroup(View, kw_only=True):
-    by: Literal["cause", "host", "cartridge"]
+    by: FailureKind
     key: str
     count: int
     committed: int | None = None  # for a host: the campaign's tasks that committed there

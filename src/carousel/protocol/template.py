@@ -8,6 +8,7 @@ from pathlib import Path, PurePosixPath
 from urllib.parse import quote
 
 from carousel.errors import BadInput
+from carousel.protocol import shell
 
 NAMES = ("input_name", "input_stem", "task", "campaign", "attempt")
 PATHS = ("input", "inputs", "inputs_file", "output")
@@ -62,6 +63,12 @@ class Template:
         # Whatever reads such a word, `sh -c` or `python -c`, would run a name as code.
         self._scripted = any(_SCRIPT.search(word) and _keys(word) for word in self._words)
 
+    def check_syntax(self) -> None:
+        """For a new command. One that was accepted earlier runs as it is."""
+        shell.check_words(self._words)
+        for target in filter(None, (self._stdin, self._stdout)):
+            shell.check_value(target)
+
     def file_name(self, path: str) -> str:
         """What to call an input on the worker's disk."""
         name = self._plain(PurePosixPath(path).name)
@@ -73,7 +80,7 @@ class Template:
             if word == "{inputs}":
                 argv += map(str, values.inputs)
                 continue
-            filled = self._fill(word, values)
+            filled = self._fill(shell.literal(word), values)
             # A name that begins a word must not be read as an option or a response file.
             disguised = word.startswith("{") and filled.startswith(("-", "@"))
             argv.append(f"./{filled}" if disguised else filled)
@@ -114,7 +121,7 @@ class Template:
 
 
 def check(command: Sequence[str], required_outputs: Sequence[str]) -> None:
-    Template(command, required_outputs)
+    Template(command, required_outputs).check_syntax()
 
 
 def _known(key: str) -> bool:

@@ -204,7 +204,7 @@ def _group(path: Path, rows: pl.DataFrame) -> Work:
     if rows.is_empty():
         raise BadInput(f"{path} has no tasks")
     source, ids = Source(str(path), "row"), rows["id"].to_numpy()
-    heads, offsets, ids, _ = grouping.by_table(source, rows.with_row_index("line", 1), ids, ids[:0])
+    heads, offsets, ids = grouping.by_table(source, rows.with_row_index("line", 1), ids, ids[:0])
     tasks, files = rows.drop("id")[heads], pa.LargeListArray.from_arrays(offsets, ids)
     return Work(
         pa.table([tasks["task"].cast(pl.String).to_arrow(), files], schema=TASKS_SCHEMA),

@@ -1,0 +1,54 @@
+"""Words that only a shell would understand. No shell reads a campaign, so they are refused."""
+
+import re
+from collections.abc import Sequence
+from pathlib import PurePosixPath
+
+from carousel.errors import BadInput
+
+SHELLS = ("sh", "bash", "dash", "ksh", "zsh", "csh", "tcsh")
+
+# These may also be a separator, as in `cut -d "|" -f 1`, so they count only before a program.
+_JOINT = re.compile(r"\|[|&]?|&&?|;")
+_PROGRAM = re.compile(r"[\w./][\w./+-]*(?: .*)?")
+_REDIRECT = re.compile(
+    r"[12&]?>>?|<|[12]?>&[12]|(?:[12&]>|>)>?(?:[A-Za-z_./{][^\s<>]*)|<\{input\S*"
+)
+_VARIABLE = re.compile(r"(?:--?[\w-]+=|[\w./:-]*[/:])?\$(?:[A-Z_]\w*|\{[A-Z_]\w*\})(?:[/:]\S*)?")
+_HOME = re.compile(r"~/\S*")
+
+
+def literal(word: str) -> str:
+    """`{{WORD}}` stands for a word that would be refused, and any other word for itself."""
+    inside = word[2:-2]
+    known = any(syntax.fullmatch(inside) for syntax in (_JOINT, _REDIRECT, _VARIABLE, _HOME))
+    return inside if known and word == f"{{{{{inside}}}}}" else word
+
+
+def check_value(word: str) -> None:
+    if _VARIABLE.fullmatch(word) or _HOME.fullmatch(word):
+        raise _refusal(word, "nothing expands it", "write the value out")
+
+
+def check_words(words: Sequence[str]) -> None:
+    """`words` is a command without the redirects at its end."""
+    in_shell = False
+    for before, word, after in zip(["", *words], words, [*words[1:], ""], strict=False):
+        in_shell |= PurePosixPath(before).name in SHELLS
+        if in_shell and re.fullmatch(r"-[a-z]*c", before):
+            continue
+        check_value(word)
+        joins = _JOINT.fullmatch(word) and (_PROGRAM.fullmatch(after) or word + after == "&")
+        if joins or _REDIRECT.fullmatch(word):
+            raise _refusal(
+                word,
+                'the command runs without a shell, and may only end in "<", PATH and ">", NAME',
+                'use ["bash", "-eo", "pipefail", "-c", SCRIPT]',
+            )
+
+
+def _refusal(word: str, cause: str, advice: str) -> BadInput:
+    return BadInput(
+        f"{word!r} would be taken as plain text, since {cause}: {advice}, or write "
+        f"'{{{{{word}}}}}' for the text itself"
+    )
