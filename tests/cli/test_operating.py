@@ -64,7 +64,7 @@ def test_bad_input_is_named_and_changes_nothing(carousel):
 
 def test_a_conflict_with_the_inventory_names_its_line(carousel):
     head = "file,cartridge,position,size\n/new/a,NEW,0,5\n\n"
-    for row, cause in (("/raw/f001.dat,NEW,9,1", "not change"), ("/it's,TC0001,0,1", "overlaps")):
+    for row, cause in (("/raw/f001.dat,NEW,9,1", "correct"), ("/it's,TC0001,0,1", "overlaps")):
         (carousel.folder / "more.csv").write_text(head + row)
         said = carousel("inventory", "add", "more.csv", status=2)
         assert "more.csv, line 4: " in said and cause in said

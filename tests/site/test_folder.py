@@ -107,7 +107,7 @@ def test_sizes_in_cluster_toml_may_have_units_and_each_nodes_mistake_gets_its_li
     change(places[1], 'output_bytes = "40 TB"')
     assert Site(site.folder).cluster.storage[1].output_bytes == 40 * 10**12
     for place in places:
-        for text in ('output_bytes = "40 T"', 'output_bytes = "40"', "output_byte = 1"):
+        for text in ('output_bytes = "40 tons"', 'output_bytes = "40"', "output_byte = 1"):
             change(place, text)
             with pytest.raises(BadInput, match=f"line {place + 1}: .*output_byte"):
                 Site(site.folder)
