@@ -7,7 +7,7 @@ import pytest
 from carousel.core.scheduler.blame import PATIENCE_RUNS
 from carousel.protocol.commands import ChangeNode
 from carousel.protocol.relay import Detour
-from carousel.protocol.storage import Delete, Silence
+from carousel.protocol.storage import Silence
 from carousel.protocol.worker import Assign, WorkerHello
 from carousel.sim import workers
 from carousel.sim.scenario import Event
@@ -112,24 +112,6 @@ def test_a_campaign_that_waits_to_start_does_not_stop_one_that_runs(first):
         site.status("waiting").state == "running" and "queued" not in site.replies[request].message
     )
     site.finish("waiting")
-
-
-def test_the_answer_waits_for_a_delete_that_is_sent_again():
-    site = four_nodes(10)
-    node = lose_a_delete(site)
-    request = site.offer("second", each(range(10)))
-    site.wait(10)
-    receive, deaf = node.receive, []
-
-    def hear_up_to_the_delete(message, now):
-        deaf.extend([message] * isinstance(message, Delete))
-        if not deaf:
-            receive(message, now)
-
-    node.receive = hear_up_to_the_delete
-    bring_back(site, node)
-    site.wait(10)
-    assert deaf and request not in site.replies
 
 
 def test_a_new_leader_waits_for_a_node_whose_deletes_it_cannot_know():

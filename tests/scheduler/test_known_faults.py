@@ -86,23 +86,3 @@ def test_a_crash_around_an_unlink_leaves_nothing_being_deleted(monkeypatch, vict
     site.wait(300)
     buffer = site.engine.scheduler.buffer
     assert not buffer.deleting and buffer.used_bytes == site.used_bytes == 0
-
-
-def test_a_written_off_nodes_copies_are_never_adopted_although_they_are_the_only_ones():
-    site = Site(tidy(30))
-    site.set_pool("grid", up=False)
-    site.submit("all", each(range(30)))
-    node, tape = site.nodes.storage["s1"], site.nodes.tape
-    site.wait(1_000)
-    old = set(node.staged)
-    for victim in (node, tape):
-        victim.kill(site.now)
-    site.wait(2 * site.engine.context.settings.storage_grace_s)
-    node.restart(site.now)
-    site.set_pool("grid", up=True)
-    site.wait(1)
-    assert old and not node.staged
-    tape.restart(site.now)
-    site.dial()
-    site.finish()
-    assert not old & {given.copy for run in site.runs for given in run.attempt.inputs}

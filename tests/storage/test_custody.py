@@ -89,6 +89,9 @@ class Cluster(Nodes):
 
     async def write_off(self, *names: str) -> None:
         await self.take_away(*names)
+        if 2 * len(names) > len(self.names):
+            for name in names:
+                self.command(ChangeNode(node=name, verb="write_off"))
         self.now += GRACE_S + 1
         await until(lambda: all(self.live(name).facts.standing != "good" for name in names))
 

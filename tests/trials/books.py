@@ -42,6 +42,7 @@ class Books:
         self.nodes: list[str] = []
         self.shares: Counter[str] = Counter()
         self.floors: Counter[str] = Counter()  # copies below these were written off
+        self.destroyed_floors: Counter[str] = Counter()  # and below these, for good
         self.written_off: set[str] = set()
         self._census: Sequence[int] = [0]  # the next number then, and the copies on hand
 
@@ -54,6 +55,14 @@ class Books:
     def readers_to_come(self, file: int) -> int:
         """In any phase, since a leader counts a claim before it is durable."""
         return sum(task not in a.winners for a in self.accounts for task in a.readers.get(file, ()))
+
+    def joined(self, file: int) -> bool:
+        """Whether a task reads it with another. Only such a file can leave no way to finish."""
+        return any(
+            len(a.declared.inputs[task]) > 1
+            for a in self.accounts
+            for task in a.readers.get(file, ())
+        )
 
     def recorded_as_gone(self, copy: int) -> bool:
         return copy < self._census[0] and copy not in self._census[1:]
@@ -101,5 +110,7 @@ class Books:
             case r.WrittenOff():
                 name = self.nodes[record.node]
                 self.floors[name] = record.floor
+                if record.destroyed:
+                    self.destroyed_floors[name] = record.floor
                 self.written_off.add(name)
                 self.shares[name] *= not record.destroyed

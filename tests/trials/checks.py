@@ -9,7 +9,7 @@ from carousel.core.catalog import Catalog
 from carousel.core.interface import Ready
 from carousel.core.records import Phase, TaskState
 from carousel.protocol.base import EPOCH_SHIFT, Message
-from carousel.protocol.storage import Copy, Delete, Directory, Staged, StorageHello
+from carousel.protocol.storage import Copy, Delete, Directory, Removed, Staged, StorageHello
 from carousel.protocol.tape import Recall
 from carousel.protocol.worker import Assign, Report
 from carousel.sim.storage import StorageNode
@@ -40,7 +40,6 @@ class _Stay:
     copy: Copy
     node: StorageNode
     idle_since_s: float | None = None  # unclaimed, with a leader in reach all the while
-    rivalled: bool = False  # another copy of the file was on a disk at the same time
     # Released, brought back, or hot while its node was away. The leader is excused for not counting
     # on it only until the node has listed it: by then it has either kept it or ordered its delete.
     out_of_sight: bool = False
@@ -58,12 +57,16 @@ class Checker(Observer):
         self.sole_copies_lost: set[int] = set()  # attempts whose last output copy a fault took
         self._site = site
         self._stays: dict[int, _Stay] = {}
-        self._newest: dict[int, int] = {}  # copy, by file
+        self._homes: dict[int, str] = {}  # the node of every copy that there has been
         self._listed: defaultdict[int, list[_Stay]] = defaultdict(list)  # since each epoch's step
         self._absent: set[str] = set()  # the storage nodes that the latest directory left unused
         self._silent: set[str] = set()  # which excuses nothing while the connection lasts
         self._doubted: set[int] = set()  # copies that a leader had reason to give up
         self._condemned: set[int] = set()  # copies that a leader has decided to delete
+        # What each epoch's leader has been told is whole, and has not condemned: by copy, the
+        # file and the node. And the copies that were condemned while it had another within reach.
+        self._told: defaultdict[int, dict[int, tuple[int, str]]] = defaultdict(dict)
+        self._spares: set[int] = set()
         self._floors: Counter[str] = Counter()  # of write-offs, durable or not
         self._inputs: dict[int, list[int]] = {}  # the copies given to each attempt
         self._runs: dict[int, Run] = {}
@@ -74,9 +77,8 @@ class Checker(Observer):
         self._begin(_Stay(copy, node))
 
     def resurrected(self, node: StorageNode, copy: Copy, was_gone: bool) -> None:
-        """A disk's past has brought back a copy, which is a spare only if it has been replaced."""
-        replaced = self._newest[copy.file] != copy.copy
-        self._begin(_Stay(copy, node, rivalled=replaced, out_of_sight=True, returned=was_gone))
+        """A disk's past has brought back a copy."""
+        self._begin(_Stay(copy, node, out_of_sight=True, returned=was_gone))
 
     def ever_gone(self, copy: int) -> bool:
         return copy not in self._stays or self._stays[copy].returned
@@ -87,10 +89,9 @@ class Checker(Observer):
         used_bytes = sum(other.used_bytes for other in self.storage.values())
         cap_bytes = self._site.scenario.cap_bytes
         require(used_bytes <= cap_bytes, "over the cap", f"{used_bytes} of {cap_bytes} bytes")
-        self._newest[copy.file] = max(copy.copy, self._newest.get(copy.file, 0))
+        self._homes[copy.copy] = stay.node.name
         for other in self._stays.values():
             if other.copy.file == copy.file:
-                other.rivalled = stay.rivalled = True
                 spare = not (self._given_up(other) or self._given_up(stay))
                 require(not (spare and self.exact_reads), "recalled twice", f"{copy}, {other.copy}")
         self._stays[copy.copy] = stay
@@ -104,12 +105,15 @@ class Checker(Observer):
         """Promise 1."""
         stay = self._stays[copy.copy]
         name, books = stay.node.name, self.books
-        if not whole or name in books.written_off or copy.copy < books.floors[name]:
+        # A campaign is accepted without waiting for the deletes sent to a written-off node.
+        if not whole or name in books.written_off or copy.copy < books.destroyed_floors[name]:
             return
-        if reason == "lost" and stay.rivalled:
+        if reason == "lost" and copy.copy in self._spares:
             return
         task = books.promised_to(copy.file)
-        if task and reason == "lost" and stay.returned and books.recorded_as_gone(copy.copy):
+        was_gone = stay.returned and books.recorded_as_gone(copy.copy)
+        was_gone |= copy.copy < books.floors[name]
+        if task and reason == "lost" and was_gone and books.joined(copy.file):
             self.seen["returned copies written off"] += 1
             return
         require(task is None, "early delete", f"{copy} on {name} was {reason}, but {task} reads it")
@@ -149,8 +153,14 @@ class Checker(Observer):
             self._refused.add(attempt.attempt)
 
     def heard(self, epoch: int, message: Message) -> None:
+        told = self._told[epoch]
+        if isinstance(message, StorageHello | Removed):
+            gone = message.copies if isinstance(message, Removed) else self._on(message.name, told)
+            for number in gone:
+                told.pop(number, None)
         if isinstance(message, Staged | StorageHello):
             for copy in message.copies if isinstance(message, Staged) else message.staged:
+                told[copy.copy] = copy.file, self._homes[copy.copy]
                 if stay := self._stays.get(copy.copy):
                     stay.known_whole.add(epoch)
                     if isinstance(message, StorageHello) and stay.node.peer:
@@ -181,9 +191,24 @@ class Checker(Observer):
                 self._inputs |= {a.attempt: [i.copy for i in a.inputs] for a in message.attempts}
             elif isinstance(message, Delete):
                 self._condemned.update(message.copies)
+                if not message.unless_whole:
+                    self._judge_spares(self._told[epoch], message.copies, linked - self._silent)
                 for copy in message.copies:
                     if copy not in self._stays or epoch not in self._stays[copy].known_whole:
                         self._doubted.add(copy)
+
+    @staticmethod
+    def _on(name: str, told: dict[int, tuple[int, str]]) -> list[int]:
+        return [number for number, (_, home) in told.items() if home == name]
+
+    def _judge_spares(
+        self, told: dict[int, tuple[int, str]], copies: list[int], in_reach: set[str]
+    ) -> None:
+        """A copy is a spare only if, as its delete is sent, the leader can serve another."""
+        files = {number: told.pop(number)[0] for number in copies if number in told}
+        servable = {file for file, home in told.values() if home in in_reach}
+        self._spares.difference_update(copies)
+        self._spares.update(number for number, file in files.items() if file in servable)
 
     def _excuse_hot(self) -> None:
         for stay in self._stays.values() if self._absent else ():

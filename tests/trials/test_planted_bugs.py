@@ -12,7 +12,7 @@ from carousel.core.custody import Custody
 from carousel.core.engine import Engine
 from carousel.core.roster import Roster
 from carousel.core.scheduler import Scheduler
-from carousel.core.scheduler.buffer import STAGED, Buffer
+from carousel.core.scheduler.buffer import STAGED, Buffer, Verdict
 from carousel.core.scheduler.planning import Planning
 from carousel.errors import TooLarge
 from carousel.protocol.storage import CollectOutputs, Delete, OutputKey, OutputsLost
@@ -107,26 +107,27 @@ def every_node_gets_all_it_can_hold(patch):
 
 
 def space_is_credited_twice(patch):
-    def delete(real, buffer, copy, reason):
+    def delete(real, buffer, copy):
         copy.store.used_bytes -= copy.size
-        real(copy, reason)
+        real(copy)
 
-    wrap(patch, Buffer, "_delete", delete)
+    wrap(patch, Buffer, "_mark", delete)
 
 
 def a_failed_recall_leaks_its_space(patch):
     def give_up(real, buffer, copy):
         real(copy)
         if len(buffer.deleting) == 1:  # seldom, so that the rest can finish
-            copy.store.abandoned.clear()
+            copy.store.marked.pop(copy.id, None)
 
     wrap(patch, Buffer, "give_up", give_up)
 
 
 def a_lost_delete_is_never_sent_again(patch):
     def hello(real, buffer, store, message):
+        sent = [number for number in buffer.deleting if number not in store.marked]
         staged = real(store, message)
-        store.released.clear()
+        store.marked = {number: c for number, c in store.marked.items() if number not in sent}
         return staged
 
     wrap(patch, Buffer, "hello", hello)
@@ -145,10 +146,22 @@ def the_only_copy_is_taken_for_a_spare_after_a_rollback(patch):
         staged = real(store, message)
         for copy in staged:
             if copy.id in back:
-                buffer.give_up(copy)
+                buffer.evict(copy)
         return [copy for copy in staged if copy.id not in back]
 
     wrap(patch, Buffer, "hello", hello)
+
+
+def a_spare_stays_condemned_when_the_other_copy_is_gone(patch):
+    wrap(patch, Buffer, "_verdict", lambda real, _, copy: (
+        Verdict.LOST if real(copy) is Verdict.KEEP else real(copy))
+    )  # fmt: skip
+
+
+def a_written_off_node_is_emptied_when_it_returns(patch):
+    wrap(patch, Buffer, "_is_valid", lambda real, _, copy: (
+        real(copy) and copy.id >= copy.store.node.facts.write_off_floor)
+    )  # fmt: skip
 
 
 def a_winners_output_is_collected(patch):
@@ -225,6 +238,13 @@ BUGS = [
         ["node_rollback"],
         "early delete",
     ),
+    (
+        a_spare_stays_condemned_when_the_other_copy_is_gone,
+        ["hot", "split", "late"],
+        ["node_restart", "node_cut", "rot", "lost"],
+        "early delete",
+    ),
+    (a_written_off_node_is_emptied_when_it_returns, ["split"], ["node_cut"], "early delete"),
     (a_winners_output_is_collected, [], [], "winner collected"),
     (lost_outputs_are_not_repaired, [], ["rot"], "outputs not repaired"),
     (any_plan_counts_as_certified, ["joins", "hot", "strays", "tiny", "late"], [], "gridlock"),

@@ -259,6 +259,16 @@ def node_drain(
     _send(cluster, command, as_json)
 
 
+def node_write_off(
+    name: NodeArgument,
+    dry_run: DryRunOption = False,
+    cluster: ClusterOption = DEFAULT_CLUSTER,
+    as_json: JsonOption = False,
+) -> None:
+    """Go on without an absent node until it returns. While most are away, none is unless asked."""
+    _send(cluster, commands.ChangeNode(node=name, verb="write_off", dry_run=dry_run), as_json)
+
+
 def node_destroyed(
     name: NodeArgument,
     dry_run: DryRunOption = False,
@@ -281,5 +291,6 @@ def register(app: typer.Typer) -> None:
     node = typer.Typer(no_args_is_help=True, help="Add, drain or write off a storage node.")
     node.command("add")(node_add)
     node.command("drain")(node_drain)
+    node.command("write-off")(node_write_off)
     node.command("destroyed")(node_destroyed)
     app.add_typer(node, name="node", rich_help_panel=common.REPAIR)

@@ -40,9 +40,10 @@ class Node(msgspec.Struct):
     url: str = ""
     most_bytes: int = 0
     share_bytes: int = 0  # the most that it may be holding; these sum to at most the cap
-    copy_floor: int = 0  # copies numbered below this were written off
+    copy_floor: int = 0  # copies numbered below this are never used
     standing: Literal["good", "written_off", "destroyed"] = "good"
     draining: bool = False
+    write_off_floor: int = 0  # copies below this were counted as gone, and may be in the way
 
 
 class SiteFacts(msgspec.Struct):
@@ -320,10 +321,10 @@ class Catalog:
 
     def _written_off(self, record: r.WrittenOff) -> None:
         node = self.site.nodes[record.node]
-        node.copy_floor = record.floor
+        node.write_off_floor = record.floor
         node.standing = "destroyed" if record.destroyed else "written_off"
         if record.destroyed:
-            node.share_bytes = 0
+            node.share_bytes, node.copy_floor = 0, record.floor
 
     def _node_draining(self, record: r.NodeDraining) -> None:
         self.site.nodes[record.node].draining = record.draining

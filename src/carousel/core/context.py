@@ -1,6 +1,7 @@
 """What the parts of the core share: the catalog, the time, and the batch of instructions."""
 
 import heapq
+import math
 from collections.abc import Callable, Collection
 from dataclasses import dataclass, field
 from itertools import count
@@ -50,6 +51,7 @@ class LiveNode:
     fenced: bool = False
     waits: dict[int, Wait] = field(default_factory=dict)  # by the token of a barrier that it owes
     away_since: float = 0.0
+    write_off_at: float = math.inf  # never while it is here, or while most nodes are away
     # Since when it has sent nothing. Its connection may yet live, so no grace runs for this.
     silent_since: float | None = None
 

@@ -251,6 +251,11 @@ class Controls:
             record = r.WrittenOff(context.now, facts.id, context.next_id, destroyed=True)
             what = f"{name} is written off for good, and its share goes to the other nodes"
             return _Change(what, [] if facts.standing == "destroyed" else [record])
+        if change.verb == "write_off":
+            if node.peer is not None:
+                raise Conflict(f"{name} is connected, so there is no need to go on without it")
+            what = f"{name} is written off until it returns, and its files are read again"
+            return _Change(what, [r.WrittenOff(context.now, facts.id, context.next_id)] * node.away)
         draining = change.verb == "drain"
         what = f"{name} is {'draining' if draining else 'in service'}"
         if facts.draining == draining:

@@ -161,7 +161,9 @@ class ShareChanged(Record):
 
 
 class WrittenOff(Record):
-    """The node's copies numbered below `floor` are never adopted, nor its receipts accepted."""
+    """Until the node returns, its copies count as gone and its receipts are not accepted. Those
+    copies are numbered below `floor`, and are used again unless it was declared `destroyed`.
+    """
 
     node: int
     floor: int

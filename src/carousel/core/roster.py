@@ -1,5 +1,6 @@
 """The storage nodes: who is here, their shares of the cap, write-offs and barriers."""
 
+import math
 from functools import partial
 
 from carousel.core import records as r
@@ -28,9 +29,10 @@ class Roster:
         self._unconfirmed: dict[int, tuple[int, int]] = {}  # node id: the token and the share sent
         self._told: dict[int, int] = {}  # node id: the share last sent on this connection
         self._changed = True
-        context.nodes = [LiveNode(facts) for facts in context.catalog.site.nodes]
-        for node in context.nodes:
-            self._start_grace(node)
+        self._next_write_off_at = math.inf
+        context.nodes = [
+            LiveNode(facts, away_since=context.now) for facts in context.catalog.site.nodes
+        ]
         self._set_targets()
         self.directory = self._directory()
 
@@ -46,7 +48,7 @@ class Roster:
             context.record(r.NodeJoined(context.now, hello.name, *claimed[:3]))
         node = context.nodes[context.catalog.node_ids[hello.name]]
         node.peer = node.last_peer = peer
-        node.silent_since = None
+        node.silent_since, node.write_off_at = None, math.inf
         context.node_at[peer] = node
         node.output_bytes, node.output_limit_bytes = hello.output_bytes, hello.output_limit_bytes
         node.output_full = hello.output_bytes >= hello.output_limit_bytes
@@ -59,7 +61,7 @@ class Roster:
             node.peer, node.granted_bytes, node.usable_bytes = None, 0, 0
             self._unconfirmed.pop(node.facts.id, None)
             self._told.pop(node.facts.id, None)
-            self._start_grace(node)
+            node.away_since = self._context.now
             self._changed = True
 
     def silence(self, peer: Peer, silence: Silence) -> None:
@@ -95,6 +97,9 @@ class Roster:
 
     def advance(self) -> bool:
         """Move the shares towards their targets, and say whether the directory has changed."""
+        if self._changed or self._context.now >= self._next_write_off_at:
+            self._write_off_the_overdue()
+        self._context.wake(self._next_write_off_at)
         for token in list(self._waits):
             if not any(token in node.waits for node in self._context.nodes):
                 self._waits.pop(token).then()
@@ -136,18 +141,23 @@ class Roster:
             ]
         )
 
-    def _start_grace(self, node: LiveNode) -> None:
+    def _write_off_the_overdue(self) -> None:
+        """While most nodes are away, the fault is more likely the leader's or the network's, and
+        reading their files again would not help. So no grace runs, and each starts anew after.
+        """
         context = self._context
-        node.away_since = context.now
-        context.at(
-            context.now + context.settings.storage_grace_s,
-            partial(self._grace_over, node, node.last_peer),
-        )
-
-    def _grace_over(self, node: LiveNode, last_peer: Peer) -> None:
-        context = self._context
-        if node.last_peer == last_peer and node.facts.standing == "good":
-            context.record(r.WrittenOff(context.now, node.facts.id, context.next_id))
+        serving = [n for n in context.nodes if n.facts.standing == "good"]
+        serving = [n for n in serving if not (n.away and n.facts.draining)]  # switched off, rightly
+        most_are_away = 2 * sum([node.away for node in serving]) > len(serving)
+        for node in context.nodes:
+            if most_are_away or not node.away:
+                node.write_off_at = math.inf
+            elif node.write_off_at == math.inf:
+                node.write_off_at = context.now + context.settings.storage_grace_s
+            elif node.write_off_at <= context.now:
+                node.write_off_at = math.inf
+                context.record(r.WrittenOff(context.now, node.facts.id, context.next_id))
+        self._next_write_off_at = min([n.write_off_at for n in context.nodes], default=math.inf)
 
     def _set_targets(self) -> None:
         context = self._context

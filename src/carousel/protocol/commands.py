@@ -107,7 +107,7 @@ class DrainWorker(Command, frozen=True, kw_only=True):
 
 class ChangeNode(Command, frozen=True, kw_only=True):
     node: str
-    verb: Literal["drain", "undrain", "destroyed"]
+    verb: Literal["drain", "undrain", "write_off", "destroyed"]
 
 
 class Redo(Command, frozen=True, kw_only=True):

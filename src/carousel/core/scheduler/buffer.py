@@ -2,23 +2,22 @@
 given back only when its node says that the bytes are gone.
 """
 
-import math
+from collections import defaultdict
 from collections.abc import Iterable
-from enum import Enum, auto
-from typing import TYPE_CHECKING, Literal
+from enum import Enum, IntEnum, auto
+from typing import TYPE_CHECKING
 
 import numpy as np
 
 from carousel.core.context import Context, LiveNode
+from carousel.core.interface import Peer
 from carousel.core.scheduler.demand import Ints
 from carousel.protocol import storage
 
 if TYPE_CHECKING:
     from carousel.core.scheduler.visits import Visit
 
-Reason = Literal["released", "lost"]
 MAX_DELETES_PER_MESSAGE = 20_000
-NEVER = math.inf  # when a copy was staged, if it was given up while not known to be whole
 
 
 class State(Enum):
@@ -30,13 +29,23 @@ class State(Enum):
 ORDERED, STAGED, DELETING = State.ORDERED, State.STAGED, State.DELETING
 
 
+class Verdict(IntEnum):
+    """On a copy that was marked for deletion."""
+
+    KEEP = auto()
+    RELEASED = auto()  # no task claims its file
+    LOST = auto()  # it is a spare, is out of date, or leaves the buffer no way to finish
+    ABANDONED = auto()  # its read was given up, so the node keeps it if it has come whole after all
+
+
 class Copy:
-    __slots__ = ("file", "id", "since", "size", "staged_at", "state", "store", "visit")
+    __slots__ = ("file", "id", "since", "size", "staged_at", "state", "store", "visit", "whole")
 
     def __init__(self, number: int, file: int, size: int, store: "Store", now: float) -> None:
         self.id, self.file, self.size, self.store = number, file, size, store
         self.state = ORDERED
-        self.since = now  # when it was ordered or found, or its delete was sent
+        self.whole = False  # as its node last told
+        self.since = now  # when it was ordered, found or marked for deletion
         self.staged_at: float | None = None  # unknown for a copy that was found whole
         self.visit: Visit | None = None  # until its read is accounted for
 
@@ -44,26 +53,14 @@ class Copy:
 class Store:
     """One node's part of the buffer."""
 
-    __slots__ = (
-        "abandoned",
-        "copies",
-        "name",
-        "node",
-        "released",
-        "room_bytes",
-        "spare",
-        "unbooked",
-        "used_bytes",
-    )
+    __slots__ = ("copies", "marked", "name", "node", "room_bytes", "unbooked", "used_bytes")
 
     def __init__(self, node: LiveNode) -> None:
         self.node, self.name = node, node.facts.name
         self.copies: dict[int, Copy] = {}
         self.used_bytes = 0
         self.room_bytes = 0
-        self.released: list[int] = []  # this and the next two are deletes yet to be sent
-        self.spare: list[int] = []
-        self.abandoned: list[int] = []  # on their way, so the node keeps any that is whole
+        self.marked: dict[int, Copy] = {}  # for deletion, with no delete on this connection yet
         self.unbooked: list[int] = []  # copies that it may have, until its next hello
 
 
@@ -86,6 +83,7 @@ class Buffer:
         self._turn = 0
         self._seen: object = None
         self._deletes_due = False
+        self._evicted: set[int] = set()  # in this step
         self.fit_inventory()
 
     @property
@@ -173,15 +171,13 @@ class Buffer:
         store.copies[number] = copy = Copy(number, file, size, store, self._context.now)
         store.used_bytes += size
         self.used_bytes += size
-        known = 0 <= file < len(self.servable_at) and self._files.size.item(file) == size
-        valid = known and number >= max(store.node.facts.copy_floor, self._files.floor.item(file))
+        copy.whole, valid = whole, self._is_valid(copy)
         if valid and whole and file in self.by_file and not self.servable_at[file]:
             self.give_up(self.by_file[file])  # it is only ordered, or its node is away
         if valid and file not in self.by_file:
             self.by_file[file] = copy
         else:
-            copy.staged_at = None if whole else NEVER
-            self._delete(copy, "lost")
+            self._mark(copy)
         return copy
 
     def staged(self, store: Store, rows: list[storage.Copy]) -> list[Copy]:
@@ -189,20 +185,20 @@ class Buffer:
         arrived, copies, claims = [], store.copies, self._files.claims.data
         for row in rows:
             copy = copies.get(row.copy)
-            if copy is not None and copy.staged_at == NEVER:  # it came whole after all
+            if copy is not None and copy.state is DELETING and not copy.whole:  # it is, after all
                 self.removed(store, [copy.id])
                 copy = None
             if copy is None:
                 copy = self.adopt(store, row.copy, row.file, row.size, whole=True)
             elif copy.state is ORDERED:
-                copy.staged_at = self._context.now
+                copy.whole, copy.staged_at = True, self._context.now
             if copy.state is not DELETING:
                 copy.state = STAGED
                 arrived.append(copy)
                 if claims[copy.file]:
                     self.servable_at[copy.file] = True
                 else:
-                    self._delete(copy, "released")
+                    self._mark(copy)
         return arrived
 
     def removed(self, store: Store, numbers: Iterable[int]) -> None:
@@ -213,6 +209,8 @@ class Buffer:
                 freed_bytes += copy.size
                 if copy.state is DELETING:
                     del deleting[number]
+                    if store.marked:
+                        store.marked.pop(number, None)
                 else:
                     self._disown(copy)
                     self.lost.append(copy)
@@ -233,17 +231,20 @@ class Buffer:
             copy = by_file.get(file)
             if copy is not None:
                 if servable[file]:
-                    self._delete(copy, "released")
+                    self._mark(copy)
                 elif copy.state is ORDERED:
                     self.unwanted.append(copy)
 
     def give_up(self, copy: Copy) -> None:
         """Stop counting on a copy. Its room comes back when its node has answered."""
-        if copy.state is ORDERED:
-            copy.staged_at = NEVER
         if copy.state is not DELETING:
-            self._delete(copy, "lost")
+            self._mark(copy)
             self.lost.append(copy)
+
+    def evict(self, copy: Copy) -> None:
+        """Give up a copy that leaves no way to finish. The finding holds for this step only."""
+        self._evicted.add(copy.id)
+        self.give_up(copy)
 
     def give_up_outdated(self) -> None:
         """Copies from before their file was corrected, wherever they are, must never be served."""
@@ -252,37 +253,28 @@ class Buffer:
             self.give_up(copy)
 
     def doomed(self) -> list[Copy]:
-        """The copies of claimed files that may be whole, and whose deletes have no answer yet."""
+        """The whole copies of claimed files whose deletes were sent, and have no answer yet."""
         known, claims = len(self._files), self._files.claims.data
+        sent = (copy for copy in self.deleting.values() if copy.id not in copy.store.marked)
         return [
-            copy
-            for copy in self.deleting.values()
-            if 0 <= copy.file < known and claims[copy.file] and copy.staged_at != NEVER
+            copy for copy in sent if copy.whole and 0 <= copy.file < known and claims[copy.file]
         ]
 
     def hello(self, store: Store, hello: storage.StorageHello) -> list[Copy]:
         """Square the books with a node's listing, and return the copies that it has staged."""
         whole = {row.copy for row in hello.staged}
         listed = whole | {row.copy for row in hello.arriving}
-        store.released.clear()
-        store.spare.clear()
-        store.abandoned.clear()
         store.unbooked.clear()
         for copy in list(store.copies.values()):
-            if copy.staged_at == NEVER:  # a delete was valid only on the old connection
-                if copy.id not in whole:
-                    store.abandoned.append(copy.id)
-            elif copy.state is DELETING:
-                spare = copy.file in self.by_file or not self._unclaimed(copy.file)
-                (store.spare if spare else store.released).append(copy.id)
+            copy.whole &= copy.id in whole
+            if copy.state is DELETING:  # a delete was valid only on the old connection
+                store.marked[copy.id] = copy
             elif copy.id not in listed and (copy.state is STAGED or copy.visit is None):
-                copy.staged_at = NEVER  # so that it is kept if an old disk brings it back
                 self.give_up(copy)
-        self._deletes_due = True
         for row in hello.arriving:
             if row.copy not in store.copies:
                 self.adopt(store, row.copy, row.file, row.size)
-        return self.staged(store, hello.staged)
+        return self._resume(store, hello.staged)
 
     def away(self, store: Store) -> None:
         for copy in store.copies.values():
@@ -292,44 +284,80 @@ class Buffer:
     def back(self, store: Store) -> list[Copy]:
         """Undo `away` for a node that has kept its connection, and return its staged copies."""
         whole = [copy for copy in store.copies.values() if copy.state is STAGED]
-        return self.staged(store, [storage.Copy(copy.id, copy.file, copy.size) for copy in whole])
+        return self._resume(store, [storage.Copy(copy.id, copy.file, copy.size) for copy in whole])
 
     def write_off(self, store: Store) -> None:
         self.removed(store, list(store.copies))
 
-    def send_deletes(self) -> None:
-        if not self._deletes_due:
-            return
-        self._deletes_due = False
-        for store in self.stores:
-            if store.released:
-                self._send(store, store.released, "released")
-            if store.spare:
-                self._send(store, store.spare, "lost")
-            if store.abandoned:
-                self._send(store, store.abandoned, "lost", unless_whole=True)
+    def send_deletes(self) -> list[Copy]:
+        """Judge the marked copies on the nodes within reach. Return those that are kept."""
+        kept: list[Copy] = []
+        while self._deletes_due:
+            self._deletes_due = False
+            for store in self.stores:
+                if store.marked and store.node.peer is not None and not store.node.silent:
+                    kept += self._send_deletes(store, store.node.peer)
+        self._evicted.clear()
+        return kept
 
-    def _send(
-        self, store: Store, numbers: list[int], reason: Reason, unless_whole: bool = False
-    ) -> None:
-        if store.node.peer is not None:
-            for first in range(0, len(numbers), MAX_DELETES_PER_MESSAGE):
-                batch = numbers[first : first + MAX_DELETES_PER_MESSAGE]
-                order = storage.Delete(batch, reason, unless_whole=unless_whole)
-                self._context.send(store.node.peer, order)
-        numbers.clear()
+    def _verdict(self, copy: Copy) -> Verdict:
+        """The one authority for deleting a staged copy. It goes by what is so now, whatever was
+        so when the copy was marked.
+        """
+        file = copy.file
+        if not copy.whole:
+            return Verdict.ABANDONED
+        if 0 <= file < len(self.servable_at) and not self._files.claims_at[file]:
+            return Verdict.RELEASED
+        if not self._is_valid(copy) or self.servable_at[file] or copy.id in self._evicted:
+            return Verdict.LOST
+        return Verdict.KEEP
 
-    def _unclaimed(self, file: int) -> bool:
-        return 0 <= file < len(self._files) and not self._files.claims[file]
+    def _is_valid(self, copy: Copy) -> bool:
+        """Whether it has the bytes that the inventory now means by its file."""
+        files, file = self._files, copy.file
+        if not 0 <= file < len(self.servable_at) or files.size.item(file) != copy.size:
+            return False
+        return copy.id >= max(copy.store.node.facts.copy_floor, int(files.floor[file]))
 
-    def _delete(self, copy: Copy, reason: Reason) -> None:
+    def _send_deletes(self, store: Store, peer: Peer) -> list[Copy]:
+        marked, store.marked = store.marked, {}
+        numbers: defaultdict[Verdict, list[int]] = defaultdict(list)
+        kept = []
+        for copy in marked.values():
+            verdict = self._verdict(copy)
+            if verdict is Verdict.KEEP:
+                kept.append(self._reprieve(copy))
+            else:
+                numbers[verdict].append(copy.id)
+        for verdict, its in numbers.items():
+            for first in range(0, len(its), MAX_DELETES_PER_MESSAGE):
+                order = storage.Delete(
+                    its[first : first + MAX_DELETES_PER_MESSAGE],
+                    "released" if verdict is Verdict.RELEASED else "lost",
+                    unless_whole=verdict is Verdict.ABANDONED,
+                )
+                self._context.send(peer, order)
+        return kept
+
+    def _resume(self, store: Store, whole: list[storage.Copy]) -> list[Copy]:
+        """A node is back. What it may keep counts at once, so that no read is ordered for it."""
+        self._deletes_due = True
+        staged, marked = self.staged(store, whole), list(store.marked.values())
+        return staged + [self._reprieve(c) for c in marked if self._verdict(c) is Verdict.KEEP]
+
+    def _reprieve(self, copy: Copy) -> Copy:
+        if rival := self.by_file.get(copy.file):
+            self.give_up(rival)  # it is only ordered, or its node is away
+        del self.deleting[copy.id]
+        copy.store.marked.pop(copy.id, None)
+        copy.state, self.by_file[copy.file], self.servable_at[copy.file] = STAGED, copy, True
+        return copy
+
+    def _mark(self, copy: Copy) -> None:
         self._disown(copy)
         copy.since = self._context.now
-        self.deleting[copy.id] = copy
-        if reason == "released":
-            copy.store.released.append(copy.id)
-        else:
-            (copy.store.abandoned if copy.staged_at == NEVER else copy.store.spare).append(copy.id)
+        self.deleting[copy.id] = copy.store.marked[copy.id] = copy
         self._deletes_due = True
 
     def _disown(self, copy: Copy) -> None:

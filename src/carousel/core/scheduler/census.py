@@ -24,9 +24,13 @@ def take(context: Context, buffer: Buffer) -> None:
 
 
 def returned(context: Context, buffer: Buffer) -> list[Copy]:
-    """The copies in use that the log has as gone."""
-    if CENSUS not in context.catalog.site.notes:
-        return []
-    next_id, *numbers = np.frombuffer(context.catalog.site.notes[CENSUS], "<i8").tolist()
+    """The copies in use that the log has as gone, or as written off with their node."""
+    census = context.catalog.site.notes.get(CENSUS, bytes(8))
+    next_id, *numbers = np.frombuffer(census, "<i8").tolist()
     listed = set(numbers)
-    return [c for c in buffer.by_file.values() if c.id < next_id and c.id not in listed]
+    return [
+        copy
+        for copy in buffer.by_file.values()
+        if copy.id < copy.store.node.facts.write_off_floor
+        or (copy.id < next_id and copy.id not in listed)
+    ]

@@ -295,7 +295,7 @@ class Planning:
         plan, old = itinerary.plan, admission.itinerary
         on_disk = np.r_[self._buffer.files(), self._buffer.leaving()]
         guard = Guard(plan.fallback, self._catalog, on_disk) if plan.fallback else None
-        if not (plan.certified or guard) and self._write_off_returned(plan):
+        if not (plan.certified or guard) and self._evict_returned(plan):
             admission.frozen = self._stale = True
             self._incomplete |= asked.incomplete
             return
@@ -332,12 +332,12 @@ class Planning:
         self._stale |= overtaken
         admission.reconsider()
 
-    def _write_off_returned(self, plan: Plan) -> bool:
-        """No order fits. Say whether copies that an old disk brought back were in the way."""
+    def _evict_returned(self, plan: Plan) -> bool:
+        """No order fits. Say whether copies that were counted as gone are back, and in the way."""
         returned = census.returned(self._context, self._buffer)
         returned = [c for c in returned if c.file < len(plan.joined) and plan.joined[c.file]]
         for copy in returned:
-            self._buffer.give_up(copy)
+            self._buffer.evict(copy)
         return bool(returned)
 
     def _covers(self, plan: Plan) -> bool:

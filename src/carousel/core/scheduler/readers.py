@@ -34,7 +34,10 @@ class Readers:
         self.first_at, self.task_at = self.first.data, self.tasks.data
         self.distinct = {key: _distinct(batch, size) for key, batch in batches.items()}
 
-    def reads(self, campaign: int, file: int) -> bool:
+    def may_read(self, campaign: int, file: int) -> bool:
+        """A campaign that is not in this index may read anything."""
+        if campaign not in self.campaigns:
+            return True
         if file >= len(self.first) - 1:
             return False
         k, first, end = self.campaigns.index(campaign), self.first_at[file], self.first_at[file + 1]

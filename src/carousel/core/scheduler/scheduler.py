@@ -140,7 +140,9 @@ class Scheduler:
         if buffer.unwanted:
             admission.advance()
         self.visits.send_take_backs()
-        buffer.send_deletes()
+        if kept := buffer.send_deletes():
+            self._returned(kept)
+            context.wake(context.now)
         if self._round_at == math.inf and self._in_motion():
             self._round_at = context.now + self._round_s()
             self.figures.set_in_motion()
@@ -174,11 +176,11 @@ class Scheduler:
         return campaign in self.planning.crowded_out
 
     def deleting_for(self, campaign: int) -> set[int]:
-        readers, live = self.lanes.readers, self.lanes.all[campaign].live
+        readers, lane = self.lanes.readers, self.lanes.all[campaign]
         nodes: set[int] = set()
-        for copy in self.buffer.doomed():
+        for copy in self.buffer.doomed() if lane.campaign.unfinished else ():
             node = copy.store.node.facts.id
-            if node not in nodes and (not (readers and live) or readers.reads(campaign, copy.file)):
+            if node not in nodes and (not readers or readers.may_read(campaign, copy.file)):
                 nodes.add(node)
         return nodes
 
