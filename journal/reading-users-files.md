@@ -43,3 +43,33 @@ no crash, and one refusal that did not name its file: a Rucio listing with only 
 
 Still undetectable: a size rounded to a plain integer, a last line cut inside its last number, and a
 decimal checksum column so short that no value has nine digits.
+
+## What the rewriting could not find
+
+"None was silently misread" held only for rewritings that keep a file's meaning. People's own files
+then gave four misreads, and each had one cause: we dropped something that the user had written, on
+the ground that it did not matter.
+
+| dropped | result | now |
+| --- | --- | --- |
+| A Rucio name's scope | two files became one, or one got the other's bytes | the scope must show in the path or the dataset, or size and checksum must agree |
+| A task table's other columns | a task committed without its calibration | refused if the column holds inputs |
+| `checksum_type` | a CRC-32C was taken for an Adler-32 | refused |
+| The difference between two spaces | a second dataset, which no campaign asked for | datasets and patterns are compared by how they look |
+
+Asking what else is dropped gave: a column or a row of units; a second position with no cartridge;
+compressed listings in a CTA folder; task names that look alike, which split a task; and the name and
+known inputs of a skipped task. That last was the worst, since the remainder then offered a task with
+only the missing input, and no shared file, which would have run and committed.
+
+- **Which other columns hold inputs?** Refusing all of them breaks tables with `seconds` or `output`.
+  Using them means guessing their order, and an empty cell shifts `{input1}`. Looking only at the
+  shape of a value misses bare names. So up to 1,000 cells of each text column go to the leader, and
+  one that the inventory has refuses the table. The client refuses the plain cases itself (`file2`,
+  or the same top folder and a suffix), which covers inputs that are not on tape yet.
+- **Datasets are folded and tasks are refused.** Folding two datasets can only add files that look as
+  if they belong. A task's name becomes a path, so we do not change it.
+- **`|` is also `cut`'s separator.** It is refused only before a word that could be a program. The
+  check runs at submission alone, so accepted campaigns run as they did.
+- **`4G` is binary.** Slurm, `df` and `ls` mean that; Kubernetes does not. For a memory request the
+  larger reading is the safe one.
