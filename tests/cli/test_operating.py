@@ -225,7 +225,7 @@ def test_redo_supersedes_outputs_and_runs_their_tasks_again(carousel):
     assert "would supersede 2 outputs" in carousel(*redo, "--dry-run")
     carousel(*redo, "--yes", "--", *GZIP)
     carousel("wait", "release", "fixed")
-    assert carousel.json("outputs", "release", "--fetch", "release")["fetched"]["files"] == 8
+    assert carousel.json("outputs", "release", "--fetch", "release")["fetched"]["files"] == 10
     carousel("outputs", "fixed", "--fetch", "fixed")
     assert sorted(p.name for p in carousel.folder.glob("fixed/*/*")) == [
         "f001.dat.gz",

@@ -7,9 +7,17 @@ import time
 import polars as pl
 import pytest
 
-from carousel.coordinator import audit, changes, checkpoints, manifest, offload, preparation
+from carousel.coordinator import (
+    audit,
+    checkpoints,
+    manifest,
+    offload,
+    preparation,
+    superseding,
+)
+from carousel.coordinator.desk import Desk
 from carousel.inputs import inventory, selection
-from carousel.protocol.commands import CampaignSpec, Redo
+from carousel.protocol.commands import CampaignSpec
 from carousel.protocol.forecast import Forecast
 from tests.coordinator.test_leading import FILES, playing
 from tests.support.sites import running, until
@@ -38,11 +46,7 @@ REQUESTS = {
         "compare_inventory",
         lambda client, folder: client.add_inventory(inventory.read(folder / "files.csv")),
     ),
-    "redo": (
-        preparation,
-        "tasks_of_revision",
-        lambda client, _: client.command(Redo(campaign="reco", name="new", revision=1)),
-    ),
+    "delete": (superseding, "_outputs", lambda client, _: client.delete_outputs("reco")),
 }
 
 
@@ -89,7 +93,7 @@ async def test_an_audit_stops_asking_once_its_caller_has_left(tmp_path, monkeypa
 
 
 async def test_a_change_that_has_been_worked_out_goes_on_without_its_caller(tmp_path, monkeypatch):
-    publish, begun = changes._publish_tasks, asyncio.Event()
+    publish, begun = Desk.publish_tasks, asyncio.Event()
 
     async def slow(*arguments):
         begun.set()
@@ -98,7 +102,7 @@ async def test_a_change_that_has_been_worked_out_goes_on_without_its_caller(tmp_
 
     async with playing(tmp_path) as (rig, client), rig.coordinator():
         await rig.submit(client)
-        monkeypatch.setattr(changes, "_publish_tasks", slow)
+        monkeypatch.setattr(Desk, "publish_tasks", slow)
         async with running(client.submit(campaign(tmp_path, "new"))):
             await begun.wait()
         await until(lambda: 1 in rig.team.acknowledged[2::5])

@@ -16,11 +16,11 @@ TASKS = {
 }
 
 
-def test_a_task_is_left_unless_its_output_is_on_a_node_or_delivered_or_redone():
+def test_a_task_is_left_unless_its_output_is_on_a_node_or_delivered():
     state, flags, holders = zip(*TASKS.values(), strict=True)
     columns = np.array(state, np.uint8), np.array(flags, np.uint8), np.array(holders, np.int16)
     books, names = Books(0, False, *columns, ["s1", None]), np.array(list(TASKS))
-    assert names[books.rows("left")].tolist() == ["open", "abandoned", "lost"]
+    assert names[books.rows("left")].tolist() == ["open", "abandoned", "lost", "superseded"]
     assert names[books.rows("committed")].tolist() == ["degraded", "lost", "dropped"]
     assert books.rows("all").all()
 

@@ -8,11 +8,21 @@ import typer
 from carousel import units
 from carousel.cli import common, views
 from carousel.cli.common import DEFAULT_CLUSTER, CampaignArgument, ClusterOption, Exit, JsonOption
+from carousel.errors import BadInput
+from carousel.protocol.commands import Outcome
 
 if TYPE_CHECKING:
     from carousel.client import Client
     from carousel.client.answers import Fetched
     from carousel.protocol.status import CampaignStatus
+
+DeleteOption = Annotated[
+    bool,
+    typer.Option("--delete", help="Remove them from the nodes for good; after --fetch, if given."),
+]
+SupersededOption = Annotated[
+    bool, typer.Option("--superseded", help="Delete only those that a redo has superseded.")
+]
 
 
 def submit(
@@ -138,11 +148,17 @@ def outputs(
         Path | None,
         typer.Option(metavar="FILE", help="Write the tasks with no output, as a task table."),
     ] = None,
+    delete: DeleteOption = False,
+    superseded: SupersededOption = False,
+    yes: common.YesOption = False,
     cluster: ClusterOption = DEFAULT_CLUSTER,
     as_json: JsonOption = False,
 ) -> None:
-    """Show a campaign's books; write its manifest or remainder; fetch its outputs. At any time."""
+    """Show a campaign's books; write its manifest or remainder; fetch or delete its outputs."""
+    if superseded and not delete:
+        raise BadInput("--superseded goes with --delete")
     with common.connect(cluster) as client:
+        doomed = _agree_to_delete(client, campaign, superseded, yes) if delete else None
         books = client.books(campaign)
         answer: dict[str, Any] = {"books": books}
         lines = [views.books(campaign, books)]
@@ -160,11 +176,32 @@ def outputs(
         if fetch:
             answer["fetched"] = _fetch(client, campaign, fetch, path, overwrite, books.output_bytes)
             lines.append(views.fetched(answer["fetched"], fetch))
-        if not (manifest or remainder or fetch):
+        if doomed:
+            answer["deleted"] = _delete(client, campaign, superseded, doomed, answer.get("fetched"))
+            lines.append(answer["deleted"].message)
+        if not (manifest or remainder or fetch or delete):
             lines.append("--manifest FILE lists them with checksums; --fetch DIR copies them here.")
     common.emit(answer, as_json, "\n".join(lines))
     if books.lost or (fetch and answer["fetched"].failed):
         raise typer.Exit(Exit.FAILED)
+
+
+def _agree_to_delete(client: "Client", campaign: str, superseded: bool, yes: bool) -> Outcome:
+    """This comes first, so that an output which commits during the fetch is not among them."""
+    effect = client.delete_outputs(campaign, superseded, dry_run=True)
+    if effect.changed:
+        common.confirm(f"If you go ahead: {effect.message.removeprefix('dry run: ')}.", yes)
+    return effect
+
+
+def _delete(
+    client: "Client", campaign: str, superseded: bool, agreed: Outcome, fetched: "Fetched | None"
+) -> Outcome:
+    if not agreed.changed:
+        return agreed
+    if fetched and fetched.failed > fetched.dropped:
+        return Outcome(changed=False, message="Nothing was deleted, since the fetch is not whole.")
+    return client.delete_outputs(campaign, superseded, through=agreed.through)
 
 
 def _fetch(

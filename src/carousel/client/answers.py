@@ -16,7 +16,10 @@ class Acceptance(msgspec.Struct, kw_only=True):
 
 
 class Books(msgspec.Struct, kw_only=True):
-    """Tasks by what became of them. `declared` is the sum of the fields down to `skipped`."""
+    """Tasks by what became of them. `declared` is the sum of the fields down to `skipped`.
+
+    A task that was redone counts once: as `superseded` only if its redo was cancelled.
+    """
 
     declared: int
     committed: int
@@ -30,6 +33,8 @@ class Books(msgspec.Struct, kw_only=True):
     skipped: int  # inputs that the inventory lacked
     lost: int  # of the committed: no good copy is left
     output_bytes: int
+    redone: int = 0  # tasks that count as they stand in a redo
+    deleted: int = 0  # of the committed: their owner has deleted their outputs
 
 
 class Fetched(msgspec.Struct, kw_only=True):
@@ -47,7 +52,8 @@ def ending(campaign: CampaignStatus) -> Ending | None:
         return "held"
     if campaign.state not in ("done", "cancelled"):
         return None
-    whole = campaign.committed + campaign.superseded == campaign.tasks
+    # What a later redo took over from a redo is its root's to answer for.
+    whole = campaign.committed + campaign.superseded * bool(campaign.redoes) == campaign.tasks
     return "complete" if whole and not campaign.outputs_lost else "incomplete"
 
 
@@ -65,5 +71,7 @@ def books(campaign: CampaignStatus) -> Books:
         skipped=campaign.skipped,
         lost=campaign.outputs_lost,
         output_bytes=campaign.output_bytes,
+        redone=campaign.redone,
+        deleted=campaign.outputs_deleted,
         **{state: count * (not cancelled) for state, count in unfinished.items()},
     )

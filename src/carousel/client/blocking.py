@@ -78,6 +78,7 @@ class Client:
     task_story = _blocking(AsyncClient.task_story)
     file_story = _blocking(AsyncClient.file_story)
     command = _blocking(AsyncClient.command)
+    delete_outputs = _blocking(AsyncClient.delete_outputs)
     audit = _blocking(AsyncClient.audit)
     add_inventory = _blocking(AsyncClient.add_inventory)
     correct_inventory = _blocking(AsyncClient.correct_inventory)

@@ -30,7 +30,7 @@ from carousel.errors import (
 )
 from carousel.net import security
 from carousel.protocol import api
-from carousel.protocol.commands import AnyCommand, CampaignSpec, Outcome
+from carousel.protocol.commands import AnyCommand, CampaignSpec, DeleteOutputs, Outcome
 from carousel.protocol.status import CampaignStatus, CartridgeMap, Sample, Status
 
 if TYPE_CHECKING:
@@ -102,6 +102,22 @@ class AsyncClient:
     async def command(self, command: AnyCommand) -> Outcome:
         """Pause, cancel, retry, limit and the rest: see `carousel.protocol.commands`."""
         return await self._explained(self._post("/v1/commands", Outcome, command))
+
+    async def delete_outputs(
+        self,
+        campaign: str,
+        superseded: bool = False,
+        dry_run: bool = False,
+        through: int | None = None,
+    ) -> Outcome:
+        """Remove outputs from the storage nodes for good: all, or only the `superseded` ones.
+
+        To delete no more than was fetched, make a dry run before the fetch, and pass its `through`.
+        """
+        ask = partial(DeleteOutputs, campaign=campaign, superseded=superseded)
+        if through is None and not dry_run:
+            through = (await self.command(ask(dry_run=True))).through
+        return await self.command(ask(dry_run=dry_run, through=through))
 
     async def audit(self) -> api.Audit:
         return await self._post("/v1/audit", api.Audit, {})
@@ -258,7 +274,7 @@ class AsyncClient:
             delivering = {detail.spec.name for detail in details if detail.spec.destination}
             pause_s = FIRST_POLL_S
             while True:
-                latest = [named(status, name) for name in names]
+                latest = _with_roots(status, names)
                 watch(latest)
                 if not [campaign for campaign in latest if not settled(campaign)]:
                     return latest
@@ -382,6 +398,13 @@ def named(status: Status, name: str) -> CampaignStatus:
         hint = "".join(f"; is it {n}?" for n in difflib.get_close_matches(name, campaigns, n=1))
         raise NotFound(f"there is no campaign named {name!r}{hint}")
     return campaigns[name]
+
+
+def _with_roots(status: Status, names: Sequence[str]) -> list[CampaignStatus]:
+    """Only its root can tell what became of the tasks that a later redo took over from a redo."""
+    asked = [named(status, name) for name in names]
+    roots = dict.fromkeys(c.redoes for c in asked if c.redoes and c.superseded)
+    return asked + [named(status, root) for root in roots if root not in names]
 
 
 def _unfinished(status: Status) -> list[str]:

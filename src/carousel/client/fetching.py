@@ -108,12 +108,12 @@ class Fetch:
             elif not self._overwrite:
                 raise Conflict(f"{path} exists with other content: move it, or pass --overwrite")
         if there < len(paths):
-            if row["output"] == "dropped":
+            if row["output"] in ("dropped", "deleted"):
                 self._result.failed += 1
                 self._result.dropped += 1
                 return
             await storage.save_output(
-                OutputKey(self._campaign_id, row["task_id"], row["attempt"]),
+                OutputKey(row["made_by_id"], row["made_by_task_id"], row["attempt"]),
                 nodes,
                 bytes.fromhex(row["sha256"]),
                 [(path, file["size"]) for path, file in zip(paths, row["files"], strict=True)],

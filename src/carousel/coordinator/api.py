@@ -240,7 +240,7 @@ async def _manifest(desk: Desk, request: web.Request) -> object:
     try:
         part = msgspec.convert(request.query.get("part", "all"), ManifestPart)
     except msgspec.ValidationError:
-        raise BadInput("`part` is all, committed or left") from None
+        raise BadInput("`part` is all, committed, left or superseded") from None
     try:
         await inquiries.write_manifest(desk, _campaign(desk, request), part, with_inputs, path)
     except BaseException:

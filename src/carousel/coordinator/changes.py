@@ -6,26 +6,26 @@ files. After that it runs to its end.
 
 import asyncio
 import difflib
-from collections.abc import Callable
 from dataclasses import replace
 from functools import partial
 from pathlib import Path
-from typing import TypeVar
 
-import numpy as np
-
-from carousel.coordinator import preparation, tables
+from carousel.coordinator import preparation, superseding, tables
 from carousel.coordinator.callers import Caller
 from carousel.coordinator.desk import Desk
 from carousel.core import forecast
-from carousel.core.records import TaskState
-from carousel.errors import BadInput, Conflict
+from carousel.errors import BadInput
 from carousel.protocol import destination, template
 from carousel.protocol.api import Submission, Submitted
-from carousel.protocol.commands import ChangeTasks, Command, DrainWorker, Outcome, Redo
+from carousel.protocol.commands import (
+    ChangeTasks,
+    Command,
+    DeleteOutputs,
+    DrainWorker,
+    Outcome,
+    Redo,
+)
 from carousel.protocol.forecast import Forecast
-
-B = TypeVar("B")
 
 
 async def _resolve(desk: Desk, submission: Submission, tasks: Path, left: Path) -> Submitted:
@@ -50,7 +50,7 @@ async def submit(desk: Desk, submission: Submission, caller: Caller) -> Submitte
         answer = await caller.awaits(_resolve(desk, submission, tasks, left))
         if not answer.accepted:
             return answer
-        blob, batch = await _publish_tasks(desk, tasks)
+        blob, batch = await desk.publish_tasks(tasks)
         skipped = tables.upload_rows(left) if left.exists() else 0
         skipped_blob = await desk.blobs.publish(left) if skipped else None
     news = answer.outcome.message
@@ -82,7 +82,9 @@ async def command(desk: Desk, command: Command, caller: Caller) -> Outcome:
     if argv := getattr(command, "command", None):
         template.check(argv, [])
     if isinstance(command, Redo):
-        return await _redo(desk, command, caller)
+        return await superseding.redo(desk, command, caller)
+    if isinstance(command, DeleteOutputs):
+        return await superseding.delete(desk, command, caller)
     tasks = None
     if isinstance(command, ChangeTasks) and command.tasks is not None:
         campaign = desk.catalog.campaign(command.campaign)
@@ -99,53 +101,3 @@ def _unless_known(host: str, hosts: list[str]) -> str:
         return ""
     hint = "".join(f"; did you mean {name}?" for name in difflib.get_close_matches(host, hosts, 1))
     return f". No worker there is connected now{hint}"
-
-
-async def _redo(desk: Desk, redo: Redo, caller: Caller) -> Outcome:
-    parent = desk.catalog.campaign(redo.campaign)
-    if redo.tasks is not None and redo.revision is None:
-        tasks = await caller.awaits(desk.task_ids(parent, redo.tasks))
-    elif redo.tasks is None and redo.revision is not None:
-        await desk.leader.confirm()
-        pages = desk.ledger.pages([parent])
-        tasks = await caller.awaits(
-            desk.offload.run(
-                pages.rows, preparation.tasks_of_revision, pages, parent.id, redo.revision
-            )
-        )
-        if redo.name in desk.catalog.campaign_ids:
-            return await _redone_before(desk, redo, parent.id)
-        tasks = tasks[parent.state[tasks] == TaskState.COMMITTED]
-    else:
-        raise BadInput("name either a revision or some tasks to redo")
-    if not len(tasks):
-        raise Conflict(f"{parent.name} has no such outputs to redo")
-    tasks = np.unique(tasks)
-    with desk.scratch() as path:
-        source = desk.blobs.path(parent.facts.declared.blob)
-        await caller.awaits(
-            desk.offload.run(len(tasks), preparation.copy_tasks, source, tasks, path)
-        )
-        blob, batch = await _publish_tasks(desk, path)
-    return await desk.leader.ask(desk.engine.redo, redo, tasks, blob, batch)
-
-
-async def _redone_before(desk: Desk, redo: Redo, parent: int) -> Outcome:
-    """That revision's outputs are superseded by now, so only the link can be compared."""
-    known = desk.catalog.campaign(redo.name)
-    if known.facts.declared.parent != parent or redo.command not in (None, known.spec.command):
-        raise Conflict(f"a campaign named {redo.name!r} exists with other content: use a new name")
-    await desk.leader.confirm()
-    message = f"{redo.name} redoes {known.tasks.count:,} tasks of {redo.campaign} already"
-    return Outcome(changed=False, message=message, tasks=known.tasks.count)
-
-
-async def _publish(desk: Desk, path: Path, load: Callable[[Path], B]) -> tuple[str, B]:
-    blob = await desk.blobs.publish(path)
-    return blob, await asyncio.to_thread(load, desk.blobs.path(blob))
-
-
-async def _publish_tasks(desk: Desk, path: Path) -> tuple[str, tables.MappedTasks]:
-    blob, tasks = await _publish(desk, path, tables.MappedTasks)
-    await asyncio.to_thread(desk.catalog.files.tally, tasks)
-    return blob, tasks

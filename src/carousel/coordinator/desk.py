@@ -1,20 +1,23 @@
 """What the API's handlers have to hand during one term."""
 
 import asyncio
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
+from typing import TypeVar
 
 import numpy as np
 from numpy.typing import NDArray
 
 from carousel.config import Site
-from carousel.coordinator import preparation
+from carousel.coordinator import preparation, tables
 from carousel.coordinator.leader import Leader
 from carousel.coordinator.offload import Offload
 from carousel.coordinator.uploads import Uploads
 from carousel.core.campaign import Campaign
 from carousel.core.records import FilesAdded
+
+B = TypeVar("B")
 
 
 class Desk:
@@ -22,7 +25,7 @@ class Desk:
         self.site, self.leader, self.offload, self.uploads = site, leader, offload, uploads
         self.catalog, self.engine = leader.catalog, leader.engine
         self.blobs, self.ledger = leader.replica.blobs, leader.replica.ledger
-        self.inventory_lock = asyncio.Lock()
+        self.inventory_lock, self.redo_lock = asyncio.Lock(), asyncio.Lock()
 
     @contextmanager
     def scratch(self) -> Iterator[Path]:
@@ -31,6 +34,16 @@ class Desk:
             yield path
         finally:
             path.unlink(missing_ok=True)
+
+    async def publish(self, path: Path, load: Callable[[Path], B]) -> tuple[str, B]:
+        """Make a scratch file a blob on a majority of coordinators, and load it."""
+        blob = await self.blobs.publish(path)
+        return blob, await asyncio.to_thread(load, self.blobs.path(blob))
+
+    async def publish_tasks(self, path: Path) -> tuple[str, tables.MappedTasks]:
+        blob, tasks = await self.publish(path, tables.MappedTasks)
+        await asyncio.to_thread(self.catalog.files.tally, tasks)
+        return blob, tasks
 
     def inventory_paths(self, *, moves: bool = True) -> list[Path]:
         records = self.catalog.site.inventory

@@ -10,6 +10,7 @@ import polars as pl
 from carousel.coordinator import manifest
 from carousel.coordinator.desk import Desk
 from carousel.coordinator.ledger import Pages
+from carousel.core import deletion
 from carousel.core.campaign import LAST_CLAIMING, NO_NODE, Campaign
 from carousel.core.catalog import OTHERS
 from carousel.core.records import TaskFlag, TaskState
@@ -35,6 +36,7 @@ def detail(desk: Desk, campaign: Campaign) -> CampaignDetail:
         id=campaign.id,
         spec=campaign.spec,
         commands=facts.commands.copy(),
+        revisions=campaign.revisions.copy(),
         redoes=None if parent is None else desk.catalog.campaigns[parent].name,
         active=facts.spans.copy(),
         active_sequences=desk.leader.replica.span_sequences.get(campaign.id, []).copy(),
@@ -98,9 +100,12 @@ async def write_manifest(
     desk: Desk, campaign: Campaign, part: ManifestPart, with_inputs: bool, path: Path
 ) -> None:
     await _hear_from_nodes(desk)
-    books = manifest.Books.of(desk.catalog, campaign, desk.engine.custody.doubted())
+    books = manifest.Books.of(
+        desk.catalog, campaign, desk.engine.custody.doubted(), desk.blobs.path
+    )
+    members = deletion.scope(campaign).copy()
     await desk.leader.confirm()
-    pages, tasks = desk.ledger.pages([campaign]), desk.blobs.path(campaign.facts.declared.blob)
+    pages, tasks = desk.ledger.pages(members), desk.blobs.path(campaign.facts.declared.blob)
     inventory = desk.inventory_paths(moves=False) if with_inputs else []
     rows = pages.rows + campaign.tasks.count + len(campaign.tasks.inputs) * with_inputs
     await desk.offload.run(rows, manifest.write, books, part, pages, tasks, inventory, path)
@@ -179,6 +184,7 @@ def _task_now(desk: Desk, campaign: Campaign, task: int) -> str:
         if node.standing == "good"
     )
     facts = [state.name.lower()] + ["delivered"] * (TaskFlag.DELIVERED in flags)
+    facts += ["its output was deleted by its owner"] * (TaskFlag.DELETED in flags)
     if TaskFlag.DROPPED not in flags:
         facts.append(f"its output is on {names}" if names else "NO COPY OF ITS OUTPUT IS LEFT")
     return "; ".join(facts)

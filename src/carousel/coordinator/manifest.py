@@ -1,7 +1,7 @@
 """A campaign's books: a row for each task, with its output if it has one."""
 
-from collections.abc import Collection
-from dataclasses import dataclass
+from collections.abc import Callable, Collection, Iterator, Sequence
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 
 import numpy as np
@@ -15,6 +15,7 @@ from carousel.coordinator.ledger import Pages
 from carousel.core.campaign import NO_NODE, Campaign
 from carousel.core.catalog import Catalog
 from carousel.core.records import Phase, TaskFlag, TaskState
+from carousel.inputs import lookup
 from carousel.protocol.api import ManifestPart
 
 PAGE_ROWS = 500_000  # written at a time, which bounds the memory
@@ -31,9 +32,16 @@ class Books:
     holders: NDArray[np.int16]
     nodes: list[str | None]  # by id; None for one whose copies are written off
     doubted: Collection[int] = ()  # nodes whose copies are worth trying, and are not counted
+    name: str = ""
+    is_redo: bool = False
+    redos: Sequence[tuple["Books", Path]] = ()  # each with its task list, the earliest first
 
     @classmethod
-    def of(cls, catalog: Catalog, campaign: Campaign, doubted: set[int]) -> "Books":
+    def of(
+        cls, catalog: Catalog, campaign: Campaign, doubted: set[int], path: Callable[[str], Path]
+    ) -> "Books":
+        """`path` says where a blob is."""
+        is_redo = campaign is not campaign.root
         return cls(
             campaign.id,
             campaign.facts.phase == Phase.CANCELLED,
@@ -42,6 +50,12 @@ class Books:
             campaign.holders.copy(),
             [node.name if node.standing == "good" else None for node in catalog.site.nodes],
             doubted,
+            campaign.name,
+            is_redo,
+            [
+                (cls.of(catalog, redo, doubted, path), path(redo.facts.declared.blob))
+                for redo in ([] if is_redo else campaign.family[1:])
+            ],
         )
 
     def places(self, holders: NDArray[np.int16]) -> NDArray[np.int16]:
@@ -49,52 +63,103 @@ class Books:
         return np.where(holders == NO_NODE, len(self.nodes), holders).clip(max=len(self.nodes))
 
     def rows(self, part: ManifestPart) -> NDArray[np.bool_]:
-        committed = self.state == TaskState.COMMITTED
-        if part == "committed":
-            return np.asarray(committed)
+        committed, superseded = (
+            self.state == s for s in (TaskState.COMMITTED, TaskState.SUPERSEDED)
+        )
+        if part in ("committed", "superseded"):
+            return np.asarray(committed if part == "committed" else superseded)
         if part == "all":
             return np.ones(len(committed), np.bool_)
         good = np.array([*(node is not None for node in self.nodes), False])
         kept = good[self.places(self.holders)].any(axis=1)
         lost = committed & ~kept & (self.flags & TaskFlag.DROPPED == 0)
-        return np.asarray(lost | (self.state < TaskState.COMMITTED))
+        # What a later redo took from this one is in the books of their root.
+        return np.asarray(
+            lost | (self.state < TaskState.COMMITTED) | superseded & (not self.is_redo)
+        )
+
+
+@dataclass
+class _Latest:
+    """For each task of a campaign, its latest version: its own, or that in one of its redos."""
+
+    books: Books
+    members: list[Books]
+    member: NDArray[np.int16] = field(init=False)  # the place in `members`
+    task: NDArray[np.int32] = field(init=False)  # its id there
+
+    def __post_init__(self) -> None:
+        self.member = np.zeros(len(self.books.state), np.int16)
+        self.task = np.arange(len(self.books.state), dtype=np.int32)
+
+    @classmethod
+    def of(cls, books: Books, declared: pa.Table) -> "_Latest":
+        """This writes into the columns of `books`."""
+        latest = cls(books, [books])
+        if not books.redos:
+            return latest
+        index = lookup.Index(pl.Series(declared["task"]))
+        for redo, tasks in books.redos:
+            its = np.flatnonzero((redo.state >= TaskState.COMMITTED) | (not redo.cancelled))
+            rows = index.rows_of(pl.Series(tables.read(tasks)["task"]))[its]
+            books.state[rows], books.flags[rows] = redo.state[its], redo.flags[its]
+            books.holders[rows] = redo.holders[its]
+            latest.member[rows], latest.task[rows] = len(latest.members), its
+            latest.members.append(redo)
+        return latest
 
 
 def write(
     books: Books, part: ManifestPart, pages: Pages, tasks: Path, inventory: list[Path], path: Path
 ) -> None:
     """`pages` must be no older than `books`. With no inventory, the inputs are left out."""
-    declared, commits = tables.read(tasks), pages.commits().filter(campaign=books.campaign)
     names = [chunk for blob in inventory for chunk in tables.read(blob)["file"].chunks]
-    chosen = books.rows(part)
-
-    def page(start: int) -> pa.Table:
-        rows = np.flatnonzero(chosen[start : start + PAGE_ROWS]).astype(np.int32) + start
-        wanted = commits.filter(pl.col("task_id").is_between(start, start + PAGE_ROWS - 1))
-        if not (books.state[rows] >= TaskState.COMMITTED).any():
-            wanted = wanted.head(0)
-        return _with_outputs(_tasks(books, declared, rows, names), wanted.collect()).to_arrow()
-
-    first = page(0)
+    sources = [(books, tasks)]
+    if part == "superseded":  # every such output, and not only each task's latest
+        sources = [(replace(books, redos=()), tasks), *books.redos]
+    commits = pages.commits()
+    parts = (page for source in sources for page in _pages(*source, part, commits, names))
+    first = next(parts)
     with pq.ParquetWriter(path, first.schema, compression="zstd") as writer:
         writer.write_table(first)
-        for start in range(PAGE_ROWS, len(declared), PAGE_ROWS):
-            writer.write_table(page(start))
+        for page in parts:
+            writer.write_table(page)
+
+
+def _pages(
+    books: Books, tasks: Path, part: ManifestPart, commits: pl.LazyFrame, names: list[pa.Array]
+) -> Iterator[pa.Table]:
+    """There is at least one."""
+    declared = tables.read(tasks)
+    latest = _Latest.of(books, declared)
+    chosen = books.rows(part)
+    for start in range(0, max(len(declared), 1), PAGE_ROWS):
+        rows = np.flatnonzero(chosen[start : start + PAGE_ROWS]).astype(np.int32) + start
+        made = rows[books.state[rows] >= TaskState.COMMITTED]
+        wanted = [commits.head(0)]
+        for place in np.flatnonzero(np.bincount(latest.member[made])).tolist():
+            its = latest.task[made[latest.member[made] == place]]
+            near = pl.col("task_id").is_between(int(its.min()), int(its.max()))
+            wanted.append(commits.filter(near, campaign=latest.members[place].campaign))
+        found = pl.concat(wanted).rename({"campaign": "made_by_id", "task_id": "made_by_task_id"})
+        yield _with_outputs(_tasks(latest, declared, rows, names), found.collect()).to_arrow()
 
 
 def _tasks(
-    books: Books, declared: pa.Table, rows: NDArray[np.int32], names: list[pa.Array]
+    latest: _Latest, declared: pa.Table, rows: NDArray[np.int32], names: list[pa.Array]
 ) -> pl.DataFrame:
+    books, member = latest.books, latest.member[rows]
     state, flags, holders = books.state[rows], books.flags[rows], books.places(books.holders[rows])
     words = [
-        "cancelled" if books.cancelled and s < TaskState.ABANDONED else s.name.lower()
+        "cancelled" if its.cancelled and s < TaskState.ABANDONED else s.name.lower()
+        for its in latest.members
         for s in TaskState
     ]
     nodes = pl.Series([*books.nodes, None], dtype=pl.String)
     columns = {
         "task": pl.Series(declared["task"].take(rows)),
         "task_id": rows,
-        "state": pl.Series(words).gather(state),
+        "state": pl.Series(words).gather(member.astype(np.int32) * len(TaskState) + state),
     }
     if names:
         files = declared["files"].take(rows).combine_chunks()
@@ -103,10 +168,16 @@ def _tasks(
         columns["inputs"] = pl.Series(pa.LargeListArray.from_arrays(offsets - offsets[0], inputs))
     return pl.DataFrame(columns).with_columns(
         made=pl.Series(state >= TaskState.COMMITTED),
+        made_by=pl.Series([its.name for its in latest.members]).gather(member),
+        made_by_id=pl.Series([its.campaign for its in latest.members], dtype=pl.Int32).gather(
+            member
+        ),
+        made_by_task_id=pl.Series(latest.task[rows]),
         first=nodes.gather(holders[:, 0]),
         second=nodes.gather(holders[:, 1]),
         doubted=pl.Series(np.isin(holders, list(books.doubted)).sum(axis=1) > 0),
         dropped=pl.Series(flags & TaskFlag.DROPPED != 0),
+        deleted=pl.Series(flags & TaskFlag.DELETED != 0),
         delivered=pl.Series(flags & TaskFlag.DELIVERED != 0),
     )
 
@@ -136,14 +207,17 @@ def _with_outputs(rows: pl.DataFrame, commits: pl.DataFrame) -> pl.DataFrame:
         "sha256": pl.col("sha256").bin.encode("hex"),
         "files": pl.col("files").list.eval(hexed),
         "nodes": pl.concat_list(holder).list.drop_nulls(),
-        "output": pl.when("dropped")
+        "output": pl.when("deleted")
+        .then(pl.lit("deleted"))
+        .when("dropped")
         .then(pl.lit("dropped"))
         .when("doubted")
         .then(pl.lit("degraded"))
         .otherwise(copies.replace_strict({0: "lost", 1: "degraded", 2: "present"})),
         "delivered": pl.col("delivered"),
+        **{name: pl.col(name) for name in ("made_by", "made_by_id", "made_by_task_id")},
     }
     kept = [name for name in ("task", "task_id", "state", "inputs") if name in rows.columns]
-    return rows.join(commits, on="task_id", how="left", maintain_order="left").select(
-        *kept, **{name: pl.when("made").then(value) for name, value in output.items()}
-    )
+    return rows.join(
+        commits, on=["made_by_id", "made_by_task_id"], how="left", maintain_order="left"
+    ).select(*kept, **{name: pl.when("made").then(value) for name, value in output.items()})

@@ -10,7 +10,6 @@ import pyarrow.parquet as pq
 from numpy.typing import NDArray
 
 from carousel.coordinator import tables
-from carousel.coordinator.ledger import Pages
 from carousel.errors import NotFound
 from carousel.inputs import inventory, lookup, resolve, sample
 from carousel.protocol.api import Submission
@@ -52,14 +51,18 @@ def resolve_tasks(
     return len(resolved.unknown), news
 
 
-def find(paths: list[Path], column: str, names: list[str], where: str) -> NDArray[np.int32]:
-    """The rows that have these names."""
+def rows_named(paths: list[Path], column: str, names: list[str]) -> NDArray[np.int32]:
+    """For each name, its row or ABSENT."""
     chunks = [chunk for path in paths for chunk in tables.read(path)[column].chunks]
     known = pa.chunked_array(chunks, pa.large_string())
     if len(names) <= MAX_SCANNED_NAMES:
-        rows = np.array([pc.index(known, name).as_py() for name in names], np.int32)
-    else:
-        rows = lookup.rows_of(pl.Series(names, dtype=pl.String), pl.Series(known))
+        return np.array([pc.index(known, name).as_py() for name in names], np.int32)
+    return lookup.rows_of(pl.Series(names, dtype=pl.String), pl.Series(known))
+
+
+def find(paths: list[Path], column: str, names: list[str], where: str) -> NDArray[np.int32]:
+    """The rows that have these names."""
+    rows = rows_named(paths, column, names)
     if lookup.ABSENT in rows:
         raise NotFound(f"{where} has no {column} named {names[int(rows.argmin())]!r}")
     return rows
@@ -68,12 +71,3 @@ def find(paths: list[Path], column: str, names: list[str], where: str) -> NDArra
 def file_name(paths: list[Path], file: int) -> str:
     name: str = pa.concat_tables(map(tables.read, paths))["file"][file].as_py()
     return name
-
-
-def tasks_of_revision(pages: Pages, campaign: int, revision: int) -> NDArray[np.int32]:
-    commits = pages.commits().filter(campaign=campaign, revision=revision)
-    return commits.select("task_id").collect().to_series().to_numpy()
-
-
-def copy_tasks(source: Path, rows: NDArray[np.int32], target: Path) -> None:
-    tables.write(tables.read(source).take(rows), target)

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from carousel.config import CoordinatorConfig, Site
 from carousel.coordinator.leader import Leader
+from carousel.core import account
 from carousel.errors import CarouselError
 from carousel.net import http
 from carousel.protocol.alarms import Alarm
@@ -37,6 +38,7 @@ class Watch:
             engine.custody.deliveries.describe(row)
             row.outputs_lost = engine.custody.lost(campaign)
             row.outputs_degraded = engine.custody.degraded(campaign, doubted)
+        account.fold(leader.catalog, status.campaigns)
         unchecked = engine.custody.unchecked()
         for node in status.storage:
             node.checking = node.name in unchecked

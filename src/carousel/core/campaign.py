@@ -39,10 +39,12 @@ class Facts(msgspec.Struct):
 
     declared: Declared
     priority: int
-    commands: list[list[str]]  # revision 1 is the first
+    commands: list[list[str]]  # one for each revision, in turn
     counts: list[int]  # of tasks, by TaskState
     input_bytes: int  # summed over tasks
-    revision_floors: list[int] = []  # the first attempt of revision 2, 3 and so on
+    revision_floors: list[int] = []  # the first attempt of each revision but the first
+    revisions: list[int] = []  # their numbers, which rise; empty for 1, 2, 3 and so on
+    withdrawn: list[int] = []  # revisions that were redone
     phase: Phase = Phase.QUEUED
     settled: bool = False
     paused: bool = False
@@ -52,6 +54,9 @@ class Facts(msgspec.Struct):
     committed_input_bytes: int = 0
     committed_seconds: float = 0
     output_bytes: int = 0
+    superseded_input_bytes: int = 0  # these two are part of the two above
+    superseded_output_bytes: int = 0
+    deleted: int = 0  # of the COMMITTED tasks, those whose owner has deleted their outputs
     delivered: int = 0
     failures: int = 0
     failure_groups: dict[str, dict[str, FailureGroup]] = {}  # by "cause", "host" and "cartridge"
@@ -68,6 +73,8 @@ class Campaign:
         self.id, self.facts, self.tasks = id, facts, tasks
         self.spec = facts.declared.spec
         self.name = self.spec.name
+        facts.revisions = facts.revisions or list(range(1, len(facts.commands) + 1))
+        self.revisions = facts.revisions
         self.root = self  # the campaign that it redoes, however many redos lie between
         self.family = [self]  # its root and all redos of that, in order; they share this list
         self.state: NDArray[np.uint8] = np.zeros(tasks.count, np.uint8)  # a TaskState
@@ -88,7 +95,12 @@ class Campaign:
 
     @property
     def revision(self) -> int:
-        return len(self.facts.commands)
+        return self.revisions[-1]
+
+    @property
+    def left_undone(self) -> bool:
+        """Whether it was cancelled with tasks that have not committed."""
+        return self.facts.phase == Phase.CANCELLED and any(self.facts.counts[: TaskState.COMMITTED])
 
     @property
     def destination(self) -> Destination | None:

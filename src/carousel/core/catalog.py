@@ -77,6 +77,8 @@ class Catalog:
             r.Settled: self._settled,
             r.Paused: self._paused,
             r.Amended: self._amended,
+            r.RevisionWithdrawn: self._revision_withdrawn,
+            r.OutputsDeleted: self._outputs_deleted,
             r.TasksChanged: self._tasks_changed,
             r.Committed: self._committed,
             r.Failed: self._failed,
@@ -158,6 +160,7 @@ class Catalog:
             declared=record,
             priority=record.spec.priority,
             commands=[record.spec.command],
+            revisions=[record.first_revision or 1],
             counts=[tasks.count] + [0] * (len(TaskState) - 1),
             input_bytes=tasks.input_bytes or self.files.bytes_of(tasks.inputs),
         )
@@ -212,7 +215,27 @@ class Catalog:
         if record.command is not None:
             campaign.facts.commands.append(record.command)
             campaign.facts.revision_floors.append(record.floor)
+            campaign.revisions.append(record.revision or campaign.revision + 1)
             _decided(campaign, record, f"command replaced by revision {campaign.revision}")
+
+    def _revision_withdrawn(self, record: r.RevisionWithdrawn) -> None:
+        campaign = self.campaigns[record.campaign]
+        campaign.facts.withdrawn.append(record.revision)
+        campaign.facts.floor = max(campaign.facts.floor, record.floor)
+        _decided(campaign, record, f"revision {record.revision} withdrawn, to be redone")
+
+    def _superseded(self, campaign: Campaign, tasks: NDArray[np.int32], output_bytes: int) -> None:
+        facts = campaign.facts
+        facts.superseded_input_bytes += self.files.bytes_of(campaign.tasks.inputs_of(tasks))
+        facts.superseded_output_bytes += output_bytes
+        facts.deleted -= int(np.count_nonzero(campaign.flags[tasks] & np.uint8(TaskFlag.DELETED)))
+
+    def _outputs_deleted(self, record: r.OutputsDeleted) -> None:
+        campaign, tasks = self.campaigns[record.campaign], r.unpack(record.tasks)
+        campaign.flags[tasks] |= np.uint8(TaskFlag.DROPPED | TaskFlag.DELETED)
+        campaign.facts.deleted += int(np.count_nonzero(campaign.state[tasks] == COMMITTED))
+        campaign.touch(tasks)
+        _decided(campaign, record, f"{len(tasks):,} outputs deleted by the owner")
 
     def _tasks_changed(self, record: r.TasksChanged) -> Unclaimed | None:
         campaign, tasks, state = (
@@ -236,7 +259,9 @@ class Catalog:
             campaign.facts.unreadable = record.reason
             latest = r.Failure(campaign.id, int(tasks[0]), 0, 0, 0, "", record.reason, "")
             _group(campaign, "input", record.reason, FailureGroup(len(tasks), latest, record.at))
-        if state != TaskState.SUPERSEDED:
+        if state == TaskState.SUPERSEDED:
+            self._superseded(campaign, tasks, record.output_bytes)
+        else:
             campaign.attempt[tasks[(before > LAST_CLAIMING) | (state > LAST_CLAIMING)]] = (
                 record.floor
             )
@@ -386,7 +411,7 @@ def _group(campaign: Campaign, kind: str, key: str, more: FailureGroup) -> None:
 
 def _decided(campaign: Campaign, record: r.Record, what: str) -> None:
     facts = campaign.facts
-    facts.decisions.append(Decision(record.at, what, not isinstance(record, r.TasksChanged)))
+    facts.decisions.append(Decision(record.at, what, not r.tasks_of(record)))
     del facts.decisions[1:-MAX_DECISIONS]
     facts.finished_at = None if campaign.unfinished else facts.finished_at or record.at
 

@@ -90,10 +90,11 @@ class Judge:
             return False
         if attempt.attempt < catalog.site.restored_floor:
             return _winner(campaign, attempt.task) == attempt.attempt
-        if revision == 1:
+        revisions = campaign.revisions
+        if revision == revisions[0]:
             return True
         floors = campaign.facts.revision_floors
-        return 2 <= revision <= len(floors) + 1 and attempt.attempt >= floors[revision - 2]
+        return revision in revisions and attempt.attempt >= floors[revisions.index(revision) - 1]
 
 
 def _winner(campaign: Campaign, task: int) -> int | None:

@@ -4,15 +4,14 @@ from dataclasses import dataclass, field
 from functools import partial
 
 import numpy as np
-from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from carousel.core import records as r
-from carousel.core.bulk import TaskBatch
 from carousel.core.campaign import Campaign
 from carousel.core.context import Context, Scheduling
 from carousel.core.intake import Intake
 from carousel.core.records import Phase, TaskState
+from carousel.core.redo import revision_for
 from carousel.errors import BadInput, Conflict, NotFound
 from carousel.protocol import commands as c
 from carousel.protocol.commands import Outcome
@@ -54,6 +53,8 @@ class Controls:
         context = self._context
         change = self._change(command, tasks)
         outcome = self._outcome(change, command.dry_run)
+        if isinstance(command, c.ChangeCampaign | c.ChangeTasks | c.Amend):
+            outcome.message += _redos_under_way(self._catalog.campaign(command.campaign))
         if isinstance(command, c.ChangeTasks) and command.verb == "retry" and not command.dry_run:
             self._retry(request, self._catalog.campaign(command.campaign), change, outcome)
             return
@@ -79,31 +80,6 @@ class Controls:
             self._intake.when_claims_bind(campaign, partial(self._answer, request, outcome))
 
         self._scheduler.retry(campaign, tasks, decided)
-
-    def redo(self, request: int, redo: c.Redo, tasks: Tasks, blob: str, batch: TaskBatch) -> None:
-        context, parent = self._context, self._catalog.campaign(redo.campaign)
-
-        def supersede() -> None:
-            if np.any(parent.state[tasks] != TaskState.COMMITTED):
-                raise Conflict(f"some of these tasks of {parent.name} have no output to supersede")
-            if not redo.dry_run:
-                context.set_tasks(parent.id, tasks, TaskState.SUPERSEDED, f"redone by {redo.name}")
-
-        if redo.dry_run:
-            supersede()
-            files = np.unique(batch.inputs)
-            cartridges = len(np.unique(self._catalog.files.cartridge[files]))
-            message = (
-                f"{redo.name} would supersede {count(len(tasks), 'output')} of {parent.name}, and "
-                f"read {size(int(self._catalog.files.size[files].sum()))} in "
-                f"{count(len(files), 'file')} from {count(cartridges, 'cartridge')}"
-            )
-            self._answer(request, Outcome(changed=True, message=message, tasks=len(tasks)))
-            return
-        command = redo.command or parent.facts.commands[-1]
-        spec = replace(parent.spec, name=redo.name, command=command, priority=parent.facts.priority)
-        record = r.Declared(context.now, spec, blob, parent=parent.id)
-        self._intake.declare(request, record, batch, supersede)
 
     def _answer(self, request: int, outcome: Outcome) -> None:
         self._context.ready.replies.append((request, outcome))
@@ -197,11 +173,14 @@ class Controls:
         facts, context = campaign.facts, self._context
         priority = None if amend.priority == facts.priority else amend.priority
         command = None if amend.command == facts.commands[-1] else amend.command
+        revision = campaign.revision
+        if command is not None:
+            revision = revision_for(campaign, command, above=revision)
         what = (
             f"{campaign.name} has priority {facts.priority if priority is None else priority} "
-            f"and runs revision {campaign.revision + (command is not None)} of its command"
+            f"and runs revision {revision} of its command"
         )
-        record = r.Amended(context.now, campaign.id, priority, command, context.next_id)
+        record = r.Amended(context.now, campaign.id, priority, command, context.next_id, revision)
         return _Change(what, [] if priority is None and command is None else [record])
 
     def _limit(self, limit: c.Limit) -> _Change:
@@ -268,3 +247,11 @@ class Controls:
             left_bytes = sum(other.most_bytes for other in others)
             self._scheduler.review_buffer_limit(min(left_bytes, context.settings.cap_bytes))
         return _Change(what, [r.NodeDraining(context.now, facts.id, draining)])
+
+
+def _redos_under_way(campaign: Campaign) -> str:
+    """They are part of its account, so its owner might think that they were steered with it."""
+    going = [redo.name for redo in campaign.family[1:] if redo.unfinished]
+    if campaign is not campaign.root or not going:
+        return ""
+    return f". Its redos are steered by their own names: {', '.join(going)}"

@@ -4,6 +4,7 @@ from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from typing import Any, Generic, Self, TypeVar
 
+from carousel.core import deletion
 from carousel.core import records as r
 from carousel.core.bulk import FileBatch, TaskBatch
 from carousel.core.catalog import Catalog
@@ -15,11 +16,12 @@ from carousel.core.custody import Custody
 from carousel.core.intake import Intake
 from carousel.core.interface import Job, Lookup, Peer, Ready, Settings
 from carousel.core.links import WorkerLinks
+from carousel.core.redo import Part, Redos
 from carousel.core.roster import Roster
 from carousel.errors import CarouselError
 from carousel.protocol import relay, storage, tape, worker
 from carousel.protocol.base import Message
-from carousel.protocol.commands import CampaignSpec, Command, Outcome, Redo
+from carousel.protocol.commands import CampaignSpec, Command, DeleteOutputs, Outcome, Redo
 
 S = TypeVar("S", bound=Scheduling)
 
@@ -45,6 +47,7 @@ class Engine(Generic[S]):
         self._intake = Intake(context, self.scheduler)
         self._controls = Controls(context, self.scheduler, self._intake)
         self.corrections = Corrections(context, self.scheduler, self._intake)
+        self.redos = Redos(context, self._intake)
         context.observers += [self.scheduler.applied, self.custody.applied]
         context.observers.append(lambda record, _: self._intake.applied(record))
         self._peers: dict[Peer, None] = {}  # ordered, so that a seeded run repeats
@@ -136,12 +139,24 @@ class Engine(Generic[S]):
         with self._answering(now, request):
             self._controls.command(request, command, tasks)
 
-    def redo(
-        self, now: float, request: int, redo: Redo, tasks: Tasks, blob: str, batch: TaskBatch
-    ) -> None:
-        """`batch` has the rows of the parent's task list whose ids are `tasks`."""
+    def withdraw(self, now: float, request: int, redo: Redo) -> None:
+        """The first step of a redo."""
         with self._answering(now, request):
-            self._controls.redo(request, redo, tasks, blob, batch)
+            self.context.ready.replies.append((request, self.redos.withdraw(redo)))
+
+    def redo(
+        self, now: float, request: int, redo: Redo, parts: list[Part], blob: str, batch: TaskBatch
+    ) -> None:
+        """The second. `parts` are from `redos.select`, and `batch` has their tasks in turn."""
+        with self._answering(now, request):
+            self.redos.declare(request, redo, parts, blob, batch)
+
+    def delete_outputs(
+        self, now: float, request: int, command: DeleteOutputs, outputs: list[deletion.Outputs]
+    ) -> None:
+        with self._answering(now, request):
+            outcome = deletion.delete(self.context, command, outputs)
+            self.context.ready.replies.append((request, outcome))
 
     def step(self, now: float) -> Ready:
         context = self.context

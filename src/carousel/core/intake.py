@@ -72,8 +72,10 @@ class Intake:
         self._context.barrier(then, f"the campaign {campaign.name}", nodes)
 
     def applied(self, record: r.Record) -> None:
-        if isinstance(record, r.PhaseChanged) and record.phase == r.Phase.ACTIVE:
-            self._settle_after_barrier(self._context.catalog.campaigns[record.campaign])
+        if isinstance(record, r.PhaseChanged | r.RevisionWithdrawn):  # each may move the floor
+            campaign = self._context.catalog.campaigns[record.campaign]
+            if campaign.active and not campaign.facts.settled:
+                self._settle_after_barrier(campaign)
 
     def answer(self) -> None:
         context, waiters, self._waiters = self._context, self._waiters, []
@@ -131,5 +133,8 @@ class Intake:
                 raise BadInput(f"there is no pool named {pool!r}; the pools are {', '.join(pools)}")
         if not tasks.count:
             raise BadInput(f"{record.spec.name} has no tasks")
+        self.require_room()
+
+    def require_room(self) -> None:
         if sum(bool(c.unfinished) for c in self._context.catalog.campaigns) >= MAX_OPEN_CAMPAIGNS:
             raise TooLarge(f"{MAX_OPEN_CAMPAIGNS} campaigns are unfinished, which is the limit")

@@ -40,7 +40,9 @@ class TaskState(IntEnum):
 class TaskFlag(IntFlag):
     WAS_DEFERRED = 1
     DELIVERED = 2
-    DROPPED = 4  # delivered, and no longer kept on the storage nodes
+    DROPPED = 4  # no longer kept on the storage nodes: delivered, or else DELETED
+    DELETED = 8  # by its owner
+    HANDED_ON = 16  # never committed by a cancelled redo, and taken over by a later one
 
 
 def pack(ids: ArrayLike) -> bytes:
@@ -79,6 +81,8 @@ class Declared(Record):
     skipped: int = 0
     skipped_blob: str | None = None
     parent: int | None = None  # the campaign that it redoes
+    first_revision: int | None = None  # for a redo: its command's number in the family
+    redone_revision: int | None = None  # for a redo: the one that made the outputs it supersedes
 
 
 class PhaseChanged(Record):
@@ -105,6 +109,15 @@ class Amended(Record):
     priority: int | None
     command: list[str] | None
     floor: int = 0  # no attempt below this ran the new command
+    revision: int | None = None  # the new command's number; None for the one after the last
+
+
+class RevisionWithdrawn(Record):
+    """Its outputs are being redone. All its attempts are below `floor`, and cannot win."""
+
+    campaign: int
+    revision: int
+    floor: int
 
 
 class TasksChanged(Record):
@@ -115,6 +128,7 @@ class TasksChanged(Record):
     state: TaskState
     floor: int
     reason: str
+    output_bytes: int = 0  # of those that become SUPERSEDED
 
 
 class Committed(Record):
@@ -199,6 +213,13 @@ class DeliveriesUndone(Record):
     tasks: bytes  # no repeats
 
 
+class OutputsDeleted(Record):
+    """The owner no longer wants these on the storage nodes."""
+
+    campaign: int
+    tasks: bytes  # no repeats
+
+
 class Limited(Record):
     drives: int | None
     buffer_bytes: int | None
@@ -232,6 +253,7 @@ AnyRecord = (
     | Committed | Failed | NodeJoined | ShareChanged | WrittenOff | NodeDraining | OutputsMoved
     | OutputsFlagged | Limited | CartridgeHeld | HostDrained | Noted | RestoredFromBackup | Blamed
     | FilesCorrected | DestinationChanged | DeliveriesUndone
+    | RevisionWithdrawn | OutputsDeleted
 )  # fmt: skip
 
 
@@ -246,7 +268,10 @@ def blobs_of(record: Record) -> list[str]:
 
 def tasks_of(record: Record) -> list[tuple[int, NDArray[np.int32]]]:
     """The tasks whose columns a record changes, by campaign."""
-    if isinstance(record, TasksChanged | Blamed | OutputsMoved | OutputsFlagged | DeliveriesUndone):
+    if isinstance(
+        record,
+        TasksChanged | Blamed | OutputsMoved | OutputsFlagged | OutputsDeleted | DeliveriesUndone,
+    ):
         return [(record.campaign, unpack(record.tasks))]
     tasks = defaultdict(list)
     for result in record.results if isinstance(record, Committed) else ():

@@ -17,6 +17,8 @@ from carousel.core.catalog import Catalog, SiteFacts
 PageKey = tuple[int, int]  # campaign, page
 Columns = dict[str, NDArray[Any]]
 
+SUPERSEDED = records.TaskState.SUPERSEDED
+
 
 class _Small(msgspec.Struct):
     site: SiteFacts
@@ -114,5 +116,9 @@ def restore(
         campaign.used_pages.add(page)
         for name, column in _columns(campaign).items():
             column[_rows(page)] = table[name].to_numpy()
+    for campaign in catalog.campaigns:  # a checkpoint may be from before this sum was kept
+        if campaign.facts.counts[SUPERSEDED] and not campaign.facts.superseded_input_bytes:
+            inputs = campaign.tasks.inputs_of(np.flatnonzero(campaign.state == SUPERSEDED))
+            campaign.facts.superseded_input_bytes = catalog.files.bytes_of(inputs)
     catalog.files.claims[:] = catalog.derive_claims()
     return catalog

@@ -11,7 +11,8 @@ MAX_UPLOAD_BYTES = 8 * 2**30
 MAX_ROWS = 100_000_000  # in one upload
 
 FailureKind = Literal["input", "cause", "host", "cartridge"]  # input: it could not be read
-ManifestPart = Literal["all", "committed", "left"]  # left: the tasks with no output to show
+# left: the tasks with no valid output. superseded: a row for each such output, and not each task.
+ManifestPart = Literal["all", "committed", "left", "superseded"]
 
 
 class Upload(View, kw_only=True):
@@ -50,7 +51,8 @@ class Moment(View, kw_only=True):
 class CampaignDetail(View, kw_only=True):
     id: int
     spec: CampaignSpec
-    commands: list[list[str]]  # revision 1 is the first
+    commands: list[list[str]]  # one for each revision, in turn
+    revisions: list[int]  # their numbers, which a campaign shares with its redos
     redoes: str | None
     active: list[tuple[float, float | None]]  # the spans in which it held claims
     active_sequences: list[int]  # the log entries that opened and closed them, in turn

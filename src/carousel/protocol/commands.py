@@ -121,9 +121,19 @@ class Redo(Command, frozen=True, kw_only=True):
     replace_superseded: bool = False  # at the destination
 
 
+class DeleteOutputs(Command, frozen=True, kw_only=True):
+    """Remove from the storage nodes, for good, the outputs of a campaign and its redos."""
+
+    campaign: str
+    superseded: bool = False  # only those
+    # Only those that had committed by this entry of the log. A dry run gives the latest.
+    through: Count | None = None
+
+
 AnyCommand = (
     ChangeCampaign | ChangeTasks | Amend | Limit | HoldCartridge | DrainWorker | ChangeNode | Redo
-)
+    | DeleteOutputs
+)  # fmt: skip
 
 
 class Outcome(msgspec.Struct, kw_only=True):
@@ -134,3 +144,4 @@ class Outcome(msgspec.Struct, kw_only=True):
     tasks: int = 0
     freed_files: int = 0  # staged now, and claimed by nothing else
     freed_bytes: int = 0
+    through: int | None = None  # for DeleteOutputs

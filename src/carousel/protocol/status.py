@@ -33,6 +33,9 @@ class Why(View, kw_only=True):
 class CampaignStatus(View, kw_only=True):
     """tasks = committed + open + held + unreadable + deferred + abandoned + superseded.
 
+    A task that was redone counts as it stands in its latest redo, and as `superseded` if that was
+    cancelled first. In a redo's own figures, `superseded` are those that a later one took over.
+
     The state `held` says that only tasks or deliveries which wait for their owner are left.
     `delivering` says that every task has ended, and that the destination lacks some outputs.
     """
@@ -68,6 +71,10 @@ class CampaignStatus(View, kw_only=True):
     forecast_at: float | None
     deadline: float | None
     why: Why
+    outputs_deleted: int = 0  # of the committed, by their owner
+    redone: int = 0  # tasks that were handed to a redo, whatever has become of them there
+    redos: list[str] = []
+    redoes: str | None = None  # the campaign whose figures include this one's
     no_forecast: str = ""  # why an unfinished campaign has no `forecast_at`
     stalled_s: float | None = None  # if it has stopped advancing: for at least how long
 

@@ -22,6 +22,7 @@ from carousel.protocol.worker import Result
 
 GRACES_PER_ROUTINE_PASS = 10_000  # a week with the default grace
 MAX_LOST_EARLY = 100_000  # past it, the routine pass finds them
+MAX_COLLECTED_BY_NAME = 50_000  # more are found by listing the nodes, a page at a time
 _ANY_NEED = (Need.MOVE, Need.COPY, Need.STRANDED, Need.LOST)
 
 
@@ -119,8 +120,12 @@ class Custody:
                 self._list_all()
         elif isinstance(record, r.OutputsMoved):
             self._needs.update(campaigns[record.campaign], r.unpack(record.tasks))
-        elif isinstance(record, r.OutputsFlagged) and record.flags & r.TaskFlag.DROPPED:
+        elif isinstance(record, r.OutputsDeleted) or (
+            isinstance(record, r.OutputsFlagged) and record.flags & r.TaskFlag.DROPPED
+        ):
             self._drop(campaigns[record.campaign], r.unpack(record.tasks))
+        elif isinstance(record, r.TasksChanged) and record.state == r.TaskState.SUPERSEDED:
+            self._needs.update(campaigns[record.campaign], r.unpack(record.tasks))
         elif isinstance(record, r.NodeJoined | r.WrittenOff | r.NodeDraining):
             self._nodes_changed(record)
         elif isinstance(record, r.PhaseChanged) and record.phase == r.Phase.CANCELLED:
@@ -231,6 +236,9 @@ class Custody:
     def _drop(self, campaign: Campaign, tasks: Tasks) -> None:
         """A holder that is away loses its copies when it is next listed."""
         self._needs.update(campaign, tasks)
+        if len(tasks) > MAX_COLLECTED_BY_NAME:
+            self._list_all()
+            return
         holders = campaign.holders[tasks]
         for node in np.unique(holders[holders != NO_NODE]).tolist():
             if (peer := self._context.nodes[node].peer) is not None:

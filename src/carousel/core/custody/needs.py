@@ -180,6 +180,8 @@ class Needs:
     def of(self, campaign: Campaign, tasks: Tasks | slice) -> NDArray[np.uint8]:
         worths = self.worth.take(campaign.holders[tasks])
         needs: NDArray[np.uint8] = _NEED_BY_WORTHS.take(worths[:, 0] * len(Worth) + worths[:, 1])
+        if campaign.facts.counts[r.TaskState.SUPERSEDED]:  # a redo is the cure for their loss
+            needs[(needs >= Need.STRANDED) & (campaign.state[tasks] > COMMITTED)] = Need.NONE
         return needs * kept(campaign, tasks)
 
     def count(self, campaign: int, *needs: Need) -> int:

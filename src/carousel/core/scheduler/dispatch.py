@@ -223,7 +223,7 @@ class Dispatcher:
         """
         campaign, context, ready, runs = lane.campaign, self._context, lane.ready, lane.runs
         by_file, servable, least_s = self._buffer.by_file, self._buffer.servable_at, lane.least_s
-        claims, revision = context.catalog.files.claims_at, len(campaign.facts.commands)
+        claims, revision = context.catalog.files.claims_at, campaign.revision
         floors = context.catalog.files.floor.data
         attempts, attempt, taken_bytes = [], context.next_id, 0
         while most:

@@ -272,6 +272,8 @@ class Scheduler:
                 self._tasks_changed(record)
             case r.Paused() | r.Amended():
                 self._amended(record)
+            case r.RevisionWithdrawn():
+                self._revision_withdrawn(record)
             case r.FilesAdded():
                 self.buffer.fit_inventory()
             case r.FilesMoved():
@@ -325,6 +327,14 @@ class Scheduler:
         self.planning.tasks_withdrawn()
         if record.state == TaskState.DEFERRED:
             self.turns.deferred(lane, by_owner=record.reason == BY_THE_OWNER)
+
+    def _revision_withdrawn(self, record: r.RevisionWithdrawn) -> None:
+        lane = self.lanes.all[record.campaign]
+        tasks = list(lane.runs)
+        self.workforce.cancel_hopeless(lane, tasks)
+        for task in tasks:
+            if task not in lane.runs:
+                self.lanes.requeue(lane, task)
 
     def _reopened(self, record: r.TasksChanged) -> None:
         lane, tasks = self.lanes.all[record.campaign], r.unpack(record.tasks)

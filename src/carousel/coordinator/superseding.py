@@ -1,0 +1,116 @@
+"""`redo` and `outputs --delete`: the commands that need the ledger or a task list to be read."""
+
+import asyncio
+from collections.abc import Sequence
+from pathlib import Path
+
+import numpy as np
+import polars as pl
+import pyarrow as pa
+from msgspec.structs import replace
+from numpy.typing import NDArray
+
+from carousel.coordinator import preparation, tables
+from carousel.coordinator.callers import Caller
+from carousel.coordinator.desk import Desk
+from carousel.coordinator.ledger import Pages
+from carousel.core import deletion
+from carousel.core.campaign import Campaign
+from carousel.core.redo import Named, Part
+from carousel.errors import BadInput
+from carousel.inputs import lookup
+from carousel.protocol.commands import DeleteOutputs, Outcome, Redo
+
+
+async def redo(desk: Desk, command: Redo, caller: Caller) -> Outcome:
+    parent, redos = desk.catalog.campaign(command.campaign), desk.engine.redos
+    async with desk.redo_lock:  # a repeat waits for the first, and then finds it done
+        named = None
+        if command.tasks is not None:
+            named = await caller.awaits(_find(desk, parent, command.tasks))
+        if repeat := redos.repeat(command, named):
+            await desk.leader.confirm()
+            return repeat
+        withdrawal = await desk.leader.ask(desk.engine.withdraw, command)
+        parts = redos.select(command, named)
+        if not parts:
+            await desk.leader.confirm()
+            withdrawal.message += f". It has no output to supersede, so there is no {command.name}"
+            return withdrawal
+        if command.dry_run:
+            outcome = await asyncio.to_thread(redos.forecast, command, parts)
+        else:
+            outcome = await _declare(desk, command, parts)
+    if withdrawal.changed:
+        outcome.message += f"; {withdrawal.message}"
+    return outcome
+
+
+async def _find(desk: Desk, parent: Campaign, names: list[str]) -> Named:
+    await desk.task_ids(parent, names)  # which names the first that it lacks
+    found = {}
+    for member in parent.family.copy():
+        rows = await desk.offload.run(
+            member.tasks.count * (len(names) > preparation.MAX_SCANNED_NAMES),
+            preparation.rows_named,
+            [desk.blobs.path(member.facts.declared.blob)],
+            "task",
+            names,
+        )
+        found[member.id] = np.unique(rows[rows != lookup.ABSENT])
+    return found
+
+
+async def _declare(desk: Desk, command: Redo, parts: list[Part]) -> Outcome:
+    members = [desk.catalog.campaigns[part.campaign] for part in parts]
+    await desk.leader.confirm()  # the ledger has only durable commits
+    pages = desk.ledger.pages(members)
+    sources = [desk.blobs.path(member.facts.declared.blob) for member in members]
+    with desk.scratch() as path:
+        rows = pages.rows + sum(len(part.tasks) for part in parts)
+        sizes = await desk.offload.run(rows, _copy_tasks, pages, parts, sources, path)
+        blob, batch = await desk.publish_tasks(path)
+    for part, output_bytes in zip(parts, sizes, strict=True):
+        part.output_bytes = output_bytes
+    return await desk.leader.ask(desk.engine.redo, command, parts, blob, batch)
+
+
+def _copy_tasks(pages: Pages, parts: list[Part], sources: list[Path], target: Path) -> list[int]:
+    """Write the redo's task list. Return the size of each part's outputs."""
+    taken = [tables.read(path).take(part.tasks) for part, path in zip(parts, sources, strict=True)]
+    tables.write(pa.concat_tables(taken), target)
+    outputs = _outputs(pages, [part.campaign for part in parts], None)
+    return [
+        int(sizes[np.isin(tasks, part.tasks, kind="table")].sum())
+        for part, (_, tasks, sizes) in zip(parts, outputs, strict=True)
+    ]
+
+
+async def delete(desk: Desk, command: DeleteOutputs, caller: Caller) -> Outcome:
+    campaign = desk.catalog.campaign(command.campaign)
+    if command.through is None and not command.dry_run:
+        raise BadInput(
+            "a delete needs `through`, which its dry run gives: it keeps a repeat from taking "
+            "outputs that have committed since"
+        )
+    await desk.leader.confirm()
+    if command.through is None:
+        command = replace(command, through=desk.leader.replica.sequence)
+    members = deletion.scope(campaign)
+    pages, ids = desk.ledger.pages(members), [member.id for member in members]
+    outputs = await caller.awaits(
+        desk.offload.run(pages.rows, _outputs, pages, ids, command.through)
+    )
+    return await desk.leader.ask(desk.engine.delete_outputs, command, outputs)
+
+
+def _outputs(pages: Pages, campaigns: Sequence[int], through: int | None) -> list[deletion.Outputs]:
+    commits = pages.commits()
+    if through is not None:
+        commits = commits.filter(pl.col("sequence") <= through)
+    found: list[deletion.Outputs] = []
+    for campaign in campaigns:
+        its = commits.filter(campaign=campaign).select("task_id", "size").collect()
+        tasks: NDArray[np.int32] = its["task_id"].to_numpy()
+        found.append((campaign, tasks, its["size"].to_numpy()))
+    return found
