@@ -70,6 +70,7 @@ def test_one_name_in_two_scopes_is_two_files(run, path, listed, message):
         ('datasets = ["spring\u00a0s*", "caf\u00e9"]', "", [0, 1, 2]),
         ('files = ["/raw/my dir/*"]', "", [3, 4]),
         ('tasks = "in.txt"', "task,file,out,note\na,/raw/run2.root,/results/a.txt,fine", [1]),
+        ('tasks = "in.txt"', "task,file,seconds\n,,[s]\na,/raw/run2.root,5", [1]),
     ],
 )
 def test_every_file_that_is_meant_is_found(run, inputs, listed, files):
@@ -130,6 +131,9 @@ def test_one_separator_groups_digits_if_the_table_shows_that_it_does(saved, mark
 def test_a_no_break_space_makes_no_second_dataset(saved):
     table = inventory.read(saved("i.csv", HEAD + "/a,T,0,1,a b,\n/b,T,1,1,a\u00a0b,\n"))
     assert rows(table, "dataset") == [("a b",)] * 2
+    joined = "\u0645\u06cc\u200c\u0631"
+    table = inventory.read(saved("i.csv", HEAD + f"/a,T,0,1,{joined},\n/b,T,1,1,a\u200cb,\n"))
+    assert rows(table, "dataset") == [(joined,), ("ab",)]
 
 
 @pytest.mark.parametrize(

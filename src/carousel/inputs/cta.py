@@ -81,6 +81,8 @@ def _read_paths(path: Path) -> pl.DataFrame:
         values.text(source, frame, "disk_id", values.MAX_LABEL_BYTES),
         values.text(source, frame, "file", values.MAX_FILE_NAME_BYTES),
     )
+    if "dataset" in frame.columns:
+        values.text(source, frame, "dataset", values.MAX_DATASET_BYTES, optional=True)
     frame = frame.unique(pl.exclude("line"), keep="first", maintain_order=True)
     source.refuse(
         frame,

@@ -183,12 +183,11 @@ def _read_delimited(path: Path, source: Source, columns: Columns) -> pl.DataFram
 
 
 def _without_units(source: Source, frame: pl.DataFrame, wanted: list[str]) -> pl.DataFrame:
-    """A row under the header with no name and no digit gives the columns' units, or is a rule."""
+    """A row under the header with no name and no number gives the columns' units, or is a rule."""
     cells = pl.col(wanted)
     units = frame.head(1).filter(
         pl.col("file").str.contains(r"^\W+$").fill_null(True),
-        pl.any_horizontal(cells.is_not_null()),
-        ~pl.any_horizontal(cells.str.contains(r"\d").fill_null(False)),
+        ~pl.any_horizontal(pl.exclude("line").str.contains(r"\d|\w[./]\w\w").fill_null(False)),
     )
     source.refuse(
         units,

@@ -18,6 +18,8 @@ _GROUPED = (
     r"^[0-9]{1,3}(?:(?:[ _'\u00a0\u202f\u2019][0-9]{3})+|(?:,[0-9]{3}){2,}|(?:\.[0-9]{3}){2,})$"
 )
 _ONCE_GROUPED = r"^[1-9][0-9]{0,2}[.,][0-9]{3}$"
+# Joiners do show between the letters of some scripts, and in emoji.
+_UNSEEN = r"[\p{Cf}--\u200c\u200d]|(^|[ -~])\p{Cf}+|\p{Cf}+([ -~]|$)"
 _NUMBER_COLUMNS = ("size", "position", "second_position")
 _NO_CHECKSUM = ["", "-", "-1", "none", "(none)", "null", "na", "n/a", "nan"]
 _HEX_PREFIX = r"^(?:(?:adler-?32|ad)\s*[:= ]\s*)?(?:0x)?"
@@ -53,7 +55,7 @@ def look(names: pl.Series) -> pl.Series:
     odd = names.str.contains(r"[^ -~]|  ").fill_null(False)
     if not odd.any():
         return names
-    plain = names.filter(odd).str.normalize("NFC").str.replace_all(r"\p{Cf}", "")
+    plain = names.filter(odd).str.normalize("NFC").str.replace_all(_UNSEEN, "${1}${2}")
     plain = plain.str.replace_all(r"\s+", " ").str.strip_chars()
     return names.clone().scatter(odd.arg_true(), plain)
 
