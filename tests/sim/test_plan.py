@@ -57,6 +57,12 @@ def test_few_slots_set_the_pace_and_a_missed_deadline_fails(shell):
     assert "PAST its deadline" in text
 
 
+def test_with_no_run_time_the_end_is_unknown_and_no_deadline_is_promised(shell):
+    blind = shell.campaign("blind", ["true"], {"datasets": ["d*"]}, deadline=4e9)
+    text = shell("plan", blind, "--slots", 4, *OFFLINE)
+    assert "unknown, since blind gives no estimate" in text and "its deadline" not in text
+
+
 def test_a_campaign_too_large_for_the_buffer_would_be_refused(shell):
     big = shell.campaign("big", ["true"], {"datasets": ["d0"], "files_per_task": 10})
     answer = shell.json("plan", big, "--buffer", "99GB", *OFFLINE, status=1)

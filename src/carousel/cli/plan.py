@@ -140,7 +140,9 @@ def _finish(answer: Forecast) -> str:
             f"unknown while {names} cannot run, since shared files stay on disk for it. "
             f"If that ended now, or after `carousel suspend`: {text}"
         )
-    if answer.deadline is not None:
+    if answer.unknown:
+        text = f"unknown, since {answer.unknown}. At the earliest: {text}"
+    if answer.deadline is not None and (not answer.unknown or _late_s(answer) > 0):
         late_s = _late_s(answer)
         text += f"; {duration(abs(late_s))} {'PAST' if late_s > 0 else 'before'} its deadline"
     return text
@@ -164,5 +166,6 @@ def describe(answer: Forecast) -> str:
             (n.name, size(n.shared_bytes), duration(n.finish_s), duration(n.delay_s))
             for n in answer.neighbours
         ]
-        lines += ["", common.table(["CAMPAIGN", ">SHARED", ">WOULD END IN", ">DELAYED BY"], rows)]
+        ends = ">EARLIEST END IN" if answer.unknown else ">WOULD END IN"
+        lines += ["", common.table(["CAMPAIGN", ">SHARED", ends, ">DELAYED BY"], rows)]
     return "\n".join(lines)

@@ -29,6 +29,7 @@ def status(now: Status, everything: bool) -> str:
         _campaigns(shown) if shown else "No campaign has been submitted.",
         f"--all shows {count(len(hidden), 'earlier campaign')} too." * bool(hidden),
         "\n".join(why(c) for c in shown if needs_attention(c)),
+        "\n".join(_no_forecast(c) for c in shown if c.no_forecast and not needs_attention(c)),
         "\n".join([_buffer(now), _tape(now), *_pools(now), *_health(now)]),
         _drives(now.tape, now.at),
         _queue(now.tape, now.at, None if everything else QUEUE_ROWS),
@@ -40,7 +41,7 @@ def status(now: Status, everything: bool) -> str:
 def needs_attention(campaign: CampaignStatus) -> bool:
     """Something always limits a campaign. It matters if odd, or if it stops it and has a cure."""
     stopped = not campaign.running and bool(campaign.why.commands)
-    return stopped or campaign.why.limit not in ORDINARY_LIMITS
+    return stopped or campaign.stalled_s is not None or campaign.why.limit not in ORDINARY_LIMITS
 
 
 def _campaigns(campaigns: Sequence[CampaignStatus]) -> str:
@@ -60,7 +61,7 @@ def _campaigns(campaigns: Sequence[CampaignStatus]) -> str:
 def _finish(campaign: CampaignStatus) -> str:
     at = campaign.finished_at or campaign.forecast_at
     if at is None:
-        return ""
+        return "unknown" * bool(campaign.no_forecast)
     late = campaign.deadline is not None and at > campaign.deadline
     return moment(at) + " (past the deadline)" * late
 
@@ -184,7 +185,12 @@ def campaign(now: CampaignStatus, detail: CampaignDetail) -> str:
 
 
 def why(now: CampaignStatus) -> str:
-    return "\n  ".join([f"{now.name}: {now.why.message}", *now.why.commands])
+    text = "\n  ".join([f"{now.name}: {now.why.message}", *now.why.commands])
+    return text if now.no_forecast in ("", now.why.message) else f"{text}\n{_no_forecast(now)}"
+
+
+def _no_forecast(now: CampaignStatus) -> str:
+    return f"{now.name} has no forecast: {now.no_forecast}"
 
 
 def ending(now: CampaignStatus) -> str:

@@ -30,3 +30,4 @@ class Forecast(View, kw_only=True):
     neighbours: list[Neighbour]
     waits_for: list[str]  # stalled campaigns that share its files; times count from their recovery
     assumptions: list[str]
+    unknown: str = ""  # if anything: why the times are only the earliest possible

@@ -135,6 +135,7 @@ def forecast(before: Picture, spec: CampaignSpec, tasks: TaskBatch) -> Forecast:
         neighbours=neighbours,
         waits_for=[n.name for n in neighbours if n.shared_bytes and n.name in before.stalled],
         assumptions=_assumptions(after, spec.name, new, certified),
+        unknown=_unknown(after, spec.name),
     )
 
 
@@ -149,6 +150,18 @@ def _pace(picture: Picture) -> tuple[Pace, bool]:
     loads = list(picture.running.values())
     plan = make_plan(replace(picture.demand, wants=[load.want for load in loads]))
     return pace(plan, loads, picture.timing, picture.slots), plan.certified
+
+
+def _unknown(picture: Picture, name: str) -> str:
+    load = picture.running[name]
+    if picture.no_drives:
+        return "no drive is in service"
+    if not load.task_s:
+        return f"{name} gives no estimate"
+    if not sum(picture.slots[pool] for pool in load.pools):
+        return "no slot is known"
+    rivals = [n for n, o in picture.running.items() if o.pools & load.pools and not o.task_s]
+    return f"the run time of {', '.join(rivals)} is not known" * bool(rivals)
 
 
 def _assumptions(picture: Picture, name: str, new: Pace | None, certified: bool) -> list[str]:
