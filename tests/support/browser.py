@@ -14,7 +14,7 @@ REDRAW_MS = (
 )
 
 
-def launch() -> webdriver.Chrome | None:
+def launch(*flags: str) -> webdriver.Chrome | None:
     """None unless the packages chromium and chromium-driver are installed."""
     program, driver = shutil.which("chromium"), shutil.which("chromedriver")
     if not program or not driver:
@@ -22,6 +22,6 @@ def launch() -> webdriver.Chrome | None:
     options = webdriver.ChromeOptions()
     options.binary_location = program
     options.set_capability("goog:loggingPrefs", {"browser": "ALL"})
-    for flag in [*FLAGS, *["--no-sandbox"] * (os.geteuid() == 0)]:
+    for flag in [*FLAGS, *flags, *["--no-sandbox"] * (os.geteuid() == 0)]:
         options.add_argument(flag)
     return webdriver.Chrome(options, webdriver.ChromeService(driver))

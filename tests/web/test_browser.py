@@ -54,7 +54,8 @@ def served(site):
         return web.Response(body=msgspec.json.encode(getattr(state, request.match_info["view"])))
 
     app = http.application(site, lambda r: list(ROLES) if "/v1/" in r.path else http.PUBLIC)
-    app.add_routes([*page.routes(), web.get("/v1/{view}", answer)])
+    app.add_routes([web.get("/v1/{view}", answer)])
+    page.add_to(app, {})
     loop, runner = asyncio.new_event_loop(), web.AppRunner(app)
     loop.run_until_complete(runner.setup())
     loop.run_until_complete(web.TCPSite(runner, "127.0.0.1", 0).start())
@@ -158,9 +159,9 @@ def test_old_figures_are_marked_until_a_leader_is_back(browser, served):
     status, served.status = served.status, None
     shows(browser, "trouble", "there is no leader")
     assert text(browser, "verdict") == "out of date"
-    status.storage[1].state, status.campaigns[0].forecast_at = "away", views.NOW + 60 * views.DAY_S
+    status.alarms, status.campaigns[0].forecast_at = ["s1 is away"], views.NOW + 60 * views.DAY_S
     served.status = status
-    shows(browser, "alarms", "Out of service: s1")
+    shows(browser, "alarms", "s1 is away")
     assert "10 days late" in text(browser, "campaigns")
     assert text(browser, "trouble") == ""
 

@@ -51,6 +51,8 @@ class Host(Protocol):
 
 def roles_for(request: web.Request) -> Collection[Role]:
     path = request.path
+    if request.method == "OPTIONS" and path in page.READS:
+        return http.PUBLIC
     if path == wire.PATH:
         return hub.LINK_ROLES
     if path == wire.RELAY_PATH:
@@ -97,7 +99,6 @@ class Api:
             web.get(wire.RELAY_PATH, self._host.relay.handle),
             web.get("/v1/member", self._member),
             web.get("/metrics", self._metrics),
-            *page.routes(),
             *(web.get(path, self._on_leader(handler)) for path, handler in reads.items()),
             *(web.post(path, self._on_leader(handler)) for path, handler in writes.items()),
         ]

@@ -24,6 +24,7 @@ from carousel.net import http
 from carousel.net.relay import Relay
 from carousel.protocol.status import CoordinatorStatus
 from carousel.waits import first
+from carousel.web import page
 
 log = logging.getLogger(__name__)
 
@@ -98,6 +99,7 @@ async def _serve(site: Site, name: str, data: Path) -> None:
         coordinator = Coordinator(site, name, data, session)
         app = http.application(site, api.roles_for)
         app.add_routes([*api.Api(coordinator).routes(), *coordinator.log.routes()])
+        page.add_to(app, {node.name: site.url(node) for node in site.cluster.coordinator})
         async with http.serve(app, site, site.coordinator(name)):
             chores = coordinator.watch.poll_others(), memory.collect_garbage()
             # The log stops last, since a leader needs it to resign.

@@ -1,5 +1,8 @@
 """The live page. Its files hold no data, so they need no token; the page asks for one."""
 
+import json
+import re
+from collections.abc import Mapping
 from importlib.resources import files
 from pathlib import PurePosixPath
 
@@ -9,26 +12,44 @@ _STATIC = ("style.css", "text.js", "charts.js", "history.js", "ring.js", "panels
 _FILES = {"/": "index.html"} | {f"/static/{name}": name for name in _STATIC}
 
 _TYPES = {".html": "text/html", ".css": "text/css", ".js": "text/javascript"}
+_POLICY = (
+    "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self' {others}; "
+    "img-src data:; base-uri 'none'; form-action 'none'; frame-ancestors 'none'"
+)
 _HEADERS = {
-    "Content-Security-Policy": (
-        "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self'; "
-        "img-src data:; base-uri 'none'; form-action 'none'; frame-ancestors 'none'"
-    ),
     "X-Content-Type-Options": "nosniff",
     "Referrer-Policy": "no-referrer",
     "Cache-Control": "no-cache",
 }
+# A page whose own coordinator has gone asks the others for these. Any origin may ask, since the
+# token is no cookie: a browser sends it only for a page that has it.
+READS = ("/v1/status", "/v1/cartridges", "/v1/history")
+_PREFLIGHT = {"Access-Control-Allow-Headers": "Authorization", "Access-Control-Max-Age": "600"}
 
 
 def asset(name: str) -> str:
     return (files("carousel.web") / "static" / name).read_text(encoding="utf-8")
 
 
-def routes() -> list[web.RouteDef]:
+def add_to(app: web.Application, coordinators: Mapping[str, str]) -> None:
+    """`coordinators` has the URL of each, by name."""
     texts = {path: asset(name) for path, name in _FILES.items()}
+    texts["/static/live.js"] += f"\nstart({json.dumps(coordinators)});\n"
+    # A policy cannot name an IPv6 address, only its port.
+    others = " ".join(re.sub(r"\[.*]", "*", url) for url in coordinators.values())
+    headers = _HEADERS | {"Content-Security-Policy": _POLICY.format(others=others)}
 
     async def serve(request: web.Request) -> web.Response:
         kind = _TYPES[PurePosixPath(_FILES[request.path]).suffix]
-        return web.Response(text=texts[request.path], content_type=kind, headers=_HEADERS)
+        return web.Response(text=texts[request.path], content_type=kind, headers=headers)
 
-    return [web.get(path, serve) for path in _FILES]
+    async def preflight(request: web.Request) -> web.Response:
+        return web.Response(status=204, headers=_PREFLIGHT)
+
+    async def share(request: web.Request, response: web.StreamResponse) -> None:
+        if request.path in READS:
+            response.headers["Access-Control-Allow-Origin"] = "*"
+
+    app.add_routes([web.get(path, serve) for path in _FILES])
+    app.add_routes([web.options(path, preflight) for path in READS])
+    app.on_response_prepare.append(share)

@@ -3,22 +3,24 @@
 
 const POLL_MS = 2000;
 const TIMEOUT_MS = 10000;
+// A coordinator that takes longer is no longer the only one asked, and the figures count as old.
+const SLOW_MS = 1500;
 const TOKEN_KEY = "carousel-token";
 // The history is asked for again once it is stale by this share of its span: a few pixels.
 const HISTORY_STALE_SHARE = 0.005;
 
-const view = { status: null, map: null, history: [], colours: new Map() };
+const view = { status: null, map: null, history: [], colours: new Map(), source: "." };
+const elsewhere = new Map(); // the other coordinators' URLs, by name
 
 class Refusal extends Error {
   constructor(response, message) {
     super(message);
     this.status = response.status;
-    this.leader = response.headers.get("Carousel-Leader");
   }
 }
 
-async function get(path, token) {
-  const response = await fetch(`v1/${path}`, {
+async function get(source, path, token) {
+  const response = await fetch(`${source}/v1/${path}`, {
     headers: { Authorization: `Bearer ${token}` },
     signal: AbortSignal.timeout(TIMEOUT_MS),
     cache: "no-store",
@@ -26,6 +28,35 @@ async function get(path, token) {
   if (response.ok) return response.json();
   const body = await response.json().catch(() => ({}));
   throw new Refusal(response, body.message ?? `the answer was ${response.status}`);
+}
+
+async function fetchFrom(source, token) {
+  const [status, map, history] = await Promise.all([
+    get(source, "status", token),
+    get(source, "cartridges", token),
+    historyIsStale(view) ? get(source, "history", token) : view.history,
+  ]);
+  return { status, map, history, source };
+}
+
+const pause = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
+
+// Asks the coordinator that last answered and, if that fails or is slow, all the others too.
+async function fetchFromAny(token) {
+  const first = fetchFrom(view.source, token);
+  const answer = await Promise.race([first.catch(() => null), pause(SLOW_MS)]);
+  if (answer) return answer;
+  if (view.status) fill(byId("verdict"), pill("out of date", "bad"));
+  const others = new Set([".", ...elsewhere.values()]);
+  others.delete(view.source);
+  const asked = [first, ...[...others].map((source) => fetchFrom(source, token))];
+  const refusals = [];
+  asked.forEach((one) => one.catch((error) => error instanceof Refusal && refusals.push(error)));
+  const any = Promise.any(asked).catch(() => null);
+  // Once one has said why it has no figures, a frozen one is not worth waiting for.
+  const later = await Promise.race([any, pause(SLOW_MS).then(() => (refusals.length ? null : any))]);
+  if (later) return later;
+  throw refusals[0] ?? new Error("no coordinator answers");
 }
 
 function historyIsStale({ status, history }) {
@@ -38,7 +69,7 @@ function draw() {
   const { status, map, history } = view;
   if (!status) return;
   const campaigns = shownCampaigns(status);
-  const [troubles, needed] = [problems(status), neededRate(status)];
+  const [troubles, needed] = [status.alarms, neededRate(status)];
   view.colours = assignColours(
     campaigns.map((campaign) => campaign.name),
     view.colours,
@@ -102,12 +133,14 @@ function signOut(...trouble) {
 
 function showFailure(error) {
   if (error.status === 403) return signOut("That is not this cluster's viewer token.");
-  const cause = error instanceof Refusal ? error.message : "this coordinator does not answer";
-  const link = /^https?:\/\//.test(error.leader)
-    ? [" ", Object.assign(el("a", "Go to the leader."), { href: error.leader })]
-    : [];
   fill(byId("verdict"), pill("out of date", "bad"));
-  show(`No fresh figures: ${cause}. Trying again.`, ...link);
+  // A browser that was told to trust this coordinator's certificate alone cannot ask the others.
+  const links = [...elsewhere].flatMap(([name, url]) => {
+    const href = `${url}/#token=${sessionStorage.getItem(TOKEN_KEY)}`;
+    return [" ", Object.assign(el("a", name), { href })];
+  });
+  const offer = links.length ? [" The page is also on:", ...links] : [];
+  show(`No fresh figures: ${error.message}. Trying again.`, ...offer);
 }
 
 let polling = false;
@@ -116,14 +149,11 @@ async function poll() {
   const token = sessionStorage.getItem(TOKEN_KEY);
   if (!token || polling || document.hidden) return;
   polling = true;
-  const history = historyIsStale(view) ? get("history", token) : view.history;
-  const [answer] = await Promise.allSettled([
-    Promise.all([get("status", token), get("cartridges", token), history]),
-  ]);
+  const [answer] = await Promise.allSettled([fetchFromAny(token)]);
   polling = false;
   if (token !== sessionStorage.getItem(TOKEN_KEY)) return;
   if (answer.status === "rejected") return showFailure(answer.reason);
-  [view.status, view.map, view.history] = answer.value;
+  Object.assign(view, answer.value);
   show();
   draw();
 }
@@ -155,7 +185,14 @@ addEventListener("hashchange", signInFromLink);
 addEventListener("resize", draw);
 matchMedia("(prefers-color-scheme: dark)").addEventListener("change", draw);
 document.addEventListener("visibilitychange", poll);
-setInterval(poll, POLL_MS);
-show();
-signInFromLink();
-poll();
+
+// The coordinator that serves this file adds the call.
+function start(coordinators) {
+  for (const [name, url] of Object.entries(coordinators)) {
+    if (url !== location.origin) elsewhere.set(name, url);
+  }
+  setInterval(poll, POLL_MS);
+  show();
+  signInFromLink();
+  poll();
+}

@@ -13,11 +13,11 @@ const LIMITS = {
   cartridge: ["A cartridge", "bad"],
   breaker: ["Failures", "bad"],
   outputs: ["Output area", "bad"],
+  task: ["A task", "bad"],
   owner: ["Its owner", "warn"],
 };
 const MOST_ENDED_CAMPAIGNS = 50;
 const MOST_ALARMS = 5;
-const RELEASE_LAG_ALARM_S = 120;
 
 const isOpen = (campaign) => !["done", "cancelled"].includes(campaign.state);
 const isLate = (campaign) =>
@@ -45,17 +45,6 @@ function neededRate(status) {
   return needs.filter((need) => need.rate > 0).sort((a, b) => b.rate - a.rate)[0];
 }
 
-function problems({ alarms, tape, buffer, storage }) {
-  const missing = storage.filter((node) => ["away", "written_off"].includes(node.state));
-  return [
-    ...alarms,
-    !tape.connected && "The tape service is not connected.",
-    missing.length > 0 && `Out of service: ${missing.map((node) => node.name).join(", ")}.`,
-    buffer.release_lag_s > RELEASE_LAG_ALARM_S &&
-      `A delete has had no answer for ${duration(buffer.release_lag_s)}.`,
-  ].filter(Boolean);
-}
-
 function alarmBanners(texts) {
   const more = texts.length - MOST_ALARMS;
   const shown = more > 0 ? [...texts.slice(0, MOST_ALARMS), `And ${more} more.`] : texts;
@@ -72,7 +61,7 @@ function finishTile(status) {
   if (late.length)
     return tile("Finish", figure, `${plural(late.length, "deadline")} at risk`, "bad");
   const undated = open.length - dated.length;
-  if (undated) return tile("Finish", figure, `${count(undated)} more with no forecast`, "warn");
+  if (undated) return tile("Finish", "unknown", `${count(undated)} with no forecast`, "warn");
   return tile("Finish", figure, `${moment(last, status.at)} UTC`);
 }
 
@@ -170,6 +159,10 @@ function finishCell(campaign, now) {
   else if (deadline !== null && end > deadline)
     note = el("small.bad", `${duration(end - deadline)} late`);
   else if (deadline !== null) note = el("small.good", `${duration(deadline - end)} to spare`);
+  if (end === null && campaign.no_forecast) {
+    const told = campaign.no_forecast === campaign.why.message;
+    return el("td", "unknown", !told && el("small.quiet", campaign.no_forecast), note);
+  }
   return el("td.tight", end === null ? "–" : moment(end, now), note);
 }
 
