@@ -58,7 +58,8 @@ The mount that hides the secrets can be neither: it is named after the cluster a
 The first version counted any death by signal as the task's failure. A batch system signals every
 process of a job, so on preemption a command can die of `TERM` just before its worker hears of it,
 and that would use a retry. A death by `TERM` now waits 2 s for the worker's own signal before it
-counts. `tests/worker/test_pilot.py` sends the two in that order.
+counts. `tests/worker/test_pilot.py` sends the two in that order. That wait missed a command that exits
+with 0 on `TERM`: see [whole results](whole-results.md).
 
 A cached shared input is copied into each attempt's folder rather than linked. A link is free, but a
 command that wrote to its input would then change it for every other task, silently.

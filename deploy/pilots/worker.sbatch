@@ -14,6 +14,7 @@
 # Drain an hour before the limit. Make this longer than a task takes.
 #SBATCH --signal=B:USR1@3600
 set -euo pipefail
+trap 'exit 0' USR1
 
 bundle=${1:?give the folder that "carousel bundle worker" made}
 shift

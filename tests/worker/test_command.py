@@ -12,48 +12,13 @@ from unittest.mock import AsyncMock
 import pytest
 
 from carousel.worker import processes
-from carousel.worker.command import CommandRunner, payload_environment
-from carousel.worker.job import Job, NoResult
-from tests.support.payloads import MemoryStorage, alive, attempt, payload
+from carousel.worker.command import payload_environment
+from tests.support.payloads import alive
 from tests.support.sites import until
 
 # A child that leaves its parent, its group and its session, and ignores TERM.
 DAEMON = '(setsid sh -c \'trap "" TERM; echo $$ > "$0.new"; mv "$0.new" "$0"; exec sleep 600\''
 DAEMON += ' "$PIDS" &); until [ -e "$PIDS" ]; do sleep 0.01; done; '
-
-
-class Bench:
-    def __init__(self, folder):
-        self.scratch, self.pids = folder / "scratch", folder / "pids"
-        self.runner = CommandRunner(
-            str(folder), self.scratch, 100, os.environ | {"PIDS": str(self.pids)}
-        )
-        self.storage = MemoryStorage()
-        self._count = 0
-
-    async def run(self, *command, inputs=(), name="t", **fields):
-        self._count = number = self._count + 1
-        inputs = inputs or [self.storage.stage(b"data")]
-        job = Job(attempt(number, *inputs, name=name), payload(*command, **fields))
-        (await self.runner.run(job, self.storage)).discard()
-        return self.storage.outputs[number]
-
-    async def fail(self, *command, **options):
-        with pytest.raises(NoResult) as raised:
-            await self.run(*command, **options)
-        return raised.value
-
-    def daemon_alive(self):
-        return alive(int(self.pids.read_text()))
-
-
-@pytest.fixture
-async def bench(tmp_path):
-    made = Bench(tmp_path)
-    yield made
-    await until(lambda: not list(made.scratch.glob("*/[0-9]*")))
-    await made.runner.close()
-    assert not list(made.scratch.iterdir())
 
 
 async def test_a_filter_writes_its_output_with_no_shell(bench):
@@ -127,8 +92,10 @@ async def test_a_missing_input_is_not_the_tasks_fault(bench):
     assert (await bench.fail("true", inputs=inputs)).outcome == "input"
 
 
-async def test_a_daemon_dies_with_a_command_that_succeeds(bench):
-    await bench.run("sh", "-c", DAEMON)
+async def test_a_command_that_leaves_a_daemon_fails_and_the_daemon_dies(bench):
+    why = await bench.fail("sh", "-c", DAEMON + "echo done", ">", "x", time_limit_s=3)
+    assert (why.outcome, why.cause) == ("failed", "processes left running")
+    assert "sleep had to be killed" in why.log_tail
     assert not bench.daemon_alive()
 
 
@@ -149,12 +116,13 @@ async def test_a_cancelled_attempt_ends_only_once_its_processes_have(bench):
 
 async def test_a_killed_keeper_leaves_nothing_and_spares_other_attempts(bench, tmp_path):
     go = tmp_path / "go"
-    other = asyncio.create_task(bench.run("sh", "-c", f"until [ -e {go} ]; do sleep 0.01; done"))
+    waits = f"until [ -e {go} ]; do sleep 0.01; done; echo"
+    other = asyncio.create_task(bench.run("sh", "-c", waits, ">", "x"))
     with pytest.raises(ChildProcessError):
         await bench.run("sh", "-c", DAEMON + "kill -9 $PPID; sleep 600")
     assert not bench.daemon_alive()
     go.touch()
-    assert await other == {}
+    assert await other == {"x": b"\n"}
 
 
 async def test_commands_run_where_an_attempt_to_hide_is_fatal(bench, tmp_path, monkeypatch, caplog):
@@ -193,14 +161,14 @@ async def test_the_cache_stays_within_its_limit(bench):
     first, second = (bench.storage.stage(bytes(60), shared=True) for _ in range(2))
     large = bench.storage.stage(bytes(101), shared=True)
     for wanted in (first, second, large, second, large, first):
-        await bench.run("true", inputs=[wanted])
+        await bench.run("echo", ">", "x", inputs=[wanted])
         assert sum(path.stat().st_size for path in bench.scratch.glob("*/cached-*")) <= 100
     assert [bench.storage.fetches[wanted.copy] for wanted in (first, second, large)] == [2, 1, 2]
 
 
 async def test_a_cleaner_may_empty_an_idle_workers_scratch(bench):
     hot = bench.storage.stage(b"dark", shared=True)
-    await bench.run("true", inputs=[hot])
+    await bench.run("echo", ">", "x", inputs=[hot])
     await until(lambda: not list(bench.scratch.glob("*/[0-9]*")))
     shutil.rmtree(*bench.scratch.iterdir())
     assert await bench.run("cat", "{input}", ">", "x", inputs=[hot]) == {"x": b"dark"}

@@ -34,7 +34,7 @@ from tests.support.sites import fake_leader, running, until
 CONTENT = bytes(range(256)) * 1_000
 # Leaves a daemon, writes down its id and its own, and waits to be let go.
 WAITS = '(setsid sleep 600 & echo $! > "$0/daemon"); echo $$ > "$0/new"; mv "$0/new" "$0/main"'
-WAITS += '; until [ -e "$0/go" ]; do sleep 0.01; done'
+WAITS += '; until [ -e "$0/go" ]; do sleep 0.01; done; kill $(cat "$0/daemon")'
 # An ordinary user, whoever runs the tests.
 AS_USER = ["unshare", "--map-user=1000", "--map-group=1000"]
 AS_ROOT = ["unshare", "--map-root-user"]
@@ -64,18 +64,19 @@ class Pilot:
         for message in messages:
             self.leader.hub.send(self.peer, message)
 
-    def assign(self, *command, count=1):
+    def assign(self, *command, count=1, **fields):
         source = Input(0, 1, "s1", len(CONTENT), False, "/raw/a")
-        self.send(payload(*command), Assign([attempt(n + 1, source) for n in range(count)]))
+        attempts = [attempt(n + 1, source) for n in range(count)]
+        self.send(payload(*command, **fields), Assign(attempts))
 
-    async def start_waiting_command(self):
-        self.assign("sh", "-c", WAITS, str(self.folder), count=2)
+    async def start_waiting_command(self, **fields):
+        self.assign("sh", "-c", WAITS + "; echo", str(self.folder), ">", "x", count=2, **fields)
         await until((self.folder / "main").exists)
         return [int((self.folder / name).read_text()) for name in ("main", "daemon")]
 
     async def output_of(self, script, *arguments):
         seen = self.folder / "seen"
-        self.assign("sh", "-c", f'({script}) > "{seen}"; true', *map(str, arguments))
+        self.assign("sh", "-c", f'({script}) > "{seen}"; echo', *map(str, arguments), ">", "x")
         await until(lambda: self.told("results") or self.told("ended"))
         return seen.read_text()
 
@@ -160,10 +161,16 @@ async def kill_with_its_guards(pilot):
     await until(lambda: not any(map(alive, ours)))
 
 
+async def test_a_traced_daemon_dies_with_all_its_guards(pilot):
+    pids = await pilot.start_waiting_command()
+    await kill_with_its_guards(pilot)
+    await until(lambda: not any(map(alive, pids)))
+
+
 @needs_namespaces
 @pytest.mark.parametrize("wrapper", [AS_USER, []], ids=["user", "as the tests run"])
 async def test_a_command_dies_with_all_its_guards_and_its_daemon_at_the_next_start(pilot, site):
-    main, daemon = await pilot.start_waiting_command()
+    main, daemon = await pilot.start_waiting_command(trace_processes=False)
     strays.sweep(strays.label(site.cluster.id))
     assert alive(main) and alive(daemon)
 
@@ -227,3 +234,28 @@ async def test_usr1_drains(pilot):
     assert pilot.process.returncode is None
     pilot.send(Verdicts(accepted=[1]))
     assert await pilot.process.wait() == 0
+
+
+@needs_namespaces
+@pytest.mark.parametrize("wrapper", [AS_USER, []], ids=["user", "as the tests run"])
+async def test_a_command_that_exits_with_0_on_term_is_handed_back_by_a_worker_that_stays(pilot):
+    script = 'trap "exit 0" TERM; sleep 600 & kill -9 $!; echo half; echo $$ > "$0.new"'
+    script += '; mv "$0.new" "$0"; while :; do sleep 0.01; done'
+    pilot.assign("sh", "-c", script, str(pilot.folder / "main"), ">", "x")
+    await until((pilot.folder / "main").exists)
+    os.kill(int((pilot.folder / "main").read_text()), signal.SIGTERM)
+    await until(lambda: pilot.told("results") or pilot.told("ended"))
+    assert [ended.outcome for ended in pilot.told("ended")] == ["returned"]
+
+
+@pytest.mark.parametrize("wrapper", [["env", "OMP_NUM_THREADS=8", "MKL_NUM_THREADS=8"]])
+@pytest.mark.parametrize("flags", [["--cores", "8", "--slots", "4"]])
+async def test_a_task_gets_its_share_of_the_pilots_threads(pilot):
+    assert await pilot.output_of("echo $OMP_NUM_THREADS $MKL_NUM_THREADS") == "2 2\n"
+
+
+@pytest.mark.parametrize("name", ["SIGUSR1", "SIGTERM"])
+def test_a_signal_during_the_start_ends_the_worker_with_0(site, tmp_path, name):
+    (tmp_path / "typer.py").write_text(f"import signal; signal.raise_signal(signal.{name})")
+    command = [sys.executable, "-m", "carousel", "worker", "--cluster", site.folder]
+    assert subprocess.run(command, cwd=tmp_path).returncode == 0

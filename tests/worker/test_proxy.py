@@ -61,7 +61,7 @@ def flags(middle):
 
 @pytest.mark.parametrize("count", [0, 40], ids=["in a batch", "streamed"])
 async def test_all_goes_through_it_and_it_can_read_nothing(pilot, middle, site, count):  # noqa: F811
-    pilot.assign("cat", *["{input}"] * count, ">", "out")
+    pilot.assign("cat", *["{input}"] * count, ">", "out", allow_empty_output=True)
     [result] = await until(lambda: pilot.told("results") or pilot.told("ended"))
     assert result.sha256 == hashlib.sha256(CONTENT * count).digest()
     assert len(middle.carried) > len(CONTENT) * (1 + 2 * count)

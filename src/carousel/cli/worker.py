@@ -1,5 +1,6 @@
 """`carousel worker`."""
 
+import signal
 import socket
 import tempfile
 import time
@@ -88,6 +89,7 @@ def worker(
     idle_timeout_s = units.parse_duration(idle_timeout) if idle_timeout else None
     settings = pilot.Settings(offer, scratch, cache_bytes, idle_timeout_s, journal, hide_secrets)
     process.run(offer.host, pilot.run(site, settings))
+    signal.signal(signal.SIGUSR1, signal.SIG_IGN)  # a drain that comes as it leaves
 
 
 def register(app: typer.Typer) -> None:

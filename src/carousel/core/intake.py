@@ -51,6 +51,11 @@ class Intake:
                 context.ready.replies.append((request, error))
                 return
             record.at = context.now
+            if record.parent is None:
+                record.needs_output = not record.spec.allow_empty_output
+            else:
+                parent = context.catalog.campaigns[record.parent]
+                record.needs_output = parent.facts.declared.needs_output
             context.catalog.attach(record.blob, tasks)
             context.record(record)
             message = f"{record.spec.name} is accepted, with {tasks.count:,} tasks"

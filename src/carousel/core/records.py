@@ -83,6 +83,7 @@ class Declared(Record):
     parent: int | None = None  # the campaign that it redoes
     first_revision: int | None = None  # for a redo: its command's number in the family
     redone_revision: int | None = None  # for a redo: the one that made the outputs it supersedes
+    needs_output: bool = False  # an empty one fails; a record without this field allows it
 
 
 class PhaseChanged(Record):

@@ -49,6 +49,8 @@ class CampaignSpec(Strict, frozen=True, kw_only=True):
     command: Argv
     env: dict[str, str] = {}
     required_outputs: list[str] = []
+    allow_empty_output: bool = False
+    trace_processes: bool = True  # off for a command that is a tracer itself
     pools: list[str] = []  # none: every pool
     priority: Priority = 0
     retries: Annotated[int, Meta(ge=0, le=100)] = 3

@@ -30,6 +30,8 @@ class Payload(Message):
     required_outputs: list[str]
     time_limit_s: float | None
     resources: Resources
+    allow_empty_output: bool = False
+    trace_processes: bool = True
 
 
 class Input(Row):
@@ -100,7 +102,7 @@ class Result(Row):
 class Ended(Row):
     """An attempt without a result. Only `failed` is the task's own doing. `input`: a copy could
     not be fetched. `worker`: this machine is at fault. `returned`: handed back by a leaving worker,
-    or because an input's node is silent.
+    because an input's node is silent, or, with a cause, because the command was signalled.
     """
 
     attempt: _Number

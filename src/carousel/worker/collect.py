@@ -2,25 +2,41 @@
 
 import os
 import stat
+from collections.abc import Collection
+from itertools import islice
 from pathlib import Path
 
 from carousel.worker.job import NoResult
 
 MAX_OUTPUT_FILES = 10_000
 MAX_NAMES_BYTES = 1 << 20  # the names go into the catalog
+NAMED_AT_MOST = 10
 
 
-def collect(folder: Path, required: list[str], log_tail: str) -> list[str]:
-    """The files' names, in order. Raises NoResult, as the task's own failure, for a bad output."""
+def collect(folder: Path, required: list[str], log_tail: str) -> dict[str, int]:
+    """The files' sizes, by name. Raises NoResult, as the task's own failure, for a bad output."""
     try:
         sizes = _list(folder, log_tail)
         for name in required:
             if not sizes.get(name):
                 state = "empty" if name in sizes else "missing"
                 raise _failure(f"required output {state}", name, log_tail)
-        return sorted(sizes)
+        return sizes
     except (PermissionError, FileNotFoundError) as error:
         raise _failure("output cannot be read", str(error), log_tail) from error
+
+
+def empty_output(attempt_folder: Path, ours: Collection[Path], log_tail: str) -> NoResult:
+    """The failure of a command that left nothing. It names what the command wrote instead."""
+    found = (Path(parent, name) for parent, _, names in os.walk(attempt_folder) for name in names)
+    theirs = (str(path.relative_to(attempt_folder)) for path in found if path not in ours)
+    names = ", ".join(map(repr, sorted(islice(theirs, NAMED_AT_MOST)))) or "no file"
+    advice = (
+        f"empty output: no byte is in the output folder, out/. The command left {names}. Write"
+        ' into {output}, or end the command with ">", "NAME". If an empty output is right, set'
+        " allow_empty_output = true in the campaign's file"
+    )
+    return NoResult("failed", "empty output", f"{log_tail}\n{advice}".lstrip("\n"))
 
 
 def _failure(cause: str, detail: str, log_tail: str) -> NoResult:

@@ -1,9 +1,7 @@
 """Runs a campaign's real command: a fresh folder, its inputs on disk, no shell."""
 
 import asyncio
-import errno
 import shutil
-import signal
 import tempfile
 from collections.abc import Mapping
 from functools import partial
@@ -17,20 +15,20 @@ from carousel.protocol.worker import Input
 from carousel.storage.client import StorageClient
 from carousel.waits import in_thread
 from carousel.worker.cache import Cache
-from carousel.worker.collect import collect
+from carousel.worker.collect import collect, empty_output
+from carousel.worker.endings import judge
 from carousel.worker.inputs import fetch_each
 from carousel.worker.job import INPUT_PATIENCE_S, Job, NoResult, Output
 from carousel.worker.machine import using_scratch
-from carousel.worker.processes import Answer, Order, Processes
+from carousel.worker.processes import Order, Processes
 from carousel.worker.warden import remove_tree
 
-# The command could not start for want of something on this machine, whatever the task.
-MACHINE_ERRORS = {errno.ENOMEM, errno.EAGAIN, errno.ENOSPC, errno.EDQUOT, errno.EMFILE}
-MACHINE_ERRORS |= {errno.ENFILE, errno.EIO, errno.EROFS}
-# A batch system sends TERM to every process of a job, in any order. If the worker's own TERM comes
-# within this time, the attempt is handed back, and the command's death uses up no retry.
-PREEMPTION_NOTICE_S = 2.0
-TERMINATED = (-signal.SIGTERM, 128 + signal.SIGTERM)
+# HTCondor sets these to the whole pilot's cores. Others fall back on the first, or on all cores.
+THREAD_COUNTS = (
+    "OMP_NUM_THREADS", "OMP_THREAD_LIMIT", "CUBACORES", "GOMAXPROCS", "JULIA_NUM_THREADS",
+    "MKL_NUM_THREADS", "NUMEXPR_NUM_THREADS", "OPENBLAS_NUM_THREADS", "PYTHON_CPU_COUNT",
+    "ROOT_MAX_THREADS", "TF_LOOP_PARALLEL_ITERATIONS", "TF_NUM_THREADS",
+)  # fmt: skip
 PRIVATE_FILES = ("*.token", "*.key", "*/*.key")
 
 
@@ -38,14 +36,27 @@ class CommandRunner:
     """An attempt's folder holds `in/N/NAME`, `inputs.json`, `work` (its start) and `out`."""
 
     def __init__(
-        self, cluster_id: str, scratch: Path, cache_bytes: int, environment: Mapping[str, str]
+        self,
+        cluster_id: str,
+        scratch: Path,
+        cache_bytes: int,
+        environment: Mapping[str, str],
+        slot_cores: int = 1,
     ) -> None:
         with using_scratch(scratch):
             self._root = Path(tempfile.mkdtemp(prefix="carousel-", dir=scratch.resolve()))
-        self._environment = dict(environment)
+        self._environment, self._slot_cores = dict(environment), slot_cores
         self._cache: Cache[Path] = Cache(cache_bytes, lambda path: path.unlink(missing_ok=True))
         self._processes = Processes(self._root, cluster_id)
         self._removals: set[asyncio.Future[None]] = set()
+
+    async def prepare(self, secrets: Path | None) -> None:
+        """Hide `secrets` from commands. With none, let them use setuid programs instead."""
+        if secrets:
+            await self.hide(secrets)
+        else:
+            self._processes.allow_setuid()
+        await self._processes.check_tracing()
 
     async def hide(self, secrets: Path) -> None:
         """The folder, and any token or key that a link in it leads to."""
@@ -99,14 +110,18 @@ class CommandRunner:
             job, lambda place: self._fetch(inputs[place], values.inputs[place], storage)
         )
         answer = await self._processes.run(self._order(job, call, values))
-        if answer.status in TERMINATED:
-            await asyncio.sleep(PREEMPTION_NOTICE_S)
-        _judge(answer)
+        await judge(answer, job.attempt)
 
         def clear_up() -> list[str]:
+            sizes = collect(values.output, call.required, answer.tail)
+            # An empty file is a fair result of empty inputs.
+            fair = bool(sizes) and not any(wanted.size for wanted in inputs)
+            if not (any(sizes.values()) or fair or job.payload.allow_empty_output):
+                ours = {*values.inputs, values.inputs_file}
+                raise empty_output(folder, ours, answer.tail)
             remove_tree(folder / "in")
             remove_tree(folder / "work")
-            return collect(values.output, call.required, answer.tail)
+            return sorted(sizes)
 
         return await in_thread(clear_up)
 
@@ -137,14 +152,21 @@ class CommandRunner:
             "CAROUSEL_INPUTS_FILE": str(values.inputs_file),
             "CAROUSEL_OUTPUT": str(values.output),
         }
+        inherited = self._environment | self._threads(job) | {"PWD": work, "TMPDIR": work}
         return Order(
             argv=call.argv,
             cwd=work,
-            env=self._environment | {"PWD": work, "TMPDIR": work} | job.payload.env | ours,
+            env=inherited | job.payload.env | ours,
             stdin=call.stdin,
             stdout=None if stdout is None else str(stdout),
             time_limit_s=job.payload.time_limit_s,
+            trace=job.payload.trace_processes,
         )
+
+    def _threads(self, job: Job) -> dict[str, str]:
+        cores = str(job.payload.resources.cores or self._slot_cores)
+        names = {THREAD_COUNTS[0], *self._environment.keys() & THREAD_COUNTS}
+        return dict.fromkeys(names, cores)
 
 
 def payload_environment(environment: Mapping[str, str], token: str) -> dict[str, str]:
@@ -168,16 +190,3 @@ def _lay_out(folder: Path, inputs: list[Input], values: Values) -> None:
         for wanted, path in zip(inputs, values.inputs, strict=True)
     ]
     values.inputs_file.write_bytes(msgspec.json.encode(listing))
-
-
-def _judge(answer: Answer) -> None:
-    if answer.errno is not None:
-        cause = f"cannot start: {errno.errorcode.get(answer.errno, 'bad argument')}"
-        raise NoResult("worker" if answer.errno in MACHINE_ERRORS else "failed", cause, answer.tail)
-    if answer.status is None:
-        raise NoResult("failed", "time limit", answer.tail)
-    if answer.status < 0:
-        cause = f"signal {-answer.status} ({signal.strsignal(-answer.status)})"
-        raise NoResult("failed", cause, answer.tail)
-    if answer.status:
-        raise NoResult("failed", f"exit {answer.status}", answer.tail)

@@ -41,10 +41,12 @@ async def run(site: Site, settings: Settings) -> None:
         raise BadInput(f"the cluster has no pool named {offer.pool!r}; its pools are {pools}")
     environment = payload_environment(os.environ, security.token(site, "worker"))
     async with contextlib.AsyncExitStack() as stack:
-        runner = CommandRunner(site.cluster.id, settings.scratch, settings.cache_bytes, environment)
+        slot_cores = max(offer.resources.cores // offer.slots, 1)
+        runner = CommandRunner(
+            site.cluster.id, settings.scratch, settings.cache_bytes, environment, slot_cores
+        )
         stack.push_async_callback(runner.close)
-        if settings.hide_secrets:
-            await runner.hide(site.secrets)
+        await runner.prepare(site.secrets if settings.hide_secrets else None)
         storage = StorageClient(site, "worker")
         stack.push_async_callback(storage.close)
         events = EventLog(settings.journal, f"worker-{offer.pool}")

@@ -3,6 +3,7 @@
 import asyncio
 import json
 import logging
+import os
 import socket
 import subprocess
 import sys
@@ -10,6 +11,7 @@ from collections.abc import Sequence
 from pathlib import Path
 
 import msgspec
+from msgspec.structs import replace
 
 from carousel.waits import finish
 from carousel.worker import strays, warden
@@ -17,6 +19,12 @@ from carousel.worker import strays, warden
 log = logging.getLogger(__name__)
 
 ANSWER_LIMIT_BYTES = 1 << 16
+LINGER_S = 10.0
+# With no site packages and no settings from the environment, so that the warden stays small.
+START_WARDEN = (
+    "import sys; sys.path.append(sys.argv[1]);"
+    " from carousel.worker import warden; warden.main(sys.argv[2])"
+)
 
 
 class Order(msgspec.Struct):
@@ -26,12 +34,23 @@ class Order(msgspec.Struct):
     stdin: str | None
     stdout: str | None
     time_limit_s: float | None
+    trace: bool = True
+    linger_s: float = LINGER_S  # for the command's other processes to end by themselves after it
+
+
+PROBE = Order(["/bin/true"], "/", {}, None, None, None)
 
 
 class Answer(msgspec.Struct):
     tail: str
     status: int | None = None  # negative for a signal; none if it was stopped or never started
     errno: int | None = None  # why it could not be started
+    traced: bool = False
+    # Each of these three is a number and the name of a process.
+    signalled: tuple[int, str] | None = None  # a signal came from outside the attempt
+    killed: tuple[int, str] | None = None  # a signal that the command did not send was fatal
+    outlived: tuple[int, str] | None = None  # an exit status but 0, after the command's own end
+    left: list[str] = []  # the processes that the keeper had to kill
 
 
 class Processes:
@@ -40,13 +59,27 @@ class Processes:
     def __init__(self, scratch: Path, cluster_id: str) -> None:
         self._scratch, self._label = scratch, strays.label(cluster_id)
         self._hidden: list[str] = []
+        self._may_trace = True
         self._start_warden()
+
+    def allow_setuid(self) -> None:
+        """Only root can trace a setuid program and leave it its rights."""
+        self._may_trace = os.geteuid() == 0
+
+    async def check_tracing(self) -> None:
+        """Trace later commands only if this machine allows it."""
+        try:
+            self._may_trace = (await self.run(PROBE)).traced
+        except ChildProcessError:  # a filter of system calls may kill rather than refuse
+            self._may_trace = False
+        if not self._may_trace:
+            log.warning("commands are not traced: a signal to one of their processes may be missed")
 
     async def hide(self, paths: Sequence[Path]) -> None:
         """From every later command, if this machine allows it."""
         self._hidden = [str(path) for path in paths]
         try:
-            answer = await self.run(Order(["/bin/true"], "/", {}, None, None, None))
+            answer = await self.run(replace(PROBE, trace=False))
         except ChildProcessError as error:  # a filter of system calls may kill rather than refuse
             answer = Answer(str(error), errno=warden.CANNOT_HIDE)
         if answer.errno == warden.CANNOT_HIDE:
@@ -58,8 +91,9 @@ class Processes:
         self._control, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
         with theirs:
             # Its own session, so that it survives a kill of the worker's process group.
+            packages = Path(warden.__file__).parents[2]
             self._warden = subprocess.Popen(
-                [sys.executable, "-I", "-S", warden.__file__, str(self._scratch)],
+                [sys.executable, "-I", "-S", "-c", START_WARDEN, packages, self._scratch],
                 stdin=theirs.fileno(),
                 stdout=subprocess.DEVNULL,
                 start_new_session=True,
@@ -92,6 +126,7 @@ class Processes:
 
     def _line(self, order: Order) -> bytes:
         fields = msgspec.structs.asdict(order) | {"hidden": self._hidden, "label": self._label}
+        fields |= {"trace": order.trace and self._may_trace}
         # The standard encoder, since an environment may hold bytes that are not UTF-8.
         return json.dumps(fields).encode() + b"\n"
 

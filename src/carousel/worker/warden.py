@@ -1,11 +1,11 @@
 """Starts payloads and sees to it that none of their descendants is left behind. Linux only.
 
-The worker runs this file as a small process of its own, the warden, which forks a keeper for each
+The worker runs `main` as a small process of its own, the warden, which forks a keeper for each
 attempt. Both are subreapers, so a child that daemonises still falls to one of them. A keeper
 kills its whole tree when the command ends, its time is up, or its socket to the worker closes,
 as it does when the worker is killed. The warden kills what a killed keeper leaves. A keeper also
-hides the cluster's secrets from its command. It imports only the standard library, so that a fork
-is cheap.
+hides the cluster's secrets from its command, and traces it. It imports only the standard library,
+so that a fork is cheap.
 """
 
 import contextlib
@@ -18,14 +18,16 @@ import select
 import shutil
 import signal
 import socket
-import subprocess
-import sys
 import time
-from typing import Any
+from typing import Any, NoReturn
+
+from carousel.worker import tracer
 
 LOG_TAIL_BYTES = 4_096
 READ_BYTES = 1 << 16
 LONGEST_POLL_S = 3_600
+EVENTS_AT_ONCE = 100  # then the clock, the log and the worker get their turn
+NAMED_AT_MOST = 10
 CANNOT_HIDE = errno.EAGAIN  # whatever the cause: it is the machine's trouble, not the task's
 PR_SET_CHILD_SUBREAPER = 36
 CLONE_NEWNS, CLONE_NEWUSER = 0x2_0000, 0x1000_0000
@@ -116,42 +118,105 @@ def _kill_descendants() -> None:
     with contextlib.suppress(ChildProcessError):
         while True:
             if os.waitpid(-1, os.WNOHANG)[0] == 0:
-                _kill(children_of(os.getpid()))
+                for pid in children_of(os.getpid()):
+                    with contextlib.suppress(PermissionError):
+                        os.kill(pid, signal.SIGKILL)
+                # For any: a traced process is reported only after its threads.
+                os.waitpid(-1, 0)
 
 
-def _start(order: dict[str, Any], log: int) -> subprocess.Popen[bytes]:
-    """The command inherits a tripwire: one end of a pipe whose other end stays open for as long
-    as this keeper lives. When that closes, the kernel itself kills the command's process group.
+def _become(order: dict[str, Any], log: int, traced: int, errors: int) -> NoReturn:
+    """The command's process until its exec. It waits for a byte that says if it is traced."""
+    try:
+        os.setsid()
+        for number in (signal.SIGPIPE, signal.SIGXFSZ, *WORKERS_SIGNALS):
+            signal.signal(number, signal.SIG_DFL)
+        create = os.O_WRONLY | os.O_CREAT | os.O_EXCL
+        os.dup2(os.open(order["stdin"] or os.devnull, os.O_RDONLY), 0)
+        os.dup2(os.open(order["stdout"], create, 0o666) if order["stdout"] else log, 1)
+        os.dup2(log, 2)
+        if os.read(traced, 1)[0]:
+            tracer.show_own_kills()
+        os.execvpe(order["argv"][0], order["argv"], order["env"])
+    except (OSError, ValueError) as error:
+        code, name = getattr(error, "errno", None) or 0, order["argv"][0][:LOG_TAIL_BYTES]
+        tail = f"{name}: {os.strerror(code) if code else error}"
+        os.write(errors, json.dumps({"errno": code, "tail": tail}).encode())
+    finally:
+        os._exit(127)
+
+
+class _Attempt:
+    """The processes of one command.
+
+    They inherit a tripwire: one end of a pipe whose other end stays open for as long as this keeper
+    lives. When that closes, the kernel itself kills the command's process group.
     """
-    tripwire, _ = os.pipe()
-    with contextlib.ExitStack() as files:
-        stdout = files.enter_context(open(order["stdout"], "xb")) if order["stdout"] else log
-        command = subprocess.Popen(
-            order["argv"],
-            cwd=order["cwd"],
-            env=order["env"],
-            stdin=files.enter_context(open(order["stdin"] or os.devnull, "rb")),
-            stdout=stdout,
-            stderr=log,
-            start_new_session=True,
-            pass_fds=[tripwire],
-        )
-    fcntl.fcntl(tripwire, fcntl.F_SETOWN, -command.pid)
-    fcntl.fcntl(tripwire, fcntl.F_SETSIG, signal.SIGKILL)
-    fcntl.fcntl(tripwire, fcntl.F_SETFL, os.O_ASYNC)
-    return command
 
+    def __init__(self, order: dict[str, Any], log: int) -> None:
+        self.status: int | None = None  # the command's own
+        self.outlived: tuple[int, str] | None = None  # a bad end that came after the command's
+        tripwire, self._taut = os.pipe()
+        os.set_inheritable(tripwire, True)
+        traced, tell = os.pipe()
+        self._errors, errors = os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC)
+        self.pid = os.fork()
+        if not self.pid:
+            os.close(tell)
+            _become(order, log, traced, errors)
+        fcntl.fcntl(tripwire, fcntl.F_SETOWN, -self.pid)
+        fcntl.fcntl(tripwire, fcntl.F_SETSIG, signal.SIGKILL)
+        fcntl.fcntl(tripwire, fcntl.F_SETFL, os.O_ASYNC)
+        self.tracer = tracer.Tracer(self.pid)
+        self.traced: bool = order["trace"] and tracer.seize(self.pid)
+        os.write(tell, bytes([self.traced]))
 
-def _ended(pid: int) -> int | None:
-    """Reap orphans, and return the command's status if it has ended. It is left unreaped."""
-    while info := os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOHANG | os.WNOWAIT):
-        if info.si_pid == pid:
-            return info.si_status if info.si_code == os.CLD_EXITED else -info.si_status
-        os.waitpid(info.si_pid, 0)
-    return None
+    def runs(self, *, after_command: bool) -> bool:
+        """Deal with the processes that have stopped or ended. False once none is left."""
+        try:
+            for _ in range(EVENTS_AT_ONCE):
+                if not (info := os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOHANG | os.WNOWAIT)):
+                    return True
+                if info.si_code == os.CLD_TRAPPED:
+                    self.tracer.stopped(info.si_pid, info.si_status)
+                else:
+                    sign = 1 if info.si_code == os.CLD_EXITED else -1
+                    self._ended(info.si_pid, sign * info.si_status, after_command)
+        except ChildProcessError:
+            return False
+        signal.raise_signal(signal.SIGCHLD)  # to come back for the rest
+        return True
+
+    def _ended(self, pid: int, status: int, after_command: bool) -> None:
+        if self.status is None and pid == self.pid:
+            self.status = status
+        elif after_command and status > 0 and not self.outlived and self._unanswered(pid, status):
+            self.outlived = status, tracer.name_of(pid)
+        # Untraced, there is no telling who sent a signal. Commands dismiss their helpers with TERM.
+        if self.traced or status != -signal.SIGTERM:
+            self.tracer.ended(pid, status)
+        os.waitpid(pid, 0)
+
+    def _unanswered(self, pid: int, status: int) -> bool:
+        """Whether no process of the command has asked for this exit status, or will see it."""
+        if self.tracer.dismissed(pid) or status == 128 + signal.SIGPIPE:
+            return False
+        fields = tracer.describe(pid)
+        return fields["PPid"] == [str(os.getpid())] and fields["Tgid"] == [str(pid)]
+
+    def kill(self) -> None:
+        # The group goes at one stroke, which a tree that forks quickly cannot outrun.
+        os.close(self._taut)
+        _kill_descendants()
+
+    def failure_to_start(self) -> dict[str, Any]:
+        with contextlib.suppress(BlockingIOError):
+            return dict(json.loads(os.read(self._errors, READ_BYTES)))
+        return {}
 
 
 def _watch(order: dict[str, Any], channel: socket.socket) -> dict[str, Any]:
+    """Run the command. Returns the fields of an Answer."""
     woken = _adopt_orphans()
     log, log_end = os.pipe()
     os.set_blocking(log, False)
@@ -162,28 +227,42 @@ def _watch(order: dict[str, Any], channel: socket.socket) -> dict[str, Any]:
         return {"errno": CANNOT_HIDE, "tail": str(error)}
     os.chdir(order["cwd"])
     try:
-        command = _start(order, log_end)
-    except (OSError, ValueError) as error:
-        return {"errno": getattr(error, "errno", None) or 0, "tail": str(error)}
+        attempt = _Attempt(order, log_end)
+    except OSError as error:
+        return {"errno": error.errno, "tail": str(error)}
     deadline = time.monotonic() + (order["time_limit_s"] or float("inf"))
-    tail = b""
-    while (status := _ended(command.pid)) is None and (left := deadline - time.monotonic()) > 0:
-        ready = select.select([woken, log, channel.fileno()], [], [], min(left, LONGEST_POLL_S))[0]
+    tail, signals, lingering = b"", set[int](), False
+    while (runs := attempt.runs(after_command=lingering)) and not attempt.status:
+        if attempt.status == 0 and not lingering:
+            lingering, deadline = True, min(deadline, time.monotonic() + order["linger_s"])
+        if (left_s := deadline - time.monotonic()) <= 0:
+            break
+        wait_s = min(left_s, LONGEST_POLL_S)
+        ready = select.select([woken, log, channel.fileno()], [], [], wait_s)[0]
         if channel.fileno() in ready:
             break
         if woken in ready:
-            os.read(woken, READ_BYTES)
+            signals.update(os.read(woken, READ_BYTES))
         if log in ready:
             tail = (tail + os.read(log, READ_BYTES))[-LOG_TAIL_BYTES:]
-    # The group goes at one stroke, which a tree that forks quickly cannot outrun.
-    with contextlib.suppress(ProcessLookupError, PermissionError):
-        os.killpg(command.pid, signal.SIGKILL)
-    command.wait()
-    _kill_descendants()
+    left = [tracer.name_of(pid) for pid in children_of(os.getpid())] if runs else []
+    attempt.kill()
     with contextlib.suppress(BlockingIOError):
         while True:
             tail = (tail + os.read(log, READ_BYTES))[-LOG_TAIL_BYTES:]
-    return {"status": status, "tail": tail.decode(errors="replace")}
+    with contextlib.suppress(BlockingIOError):
+        signals.update(os.read(woken, READ_BYTES))
+    # What reaches a keeper was sent to the whole job. A trace shows if USR1, a drain, did harm.
+    signals -= {signal.SIGCHLD, signal.SIGUSR1} if attempt.traced else {signal.SIGCHLD}
+    return {
+        "status": attempt.status,
+        "tail": tail.decode(errors="replace"),
+        "traced": attempt.traced,
+        "signalled": attempt.tracer.signalled or ((min(signals), "the job") if signals else None),
+        "killed": attempt.tracer.killed,
+        "outlived": attempt.outlived,
+        "left": (left[:NAMED_AT_MOST] or ["?"]) if runs else [],
+    } | attempt.failure_to_start()
 
 
 def _keep(channel: socket.socket) -> None:
@@ -239,7 +318,3 @@ def main(scratch: str) -> None:
                 keepers[_fork_keeper(control, channel)] = channel
     _kill_descendants()
     remove_tree(scratch)
-
-
-if __name__ == "__main__":
-    main(sys.argv[1])

@@ -314,4 +314,6 @@ def _payload(lane: Lane) -> Payload:
         required_outputs=spec.required_outputs,
         time_limit_s=spec.time_limit_s,
         resources=lane.needs,
+        allow_empty_output=not campaign.facts.declared.needs_output,
+        trace_processes=spec.trace_processes,
     )

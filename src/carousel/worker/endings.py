@@ -1,0 +1,61 @@
+"""Whether the way in which a command's processes ended allows a result."""
+
+import asyncio
+import errno
+import signal
+
+from carousel.protocol.worker import Attempt
+from carousel.worker.job import NoResult
+from carousel.worker.processes import Answer
+
+# The command could not start for want of something on this machine, whatever the task.
+MACHINE_ERRORS = {errno.ENOMEM, errno.EAGAIN, errno.ENOSPC, errno.EDQUOT, errno.EMFILE}
+MACHINE_ERRORS |= {errno.ENFILE, errno.EIO, errno.EROFS}
+# A KILL may be for the task's use of memory or for the pilot's end, and an untraced TERM may be
+# anyone's. If the worker is told to leave within this time, the attempt is handed back instead.
+PREEMPTION_NOTICE_S = 2.0
+# A task that has started this often draws its signals itself, say from a watchdog on memory.
+MOST_HAND_BACKS = 10
+
+
+async def judge(answer: Answer, attempt: Attempt) -> None:
+    """Raises NoResult unless each process ended as the command meant it to, and that with 0."""
+    if answer.errno is not None:
+        cause = f"cannot start: {errno.errorcode.get(answer.errno, 'bad argument')}"
+        raise NoResult("worker" if answer.errno in MACHINE_ERRORS else "failed", cause, answer.tail)
+    if not (fault := _fault(answer)):
+        return
+    cause, detail = fault
+    tail = f"{answer.tail}\n{detail}".lstrip("\n") if detail else answer.tail
+    if answer.signalled and attempt.number < MOST_HAND_BACKS:
+        raise NoResult("returned", cause, tail)
+    killed = answer.killed and answer.killed[0] == signal.SIGKILL
+    terminated = not answer.traced and answer.status in (-signal.SIGTERM, 128 + signal.SIGTERM)
+    if answer.signalled or killed or terminated:
+        await asyncio.sleep(PREEMPTION_NOTICE_S)
+    raise NoResult("failed", cause, tail)
+
+
+def _fault(answer: Answer) -> tuple[str, str] | None:
+    """A cause, and a line for the end of the log."""
+    if answer.signalled:
+        number, name = answer.signalled
+        return f"{_signal(number)} from outside", f"{name} was sent {_signal(number)}"
+    death = f"{answer.killed[1]} was ended by {_signal(answer.killed[0])}" if answer.killed else ""
+    if answer.status is None:
+        return "time limit", death
+    if answer.status:
+        return _signal(-answer.status) if answer.status < 0 else f"exit {answer.status}", death
+    if answer.killed:
+        return f"a process got {_signal(answer.killed[0])}", death
+    if answer.left:
+        names = ", ".join(answer.left)
+        return "processes left running", f"{names} had to be killed: stop it, or `wait` for it"
+    if answer.outlived:
+        status, name = answer.outlived
+        return f"exit {status} after the command", f"{name} outlived the command, and then failed"
+    return None
+
+
+def _signal(number: int) -> str:
+    return f"signal {number} ({signal.strsignal(number)})"

@@ -1,0 +1,55 @@
+"""On a running cluster, no cut-off or empty output is committed."""
+
+import gzip
+import shutil
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from carousel.cli.common import Exit
+from carousel.net import ports
+from carousel.site import credentials, init
+from tests.support.clusters import Shell, write_files
+from tests.support.sites import eventually
+
+ALL = {"datasets": ["raw"]}
+BESIDE = ["cp", "{input}", "copy"]
+LATE_CHILD = ["bash", "-c", "cat {input} > >(sleep 0.2; gzip > {output}/{input_name})"]
+KILLED_STAGE = ["sh", "-c", "sh -c 'head -c 1 {input}; kill -SEGV $$' | cat", ">", "half"]
+
+
+def test_only_whole_outputs_are_committed(tmp_path):
+    carousel, raw = Shell(tmp_path), write_files(tmp_path / "raw", 2, 50_000)
+    carousel.init("--coordinators", 1, "--storage", 2, "--cap", "1MB")
+    carousel("library", "ingest", "raw")
+    with carousel.cluster():
+        carousel("inventory", "add", "cluster/raw.csv")
+        carousel("submit", carousel.campaign("late", LATE_CHILD, ALL), "--wait")
+        carousel("outputs", "late", "--fetch", "late", "--path", "{file}")
+        assert {n: gzip.decompress((tmp_path / "late" / n).read_bytes()) for n in raw} == raw
+
+        for command, words in ((BESIDE, "work/copy"), (KILLED_STAGE, "ended by signal 11")):
+            trial = carousel.campaign("trial", command, ALL)
+            answer = carousel.json("submit", trial, "--sample", 1, status=Exit.INCOMPLETE)
+            assert answer["committed"] == 0 and words in str(answer["failures"])
+
+        meant = carousel.campaign("meant", BESIDE, ALL, allow_empty_output=True)
+        carousel("submit", meant, "--wait")
+        assert carousel.json("status", "meant")["committed"] == 2
+
+
+def test_a_campaign_that_was_accepted_with_empty_outputs_allowed_keeps_that_rule(tmp_path):
+    shutil.unpack_archive(Path(__file__).parents[1] / "formats" / "format-1.zip", tmp_path)
+    carousel = Shell(tmp_path)
+    cluster = carousel.site.cluster
+    moved = {
+        kind: [replace(node, port=ports.free_port()) for node in getattr(cluster, kind)]
+        for kind in ("coordinator", "storage")
+    }
+    credentials.create(init.save(tmp_path / "cluster", replace(cluster, **moved)))
+    with carousel.cluster():
+        same = carousel.campaign("held", ["false"], {"files": ["/raw/f002*"]}, retries=0)
+        assert not carousel.json("submit", same)["changed"]
+        carousel("amend", "held", "--", "true")
+        carousel("retry", "held")
+        eventually(lambda: carousel.json("status", "held")["committed"])

@@ -1,0 +1,185 @@
+"""An exit status of 0 is a result only if nothing was cut short, and something was left."""
+
+import asyncio
+import gzip
+import os
+import random
+import shutil
+import signal
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from carousel.protocol.worker import Resources
+from carousel.worker import endings
+from tests.support.sites import until
+
+# Says who it is, and waits to be signalled or let go.
+WAITS = 'echo half; echo $$ > "$PIDS.new"; mv "$PIDS.new" "$PIDS"'
+WAITS += '; until [ -e "$PIDS.go" ]; do sleep 0.01; done; echo rest'
+STAGE = f"sh -c '{WAITS}'"
+POOL = """
+import multiprocessing, subprocess, threading, time
+with multiprocessing.Pool(2) as pool:
+    pool.apply_async(time.sleep, [600])
+def impatient():
+    try:
+        subprocess.run(["sleep", "600"], timeout=0.01)
+    except subprocess.TimeoutExpired:
+        pass
+threads = [threading.Thread(target=impatient) for _ in range(8)]
+[thread.start() for thread in threads]
+[thread.join() for thread in threads]
+threading.Thread(target=time.sleep, args=[600], daemon=True).start()
+"""
+BY_PIDFD = """
+import os, signal, subprocess
+child = subprocess.Popen(["sleep", "600"])
+signal.pidfd_send_signal(os.pidfd_open(child.pid), signal.SIGKILL)
+child.wait()
+"""
+TIED = 'setpriv --pdeathsig KILL sh -c "touch ready; exec sleep 600" &'
+TIED += " until [ -e ready ]; do sleep 0.01; done"
+
+
+@pytest.fixture(autouse=True)
+def no_notice(monkeypatch):
+    monkeypatch.setattr(endings, "PREEMPTION_NOTICE_S", 0)
+
+
+async def signalled(bench, run, *numbers, whom=lambda pid: pid):
+    running = asyncio.create_task(run)
+    await until(bench.pids.exists)
+    for number in numbers:
+        os.kill(whom(int(bench.pids.read_text())), number)
+    bench.pids.with_suffix(".go").touch()
+    return await running
+
+
+def state_and_parent(pid):
+    state, parent = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[:2]
+    return state, int(parent)
+
+
+async def test_a_child_that_is_still_writing_is_waited_for(bench):
+    data = random.Random(1).randbytes(3_000_000)
+    script = "cat {input} > >(sleep 0.2; gzip > {output}/x)"
+    for content in (data, data[:100]):
+        files = await bench.run("bash", "-c", script, inputs=[bench.storage.stage(content)])
+        assert gzip.decompress(files["x"]) == content
+
+
+@pytest.mark.parametrize("trace", [True, False])
+@pytest.mark.parametrize("end", ["exit 3", "exec sh -c 'kill -9 $$'"])
+async def test_a_child_that_fails_after_the_command_fails_the_attempt(bench, end, trace):
+    script = f"(while kill -0 $$; do sleep 0.01; done; sleep 0.5; echo half; {end}) &"
+    why = await bench.fail("sh", "-c", script, ">", "x", trace_processes=trace)
+    assert why.outcome == "failed"
+
+
+@pytest.mark.parametrize("name", ["TERM", "INT", "HUP", "USR1", "USR2", "QUIT", "XCPU"])
+async def test_a_command_that_exits_with_0_on_a_signal_is_handed_back(bench, name):
+    run = bench.fail("sh", "-c", f"trap 'exit 0' {name}; {WAITS}", ">", "x")
+    assert (await signalled(bench, run, signal.Signals[f"SIG{name}"])).outcome == "returned"
+
+
+@pytest.mark.parametrize("script", [f"{STAGE} | cat", f"{STAGE}; true", f"{STAGE} & wait"])
+@pytest.mark.parametrize(
+    ("number", "outcome"), [(signal.SIGTERM, "returned"), (signal.SIGKILL, "failed")]
+)
+async def test_a_stage_that_is_ended_from_outside_gives_no_result(bench, script, number, outcome):
+    # A KILL of the command's own must not excuse the other.
+    run = bench.fail("sh", "-c", f"sleep 600 & kill -9 $!; {script}", ">", "x")
+    why = await signalled(bench, run, number)
+    assert why.outcome == outcome and f"signal {number}" in why.cause
+
+
+@pytest.mark.parametrize("name", ["SEGV", "ABRT", "KILL", "TERM"])
+async def test_a_stage_that_crashes_fails_the_attempt(bench, name):
+    why = await bench.fail("sh", "-c", f"sh -c 'echo half; kill -{name} $$' | cat", ">", "x")
+    assert why.outcome == "failed" and "sh was ended by signal" in why.log_tail
+
+
+async def test_a_task_that_is_signalled_every_time_fails_in_the_end(bench):
+    run = bench.fail("sh", "-c", WAITS, ">", "x", tries=endings.MOST_HAND_BACKS)
+    assert (await signalled(bench, run, signal.SIGTERM)).outcome == "failed"
+
+
+async def test_untraced_a_signal_to_the_whole_job_is_still_seen(bench):
+    run = bench.fail("sh", "-c", WAITS, ">", "x", trace_processes=False)
+    why = await signalled(bench, run, signal.SIGTERM, whom=lambda pid: state_and_parent(pid)[1])
+    assert why.outcome == "returned"
+
+
+async def test_a_signal_that_the_command_ignores_does_no_harm(bench):
+    run = bench.run("sh", "-c", f"trap '' USR1; {WAITS}", ">", "x")
+    assert await signalled(bench, run, signal.SIGUSR1, signal.SIGWINCH) == {"x": b"half\nrest\n"}
+
+
+async def test_a_suspended_command_stands_still_and_then_finishes(bench):
+    running = asyncio.create_task(bench.run("sh", "-c", WAITS, ">", "x"))
+    await until(bench.pids.exists)
+    pid = int(bench.pids.read_text())
+    os.kill(pid, signal.SIGSTOP)
+    bench.pids.with_suffix(".go").touch()
+    assert not (await asyncio.wait([running], timeout=0.3))[0]
+    os.kill(pid, signal.SIGCONT)
+    assert await running == {"x": b"half\nrest\n"}
+
+
+@pytest.mark.parametrize(
+    "script",
+    [
+        "yes | head -n 1 > /dev/null",
+        "grep absent {input} | cat",
+        "sleep 600 & kill $!",
+        "sleep 600 & kill -9 $!",
+        "timeout 0.01 sleep 600",
+        "timeout -s KILL 0.01 sleep 600",
+        "for n in $(seq 300); do /bin/true & done; wait",
+        TIED,
+        '"$PYTHON" -c "$POOL"',
+        '"$PYTHON" -c "$BY_PIDFD"',
+        "unshare -Urpf sh -c 'sleep 600 & kill -9 $!; sleep 600 & sleep 0.1; kill $!; wait'",
+    ],
+)
+async def test_what_a_command_does_to_its_own_processes_is_its_business(bench, script):
+    env = {"PYTHON": sys.executable, "POOL": POOL, "BY_PIDFD": BY_PIDFD}
+    assert await bench.run("sh", "-c", f"{script}\necho", ">", "x", env=env) == {"x": b"\n"}
+
+
+@pytest.mark.skipif(not shutil.which("strace"), reason="strace is not installed")
+async def test_a_command_that_is_a_tracer_itself_can_be_left_untraced(bench):
+    command = ("strace", "-o", "{output}/x", "true")
+    assert subprocess.run([*command[:2], os.devnull, "true"]).returncode == 0
+    assert b"execve" in (await bench.run(*command, trace_processes=False))["x"]
+
+
+@pytest.mark.parametrize(
+    ("command", "left"),
+    [
+        (["cp", "{input}", "copy"], "'work/copy'"),
+        (["cp", "{input}", "copy", ">", "log"], "'out/log', 'work/copy'"),
+        (["gzip", "{input}"], "'in/0/a.dat.gz'"),
+        (["mkdir", "{output}/folder"], "no file"),
+    ],
+)
+async def test_an_empty_output_fails_and_names_what_was_left(bench, command, left):
+    why = await bench.fail(*command)
+    assert (why.outcome, why.cause) == ("failed", "empty output")
+    assert f"The command left {left}." in why.log_tail
+    assert not any((await bench.run(*command, allow_empty_output=True)).values())
+
+
+async def test_an_empty_input_may_give_an_empty_file_but_not_none(bench):
+    inputs = [bench.storage.stage(b"")]
+    assert await bench.run("cat", "{input}", ">", "x", inputs=inputs) == {"x": b""}
+    assert (await bench.fail("cp", "{input}", "copy", inputs=inputs)).cause == "empty output"
+
+
+async def test_threads_follow_the_declared_cores_unless_the_campaign_sets_them(bench):
+    command, cores = ("printenv", "OMP_NUM_THREADS", ">", "x"), Resources(cores=3)
+    assert await bench.run(*command, resources=cores) == {"x": b"3\n"}
+    assert await bench.run(*command, resources=cores, env={"OMP_NUM_THREADS": "5"}) == {"x": b"5\n"}
