@@ -53,13 +53,12 @@ def complete(h: History) -> Found:
 
 
 def excused(h: History, copy: Copy) -> bool:
-    """Whether its disk was lost, or its node written off, or its power cut."""
+    """Whether its disk was lost, or its power cut."""
     for fault in h.during(copy.last_seen, copy.missed, "storage"):
         lost = fault.how in DISK_LOST or (fault.how == "power" and copy.unwatched)
         if lost and fault.node in (copy.node, "all"):
             return True
-    states = {s["storage"].get(copy.node) for s in h.between("status", copy.came, copy.missed)}
-    return "written_off" in states
+    return False
 
 
 def claims(h: History) -> Found:

@@ -66,6 +66,7 @@ def test_an_operator_can_go_on_without_most_of_the_nodes():
     site.tell("all", "resume")
     site.wait(5_000)
     assert site.status("all").open
+    assert "carousel node write-off s1" in " ".join(site.status().alarms)
     assert site.command(ChangeNode(node="s1", verb="write_off")).changed
     assert not site.command(ChangeNode(node="s1", verb="write_off")).changed
     site.finish("all")

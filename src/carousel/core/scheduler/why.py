@@ -1,5 +1,6 @@
 """What limits a campaign now, and the commands that would help."""
 
+import math
 import shlex
 from typing import TYPE_CHECKING, Literal
 
@@ -144,7 +145,12 @@ def _waiting_for(context: Context, what: str, nodes: list[LiveNode]) -> Why | No
 def absence(context: Context, node: LiveNode) -> str:
     if not node.away:
         return f"storage node {node.facts.name}" + ", which has fallen silent" * node.silent
-    left = duration(max(node.away_since + context.settings.storage_grace_s - context.now, 0))
+    if node.write_off_at == math.inf:
+        return (
+            f"storage node {node.facts.name}, which is away like most of the others "
+            f"(`carousel node write-off {node.facts.name}` goes on without it)"
+        )
+    left = duration(max(node.write_off_at - context.now, 0))
     return f"storage node {node.facts.name}, which is written off in {left} unless it returns"
 
 
