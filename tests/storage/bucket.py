@@ -8,26 +8,23 @@ from collections.abc import AsyncIterator
 from aiohttp import web
 
 from carousel.net.ports import free_port
+from tests.support import s3_servers
 
 
 class Bucket:
     def __init__(self) -> None:
         self.port = free_port()
         self.objects: dict[str, bytes] = {}
-        self.garbles = False
+        self.garbles = False  # all but the tiniest objects
+        self.lists = True  # without that right, S3 answers 403 for a key that it lacks
+        self.forbidden: set[str] = set()  # methods
         self.slow_upload = asyncio.Event()  # while it is clear, the first multipart upload waits
         self.slow_upload.set()
         self.uploads: list[dict[int, bytes]] = []
 
     @property
     def environment(self) -> dict[str, str]:
-        """With keys given, the library asks no one else for any."""
-        return {
-            "AWS_ENDPOINT_URL": f"http://127.0.0.1:{self.port}",
-            "AWS_REGION": "us-east-1",
-            "AWS_ACCESS_KEY_ID": "test",
-            "AWS_SECRET_ACCESS_KEY": "test",
-        }
+        return s3_servers.environment(self.port)
 
     @contextlib.asynccontextmanager
     async def up(self) -> AsyncIterator[None]:
@@ -44,6 +41,8 @@ class Bucket:
     async def _handle(self, request: web.Request) -> web.Response:
         key, query, body = request.match_info["key"], request.query, await request.read()
         headers = {"ETag": hashlib.sha1(body).hexdigest()}
+        if request.method in self.forbidden:
+            return web.Response(status=403, text="<Error><Code>AccessDenied</Code></Error>")
         if "uploads" in query:
             self.uploads.append({})
             number = len(self.uploads) - 1
@@ -58,11 +57,11 @@ class Bucket:
         elif request.method == "PUT":
             if key in self.objects and "If-None-Match" in request.headers:
                 return web.Response(status=412)
-            self.objects[key] = body[::-1] if self.garbles else body
+            self.objects[key] = body[::-1] if self.garbles and len(body) > 100 else body
         elif request.method == "DELETE":
             self.objects.pop(key, None)
         elif key not in self.objects:
-            return web.Response(status=404)
+            return web.Response(status=404 if self.lists else 403)
         else:
             return self._get(request, self.objects[key])
         return web.Response(headers=headers)

@@ -16,7 +16,9 @@ from carousel.protocol import storage as m
 from carousel.protocol.commands import Destination
 from carousel.protocol.worker import OutputFile
 from carousel.storage.export.bucket import PART_BYTES
+from carousel.storage.export.drafts import Drafts
 from carousel.storage.export.folder import Folder
+from carousel.storage.export.place import Draft
 from tests.storage.bucket import Bucket
 from tests.storage.rig import rig_of, spoil_output
 from tests.support.sites import make_site, until
@@ -117,6 +119,60 @@ async def test_a_refused_output_takes_no_file_from_one_that_was_delivered(
     assert refused == [m.Refusal(1, "result is there already, with other content")]
 
 
+async def test_a_bucket_needs_no_right_to_list(rig, bucket):
+    bucket.lists = False
+    async with bucket.up():
+        answer = await deliver(rig, "s3://results", await parcel(rig, 1, TWO))
+    assert answer.delivered == [1] and bucket.objects == TWO
+
+
+@pytest.mark.parametrize(
+    ("method", "cause"),
+    [("PUT", "403 AccessDenied to PutObject"), ("DELETE", "to DeleteObject"), ("GET", "read back")],
+)
+async def test_a_missing_right_is_named_before_any_output_is_sent(rig, bucket, method, cause):
+    bucket.forbidden = {method}
+    async with bucket.up():
+        answer = await deliver(rig, "s3://results", await parcel(rig, 1, ONE))
+    assert cause in answer.outage and not bucket.objects.keys() & ONE.keys()
+
+
+@pytest.mark.parametrize("kind", ["folder", "bucket"])
+async def test_only_files_that_still_are_the_superseded_ones_are_replaced(
+    rig, bucket, tmp_path, kind
+):
+    url = "s3://results" if kind == "bucket" else tmp_path / "out"
+    bad = {"same": SMALL, "fixed": LARGE[1:], "gone": b"1", "edited": b"2"}
+    good = {"same": SMALL, "fixed": LARGE, "new": b"3"}
+    fix = await parcel(rig, 2, good)
+    fix.superseded = [version(1, bad)]
+
+    def held() -> dict[str, bytes]:
+        return bucket.objects if kind == "bucket" else tree(url)
+
+    async with bucket.up():
+        await deliver(rig, url, await parcel(rig, 1, bad | {"edited": b"mine"}))
+        (refusal,) = (await deliver(rig, url, fix)).refused
+        assert refusal.superseded and held() == bad | {"edited": b"mine"}
+        for _ in range(2):
+            answer = await rig.ask(
+                lambda token: m.DeliverOutputs(token, str(url), [fix], False, True)
+            )
+            assert answer.delivered == [2] and held() == good | {"edited": b"mine"}
+
+
+async def test_a_draft_goes_whichever_node_left_it(rig, tmp_path):
+    root = tmp_path / "out"
+    root.mkdir()
+    for name in (".carousel-1-s2.part", ".carousel-7-s1.part"):
+        (root / name).write_bytes(b"half")
+    await rig.stop("s1")
+    Drafts(rig.site.data("s1") / "deliveries").note(str(root), Draft("never again", 7, "s1"))
+    await rig.start("s1")
+    await deliver(rig, root, await parcel(rig, 1, {"x": SMALL}))
+    await until(lambda: [path.name for path in root.iterdir()] == ["x"])
+
+
 async def test_what_does_not_read_back_is_not_delivered(rig, bucket):
     bucket.garbles = True
     async with bucket.up():
@@ -163,6 +219,7 @@ def test_a_name_is_not_a_template():
     [
         ("results", "{task}", "absolute"),
         ("ftp://host/x", "{task}", "s3://"),
+        ("http://host:9000/results", "{task}", "AWS_ENDPOINT_URL"),
         ("s3://key:hush@bucket", "{task}", "secret"),
         ("/out", "{tsak}", "tsak"),
         ("/out", "{campaign}", "share one"),

@@ -55,6 +55,8 @@ class Checker(Observer):
         self.exact_space = True  # until a fault hides from the leader what a disk holds
         self.exact_reads = True  # until two leaders can each make a copy
         self.sole_copies_lost: set[int] = set()  # attempts whose last output copy a fault took
+        self.dispensable: set[int] = set()  # winners that the nodes need no longer keep
+        self.followers: list[Callable[[r.Record], None]] = []  # further checks of each record
         self._site = site
         self._stays: dict[int, _Stay] = {}
         self._homes: dict[int, str] = {}  # the node of every copy that there has been
@@ -123,6 +125,8 @@ class Checker(Observer):
 
     def collected(self, node: StorageNode, attempt: int) -> None:
         """A winner's output may leave a node only if it is safe on two others."""
+        if attempt in self.dispensable:
+            return
         if any(attempt in account.winners.values() for account in self.books.accounts):
             others = [n for n in self.holders(attempt) if n is not node]
             safe = len(others) >= OUTPUT_COPIES or not self.exact_space
@@ -237,6 +241,8 @@ class Checker(Observer):
                 )
         self._excuse_hot()
         self.books.apply(record)
+        for follow in self.followers:
+            follow(record)
         for stay in self._stays.values():
             if not stay.node.peer and not self.books.claimed(stay.copy.file):
                 stay.out_of_sight = True
@@ -340,4 +346,5 @@ class Checker(Observer):
             attempt
             for attempt, count in counts.items()
             if count < OUTPUT_COPIES and attempt not in self.sole_copies_lost
+            if attempt not in self.dispensable
         ]

@@ -13,13 +13,14 @@ from carousel.core import snapshot
 from carousel.core.bulk import Bulk
 from carousel.core.catalog import Catalog
 from carousel.core.engine import Engine
-from carousel.core.interface import Job, Peer, Settings
+from carousel.core.interface import Job, Lookup, Peer, Settings
 from carousel.core.outbox import Answer, Outbox, Sends
 from carousel.core.scheduler import Scheduler
 from carousel.protocol.base import Message
-from carousel.protocol.storage import StorageHello
+from carousel.protocol.storage import DeliverOutputs, StorageHello
 from carousel.sim.clock import Clock
 from tests.trials.checks import Checker
+from tests.trials.destinations import Destinations
 from tests.trials.network import Network
 
 _DECODER: msgspec.msgpack.Decoder[r.Record] = msgspec.msgpack.Decoder(r.AnyRecord)
@@ -70,6 +71,7 @@ class Term:
             answer=council.answered,
             drop=council.network.sever,
             run=lambda job: self._clock.after(council.delay_s(), partial(self._finish, job)),
+            look_up=self._look_up,
         )
         self._gathered: list[bytes] = []
         self._in_flight: list[bytes] | None = None
@@ -113,6 +115,11 @@ class Term:
         self.alive, self.wake_s = False, math.inf
         self._council.network.sever_all(self, noticed_within_s)
 
+    def _look_up(self, lookup: Lookup) -> None:
+        council = self._council
+        found = council.destinations.look_up(lookup) if council.rng.random() < 0.95 else "no disk"
+        self._clock.after(council.delay_s(), partial(self._finish, Job(lambda: found, lookup.then)))
+
     def _finish(self, job: Job) -> None:
         if self.alive:
             self.engine.job_done(self._clock.now, job, job.work())
@@ -148,7 +155,9 @@ class Council:
     ) -> None:
         self.clock, self.rng, self.settings, self.checker = clock, rng, settings, checker
         self.network, self.answered = network, answered
-        self.log = Log(checker)
+        self.log, self.destinations = Log(checker), Destinations(clock, rng, checker)
+        checker.followers.append(self.destinations.durable)
+        network.handlers[DeliverOutputs] = self.destinations.receive
         self.batch_s = rng.choice([0.05, 0.5, 2])  # how long news gathers before a step
         self.terms = [Term(self, 1)]
 

@@ -20,6 +20,7 @@ Fault = Literal[
     "node_restart", "node_cut", "node_wipe", "node_rollback", "node_destroyed", "node_drain",
     "rot", "outputs_full", "worker_kill", "worker_leaves", "worker_pause", "worker_faulty",
     "library_restart", "drive_dies", "bad_read", "unreadable", "repack", "commands", "cancel",
+    "destination_down", "destination_slow", "in_the_way", "redirect",
 ]  # fmt: skip
 FAULTS: tuple[Fault, ...] = get_args(Fault)
 
@@ -78,6 +79,12 @@ class Nemesis:
             "bad_read": self._spoil_read,
             "unreadable": self._spoil_cartridge,
             "repack": partial(owners.repack, council),
+            "destination_down": lambda: self._repair_later(
+                object(), council.destinations.cut_off(list(self._nodes.storage))
+            ),
+            "redirect": partial(owners.redirect, council),
+            "destination_slow": self._slow_destinations,
+            "in_the_way": lambda: self._repair_later(object(), council.destinations.obstruct()),
             "commands": partial(owners.steer, council),
             "cancel": partial(owners.cancel_one, council),
         }
@@ -191,6 +198,11 @@ class Nemesis:
         node = self._storage_node()
         node.set_full(True)
         self._repair_later((node, "full"), partial(node.set_full, False))
+
+    def _slow_destinations(self) -> None:
+        destinations = self._council.destinations
+        destinations.slow = True
+        self._repair_later(destinations, lambda: setattr(destinations, "slow", False))
 
     def _end_pilot(self) -> None:
         worker = self._rng.choice(self._nodes.workers)

@@ -8,7 +8,7 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 from functools import partial
 from random import Random
-from typing import Protocol, TypeVar
+from typing import Any, Protocol, TypeVar
 
 import msgspec
 
@@ -76,6 +76,8 @@ class Network:
         self, clock: Clock, wire: Wire, rng: Random, leader: Callable[[], Listener | None]
     ) -> None:
         self.weather = Weather()
+        # For messages that the simulator's nodes do not know, by type.
+        self.handlers: dict[type, Callable[[Any, Any], None]] = {}
         self._clock, self._wire, self._rng, self._leader = clock, wire, rng, leader
         self._links: dict[Peer, _Link] = {}
         self._cut_until: dict[Node, float] = {}
@@ -175,5 +177,9 @@ class Network:
         link.listener.hear(link.peer, message)
 
     def _arrive_down(self, link: _Link, message: Message) -> None:
-        if link.node.peer == link.peer:
+        if link.node.peer != link.peer:
+            return
+        if handle := self.handlers.get(type(message)):
+            handle(link.node, message)
+        else:
             link.node.receive(message, self._clock.now)

@@ -16,8 +16,9 @@ from carousel.errors import CarouselError
 from carousel.protocol import commands as c
 from carousel.sim.nodes import Nodes
 from tests.trials.checks import Checker, require
+from tests.trials.destinations import draw_change
 from tests.trials.leaders import Answer, Council, Term
-from tests.trials.sites import FOR_GOOD, Declaration, RandomSite
+from tests.trials.sites import APART, FOR_GOOD, Declaration, RandomSite
 
 MAX_NAMED_TASKS = 6
 _TASK_VERBS: list[Literal["retry", "defer", "abandon"]] = ["retry", "retry", "defer", "abandon"]
@@ -120,6 +121,10 @@ class Owners:
         name = self._rng.choice(self._site.campaigns).spec.name
         self.command(council, c.ChangeCampaign(campaign=name, verb="cancel"))
 
+    def redirect(self, council: Council) -> None:
+        name = self._rng.choice(self._site.campaigns).spec.name
+        self.command(council, c.Amend(campaign=name, destination=draw_change(self._rng, name)))
+
     def steer(self, council: Council) -> None:
         rng, declared = self._rng, self._rng.choice(self._site.campaigns)
         name, dry_run = declared.spec.name, rng.random() < 0.1
@@ -163,6 +168,11 @@ class Owners:
         for node in site.nodes:
             if node.draining:
                 order(c.ChangeNode(node=node.name, verb="undrain"))
+        for alarm in term.engine.custody.deliveries.alarms():  # each names its cure
+            if alarm.kind == "delivery_refused":
+                replacing = "--replace-superseded" in alarm.commands[0]
+                cure = {"replace_superseded": True} if replacing else {"path": APART}
+                order(c.Amend(campaign=alarm.subject, destination=c.DestinationChange(**cure)))
         states = {view.name: view.state for view in term.engine.scheduler.status().campaigns}
         for campaign, account in zip(catalog.campaigns, self._checker.books.accounts, strict=False):
             if account.over:

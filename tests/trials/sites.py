@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from carousel.inputs.resolve import TASKS_SCHEMA
 from carousel.protocol.base import NO_CHECKSUM
-from carousel.protocol.commands import CampaignSpec
+from carousel.protocol.commands import CampaignSpec, Destination
 from carousel.sim.scenario import Campaign, Event, Library, Pool, Scenario, Work
 from carousel.sim.world import spec_of
 
@@ -27,6 +27,7 @@ Trait = Literal[
     "stalls",  # pools and drives that go down, and bad releases
     "flaky",  # attempts that fail or straggle
     "doomed",  # 2% of the tasks fail for good
+    "delivered",  # most campaigns have a destination
 ]
 TRAITS: tuple[Trait, ...] = get_args(Trait)
 
@@ -34,6 +35,9 @@ MEAN_FILE_BYTES = 1_000_000
 DOOMED_SHARE = 0.02
 FOR_GOOD = 2**30  # failures
 MAX_CAMPAIGNS = 30
+URLS = ("/near", "/far")
+# Paths at a destination. With the last two, which take a name, a redo writes where its root did.
+APART, IN_PLACE, CLASHING = "{campaign}/{task}/{file}", "%s/{task}/{file}", "%s/{file}"
 
 
 @dataclass(frozen=True, slots=True)
@@ -153,6 +157,14 @@ def _declare(
         np.array([30.0 if flaky and rng.random() < 0.03 else 1.0 for _ in inputs]),
     )
     spec = replace(spec_of(head), out_of_retries=rng.choice(["hold", "hold", "defer"]))
+    if "delivered" in traits and rng.random() < 0.8:
+        destination = Destination(
+            url=rng.choice(URLS),
+            path=rng.choice([APART, IN_PLACE % head.name]),
+            drop=rng.random() < 0.5,
+            replace_superseded=rng.random() < 0.5,
+        )
+        spec = replace(spec, destination=destination)
     return Declaration(spec, head.start_s, inputs, work)
 
 

@@ -9,6 +9,7 @@ from carousel.core.campaign import Campaign
 from carousel.core.catalog import Catalog
 from carousel.core.context import Context
 from carousel.core.custody import Custody
+from carousel.core.custody.route import Route
 from carousel.core.engine import Engine
 from carousel.core.roster import Roster
 from carousel.core.scheduler import Scheduler
@@ -182,6 +183,18 @@ def lost_outputs_are_not_repaired(patch):
     )  # fmt: skip
 
 
+def a_refused_output_counts_as_delivered(patch):
+    def answered(real, _, node, answer):
+        refused = [refusal.attempt for refusal in answer.refused]
+        real(node, replace(answer, delivered=answer.delivered + refused, refused=[]))
+
+    wrap(patch, Route, "answered", answered)
+
+
+def a_returning_node_starts_no_sweep(patch):
+    patch.setattr(Route, "sweep_soon", lambda _: None)
+
+
 def any_plan_counts_as_certified(patch):
     def propose(real, planning, *arguments):
         real(*arguments)
@@ -247,6 +260,8 @@ BUGS = [
     (a_written_off_node_is_emptied_when_it_returns, ["split"], ["node_cut"], "early delete"),
     (a_winners_output_is_collected, [], [], "winner collected"),
     (lost_outputs_are_not_repaired, [], ["rot"], "outputs not repaired"),
+    (a_refused_output_counts_as_delivered, ["delivered"], ["in_the_way"], "false delivery"),
+    (a_returning_node_starts_no_sweep, ["delivered"], ["failover"], "outputs not delivered"),
     (any_plan_counts_as_certified, ["joins", "hot", "strays", "tiny", "late"], [], "gridlock"),
     (everything_is_refused, [], [], "false refusal"),
 ]

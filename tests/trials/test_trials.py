@@ -45,6 +45,7 @@ def test_each_campaign_on_a_random_site_finishes_or_is_truly_refused(number):
         pytest.param(["joins", "split", "tiny"], "commits", id="buffer split over nodes"),
         pytest.param(["joins", "doomed", "tiny"], "HELD", id="tasks that fail for good"),
         pytest.param(["crowd", "late", "joins", "stalls"], "ASIDE", id="thirty late campaigns"),
+        pytest.param(["delivered", "split"], "deliveries", id="outputs to deliver"),
     ],
 )
 def test_the_hard_kinds_of_site(traits, reached):
@@ -55,7 +56,7 @@ def test_the_hard_kinds_of_site(traits, reached):
 
 @pytest.mark.parametrize("fault", FAULTS)
 def test_each_fault_by_itself(fault):
-    assert reach(range(2), ["joins", "split", "late"], [fault])["commits"]
+    assert reach(range(2), ["joins", "split", "late", "delivered"], [fault])["commits"]
 
 
 def test_a_failover_repeats_no_read_and_no_run():
@@ -90,4 +91,4 @@ def test_a_copy_that_comes_whole_after_its_read_was_given_up_is_kept(monkeypatch
     assert reach(batch(12))["commits"]
     monkeypatch.setattr(storage, "Delete", lambda copies, why, unless_whole: Delete(copies, why))
     with pytest.raises(Violation, match="early delete"):
-        reach(batch(12))
+        reach(range(batch(12).start, batch(30).stop))  # as many as it takes to meet the case

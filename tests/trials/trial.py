@@ -118,6 +118,8 @@ class Trial:
         now, checker, leader = self.clock.now, self.checker, self.council.leader
         checker.check_releases(now, self.network.serves)
         self._audits += 1
+        if leader:
+            self.council.destinations.check_figures(leader.engine)
         if leader and self._audits % AUDITS_PER_STATUS == 0:
             self._check_status(leader)
         if checker.seen["commits"] > self._commits:
@@ -142,11 +144,14 @@ class Trial:
             return "attempts left behind"
         if checker.unsafe_outputs():
             return "outputs not repaired"
+        if rule := self.council.destinations.unfinished():
+            return rule
         buffer = self._check_status(leader).buffer
         if buffer.staged_bytes or buffer.arriving_bytes:
             return "space leaked"
         for number, account in enumerate(checker.books.accounts):
-            gone = sum(not checker.holders(attempt) for attempt in account.winners.values())
+            kept = set(account.winners.values()) - checker.dispensable
+            gone = sum(not checker.holders(attempt) for attempt in kept)
             if leader.engine.custody.lost(number) < gone:
                 return "lost outputs not reported"
         return ""
@@ -167,6 +172,7 @@ class Trial:
 
     def _check_the_end(self) -> None:
         checker, log = self.checker, self.council.log
+        self.council.destinations.check_the_end()
         decided = len(checker.books.accounts) + len(self.owners.refused)
         require(decided == len(self.site.campaigns), "campaign lost", f"{decided} were decided")
         checker.check_catalog(self.council.terms[-1].engine.context.catalog, "the leader")

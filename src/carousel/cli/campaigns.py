@@ -91,8 +91,9 @@ def wait(
 ) -> None:
     """Wait for campaigns to end, through any failover.
 
-    Exits with 0 if every task has its output, 3 if only held tasks are left or every task has been
-    failing for 30 s, 6 after the timeout, and 7 if tasks were given up or outputs lost.
+    Exits with 0 if every task has its output, delivered if there is a destination; 3 if only held
+    tasks or refused deliveries are left, or every task has been failing for 30 s; 6 after the
+    timeout; and 7 if tasks were given up or outputs lost.
     """
     timeout_s = None if timeout is None else units.parse_duration(timeout)
     with common.connect(cluster) as client:
@@ -138,7 +139,7 @@ def outputs(
         ),
     ] = "{task}/{file}",
     overwrite: Annotated[
-        bool, typer.Option("--overwrite", help="Replace fetched files that differ.")
+        bool, typer.Option("--overwrite", help="Replace files that differ; remove superseded ones.")
     ] = False,
     manifest: Annotated[
         Path | None,
@@ -182,7 +183,7 @@ def outputs(
         if not (manifest or remainder or fetch or delete):
             lines.append("--manifest FILE lists them with checksums; --fetch DIR copies them here.")
     common.emit(answer, as_json, "\n".join(lines))
-    if books.lost or (fetch and answer["fetched"].failed):
+    if books.lost or (fetch and (answer["fetched"].failed or answer["fetched"].superseded)):
         raise typer.Exit(Exit.FAILED)
 
 

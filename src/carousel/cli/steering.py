@@ -40,7 +40,8 @@ CAMPAIGN_VERBS: dict[Literal["pause", "resume", "suspend", "cancel"], str] = {
     "cancel": "End a campaign for good, and withdraw its claims. Committed outputs stay.",
 }
 TASK_VERBS: dict[Literal["retry", "abandon", "defer"], str] = {
-    "retry": "Give held and deferred tasks their retries anew; by name, abandoned ones too.",
+    "retry": "Give held and deferred tasks their retries anew; by name, abandoned ones too. "
+    "Refused deliveries are tried again.",
     "abandon": "Give tasks up, and withdraw their claims.",
     "defer": "Withdraw tasks' claims now, and run them in a later sweep.",
 }
@@ -48,6 +49,7 @@ STILL_A_WITNESS = (
     ". It is still one of the `witnesses`, half of which must be up for anything to commit. If it"
     " goes for good, name another in cluster.toml and restart all the coordinators together"
 )
+REPLACE_HELP = "Take the files of superseded outputs from the destination as their fixes arrive."
 WITHDRAWING = ("suspend", "cancel", "abandon", "defer")
 
 
@@ -122,20 +124,50 @@ def amend(
     priority: Annotated[
         int | None, typer.Option(min=-1_000, max=1_000, help="Higher goes first.")
     ] = None,
+    destination: Annotated[
+        str | None, typer.Option(metavar="URL", help="Deliver there, also what is still kept.")
+    ] = None,
+    destination_path: Annotated[
+        str | None, typer.Option(metavar="TEMPLATE", help="Of each file at the destination.")
+    ] = None,
+    drop: Annotated[
+        bool | None, typer.Option(help="Remove outputs from the nodes once delivered.")
+    ] = None,
+    replace_superseded: Annotated[bool | None, typer.Option(help=REPLACE_HELP)] = None,
+    no_destination: Annotated[
+        bool, typer.Option("--no-destination", help="Deliver no more.")
+    ] = False,
     dry_run: DryRunOption = False,
     cluster: ClusterOption = DEFAULT_CLUSTER,
     as_json: JsonOption = False,
 ) -> None:
-    """Change a campaign's priority, or replace its command after a bad release.
+    """Change a campaign's priority or destination, or replace its command after a bad release.
 
     Example: `carousel amend reco -- reduce-2.1 {input} {output}`
     """
-    if priority is None and not command:
-        raise BadInput("give --priority, or a new command after --")
-    change = commands.Amend(
-        campaign=campaign, priority=priority, command=_checked(command), dry_run=dry_run
+    delivery = commands.DestinationChange(
+        url=_destination_url(destination),
+        path=destination_path,
+        drop=drop,
+        replace_superseded=replace_superseded,
+        remove=no_destination,
     )
+    change = commands.Amend(
+        campaign=campaign,
+        priority=priority,
+        command=_checked(command),
+        destination=None if delivery == commands.DestinationChange() else delivery,
+        dry_run=dry_run,
+    )
+    if change == commands.Amend(campaign=campaign, dry_run=dry_run):
+        raise BadInput("give --priority, a setting of the destination, or a new command after --")
     _send(cluster, change, as_json)
+
+
+def _destination_url(text: str | None) -> str | None:
+    if text == "":
+        raise BadInput("--destination is empty: to deliver no more, give --no-destination")
+    return text if text is None or "://" in text else str(Path(text).expanduser().resolve())
 
 
 def _checked(command: list[str] | None) -> list[str] | None:
@@ -155,6 +187,9 @@ def redo(
     ] = None,
     task: Annotated[list[str] | None, typer.Option(help="Or this task's; repeatable.")] = None,
     from_file: TasksFileOption = None,
+    replace_superseded: Annotated[
+        bool, typer.Option("--replace-superseded", help=REPLACE_HELP)
+    ] = False,
     dry_run: DryRunOption = False,
     yes: YesOption = False,
     cluster: ClusterOption = DEFAULT_CLUSTER,
@@ -173,6 +208,7 @@ def redo(
         revision=revision,
         tasks=names,
         command=_checked(command),
+        replace_superseded=replace_superseded,
         dry_run=dry_run,
     )
     _send(cluster, change, as_json, ask=not yes)

@@ -34,6 +34,7 @@ class Books(msgspec.Struct, kw_only=True):
     lost: int  # of the committed: no good copy is left
     output_bytes: int
     redone: int = 0  # tasks that count as they stand in a redo
+    undelivered: int = 0  # of the committed: still owed to the destination
     deleted: int = 0  # of the committed: their owner has deleted their outputs
 
 
@@ -44,6 +45,9 @@ class Fetched(msgspec.Struct, kw_only=True):
     failed: int = 0  # outputs
     dropped: int = 0  # of those: only the campaign's destination has them now
     problems: list[str] = []  # the first few of the others
+    superseded: int = 0  # files in the folder that are those of superseded outputs
+    superseded_paths: list[str] = []  # the first few
+    removed: int = 0  # such files that `overwrite` took away
 
 
 def ending(campaign: CampaignStatus) -> Ending | None:
@@ -71,6 +75,7 @@ def books(campaign: CampaignStatus) -> Books:
         skipped=campaign.skipped,
         lost=campaign.outputs_lost,
         output_bytes=campaign.output_bytes,
+        undelivered=campaign.undelivered,
         redone=campaign.redone,
         deleted=campaign.outputs_deleted,
         **{state: count * (not cancelled) for state, count in unfinished.items()},

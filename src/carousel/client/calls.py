@@ -262,16 +262,11 @@ class AsyncClient:
                 since = failing_since.setdefault(campaign.name, time.monotonic())
                 return time.monotonic() - since >= breaker_patience_s
             failing_since.pop(campaign.name, None)
-            owed = campaign.committed - campaign.outputs_lost - campaign.delivered
-            if campaign.name in delivering and campaign.state != "cancelled" and owed > 0:
-                return False
             return answers.ending(campaign) is not None
 
         async with asyncio.timeout(timeout_s):
             status = await patiently(self.status)
             names = [campaigns] if isinstance(campaigns, str) else campaigns or _unfinished(status)
-            details = [await patiently(partial(self.detail, named(status, n).name)) for n in names]
-            delivering = {detail.spec.name for detail in details if detail.spec.destination}
             pause_s = FIRST_POLL_S
             while True:
                 latest = _with_roots(status, names)
@@ -319,14 +314,18 @@ class AsyncClient:
         """Copy the committed outputs into a folder, each checked against the manifest's SHA-256.
 
         A repeat fetches only what is missing. One bad output does not stop the rest: see `failed`.
+        Files of outputs that have since been superseded go with `overwrite`: see `superseded`.
         """
         from carousel.client.fetching import Fetch
 
         fetch = Fetch(campaign, (await self.detail(campaign)).id, Path(folder), path, overwrite)
         nodes = (await self.status()).storage
-        committed = _manifest_path(campaign, fetch.needs_inputs, "committed")
-        async with self._downloaded(committed) as manifest:
-            return await fetch.run(self.site, self._role, nodes, manifest, watch)
+        part = partial(_manifest_path, campaign, fetch.needs_inputs)
+        async with (
+            self._downloaded(part("committed")) as manifest,
+            self._downloaded(part("superseded")) as superseded,
+        ):
+            return await fetch.run(self.site, self._role, nodes, manifest, superseded, watch)
 
     async def _get(self, path: str, kind: type[T], **query: str) -> T:
         transport = self._transport

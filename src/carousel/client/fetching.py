@@ -1,14 +1,16 @@
 """Copies a campaign's outputs from the storage nodes into a folder."""
 
 import asyncio
+import contextlib
 import re
+from collections import defaultdict
 from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path, PurePosixPath
 from typing import Any
 
 import pyarrow.parquet as pq
 
-from carousel import files
+from carousel import files, waits
 from carousel.client.answers import Fetched
 from carousel.config import Role, Site
 from carousel.errors import BadInput, CarouselError, Conflict, Forbidden
@@ -45,16 +47,18 @@ class Fetch:
         role: Role,
         nodes: Sequence[NodeStatus],
         manifest: Path,
+        superseded: Path,
         watch: Callable[[Fetched], object],
     ) -> Fetched:
         if role != "operator":
             raise Forbidden("fetching outputs needs the operator's token")
         self._refuse_clashes(manifest)
         files.make_folder(self._folder)
+        await waits.in_thread(lambda: self._deal_with_superseded(manifest, superseded))
         away = {node.name for node in nodes if node.state not in ("up", "draining")}
         storage = StorageClient(site, role)
         storage.update(Directory([Address(node.name, node.url, 0, False) for node in nodes]))
-        rows = _committed(manifest)
+        rows = _rows(manifest)
 
         async def work() -> None:
             for row in rows:
@@ -72,21 +76,45 @@ class Fetch:
             await storage.close()
         return self._result
 
-    def _paths(self, row: Row) -> list[Path]:
+    def _paths(self, row: Row, campaign: str | None = None) -> list[Path]:
         source = PurePosixPath(row["inputs"][0] if self.needs_inputs else "")
         values = dict(
             zip(INPUT_PLACEHOLDERS, (source.parent, source.name, source.stem), strict=True)
         )
         values |= {name: row[name] for name in ("task", "attempt", "revision")}
+        campaign = campaign or self._campaign
         return [
-            self._folder
-            / render(self._template, campaign=self._campaign, file=file["name"], **values)
+            self._folder / render(self._template, campaign=campaign, file=file["name"], **values)
             for file in row["files"]
         ]
 
+    def _deal_with_superseded(self, manifest: Path, superseded: Path) -> None:
+        """Only a file that still has a superseded output's content is ever taken for one."""
+        suspects: defaultdict[Path, set[str]] = defaultdict(set)  # with their checksums
+        for row in _rows(superseded):
+            for campaign in {self._campaign, row["made_by"]}:
+                for path, file in zip(self._paths(row, campaign), row["files"], strict=True):
+                    if path.is_file():
+                        suspects[path].add(file["sha256"])
+        for row in _rows(manifest) if suspects else ():
+            for campaign in {self._campaign, row["made_by"]}:
+                for path, file in zip(self._paths(row, campaign), row["files"], strict=True):
+                    suspects.get(path, set()).discard(file["sha256"])
+        stale = [path for path, sums in suspects.items() if sums and sha256_of(path).hex() in sums]
+        if not self._overwrite:
+            self._result.superseded = len(stale)
+            self._result.superseded_paths = [str(path) for path in stale[:MAX_PROBLEMS]]
+            return
+        for path in stale:
+            path.unlink()
+            with contextlib.suppress(OSError):  # each folder that this leaves empty
+                for folder in path.relative_to(self._folder).parents[:-1]:
+                    (self._folder / folder).rmdir()
+        self._result.removed = len(stale)
+
     def _refuse_clashes(self, manifest: Path) -> None:
         owners: dict[str, str] = {}
-        for row in _committed(manifest):
+        for row in _rows(manifest):
             for path in map(str, self._paths(row)):
                 if path in owners:
                     raise BadInput(
@@ -123,7 +151,7 @@ class Fetch:
         self._result.bytes += row["size"]
 
 
-def _committed(manifest: Path) -> Iterator[Row]:
+def _rows(manifest: Path) -> Iterator[Row]:
     with pq.ParquetFile(manifest) as parquet:
         for batch in parquet.iter_batches(BATCH_ROWS):
             yield from batch.to_pylist()

@@ -18,6 +18,7 @@ from carousel.errors import BadInput
 from carousel.protocol import destination, template
 from carousel.protocol.api import Submission, Submitted
 from carousel.protocol.commands import (
+    Amend,
     ChangeTasks,
     Command,
     DeleteOutputs,
@@ -81,6 +82,11 @@ async def plan(desk: Desk, submission: Submission) -> Forecast:
 async def command(desk: Desk, command: Command, caller: Caller) -> Outcome:
     if argv := getattr(command, "command", None):
         template.check(argv, [])
+    if change := isinstance(command, Amend) and command.destination:
+        if change.url is not None:
+            destination.check_url(change.url)
+        if change.path is not None:
+            destination.check_template(change.path)
     if isinstance(command, Redo):
         return await superseding.redo(desk, command, caller)
     if isinstance(command, DeleteOutputs):

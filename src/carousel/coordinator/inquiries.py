@@ -35,6 +35,7 @@ def detail(desk: Desk, campaign: Campaign) -> CampaignDetail:
     return CampaignDetail(
         id=campaign.id,
         spec=campaign.spec,
+        destination=campaign.destination,
         commands=facts.commands.copy(),
         revisions=campaign.revisions.copy(),
         redoes=None if parent is None else desk.catalog.campaigns[parent].name,

@@ -9,6 +9,8 @@ from numpy.typing import NDArray
 from carousel.core import records as r
 from carousel.core.campaign import Campaign
 from carousel.core.context import Context, Scheduling
+from carousel.core.custody.delivery import Deliveries
+from carousel.core.custody.redirect import change_destination
 from carousel.core.intake import Intake
 from carousel.core.records import Phase, TaskState
 from carousel.core.redo import revision_for
@@ -45,18 +47,27 @@ class _Change:
 
 
 class Controls:
-    def __init__(self, context: Context, scheduler: Scheduling, intake: Intake) -> None:
+    def __init__(
+        self, context: Context, scheduler: Scheduling, intake: Intake, deliveries: Deliveries
+    ) -> None:
         self._context, self._scheduler, self._intake = context, scheduler, intake
-        self._catalog = context.catalog
+        self._catalog, self._deliveries = context.catalog, deliveries
 
     def command(self, request: int, command: c.Command, tasks: Tasks | None) -> None:
         context = self._context
         change = self._change(command, tasks)
         outcome = self._outcome(change, command.dry_run)
-        if isinstance(command, c.ChangeCampaign | c.ChangeTasks | c.Amend):
+        if isinstance(command, c.ChangeCampaign | c.ChangeTasks) or (
+            isinstance(command, c.Amend) and not command.destination
+        ):
             outcome.message += _redos_under_way(self._catalog.campaign(command.campaign))
         if isinstance(command, c.ChangeTasks) and command.verb == "retry" and not command.dry_run:
-            self._retry(request, self._catalog.campaign(command.campaign), change, outcome)
+            campaign = self._catalog.campaign(command.campaign)
+            if tasks is None and (refused := self._deliveries.retry(campaign)):
+                again = f"delivery of {count(refused, 'refused output')} is tried again"
+                outcome.message = f"{outcome.message}; {again}" if outcome.changed else again
+                outcome.changed = True
+            self._retry(request, campaign, change, outcome)
             return
         if not command.dry_run:
             for record in change.records:
@@ -91,7 +102,7 @@ class Controls:
             case c.ChangeTasks():
                 return self._change_tasks(self._live(command.campaign), command.verb, tasks)
             case c.Amend():
-                return self._amend(self._live(command.campaign), command)
+                return self._amend(command)
             case c.Limit():
                 return self._limit(command)
             case c.HoldCartridge():
@@ -169,7 +180,18 @@ class Controls:
         withdrawn = campaign.claimed_inputs(tasks if campaign.active else tasks[:0])
         return _Change(what, [record], len(tasks), withdrawn)
 
-    def _amend(self, campaign: Campaign, amend: c.Amend) -> _Change:
+    def _amend(self, amend: c.Amend) -> _Change:
+        """A cancelled campaign still delivers what it committed, so its destination may change."""
+        changes = []
+        if amend.destination is None or (amend.priority, amend.command) != (None, None):
+            changes.append(self._amend_work(self._live(amend.campaign), amend))
+        if amend.destination is not None:
+            campaign, now = self._catalog.campaign(amend.campaign), self._context.now
+            changes.append(_Change(*change_destination(now, campaign, amend.destination)))
+        records = [record for change in changes for record in change.records]
+        return _Change("; ".join(change.what for change in changes), records)
+
+    def _amend_work(self, campaign: Campaign, amend: c.Amend) -> _Change:
         facts, context = campaign.facts, self._context
         priority = None if amend.priority == facts.priority else amend.priority
         command = None if amend.command == facts.commands[-1] else amend.command

@@ -45,7 +45,7 @@ class Engine(Generic[S]):
         self.scheduler = scheduler(context)
         self.custody = Custody(context)
         self._intake = Intake(context, self.scheduler)
-        self._controls = Controls(context, self.scheduler, self._intake)
+        self._controls = Controls(context, self.scheduler, self._intake, self.custody.deliveries)
         self.corrections = Corrections(context, self.scheduler, self._intake)
         self.redos = Redos(context, self._intake)
         context.observers += [self.scheduler.applied, self.custody.applied]

@@ -19,6 +19,7 @@ from carousel.core import records as r
 from carousel.core.bulk import TaskBatch
 from carousel.core.campaign import Campaign
 from carousel.core.context import Context
+from carousel.core.custody.redirect import destination_of_redo, redo_warning
 from carousel.core.intake import Intake
 from carousel.core.records import Phase, TaskFlag, TaskState
 from carousel.errors import BadInput, Conflict
@@ -139,12 +140,14 @@ class Redos:
         """For a dry run."""
         files, campaigns = self._catalog.files, self._catalog.campaigns
         wanted = np.zeros(len(files), np.bool_)
-        outputs = tasks = 0
+        outputs = tasks = delivered = 0
         for part in parts:
             member = campaigns[part.campaign]
             wanted[member.tasks.inputs_of(part.tasks)] = True
             outputs += int(np.count_nonzero(member.state[part.tasks] == TaskState.COMMITTED))
             tasks += len(part.tasks)
+            flags = member.flags[part.tasks] & np.uint8(TaskFlag.DELIVERED)
+            delivered += int(np.count_nonzero(flags))
         cartridges = np.count_nonzero(np.bincount(files.cartridge[wanted]))
         undone = f", take over {count(tasks - outputs, 'task')} of a cancelled redo"
         message = (
@@ -152,6 +155,7 @@ class Redos:
             f"{undone * (tasks > outputs)}, and read {size(int(files.size[wanted].sum()))} in "
             f"{count(int(wanted.sum()), 'file')} from {count(int(cartridges), 'cartridge')}"
         )
+        message += redo_warning(self._catalog.campaign(redo.campaign), redo, delivered)
         return Outcome(changed=True, message=message, tasks=tasks)
 
     def declare(
@@ -165,7 +169,8 @@ class Redos:
         def follow_parent() -> None:
             command = redo.command or parent.facts.commands[-1]
             priority = parent.facts.priority
-            spec = replace(parent.spec, priority=priority, destination=parent.destination)
+            destination = destination_of_redo(parent, redo)
+            spec = replace(parent.spec, priority=priority, destination=destination)
             record.spec = replace(spec, name=redo.name, command=command)
             record.first_revision = revision_for(parent.root, command, above=0)
 

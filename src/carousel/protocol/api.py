@@ -4,7 +4,7 @@ from typing import Annotated, Literal
 
 from msgspec import Meta
 
-from carousel.protocol.commands import CampaignSpec, Outcome, Strict
+from carousel.protocol.commands import CampaignSpec, Destination, Outcome, Strict
 from carousel.protocol.status import View
 
 MAX_UPLOAD_BYTES = 8 * 2**30
@@ -57,6 +57,7 @@ class CampaignDetail(View, kw_only=True):
     active: list[tuple[float, float | None]]  # the spans in which it held claims
     active_sequences: list[int]  # the log entries that opened and closed them, in turn
     history: list[Moment]
+    destination: Destination | None = None  # now; `spec` has the one that was submitted
 
 
 class FailureGroup(View, kw_only=True):

@@ -87,6 +87,10 @@ class Deliveries:
         """Try the refused outputs again now, and count them."""
         return sum(self._routes[c.id].retry() for c in campaign.family if c.id in self._routes)
 
+    def owed(self, campaign: Campaign) -> int:
+        route = self._routes.get(campaign.id)
+        return route.owed if route else 0
+
     def alarms(self) -> list[Alarm]:
         return [alarm for route in self._routes.values() for alarm in _alarms(route)]
 

@@ -8,7 +8,7 @@ from carousel.core.campaign import Campaign
 from carousel.core.catalog import COMMITTED
 from carousel.core.custody.route import SETTLED, owed
 from carousel.errors import BadInput
-from carousel.protocol.commands import Destination, DestinationChange
+from carousel.protocol.commands import Destination, DestinationChange, Redo
 from carousel.units import count
 
 DELIVERED = np.uint8(r.TaskFlag.DELIVERED)
@@ -57,16 +57,15 @@ def _asks_more(old: Destination, new: Destination) -> bool:
     return moved or new.drop > old.drop or new.replace_superseded > old.replace_superseded
 
 
-def for_redo(parent: Campaign, replace_superseded: bool) -> Destination | None:
-    if parent.destination and replace_superseded:
+def destination_of_redo(parent: Campaign, redo: Redo) -> Destination | None:
+    if parent.destination and redo.replace_superseded:
         return replace(parent.destination, replace_superseded=True)
-    if replace_superseded:
-        raise BadInput(f"{parent.name} has no destination at which to replace anything")
     return parent.destination
 
 
-def redo_warning(name: str, delivered: int, destination: Destination | None) -> str:
-    """What becomes of the files of the `delivered` outputs that the redo `name` supersedes."""
+def redo_warning(parent: Campaign, redo: Redo, delivered: int) -> str:
+    """What becomes of the files of those `delivered` outputs that a redo supersedes."""
+    destination, name = destination_of_redo(parent, redo), redo.name
     if not delivered:
         return ""
     were = f". {delivered:,} of the superseded outputs had been delivered"
