@@ -175,6 +175,8 @@ def campaign(now: CampaignStatus, detail: CampaignDetail) -> str:
         f"Inputs    {size(now.committed_input_bytes)} of {size(now.input_bytes)} processed",
         f"Outputs   {size(now.output_bytes)}",
         f"Command   {shlex.join(detail.commands[-1])} (revision {now.revision})",
+        *[f"Redos     {', '.join(now.redos)}, with {count(now.redone, 'task')}"] * bool(now.redos),
+        *[f"Redoes    {now.redoes}, whose figures include these"] * bool(now.redoes),
         f"Priority  {now.priority}",
         "",
         why(now),
@@ -198,9 +200,12 @@ def ending(now: CampaignStatus) -> str:
     for state in ("held", "unreadable", "deferred", "abandoned", "superseded", "outputs_lost"):
         if tasks := getattr(now, state):
             text += f", {tasks:,} {state.replace('_', ' ')}"
+    if now.redone:
+        text += f"; {now.redone:,} went to its {'redo' if len(now.redos) == 1 else 'redos'} "
+        text += ", ".join(now.redos)
     if now.skipped:
         text += f"; {count(now.skipped, 'unknown input')} skipped"
-    if now.state not in ("done", "cancelled"):
+    if now.state not in ("done", "cancelled") or now.why.commands:
         text += f"\n  {now.why.message}"
     return "\n  ".join([text, *now.why.commands])
 
@@ -267,8 +272,10 @@ def books(name: str, held: "Books") -> str:
     return (
         f"{name}: {held.declared:,} declared = {' + '.join(terms)}"
         f"; {size(held.output_bytes)} of outputs."
-        + f"\nLOST: {held.lost:,} committed outputs have no copy left."
-        * bool(held.lost)
+        + f"\nThis includes its redos, which took over {count(held.redone, 'task')}."
+        * bool(held.redone)
+        + f"\nIts owner has deleted {held.deleted:,} of the outputs." * bool(held.deleted)
+        + f"\nLOST: {held.lost:,} committed outputs have no copy left." * bool(held.lost)
     )
 
 

@@ -4,6 +4,7 @@ import math
 import shlex
 from typing import TYPE_CHECKING, Literal
 
+from carousel.core import deletion
 from carousel.core.context import Context, LiveNode
 from carousel.core.records import Phase, TaskState
 from carousel.core.scheduler.admission import Lack
@@ -29,7 +30,7 @@ def why(context: Context, of: "Scheduler", lane: Lane) -> Why:
         or _by_phase(of, lane)
         or _by_resting(context, lane)
         or _by_owner(context, of, lane)
-        or _by_outputs(lane)
+        or _by_outputs(context, lane)
         or _by_storage(context, lane)
         or _by_hung(context, of, lane)
         or _by_workers(context, of, lane)
@@ -105,7 +106,7 @@ def _by_owner(context: Context, of: "Scheduler", lane: Lane) -> Why | None:
     return Why(limit="drives", message=f"{deferred} will run in a later sweep", commands=verbs[:1])
 
 
-def _by_outputs(lane: Lane) -> Why | None:
+def _by_outputs(context: Context, lane: Lane) -> Why | None:
     lane.review_cramped()
     if not (cramped := lane.cramped):
         return None
@@ -113,10 +114,16 @@ def _by_outputs(lane: Lane) -> Why | None:
     others = f", as do {count(len(cramped) - 1, 'other')}" * (len(cramped) > 1)
     message = (
         f"the output of task {lane.campaign.tasks.names[run.task]}, {size(size_bytes)} on "
-        f"{run.worker.host.name}, waits for two storage nodes to have room for it{others}: add a "
-        "node, or raise output_bytes in cluster.toml"
+        f"{run.worker.host.name}, waits for two storage nodes to have room for it{others}"
     )
-    return Why(limit="outputs", message=message)
+    return _outputs_full(context, message)
+
+
+def _outputs_full(context: Context, what: str) -> Why:
+    message = (
+        f"{what}: delete or deliver outputs, add a node, or raise output_bytes in cluster.toml"
+    )
+    return Why(limit="outputs", message=message, commands=deletion.ways_to_room(context.catalog))
 
 
 def _by_barrier(context: Context, of: "Scheduler", lane: Lane) -> Why | None:
@@ -234,7 +241,8 @@ def _by_workers(context: Context, of: "Scheduler", lane: Lane) -> Why | None:
         return None
     if of.dispatcher.outputs_blocked:
         message = "fewer than two storage nodes have room for outputs, so no task is started"
-        return Why(limit="outputs", message=message)
+        full = any(node.output_full for node in context.nodes)
+        return _outputs_full(context, message) if full else Why(limit="outputs", message=message)
     if lane.id in of.admission.budgets.soft or lane.ready_tasks() > len(lane.runs):
         message = (
             f"it has {count(lane.ready_tasks(), 'task')} ready, and {count(lane.slots, 'slot')}"

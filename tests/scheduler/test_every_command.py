@@ -1,0 +1,227 @@
+"""Every operator's command, in every state of a campaign and of the site. None ends the leader."""
+
+from itertools import count
+from random import Random
+from typing import get_args, get_type_hints
+
+import msgspec
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from carousel.core import deletion
+from carousel.core.account import fold
+from carousel.core.bulk import TaskBatch
+from carousel.core.records import Phase, TaskState
+from carousel.errors import CarouselError
+from carousel.protocol import commands as c
+from carousel.sim.scenario import Work
+from carousel.sim.workers import Script
+from tests.scheduler.rig import FILE_BYTES, FOR_GOOD, Site, groups, task_table, tidy
+
+FILES, FOLLOW_UPS = 12, 3
+_names = count(1)
+
+
+class Steered(Site):
+    drained = False
+
+    def overflowed(self, node, copy):
+        """A drain shrinks a share under the reads that are on order, and the node refuses them."""
+        assert self.drained, f"{node.name} was sent more than its share"
+
+
+def verbs(kind):
+    return get_args(get_type_hints(kind)["verb"])
+
+
+def commands(name):
+    """Each with the ids of the tasks that it names."""
+    elsewhere, nowhere = c.DestinationChange(url="/elsewhere"), c.DestinationChange(remove=True)
+    plain = [
+        *(c.ChangeCampaign(campaign=name, verb=verb) for verb in verbs(c.ChangeCampaign)),
+        *(c.ChangeTasks(campaign=name, verb=verb) for verb in verbs(c.ChangeTasks)),
+        *(c.ChangeNode(node="s1", verb=verb) for verb in verbs(c.ChangeNode)),
+        *(c.Amend(campaign=name, destination=change) for change in (elsewhere, nowhere)),
+        c.Amend(campaign=name, priority=5, command=["mended"]),
+        *(c.Limit(drives=0), c.Limit(buffer_bytes=3 * FILE_BYTES), c.Limit(lift=True)),
+        *(c.HoldCartridge(cartridge="T0", held=held) for held in (True, False)),
+        *(c.DrainWorker(host="grid-0", drained=drained) for drained in (True, False)),
+        *(c.Redo(campaign=name, name="new", revision=revision) for revision in (1, 2)),
+        *(c.DeleteOutputs(campaign=name, superseded=only, through=1) for only in (True, False)),
+    ]
+    named = [c.ChangeTasks(campaign=name, verb=verb) for verb in verbs(c.ChangeTasks)]
+    named.append(c.Redo(campaign=name, name="new", command=["mended"]))
+    return [(command, None) for command in plain] + [(command, [0]) for command in named]
+
+
+def give(site, command, tasks=None):
+    """As a coordinator does, without waiting for the answer. A refusal is an answer too."""
+    site.drained |= isinstance(command, c.ChangeNode)
+    try:
+        if isinstance(command, c.Redo):
+            _redo(site, replace(command, name=f"redo{next(_names)}"), tasks)
+        elif isinstance(command, c.DeleteOutputs):
+            members = deletion.scope(site.catalog.campaign(command.campaign))
+            made = [(m.id, np.flatnonzero(m.state >= TaskState.COMMITTED)) for m in members]
+            outputs = [(member, its, np.ones(len(its), int)) for member, its in made]
+            site._ask(site.engine.delete_outputs, command, outputs)
+        else:
+            site._ask(site.engine.command, command, tasks and np.array(tasks, np.int32))
+    except CarouselError:
+        pass
+
+
+def _redo(site, redo, tasks):
+    campaigns, parent = site.catalog.campaigns, site.catalog.campaign(redo.campaign)
+    wanted = [parent.tasks.names[task] for task in tasks or ()]
+    names = {m.id: m.tasks.names.take(list(range(m.tasks.count))) for m in parent.family}
+    named = tasks and {m: np.flatnonzero(np.isin(its, wanted)) for m, its in names.items()}
+    site._ask(site.engine.withdraw, redo)
+    parts = site.engine.redos.select(redo, named)
+    if parts and redo.dry_run:
+        site.engine.redos.forecast(redo, parts)
+    elif parts:
+        rows = [(campaigns[part.campaign], task) for part in parts for task in part.tasks.tolist()]
+        table = task_table([list(member.inputs(task)) for member, task in rows])
+        table = table.set_column(0, "task", [[member.tasks.names[task] for member, task in rows]])
+        ones, farm = np.ones(len(rows)), site.nodes.farm
+        work = Work(table, 20 * ones, np.zeros(len(rows), int), ones)
+        farm.scripts[redo.name] = Script(len(farm.scripts), redo.name, work, farm.events)
+        site._ask(site.engine.redo, redo, parts, redo.name, TaskBatch(table))
+
+
+def begin(site, **spec):
+    site.submit("reco", groups(range(FILES), 2), **spec)
+    site.until(lambda: (now := site.status("reco")).committed and now.running)
+
+
+def after(*steps, **spec):
+    def reach(site):
+        begin(site, **spec)
+        for step in steps:
+            step(site)
+
+    return reach
+
+
+def tell(verb, tasks=None, name="reco"):
+    return lambda site: site.tell(name or site.catalog.campaigns[-1].name, verb, tasks)
+
+
+def finish(site):
+    site.finish("reco")
+
+
+def settle(site):
+    site.until(lambda: not site.status("reco").open)
+
+
+def redo(site):
+    give(site, c.Redo(campaign="reco", name="new", revision=1))
+    site.until(lambda: len(site.catalog.campaigns) > 1)
+
+
+def lose_the_deletes(site):
+    """And another campaign comes to claim their files."""
+    node = next(node for node in site.nodes.storage.values() if node.staged)
+    receive, node.receive = node.receive, lambda message, now: None
+    site.wait(400)
+    node.receive = receive
+    node.kill(site.now)
+    site.offer("second", groups(range(FILES), 1))
+    site.wait(10)
+
+
+def kill_a_node(site):
+    site.nodes.storage["s1"].kill(site.now)
+    site.wait(1)
+
+
+def declared(site):
+    site.offer("reco", groups(range(FILES), 2))
+    site.until(lambda: site.catalog.campaigns)
+
+
+def aside(site):
+    begin(site, may_step_aside=True)
+    site.engine.context.set_phase(0, Phase.ASIDE)
+
+
+def unreadable(site):
+    site.engine.context.set_tasks(0, [5], TaskState.UNREADABLE, "a bad block")
+
+
+def broken(site):
+    site.submit("reco", groups(range(FILES), 1), fails=dict.fromkeys(range(FILES), FOR_GOOD))
+    site.until(lambda: site.status("reco").why.limit == "breaker")
+
+
+DOOMED = {"fails": {0: FOR_GOOD}, "retries": 0}
+STATES = {
+    "unknown": lambda site: None,
+    "in review": lambda site: site.offer("reco", groups(range(FILES), 2)),
+    "declared": declared,
+    "running": after(),
+    "paused": after(tell("pause")),
+    "suspended": after(tell("suspend")),
+    "aside": aside,
+    "broken": broken,
+    "held": after(settle, **DOOMED),
+    "deferred": after(tell("defer", [5])),
+    "unreadable": after(unreadable),
+    "abandoned": after(settle, tell("abandon"), **DOOMED),
+    "delivering": after(destination=c.Destination(url="/results", drop=True)),
+    "done": after(finish),
+    "done under a new leader": after(finish, Site.fail_over),
+    "cancelled": after(tell("cancel")),
+    "redone": after(finish, redo),
+    "redo cancelled": after(redo, tell("cancel", name=None)),
+    "deleted": after(finish, lambda s: give(s, c.DeleteOutputs(campaign="reco", through=1))),
+    "new leader": after(Site.fail_over),
+    "no worker": after(lambda site: site.set_pool("grid", up=False)),
+    "no tape": after(lambda site: site.nodes.tape.kill(site.now)),
+    "node away": after(kill_a_node),
+    "deletes lost": after(lose_the_deletes),
+}
+
+
+def look(site):
+    status = site.status()
+    for row in status.campaigns:
+        site.engine.custody.deliveries.describe(row)
+    fold(site.catalog, status.campaigns)
+    msgspec.json.encode([status, site.engine.custody.alarms()])
+    assert (site.catalog.files.claims == site.catalog.derive_claims()).all()
+    for row in status.campaigns:
+        given_up = row.abandoned + row.superseded
+        states = row.committed, row.open, row.held, row.unreadable, row.deferred, given_up
+        assert min(states) >= 0 and sum(states) == row.tasks
+
+
+def test_no_kind_of_command_is_left_out():
+    assert {type(command) for command, _ in commands("reco")} == set(get_args(c.AnyCommand))
+
+
+def play(state, number, rng):
+    site = Steered(tidy(FILES, 4), shares=[4] * 4, planning_s=rng.choice([0, 2]))
+    STATES[state](site)
+    command, tasks = commands("reco")[number]
+    give(site, replace(command, dry_run=True), tasks)
+    for _ in range(1 + FOLLOW_UPS):
+        give(site, command, tasks)
+        site.wait(rng.choice([0, 0, 1, 30]))
+        look(site)
+        name = rng.choice(["reco", *(campaign.name for campaign in site.catalog.campaigns)])
+        command, tasks = rng.choice(commands(name))
+    site.wait(200)
+    look(site)
+    return site
+
+
+@pytest.mark.parametrize("state", STATES)
+def test_every_command_and_some_more_at_random(state):
+    for number in range(len(commands("reco"))):
+        site = play(state, number, Random(f"{state} {number}"))
+        answers = site.replies.values()
+        assert answers and all(isinstance(x, c.Outcome | CarouselError) for x in answers)
