@@ -14,6 +14,7 @@ from selenium.webdriver.support.ui import WebDriverWait
 from carousel.config import ROLES
 from carousel.errors import BadInput, Unavailable
 from carousel.net import http, security
+from carousel.protocol.alarms import Alarm
 from carousel.protocol.status import Why
 from carousel.web import page, report
 from tests.support.browser import REDRAW_MS
@@ -211,3 +212,48 @@ def test_a_report_that_cannot_be_written_is_refused(tmp_path):
     (tmp_path / "file").touch()
     with pytest.raises(BadInput, match="cannot write the report"):
         report.write(tmp_path / "file" / "report.html", simulated([]))
+
+
+def troubled(status):
+    """Of 100 campaigns, the smallest holds up the next smallest."""
+    victim, culprit = status.campaigns[-2:]
+    victim.why = Why(limit="campaign", message="it waits", blockers=[culprit.name])
+    culprit.why = Why(limit="slots", message="no worker", commands=["carousel worker"])
+    victim.stalled_s = culprit.stalled_s = 600
+    status.add_alarms([Alarm("campaign_stalled", f"skim-{n}", "stalled") for n in (98, 99)])
+
+
+def test_the_campaign_in_trouble_comes_first_and_fits_on_a_phone(browser, served):
+    served.status = views.status(campaigns=100)
+    troubled(served.status)
+    phone = {"width": 390, "height": 844, "deviceScaleFactor": 1, "mobile": True}
+    browser.execute_cdp_cmd("Emulation.setDeviceMetricsOverride", phone)
+    try:
+        open_page(browser, served)
+        rows = browser.find_elements(By.CSS_SELECTOR, "#campaigns tr")
+        assert [row.text.split()[0] for row in rows[:3]] == ["skim-99", "skim-98", "reco"]
+        for cell in rows[0].find_elements(By.TAG_NAME, "td"):
+            assert cell.rect["x"] + cell.rect["width"] <= 390 and cell.rect["y"] < 844
+        assert browser.execute_script("return document.documentElement.scrollWidth") <= 390
+    finally:
+        browser.execute_cdp_cmd("Emulation.clearDeviceMetricsOverride", {})
+
+
+def test_the_verdict_is_good_only_when_work_can_be_done_and_the_figures_are_fresh(browser, served):
+    served.status.pools[0].workers = 0
+    open_page(browser, served)
+    assert text(browser, "verdict") == "no workers"
+    served.status = None
+    shows(browser, "trouble", "there is no leader")
+    after_resize = "dispatchEvent(new Event('resize')); return byId('verdict').innerText"
+    assert browser.execute_script(after_resize) == "out of date"
+
+
+def test_the_committed_tile_leaves_out_what_was_cancelled_and_counts_a_redo_once(browser, served):
+    served.status.campaigns = [
+        views.campaign("reco", 100, state="done", committed=96, finished_at=views.NOW),
+        views.campaign("fix", 50, state="done", committed=50, redoes="reco"),
+        views.campaign("wrong", 100, state="cancelled", committed=1),
+    ]
+    open_page(browser, served)
+    assert "96%\nof 100 tasks in 1 finished campaign" in text(browser, "tiles")

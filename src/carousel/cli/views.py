@@ -17,19 +17,22 @@ if TYPE_CHECKING:
 QUEUE_ROWS = 10
 ENDED_ROWS = 10
 LOG_TAIL_LINES = 10
-ORDINARY_LIMITS = ("none", "drives", "slots", "buffer")
+ATTENTION = ("alarm", "warning", "none")
+SETTLING = "The leader is new, and has yet to hear from every node: some figures are too low."
 
 
 def status(now: Status, everything: bool) -> str:
     ended = [c for c in now.campaigns if c.state in ("done", "cancelled")]
     hidden = {c.name for c in ([] if everything else ended[:-ENDED_ROWS])}
     shown = [c for c in now.campaigns if c.name not in hidden]
+    shown.sort(key=lambda c: ATTENTION.index(c.attention))
     parts = [
+        SETTLING * now.settling,
         "\n".join(f"ALARM: {alarm}" for alarm in now.alarms),
         _campaigns(shown) if shown else "No campaign has been submitted.",
         f"--all shows {count(len(hidden), 'earlier campaign')} too." * bool(hidden),
         "\n".join(why(c) for c in shown if needs_attention(c)),
-        "\n".join(_no_forecast(c) for c in shown if c.no_forecast and not needs_attention(c)),
+        _no_forecasts(shown),
         "\n".join([_buffer(now), _tape(now), *_pools(now), *_health(now)]),
         _drives(now.tape, now.at),
         _queue(now.tape, now.at, None if everything else QUEUE_ROWS),
@@ -39,9 +42,17 @@ def status(now: Status, everything: bool) -> str:
 
 
 def needs_attention(campaign: CampaignStatus) -> bool:
-    """Something always limits a campaign. It matters if odd, or if it stops it and has a cure."""
-    stopped = not campaign.running and bool(campaign.why.commands)
-    return stopped or campaign.stalled_s is not None or campaign.why.limit not in ORDINARY_LIMITS
+    return campaign.attention != "none"
+
+
+def _no_forecasts(campaigns: Sequence[CampaignStatus]) -> str:
+    by_reason: dict[str, list[str]] = {}
+    for row in campaigns:
+        if row.no_forecast and not needs_attention(row):
+            by_reason.setdefault(row.no_forecast, []).append(row.name)
+    return "\n".join(
+        f"No forecast for {', '.join(names)}: {reason}" for reason, names in by_reason.items()
+    )
 
 
 def _campaigns(campaigns: Sequence[CampaignStatus]) -> str:
@@ -75,6 +86,7 @@ def _buffer(now: Status) -> str:
         f"Buffer        {size(buffer.staged_bytes)} of {size(buffer.cap_bytes)}{usable} in "
         f"{count(buffer.files, 'file')}, {size(buffer.shared_bytes)} shared, "
         f"{size(buffer.arriving_bytes)} on the way; oldest claim "
+        f"{'at least ' * buffer.oldest_claim_inherited}"
         f"{duration(buffer.oldest_claim_s)}, release lag {duration(buffer.release_lag_s)}"
     )
 
@@ -103,7 +115,7 @@ def _tape(now: Status) -> str:
 
 def _pools(now: Status) -> list[str]:
     return [
-        f"Pool          {pool.name}: {pool.busy:,} of {pool.slots:,} slots busy, "
+        f"Pool          {pool.name}: {pool.busy:,} of {count(pool.slots, 'slot')} busy, "
         f"{pool.starved:,} starved, {pool.idle:,} idle; {count(pool.workers, 'worker')}"
         + f"; failing every task: {', '.join(pool.quarantined)}" * bool(pool.quarantined)
         + f"; drained: {', '.join(pool.drained)}" * bool(pool.drained)
@@ -196,7 +208,7 @@ def _no_forecast(now: CampaignStatus) -> str:
 
 
 def ending(now: CampaignStatus) -> str:
-    text = f"{now.name} is {now.state}: {now.committed:,} of {now.tasks:,} tasks committed"
+    text = f"{now.name} is {now.state}: {now.committed:,} of {count(now.tasks, 'task')} committed"
     for state in ("held", "unreadable", "deferred", "abandoned", "superseded", "outputs_lost"):
         if tasks := getattr(now, state):
             text += f", {tasks:,} {state.replace('_', ' ')}"
@@ -253,7 +265,7 @@ def failure(group: FailureGroup) -> str:
 
 
 def sample(trial: CampaignStatus, seconds: list[float], sizes: list[int]) -> str:
-    text = f"{trial.name}: {trial.committed:,} of {trial.tasks:,} tasks worked."
+    text = f"{trial.name}: {trial.committed:,} of {count(trial.tasks, 'task')} worked."
     if not seconds:
         return text
     mean_s, ratio = sum(seconds) / len(seconds), sum(sizes) / max(trial.committed_input_bytes, 1)
@@ -275,7 +287,7 @@ def books(name: str, held: "Books") -> str:
         + f"\nThis includes its redos, which took over {count(held.redone, 'task')}."
         * bool(held.redone)
         + f"\nIts owner has deleted {held.deleted:,} of the outputs." * bool(held.deleted)
-        + f"\nLOST: {held.lost:,} committed outputs have no copy left." * bool(held.lost)
+        + f"\nLOST: no copy is left of {count(held.lost, 'committed output')}." * bool(held.lost)
     )
 
 
@@ -295,7 +307,7 @@ def audit(found: Audit) -> str:
     )
     lines = [*(f"PROBLEM: {p}" for p in found.problems), *(f"Note: {n}" for n in found.notes)]
     lines.append(
-        f"The disks hold {found.staged_files:,} staged files ({size(found.buffer_bytes)}) and "
-        f"{count(found.outputs, 'output')}. {verdict}"
+        f"The disks hold {count(found.staged_files, 'staged file')} ({size(found.buffer_bytes)}) "
+        f"and {count(found.outputs, 'output')}. {verdict}"
     )
     return "\n".join(lines)

@@ -4,11 +4,10 @@ from typing import Literal
 
 import msgspec
 
-AlarmKind = Literal[
-    # The subject is a campaign.
+# The subject is a campaign.
+CampaignAlarmKind = Literal[
     "campaign_stalled",
     "campaign_failing",
-    "tasks_held",
     "tasks_overdue",
     "tasks_outlast_workers",
     "tasks_restarting",
@@ -18,6 +17,9 @@ AlarmKind = Literal[
     "outputs_stranded",
     "delivery_failing",
     "delivery_refused",
+]
+AlarmKind = Literal[
+    CampaignAlarmKind,
     # The subject is a cartridge.
     "cartridge_unreadable",
     "reads_stuck",

@@ -1,11 +1,11 @@
 """What `carousel status`, the web page and the metrics show. Times are Unix times."""
 
 from collections.abc import Iterable
-from typing import Literal
+from typing import Literal, get_args
 
 import msgspec
 
-from carousel.protocol.alarms import Alarm
+from carousel.protocol.alarms import Alarm, CampaignAlarmKind
 
 CampaignState = Literal[
     "queued", "running", "paused", "suspended", "aside", "held", "delivering", "done", "cancelled"
@@ -14,6 +14,8 @@ Limiter = Literal[
     "none", "drives", "slots", "buffer", "campaign", "held", "cartridge", "breaker", "outputs",
     "owner", "delivery", "task",
 ]  # fmt: skip
+ENDED = ("done", "cancelled")
+ORDINARY_LIMITS = ("none", "drives", "slots", "buffer")
 
 
 class View(msgspec.Struct, kw_only=True):
@@ -77,6 +79,7 @@ class CampaignStatus(View, kw_only=True):
     redoes: str | None = None  # the campaign whose figures include this one's
     no_forecast: str = ""  # why an unfinished campaign has no `forecast_at`
     stalled_s: float | None = None  # if it has stopped advancing: for at least how long
+    attention: Literal["none", "warning", "alarm"] = "none"
 
 
 class BufferStatus(View, kw_only=True):
@@ -84,10 +87,11 @@ class BufferStatus(View, kw_only=True):
     usable_bytes: int  # the live shares, under any limit
     staged_bytes: int
     arriving_bytes: int
-    shared_bytes: int  # claimed by more than one campaign
+    shared_bytes: int  # of the staged, claimed by more than one campaign
     files: int
     oldest_claim_s: float
     release_lag_s: float  # age of the oldest delete that has no answer
+    oldest_claim_inherited: bool = False  # from an earlier leader, so it is at least that old
 
 
 class DriveStatus(View, kw_only=True):
@@ -165,11 +169,33 @@ class Status(View, kw_only=True):
     coordinators: list[CoordinatorStatus] = []
     alarms: list[str] = []  # the text of each of `alarm_details`
     alarm_details: list[Alarm] = []
+    settling: bool = False  # a new leader has yet to hear from nodes, so their figures are too low
 
     def add_alarms(self, alarms: Iterable[Alarm]) -> None:
         for alarm in alarms:
             self.alarms.append(alarm.text)
             self.alarm_details.append(alarm)
+        self._mark_attention()
+
+    def _mark_attention(self) -> None:
+        """Something always limits a campaign. Waiting its turn is nothing to look into."""
+        kinds = get_args(CampaignAlarmKind)
+        named = {alarm.subject for alarm in self.alarm_details if alarm.kind in kinds}
+        in_the_way = {
+            name
+            for row in self.campaigns
+            if row.why.limit == "campaign" and row.stalled_s is not None
+            for name in row.why.blockers
+        }
+        for row in self.campaigns:
+            late = row.deadline is not None and (row.forecast_at or self.at) > row.deadline
+            odd = row.why.blocked or row.why.limit not in ORDINARY_LIMITS
+            if row.name in named or row.name in in_the_way or row.stalled_s is not None:
+                row.attention = "alarm"
+            elif odd or (row.state not in ENDED and (late or row.held or row.unreadable)):
+                row.attention = "warning"
+            else:
+                row.attention = "none"
 
 
 class CartridgeMap(View, kw_only=True):
@@ -191,5 +217,5 @@ class Sample(View, kw_only=True):
     slots: int
     slots_busy: int
     buffer_bytes: int
-    buffer_by_campaign: dict[str, int]  # shared files count for each of their campaigns
+    buffer_by_campaign: dict[str, int]  # staged; shared files count for each of their campaigns
     committed: dict[str, int]

@@ -6,7 +6,7 @@ from msgspec.structs import asdict
 
 from carousel.sim.scenario import Scenario
 from carousel.sim.world import Simulation, Summary
-from carousel.units import duration, size
+from carousel.units import count, duration, size
 from carousel.web import report
 
 
@@ -14,10 +14,19 @@ def _drive_seconds(summary: Summary) -> dict[str, float]:
     return {key.removesuffix("_s"): seconds for key, seconds in asdict(summary.drive_time).items()}
 
 
+def _ending(summary: Summary) -> dict[str, str]:
+    end = duration(summary.end_s)
+    if summary.outcome != "refused":
+        return {"Stuck after" if summary.outcome == "stuck" else "Finished in": end}
+    refused = sum(bool(campaign.problem) for campaign in summary.campaigns)
+    rest = {"The rest took": end} if refused < len(summary.campaigns) else {}
+    return {"Refused": f"{refused} of {count(len(summary.campaigns), 'campaign')}"} | rest
+
+
 def _facts(summary: Summary) -> dict[str, str]:
     totals = summary.totals
     return {
-        "Stuck after" if summary.outcome == "stuck" else "Finished in": duration(summary.end_s),
+        **_ending(summary),
         "Read from tape": size(totals.read_bytes),
         "Mounts": f"{totals.mounts:,}",
         "Read per mount": size(totals.read_bytes / max(totals.mounts, 1)),
@@ -30,14 +39,13 @@ def describe(summary: Summary) -> str:
     shares = [f"{what} {s / sum(spent.values()):.1%}" for what, s in spent.items() if s >= 1]
     facts = _facts(summary) | {"Drive time": ", ".join(shares) or "none"}
     if summary.retried_by_owner:
-        facts["Owner"] = f"had to retry a held task {summary.retried_by_owner:,} times"
+        facts["Owner"] = f"had to retry a held task {count(summary.retried_by_owner, 'time')}"
     lines = [f"{label:<16}{text}" for label, text in facts.items()] + [""]
     width = max(len(campaign.name) for campaign in summary.campaigns) + 2
     for campaign in summary.campaigns:
         fate = campaign.problem or f"done after {duration(campaign.end_s or 0)}"
-        lines.append(
-            f"{campaign.name:<{width}}{campaign.committed:,} of {campaign.tasks:,} tasks: {fate}"
-        )
+        tasks = count(campaign.tasks, "task")
+        lines.append(f"{campaign.name:<{width}}{campaign.committed:,} of {tasks}: {fate}")
     return "\n".join(lines)
 
 
@@ -55,5 +63,6 @@ def draw(path: Path, scenario: Scenario, run: Simulation, policy: str) -> None:
         drive_time=_drive_seconds(summary),
         facts=_facts(summary),
         finished_s={campaign.name: campaign.end_s for campaign in summary.campaigns},
+        problems={c.name: c.problem for c in summary.campaigns if c.problem},
     )
     report.write(path, page)

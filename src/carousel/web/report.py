@@ -33,6 +33,7 @@ class Run:
     drive_time: Mapping[str, float]  # seconds summed over the drives, by activity
     facts: Mapping[str, str]  # headline figures
     finished_s: Mapping[str, float | None] = field(default_factory=dict)
+    problems: Mapping[str, str] = field(default_factory=dict)  # of those that did not finish
 
 
 def write(path: Path, run: Run) -> None:

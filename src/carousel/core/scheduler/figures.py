@@ -1,9 +1,9 @@
 """What the scheduler has to tell operators. Nothing here affects a decision."""
 
-from collections import deque
+from collections import Counter, deque
 from dataclasses import dataclass
 from functools import partial
-from itertools import pairwise
+from itertools import islice, pairwise
 from typing import TYPE_CHECKING, Literal
 
 import numpy as np
@@ -22,8 +22,9 @@ from carousel.core.scheduler.stalls import Stalls, committed, mean_run_s
 from carousel.core.scheduler.why import tape_obstacle, why
 from carousel.core.scheduler.workforce import NOT_STARTED, Pool
 from carousel.protocol import status as s
+from carousel.protocol.base import first_id
 from carousel.protocol.tape import Drive
-from carousel.units import duration, moment, size
+from carousel.units import count, duration, moment, size
 
 if TYPE_CHECKING:
     from carousel.core.scheduler.scheduler import Scheduler
@@ -53,7 +54,8 @@ class _Mark:
 @dataclass(frozen=True, slots=True)
 class _Count:
     until: float
-    by_campaign: dict[int, int]
+    by_campaign: dict[int, int]  # staged or on the way
+    staged_by_campaign: dict[int, int]
     shared_bytes: int
 
 
@@ -61,7 +63,7 @@ class Figures:
     def __init__(self, context: Context, scheduler: "Scheduler") -> None:
         self._context, self._catalog, self._of = context, context.catalog, scheduler
         self._marks: deque[_Mark] = deque(maxlen=RATE_MARKS)
-        self._count = _Count(-np.inf, {}, 0)
+        self._count = _Count(-np.inf, {}, {}, 0)
         self._order: Ints = np.zeros(0, np.int64)  # of the cartridges on the map
         self._ordered_for: Ints | None = None
         self._totals: tuple[int, Ints] = (-1, np.zeros(0, np.int64))
@@ -98,7 +100,10 @@ class Figures:
         context, files, count = self._context, self._catalog.files, self._counted()
         left = self._left_by_step()
         self.stalls.observe()
-        campaigns = [self._campaign(lane, count, left) for lane in self._of.lanes.all]
+        unstarted = self._unstarted()
+        campaigns = [
+            self._campaign(lane, count, left, unstarted[lane.id]) for lane in self._of.lanes.all
+        ]
         status = s.Status(
             at=context.now,
             epoch=context.epoch,
@@ -110,6 +115,7 @@ class Figures:
             tape=self._tape(int(left.sum())),
             pools=[self._pool(pool) for pool in self._of.workforce.pools.values()],
             storage=[self._node(node) for node in context.nodes],
+            settling=self._settling(),
         )
         status.add_alarms(alarms(context, self._of, status))
         return status
@@ -118,6 +124,7 @@ class Figures:
         of, count = self._of, self._counted()
         drives = [drive.state for _, drive in self._drives()]
         pools = of.workforce.pools.values()
+        staged_bytes = of.buffer.used_bytes - of.visits.pending_bytes  # the count may be older
         return s.Sample(
             at=self._context.now,
             read_bytes=of.visits.read_bytes,
@@ -127,7 +134,8 @@ class Figures:
             slots_busy=sum(map(_busy, pools)),
             buffer_bytes=of.buffer.used_bytes,
             buffer_by_campaign={
-                of.lanes.all[c].campaign.name: total for c, total in count.by_campaign.items()
+                of.lanes.all[c].campaign.name: min(total, staged_bytes)
+                for c, total in count.staged_by_campaign.items()
             },
             committed={lane.campaign.name: committed(lane) for lane in of.lanes.all},
         )
@@ -201,7 +209,9 @@ class Figures:
         staged = sum(self._of.buffer.servable_at[file] for file in inputs)
         if staged == len(inputs) and lane.live and not lane.campaign.state_at[task]:
             return "its inputs are staged, and it waits for a slot"
-        return f"{staged} of its {len(inputs)} inputs are staged"
+        return (
+            f"{staged} of its {count(len(inputs), 'input')} {'is' if staged == 1 else 'are'} staged"
+        )
 
     def _follow_plan(self, itinerary: Itinerary) -> None:
         """Put the plan's cartridges in its order. Those that it lacks keep their places."""
@@ -233,26 +243,51 @@ class Figures:
         readers, sizes = self._of.lanes.readers, self._catalog.files.size
         states = {lane.id: lane.campaign.state for lane in self._of.lanes.live.values()}
         on_disk = self._of.buffer.files()
+        staged = self._of.buffer.servable
         until = self._context.now + len(on_disk) // FILES_PER_COUNT_S
 
         def count() -> _Count:
-            by_campaign, claimed = {}, [np.zeros(0, np.int32)]
+            by_campaign, staged_by_campaign, claimed = {}, {}, [np.zeros(0, np.int32)]
             found = readers.of(on_disk, MAX_READERS_SAMPLED) if readers else ()
             for campaign, file, tasks in found:
                 if campaign in states:
                     file = file[states[campaign][tasks] <= LAST_CLAIMING]
-                    claimed.append(file[np.diff(file, prepend=-1) != 0])
-                    by_campaign[campaign] = int(sizes[claimed[-1]].sum())
+                    file = file[np.diff(file, prepend=-1) != 0]
+                    claimed.append(file[staged[file]])
+                    by_campaign[campaign] = int(sizes[file].sum())
+                    staged_by_campaign[campaign] = int(sizes[claimed[-1]].sum())
             files, campaigns = np.unique_counts(np.concatenate(claimed))
-            return _Count(until, by_campaign, int(sizes[files[campaigns > 1]].sum()))
+            shared_bytes = int(sizes[files[campaigns > 1]].sum())
+            return _Count(until, by_campaign, staged_by_campaign, shared_bytes)
 
         return Job(count, partial(setattr, self, "_count"))
+
+    def _settling(self) -> bool:
+        context = self._context
+        if context.now > context.started_at + context.settings.worker_grace_s:
+            return False
+        unheard = any(node.away and node.last_peer < 0 for node in context.nodes)
+        return unheard or self._of.awaits_workers
+
+    def _unstarted(self) -> Counter[int]:
+        """By campaign, the tasks that a worker holds until one of its slots is free."""
+        found = Counter[int]()
+        for pool in self._of.workforce.pools.values():
+            for worker in pool.workers.values():
+                found.update(
+                    run.lane.id
+                    for run in islice(
+                        reversed(worker.runs.values()), max(worker.load - worker.slots, 0)
+                    )
+                    if run.started == NOT_STARTED and run.lane.runs.get(run.task) == (run,)
+                )
+        return found
 
     def _rate(self, now_count: int, then_count: int) -> float:
         elapsed_s = self._context.now - self._marks[0].at
         return (now_count - then_count) / elapsed_s if elapsed_s > 0 else 0.0
 
-    def _campaign(self, lane: Lane, count: _Count, left: Ints) -> s.CampaignStatus:
+    def _campaign(self, lane: Lane, count: _Count, left: Ints, unstarted: int) -> s.CampaignStatus:
         campaign, facts = lane.campaign, lane.campaign.facts
         counts, done, reason = facts.counts, committed(lane), why(self._context, self._of, lane)
         rate = self._rate(done, self._marks[0].committed.get(lane.id, 0))
@@ -273,8 +308,8 @@ class Figures:
             abandoned=counts[TaskState.ABANDONED],
             superseded=counts[TaskState.SUPERSEDED],
             skipped=facts.declared.skipped,
-            ready=lane.ready_tasks(),
-            running=len(lane.runs),
+            ready=lane.ready_tasks() + unstarted,
+            running=len(lane.runs) - unstarted,
             failures=facts.failures,
             delivered=facts.delivered,
             outputs_lost=0,
@@ -313,6 +348,8 @@ class Figures:
             return reason.message
         if obstacle := tape_obstacle(self._context, of, lane):
             return obstacle.message
+        if self._settling():
+            return "the leader is new, and has yet to hear from every node"
         if not of.admission.itinerary:
             return "the leader is still making its plan"
         if run_s is None:
@@ -358,9 +395,10 @@ class Figures:
             usable_bytes=buffer.room_bytes,
             staged_bytes=buffer.used_bytes - arriving_bytes,
             arriving_bytes=arriving_bytes,
-            shared_bytes=count.shared_bytes,
+            shared_bytes=min(count.shared_bytes, buffer.used_bytes - arriving_bytes),
             files=sum(len(store.copies) for store in buffer.stores),
             oldest_claim_s=now - oldest.since if oldest else 0.0,
+            oldest_claim_inherited=bool(oldest and oldest.id < first_id(self._context.epoch)),
             release_lag_s=now - slowest.since if slowest else 0.0,
         )
 

@@ -82,6 +82,10 @@ class Scheduler:
         return self.admission.drives
 
     @property
+    def awaits_workers(self) -> bool:
+        return self._inherited
+
+    @property
     def slots(self) -> dict[str, int]:
         return {name: pool.slots for name, pool in self.workforce.pools.items()}
 

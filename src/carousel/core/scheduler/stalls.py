@@ -87,7 +87,8 @@ class Stalls:
             return False
         others = [other for other in self._of.lanes.live.values() if other is not lane]
         if why.limit == "slots":
-            return not any(self._working(other) for other in others if other.pools & lane.pools)
+            pools = lane.pools.union(why.blockers)
+            return not any(self._working(other) for other in others if other.pools & pools)
         if why.limit == "campaign" and why.blockers:
             return not any(self._working(o) for o in others if o.campaign.name in why.blockers)
         if self.tape_silent_s() is None:

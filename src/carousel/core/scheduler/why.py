@@ -20,6 +20,7 @@ if TYPE_CHECKING:
     from carousel.core.scheduler.scheduler import Scheduler
 
 MAX_BLOCKERS = 20
+MAX_RIVALS = 3  # that are named, those with the most first
 LASTING_RUNS = 4
 HELD_UP_SHARE = 1 / 2
 
@@ -245,9 +246,17 @@ def _by_workers(context: Context, of: "Scheduler", lane: Lane) -> Why | None:
         return _outputs_full(context, message) if full else Why(limit="outputs", message=message)
     if lane.id in of.admission.budgets.soft or lane.ready_tasks() > len(lane.runs):
         message = (
-            f"it has {count(lane.ready_tasks(), 'task')} ready, and {count(lane.slots, 'slot')}"
+            f"it has {count(lane.ready_tasks(), 'task')} ready, and {count(lane.slots, 'slot')} in "
+            + ", ".join(pools)
         )
-        return Why(limit="slots", message=message, blockers=pools, commands=more)
+        rivals = [o for o in of.lanes.live.values() if o is not lane and o.pools & lane.pools]
+        rivals = sorted([o for o in rivals if o.runs], key=lambda other: -len(other.runs))
+        if rivals:
+            more_of_them = f" and {count(len(rivals) - MAX_RIVALS, 'other')}"
+            message += f", which it shares with {_names(rivals[:MAX_RIVALS])}"
+            message += more_of_them * (len(rivals) > MAX_RIVALS)
+        names = [other.campaign.name for other in rivals[:MAX_RIVALS]]
+        return Why(limit="slots", message=message, blockers=pools + names, commands=more)
     return None
 
 
@@ -283,12 +292,20 @@ def _by_others(context: Context, of: "Scheduler", lane: Lane) -> Why | None:
     ]
     if not blockers:
         return None
-    standing = [other for other in blockers if other.standing]
-    trouble = "cannot run" if standing else "cannot keep up"
-    message = f"its remaining files wait for {_names(standing or blockers)}, which {trouble}"
-    found = _blocked("campaign", message, standing or blockers)
-    found.blocked = bool(standing) and not of.visits.reading
-    return found
+    if standing := [other for other in blockers if other.standing]:
+        message = f"its remaining files wait for {_names(standing)}, which cannot run"
+        found = _blocked("campaign", message, standing)
+        found.blocked = not of.visits.reading
+        return found
+    blockers = sorted(blockers, key=lambda other: -other.pinned_bytes)[:MAX_RIVALS]
+    pools = sorted({pool for other in blockers for pool in other.pools})
+    return Why(
+        limit="slots",
+        message=f"its files are read as fast as {_names(blockers)}, with which it shares them, "
+        f"can get slots in {', '.join(pools)}",
+        blockers=pools + [other.campaign.name for other in blockers],
+        commands=[f"carousel worker --pool {pool}" for pool in pools],
+    )
 
 
 def _names(lanes: list[Lane]) -> str:

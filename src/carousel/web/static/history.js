@@ -51,7 +51,7 @@ function bufferChart(holder, axis, samples, colours, { cap, usable = cap }) {
   const rest = samples.map((sample, index) =>
     Math.max(0, Math.round(sample.buffer_bytes - sum(series, (one) => one.values[index]))),
   );
-  if (rest.some(Boolean)) series.push({ name: "the rest", colour: "other", values: rest });
+  if (rest.some(Boolean)) series.push({ name: "on the way, or others", colour: "other", values: rest });
   const rules = [{ name: "cap", value: cap, colour: "bad" }];
   if (usable < 0.99 * cap) rules.push({ name: "usable now", value: usable, colour: "warn" });
   timeChart(holder, axis, {

@@ -9,7 +9,15 @@ const TOKEN_KEY = "carousel-token";
 // The history is asked for again once it is stale by this share of its span: a few pixels.
 const HISTORY_STALE_SHARE = 0.005;
 
-const view = { status: null, map: null, history: [], colours: new Map(), source: "." };
+const view = {
+  status: null,
+  map: null,
+  history: [],
+  colours: new Map(),
+  source: ".", // the coordinator that last answered
+  old: false,
+  allAlarms: false,
+};
 const elsewhere = new Map(); // the other coordinators' URLs, by name
 
 class Refusal extends Error {
@@ -46,7 +54,7 @@ async function fetchFromAny(token) {
   const first = fetchFrom(view.source, token);
   const answer = await Promise.race([first.catch(() => null), pause(SLOW_MS)]);
   if (answer) return answer;
-  if (view.status) fill(byId("verdict"), pill("out of date", "bad"));
+  if (view.status) markOld();
   const others = new Set([".", ...elsewhere.values()]);
   others.delete(view.source);
   const asked = [first, ...[...others].map((source) => fetchFrom(source, token))];
@@ -69,7 +77,7 @@ function draw() {
   const { status, map, history } = view;
   if (!status) return;
   const campaigns = shownCampaigns(status);
-  const [troubles, needed] = [status.alarms, neededRate(status)];
+  const needed = neededRate(status);
   view.colours = assignColours(
     campaigns.map((campaign) => campaign.name),
     view.colours,
@@ -78,16 +86,14 @@ function draw() {
   const parts = {
     archive: `${plural(status.files, "file")}, ${size(status.archive_bytes)} on ${plural(status.cartridges, "cartridge")}`,
     updated: `${utc(status.at, { ...DATE, ...SECOND })} UTC`,
-    verdict: troubles.length
-      ? pill(plural(troubles.length, "alarm"), "warn")
-      : pill("cluster healthy", "good"),
-    alarms: alarmBanners(troubles),
+    verdict: view.old ? pill("out of date", "bad") : verdict(status),
+    alarms: alarmBanners(status, view.allAlarms),
     tiles: tiles(status),
     "drives-note": drivesNote(status),
     drives: driveCards(status, map),
     "throughput-note": needed ? `${needed.name} needs ${speed(needed.rate)} from now on` : "",
     "campaigns-note": `${count(open)} open, ${count(status.campaigns.length - open)} ended`,
-    campaigns: campaignRows(campaigns, view.colours, status.at),
+    campaigns: campaignRows(mostUrgentFirst(campaigns), view.colours, status.at),
     epoch: `epoch ${status.epoch}`,
     coordinators: coordinatorRows(status),
     pools: poolRows(status),
@@ -131,9 +137,14 @@ function signOut(...trouble) {
   byId("token").focus();
 }
 
+function markOld() {
+  view.old = true;
+  fill(byId("verdict"), pill("out of date", "bad"));
+}
+
 function showFailure(error) {
   if (error.status === 403) return signOut("That is not this cluster's viewer token.");
-  fill(byId("verdict"), pill("out of date", "bad"));
+  markOld();
   // A browser that was told to trust this coordinator's certificate alone cannot ask the others.
   const links = [...elsewhere].flatMap(([name, url]) => {
     const href = `${url}/#token=${sessionStorage.getItem(TOKEN_KEY)}`;
@@ -153,7 +164,7 @@ async function poll() {
   polling = false;
   if (token !== sessionStorage.getItem(TOKEN_KEY)) return;
   if (answer.status === "rejected") return showFailure(answer.reason);
-  Object.assign(view, answer.value);
+  Object.assign(view, answer.value, { old: false });
   show();
   draw();
 }
@@ -181,6 +192,11 @@ byId("sign-in").addEventListener("submit", (event) => {
   signIn(token);
 });
 byId("sign-out").addEventListener("click", () => signOut());
+byId("alarms").addEventListener("click", (event) => {
+  if (event.target.tagName !== "BUTTON") return;
+  view.allAlarms = !view.allAlarms;
+  draw();
+});
 addEventListener("hashchange", signInFromLink);
 addEventListener("resize", draw);
 matchMedia("(prefers-color-scheme: dark)").addEventListener("change", draw);

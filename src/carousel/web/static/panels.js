@@ -5,19 +5,22 @@ const STATE_TONES = { running: "good", done: "quiet", cancelled: "quiet", held: 
 const NODE_TONES = { up: "good", leader: "good", follower: "quiet", drained: "quiet" };
 const BROKEN = ["written_off", "unreachable"];
 const LIMITS = {
-  drives: ["Drives", "quiet"],
-  slots: ["Slots", "quiet"],
-  buffer: ["Buffer", "warn"],
-  campaign: ["Another campaign", "warn"],
-  held: ["Held tasks", "bad"],
-  cartridge: ["A cartridge", "bad"],
-  breaker: ["Failures", "bad"],
-  outputs: ["Output area", "bad"],
-  task: ["A task", "bad"],
-  owner: ["Its owner", "warn"],
+  drives: "Tape",
+  slots: "Slots",
+  buffer: "Buffer",
+  campaign: "Another campaign",
+  held: "Held tasks",
+  cartridge: "A cartridge",
+  breaker: "Failures",
+  outputs: "Output area",
+  delivery: "Delivery",
+  task: "A task",
+  owner: "Its owner",
 };
+const ATTENTION_TONES = { none: "quiet", warning: "warn", alarm: "bad" };
 const MOST_ENDED_CAMPAIGNS = 50;
-const MOST_ALARMS = 5;
+const MOST_ALARMS = 3;
+const SETTLING = "The leader is new, and has yet to hear from every node: some figures are too low.";
 
 const isOpen = (campaign) => !["done", "cancelled"].includes(campaign.state);
 const isLate = (campaign) =>
@@ -26,17 +29,40 @@ const toneOf = (state) => own(NODE_TONES, state) ?? (BROKEN.includes(state) ? "b
 const usableDrives = (tape) =>
   Math.min(tape.drive_limit ?? Infinity, tape.drives.filter((d) => d.state !== "down").length);
 
-// The open ones, largest first, and then the latest to end.
+// A redo's figures are part of those of the campaign that it redoes.
+const counts = (campaign) => !campaign.redoes;
+
+// The open ones, largest first, and then the latest to end. An alarm keeps an old one in sight.
 function shownCampaigns(status) {
   const ended = status.campaigns.filter((campaign) => !isOpen(campaign)).reverse();
   const open = status.campaigns.filter(isOpen).sort((a, b) => b.tasks - a.tasks);
-  return [...open, ...ended.slice(0, MOST_ENDED_CAMPAIGNS)];
+  const kept = (campaign, age) => age < MOST_ENDED_CAMPAIGNS || campaign.attention !== "none";
+  return [...open, ...ended.filter(kept)];
+}
+
+// Among those with an alarm, one that holds others up comes before them.
+function mostUrgentFirst(campaigns) {
+  const troubled = campaigns.filter((campaign) => campaign.attention === "alarm");
+  const blockers = new Set(troubled.flatMap((campaign) => campaign.why.blockers));
+  const rank = ({ name, attention }) =>
+    attention === "alarm" ? Number(!blockers.has(name)) : attention === "warning" ? 2 : 3;
+  return campaigns.toSorted((a, b) => rank(a) - rank(b));
+}
+
+function verdict({ alarms, settling, pools, campaigns, tape }) {
+  const troubled = campaigns.filter((campaign) => campaign.attention !== "none").length;
+  if (alarms.length) return pill(plural(alarms.length, "alarm"), "bad");
+  if (settling) return pill("new leader", "warn");
+  if (!pools.some((pool) => pool.workers)) return pill("no workers", "warn");
+  if (!tape.connected) return pill("no tape service", "warn");
+  if (troubled) return pill(`${plural(troubled, "campaign")} to look at`, "warn");
+  return pill("no alarms", "good");
 }
 
 // The highest rate from tape that any one campaign needs from now on to meet its deadline.
 function neededRate(status) {
   const needs = status.campaigns
-    .filter((campaign) => isOpen(campaign) && campaign.deadline > status.at)
+    .filter((campaign) => isOpen(campaign) && counts(campaign) && campaign.deadline > status.at)
     .map((campaign) => {
       const left = campaign.input_bytes - campaign.committed_input_bytes - campaign.buffer_bytes;
       const bytes = Math.min(left, status.tape.bytes_to_read);
@@ -45,10 +71,17 @@ function neededRate(status) {
   return needs.filter((need) => need.rate > 0).sort((a, b) => b.rate - a.rate)[0];
 }
 
-function alarmBanners(texts) {
-  const more = texts.length - MOST_ALARMS;
-  const shown = more > 0 ? [...texts.slice(0, MOST_ALARMS), `And ${more} more.`] : texts;
-  return shown.map((text) => el("div.banner.warn", text));
+// A command stands between backticks in an alarm's text.
+const withCommands = (text) => text.split("`").map((part, n) => (n % 2 ? el("code", part) : part));
+
+function alarmBanners({ alarms, settling }, all) {
+  const shown = all ? alarms : alarms.slice(0, MOST_ALARMS);
+  const toggle = all ? "Show fewer" : `Show all ${count(alarms.length)} alarms`;
+  return [
+    settling && el("div.banner.warn", SETTLING),
+    ...shown.map((text) => el("div.banner.bad", withCommands(text))),
+    alarms.length > MOST_ALARMS && el("button", toggle),
+  ];
 }
 
 function finishTile(status) {
@@ -68,14 +101,18 @@ function finishTile(status) {
 function tiles(status) {
   const { tape, buffer, pools } = status;
   const open = status.campaigns.filter(isOpen);
-  const counted = open.length ? open : status.campaigns;
+  const finished = status.campaigns.filter((campaign) => campaign.state === "done");
+  const counted = (open.length ? open : finished).filter(counts);
+  const whose = plural(counted.length, `${open.length ? "open" : "finished"} campaign`);
   const [done, tasks] = [sum(counted, (c) => c.committed), sum(counted, (c) => c.tasks)];
   const full = usableDrives(tape) * tape.drive_bytes_per_s;
   const [busy, slots] = [sum(pools, (pool) => pool.busy), sum(pools, (pool) => pool.slots)];
   return [
-    tile("Committed", percent(done / tasks), `${count(done)} of ${plural(tasks, "task")}`),
+    tile("Committed", tasks ? percent(done / tasks) : "–", `of ${plural(tasks, "task")} in ${whose}`),
     finishTile(status),
-    tile("From tape", speed(tape.bytes_per_s), `the drives can do ${speed(full)}`),
+    tape.connected
+      ? tile("From tape", speed(tape.bytes_per_s), `the drives can do ${speed(full)}`)
+      : tile("From tape", "–", "not connected", "bad"),
     tile(
       "Each mount",
       tape.mounts ? size(tape.read_bytes / tape.mounts) : "–",
@@ -90,7 +127,7 @@ function tiles(status) {
       "Busy slots",
       count(busy),
       `of ${count(slots)}; ${plural(
-        sum(open, (c) => c.ready),
+        sum(open.filter(counts), (c) => c.ready),
         "task",
       )} ready`,
     ),
@@ -101,6 +138,7 @@ function drivesNote({ tape }) {
   const reading = tape.drives.filter((drive) => drive.state === "reading").length;
   const waiting = tape.queue.filter((visit) => !visit.mounted).length;
   const limit = tape.drive_limit === null ? "" : `; limited to ${tape.drive_limit}`;
+  if (!tape.connected) return "not known: the tape service is not connected";
   return `${reading} of ${tape.drives.length} reading; ${plural(waiting, "cartridge")} queued${limit}`;
 }
 
@@ -130,6 +168,7 @@ function progressCell(campaign, colour) {
     unreadable,
     deferred,
     abandoned,
+    undelivered: campaign.undelivered,
     "outputs lost": campaign.outputs_lost,
   };
   const notes = Object.entries(others).filter(([, number]) => number);
@@ -153,9 +192,11 @@ function progressCell(campaign, colour) {
 
 function finishCell(campaign, now) {
   const { deadline } = campaign;
+  if (campaign.state === "cancelled") return el("td", "–");
   const end = isOpen(campaign) ? campaign.forecast_at : campaign.finished_at;
   let note = null;
-  if (deadline !== null && end === null) note = el("small.quiet", `due ${moment(deadline, now)}`);
+  if (deadline !== null && end === null)
+    note = el(deadline < now ? "small.bad" : "small.quiet", `due ${moment(deadline, now)}`);
   else if (deadline !== null && end > deadline)
     note = el("small.bad", `${duration(end - deadline)} late`);
   else if (deadline !== null) note = el("small.good", `${duration(deadline - end)} to spare`);
@@ -166,15 +207,16 @@ function finishCell(campaign, now) {
   return el("td.tight", end === null ? "–" : moment(end, now), note);
 }
 
-function whyCell({ limit, message, commands }) {
-  const [name, tone] = own(LIMITS, limit) ?? [];
+// Commands are shown only where something is wrong, so that they stand out.
+function whyCell({ why: { limit, message, commands }, attention }) {
+  const [name, tone] = [own(LIMITS, limit), ATTENTION_TONES[attention]];
   return el(
     "td",
     name ? [pill(name, tone), " "] : null,
     message,
     el(
       "div",
-      commands.map((command) => el("code", command)),
+      attention === "none" ? [] : commands.map((command) => el("code", command)),
     ),
   );
 }
@@ -182,6 +224,11 @@ function whyCell({ limit, message, commands }) {
 function taskRate(perS) {
   if (!perS) return "–";
   return perS >= 0.1 ? `${rounded(perS)}/s` : `${rounded(perS * 3600)}/h`;
+}
+
+function statePill({ state, stalled_s }) {
+  if (state === "running" && stalled_s !== null) return pill("stalled", "bad");
+  return pill(state, own(STATE_TONES, state) ?? "warn");
 }
 
 function campaignRows(campaigns, colours, now) {
@@ -196,19 +243,20 @@ function campaignRows(campaigns, colours, now) {
   return campaigns.map((campaign) => {
     const colour = colours.get(campaign.name) ?? "other";
     return el(
-      "tr",
+      `tr.${campaign.attention}`,
       el(
         "td",
         swatch(colour),
         el("b", campaign.name),
         campaign.priority !== 0 && el("small.quiet", `priority ${campaign.priority}`),
+        campaign.redoes && el("small.quiet", `redoes ${campaign.redoes}`),
       ),
-      el("td", pill(campaign.state, own(STATE_TONES, campaign.state) ?? "warn")),
+      el("td", statePill(campaign)),
       progressCell(campaign, colour),
       el("td.number", taskRate(campaign.tasks_per_s)),
       el("td.number", size(campaign.buffer_bytes)),
       finishCell(campaign, now),
-      whyCell(campaign.why),
+      whyCell(campaign),
     );
   });
 }

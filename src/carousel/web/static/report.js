@@ -62,7 +62,7 @@ function reportRows(run, campaigns, colours) {
       count(tasks),
       count(own(run.samples.at(-1)?.committed ?? {}, name)),
       size(Math.max(0, ...run.samples.map((sample) => own(sample.buffer_by_campaign, name)))),
-      finished === null ? "–" : duration(finished),
+      finished === null ? "not finished" : duration(finished),
     ];
     const first = el("td", swatch(colours.get(name) ?? "other"), el("b", name));
     return el(
@@ -89,6 +89,10 @@ function drawReport({ run, bars }) {
   fill(
     byId("tiles"),
     Object.entries(run.facts).map(([name, figure]) => tile(name, figure)),
+  );
+  fill(
+    byId("problems"),
+    Object.entries(run.problems).map(([name, why]) => el("div.banner.bad", `${name}: ${why}`)),
   );
   fill(byId("drive-time"), driveTime(run.drive_time));
   fill(byId("campaigns"), reportRows(run, campaigns, colours));
