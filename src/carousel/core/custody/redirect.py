@@ -21,7 +21,9 @@ def change_destination(
     settings = {key: value for key, value in asdict(change).items() if value is not None}
     if settings.pop("remove") == bool(settings):
         raise BadInput("either give the destination's new settings, or remove it")
-    base = campaign.destination or (Destination(url=change.url) if change.url else None)
+    base = campaign.destination
+    if base is None and change.url:  # one that was removed lends its other settings
+        base = [Destination(url=change.url), *campaign.destinations][-1]
     if settings and base is None:
         raise BadInput(f"{campaign.name} has no destination: give its URL")
     records: list[r.Record] = []
