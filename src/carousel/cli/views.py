@@ -176,7 +176,15 @@ def _nodes(now: Status) -> str:
 
 def campaign(now: CampaignStatus, detail: CampaignDetail) -> str:
     counts = ("open", "ready", "running", "held", "unreadable", "deferred", "abandoned")
-    others = ("superseded", "skipped", "failures", "delivered", "outputs_degraded", "outputs_lost")
+    others = (
+        "superseded",
+        "skipped",
+        "failures",
+        "delivered",
+        "undelivered",
+        "outputs_degraded",
+        "outputs_lost",
+    )
     facts = [
         f"{getattr(now, n):,} {n.replace('_', ' ')}" for n in counts + others if getattr(now, n)
     ]
@@ -190,6 +198,7 @@ def campaign(now: CampaignStatus, detail: CampaignDetail) -> str:
         *[f"Redos     {', '.join(now.redos)}, with {count(now.redone, 'task')}"] * bool(now.redos),
         *[f"Redoes    {now.redoes}, whose figures include these"] * bool(now.redoes),
         f"Priority  {now.priority}",
+        *[f"Delivery  {detail.destination}"] * bool(detail.destination),
         "",
         why(now),
         "",
@@ -209,7 +218,8 @@ def _no_forecast(now: CampaignStatus) -> str:
 
 def ending(now: CampaignStatus) -> str:
     text = f"{now.name} is {now.state}: {now.committed:,} of {count(now.tasks, 'task')} committed"
-    for state in ("held", "unreadable", "deferred", "abandoned", "superseded", "outputs_lost"):
+    states = ("held", "unreadable", "deferred", "abandoned", "superseded")
+    for state in (*states, "undelivered", "outputs_lost"):
         if tasks := getattr(now, state):
             text += f", {tasks:,} {state.replace('_', ' ')}"
     if now.redone:
@@ -287,13 +297,21 @@ def books(name: str, held: "Books") -> str:
         + f"\nThis includes its redos, which took over {count(held.redone, 'task')}."
         * bool(held.redone)
         + f"\nIts owner has deleted {held.deleted:,} of the outputs." * bool(held.deleted)
+        + f"\nNot delivered yet: {count(held.undelivered, 'output')}." * bool(held.undelivered)
         + f"\nLOST: no copy is left of {count(held.lost, 'committed output')}." * bool(held.lost)
     )
 
 
 def fetched(result: "Fetched", folder: Path) -> str:
-    text = f"{folder} has {count(result.files, 'file')}, {size(result.bytes)}, all verified"
+    verified = "verified" if result.failed or result.superseded else "all verified"
+    text = f"{folder} has {count(result.files, 'file')}, {size(result.bytes)}, {verified}"
     text += f" ({result.already_there:,} were there already)." if result.already_there else "."
+    if result.removed:
+        text += f" Removed {count(result.removed, 'file')} of superseded outputs."
+    if result.superseded:
+        stale = f"{count(result.superseded, 'file')} of superseded outputs"
+        head = f"\nSUPERSEDED: it also has {stale}, which --overwrite removes."
+        text += "\n  ".join([head, *result.superseded_paths])
     if result.failed:
         dropped = f"{result.dropped:,} delivered to the destination, and dropped from the nodes"
         causes = [dropped] * bool(result.dropped) + result.problems
