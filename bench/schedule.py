@@ -2,6 +2,7 @@
 """Generate, simulate and referee the scheduling workloads, and hold each against its target.
 
 bench/schedule.py                        every row of the table, on seed 1
+bench/schedule.py --hard                 the sites and weeks that are hard to schedule
 bench/schedule.py helix tight --seeds 2 3
 bench/schedule.py --policy window        a baseline, or any `module:Scheduler`
 """
@@ -64,6 +65,23 @@ TARGETS: dict[str, Callable[[dict], list[Goal]]] = {
     ],
     "aside": lambda v: [("reco", end(v, "reco"), 68), *days(77.5)(v)],
 }
+HARD: dict[str, Callable[[dict], list[Goal]]] = {
+    "trickle": days(41.5),
+    "nights": days(42.5),
+    "outranked": lambda v: [*days(42)(v), ("reco", end(v, "reco"), 31)],
+    "dominoes": lambda v: [("reco", end(v, "reco"), 41.5), *days(44)(v)],
+    "conditions": lambda v: [("reco", end(v, "reco"), 27)],
+    "overlap": lambda v: [("reco", end(v, "reco"), 17)],
+    "interrupted": days(16.5),
+    "latepass": lambda v: [("reco", end(v, "reco"), 18), *days(28)(v)],
+    "latecomers": lambda v: [("mean_end_day", v["mean_end_day"], 16.5), *days(41.5)(v)],
+    "survey": days(42),
+}
+SCRIPTS = {
+    name: script
+    for script, table in (("shapes.py", SHAPES), ("hard.py", HARD), ("workloads.py", TARGETS))
+    for name in table
+}
 FIGURES = ("days", "efficiency", "mounts", "reads_per_file", "buffer_peak_share", "slot_use")
 
 
@@ -72,7 +90,7 @@ def generate(name: str, seed: int, args: argparse.Namespace) -> Path:
     size = [f"--{key}={value}" for key in ("files", "cartridges") if (value := vars(args)[key])]
     folder = args.work / "-".join([name, str(seed), *(word.lstrip("-") for word in size)])
     if not folder.exists():
-        script = BENCH / ("workloads.py" if name in TARGETS else "shapes.py")
+        script = BENCH / SCRIPTS[name]
         draft = tempfile.mkdtemp(dir=args.work)
         subprocess.run([sys.executable, script, name, draft, f"--seed={seed}", *size], check=True)
         shutil.move(draft, folder)
@@ -103,11 +121,12 @@ def judge(args: argparse.Namespace, name: str, seed: int) -> dict:
 
 
 def show(row: dict, full_size: bool) -> bool:
-    goals = TARGETS[row["workload"]](row) if full_size and row["workload"] in TARGETS else []
+    target = (TARGETS | HARD).get(row["workload"])
+    goals = target(row) if full_size and target else []
     met = not row["violations"] and all(figure <= limit for _, figure, limit in goals)
     word = "VIOLATION" if row["violations"] else "MISSED" if not met else "met" if goals else "ok"
     against = ", ".join(f"{what} {figure:g} (<= {limit:.4g})" for what, figure, limit in goals)
-    print(f"{row['workload']:<10} seed {row['seed']:<3} {word:<9} {against}")
+    print(f"{row['workload']:<11} seed {row['seed']:<3} {word:<9} {against}")
     print("   ", *(f"{key}={row[key]}" for key in (*FIGURES, "cpu_s")))
     print("    drives:", *(f"{key}={share:.2%}" for key, share in row["drive_share"].items()))
     print("    ends:", *(f"{c}={end(row, c)}/{alone(row, c)}" for c in list(row["campaigns"])[:8]))
@@ -123,7 +142,8 @@ def main() -> int:
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
-    parser.add_argument("workloads", nargs="*", help="from workloads.py or shapes.py")
+    parser.add_argument("workloads", nargs="*", help="from workloads.py, hard.py or shapes.py")
+    parser.add_argument("--hard", action="store_true", help="run all those of hard.py")
     parser.add_argument("--shapes", action="store_true", help="run all those of shapes.py")
     parser.add_argument("--seeds", type=int, nargs="+", default=[1])
     parser.add_argument("--policy", default="carousel")
@@ -137,8 +157,8 @@ def main() -> int:
     parser.add_argument("--json", type=Path, help="write every figure to this file")
     args = parser.parse_args()
     args.work.mkdir(parents=True, exist_ok=True)
-    names = args.workloads or list(SHAPES if args.shapes else TARGETS)
-    if unknown := set(names) - {*TARGETS, *SHAPES}:
+    names = args.workloads or list(SHAPES if args.shapes else HARD if args.hard else TARGETS)
+    if unknown := set(names) - set(SCRIPTS):
         parser.error(f"no workload is named {min(unknown)}")
     runs = [(name, seed) for seed in args.seeds for name in names]
     rows, good = [], 0

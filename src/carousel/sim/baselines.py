@@ -1,10 +1,11 @@
 """What sites do today, as schedulers for the same engine. They are for `simulate` only.
 
 Each campaign walks its own list in the user's order. The library is as good as a real one: it
-sorts its queue by cartridge, mounts the one with the oldest request, and reads in position order.
+sorts its queue by cartridge, mounts the one with the oldest request or with the most bytes
+requested, and reads in position order.
 """
 
-from collections import defaultdict, deque
+from collections import Counter, defaultdict, deque
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import Literal
@@ -71,13 +72,19 @@ class Baseline:
     """
 
     def __init__(
-        self, context: Context, reach: Literal["slots", "buffer"], keeps_claims: bool
+        self,
+        context: Context,
+        reach: Literal["slots", "buffer"],
+        keeps_claims: bool,
+        first: Literal["oldest", "fullest"] = "oldest",
     ) -> None:
+        self._fullest_first = first == "fullest"
         self._context, self._reach, self._keeps_claims = context, reach, keeps_claims
         self._windows: list[_Window] = []
         self._copies: dict[int, _Copy] = {}  # by file
         self._used: defaultdict[int, int] = defaultdict(int)  # bytes, by node
         self._requests: dict[int, list[Read]] = {}  # by cartridge, oldest first
+        self._requested_bytes: Counter[int] = Counter()  # by cartridge
         self._ordered: dict[int, Read] = {}  # by copy
         self._visits: dict[int, int] = {}  # the cartridge of each
         self._workers: dict[Peer, _Worker] = {}
@@ -227,14 +234,20 @@ class Baseline:
     def _request(self, read: Read) -> None:
         cartridge = self._context.catalog.files.cartridge.data[read.file]
         self._requests.setdefault(cartridge, []).append(read)
+        self._requested_bytes[cartridge] += read.size
 
     def _mount(self) -> None:
         context, files = self._context, self._context.catalog.files
         while len(self._visits) < self._drives:
             busy = set(self._visits.values())
-            cartridge = next((c for c in self._requests if c not in busy), None)
+            waiting = (c for c in self._requests if c not in busy)
+            if self._fullest_first:
+                cartridge = max(waiting, key=self._requested_bytes.__getitem__, default=None)
+            else:
+                cartridge = next(waiting, None)
             if cartridge is None:
                 return
+            del self._requested_bytes[cartridge]
             reads = sorted(
                 self._requests.pop(cartridge), key=lambda read: files.position[read.file]
             )

@@ -12,5 +12,6 @@ POLICIES: dict[str, Callable[[Context], Policy]] = {
     "carousel": Scheduler,
     "on-demand": partial(Baseline, reach="slots", keeps_claims=False),
     "window": partial(Baseline, reach="buffer", keeps_claims=False),
+    "window-fullest": partial(Baseline, reach="buffer", keeps_claims=False, first="fullest"),
     "window-keep": partial(Baseline, reach="buffer", keeps_claims=True),
 }

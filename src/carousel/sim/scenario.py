@@ -72,6 +72,7 @@ class Campaign(Strict, frozen=True, kw_only=True):
     pools: list[str] = []  # none: every pool
     priority: Priority = 0
     may_step_aside: bool = False
+    deadline_s: Time | None = None
 
 
 class Event(Strict, frozen=True, kw_only=True):

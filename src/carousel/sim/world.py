@@ -101,6 +101,7 @@ def spec_of(campaign: Campaign) -> CampaignSpec:
         pools=campaign.pools,
         priority=campaign.priority,
         may_step_aside=campaign.may_step_aside,
+        deadline=campaign.deadline_s,
     )
 
 
