@@ -85,6 +85,21 @@ async def test_a_command_that_exits_with_0_on_a_signal_is_handed_back(bench, nam
     assert (await signalled(bench, run, signal.Signals[f"SIG{name}"])).outcome == "returned"
 
 
+async def test_so_is_one_that_takes_the_signal_with_sigwait(bench):
+    program = """if True:
+        import os, signal
+        signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM, signal.SIGUSR2])
+        os.kill(os.getpid(), signal.SIGUSR2)
+        signal.sigwait([signal.SIGUSR2])
+        signal.sigtimedwait([signal.SIGUSR2], 0)
+        print("half", flush=True)
+        os.system('echo $PPID > "$PIDS.new"; mv "$PIDS.new" "$PIDS"')
+        signal.sigwait([signal.SIGTERM])
+    """
+    why = await signalled(bench, bench.fail(sys.executable, "-c", program, ">", "x"), 15)
+    assert (why.outcome, why.cause) == ("returned", "signal 15 (Terminated) from outside")
+
+
 @pytest.mark.parametrize("script", [f"{STAGE} | cat", f"{STAGE}; true", f"{STAGE} & wait"])
 @pytest.mark.parametrize(
     ("number", "outcome"), [(signal.SIGTERM, "returned"), (signal.SIGKILL, "failed")]

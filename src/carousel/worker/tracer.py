@@ -5,8 +5,8 @@ exit with 0 on TERM. So a keeper traces its command. The kernel stops a traced p
 forks or gets a signal, and otherwise lets it run at full speed.
 
 A signal says who sent it, except KILL. A seccomp filter therefore shows the keeper each KILL that
-the command itself sends, and any other is the machine's. This file imports only the standard
-library, as the warden does.
+the command itself sends, and any other is the machine's. It also shows each `sigwait`, which takes
+a signal without a stop. This file imports only the standard library, as the warden does.
 """
 
 import contextlib
@@ -32,6 +32,8 @@ from signal import (
 
 PTRACE_CONT, PTRACE_GETEVENTMSG, PTRACE_GETSIGINFO = 7, 0x4201, 0x4202
 PTRACE_SEIZE, PTRACE_LISTEN = 0x4206, 0x4208
+PTRACE_SYSCALL, PTRACE_GET_SYSCALL_INFO = 24, 0x420E
+MARK_RETURNS, RETURNED = 1, SIGTRAP | 0x80  # an option, and the stops that it marks
 EVENT_FORK, EVENT_VFORK, EVENT_CLONE, EVENT_SECCOMP, EVENT_STOP = 1, 2, 3, 7, 128
 BIRTHS = (EVENT_FORK, EVENT_VFORK, EVENT_CLONE)
 KILL_WITH_TRACER = 1 << 20
@@ -42,11 +44,11 @@ HARMLESS = {SIGCHLD, SIGCONT, SIGSTOP, SIGTSTP, SIGTTIN, SIGTTOU, SIGURG, SIGWIN
 # A signal can be taken after its sender has ended, so this many of the ended are remembered.
 REMEMBERED = 1_024
 
-# By machine: its audit number, and those of the calls seccomp, kill and prctl.
+# By machine: its audit number, and those of the calls seccomp, kill, prctl and rt_sigtimedwait.
 ARCHITECTURES = {
-    "x86_64": (0xC000_003E, 317, 62, 157),
-    "aarch64": (0xC000_00B7, 277, 129, 167),
-    "ppc64le": (0xC000_0015, 358, 37, 171),
+    "x86_64": (0xC000_003E, 317, 62, 157, 128),
+    "aarch64": (0xC000_00B7, 277, 129, 167, 137),
+    "ppc64le": (0xC000_0015, 358, 37, 171, 176),
 }
 PIDFD_SEND_SIGNAL = 424
 PR_SET_PDEATHSIG, PR_SET_NO_NEW_PRIVS = 1, 38
@@ -56,21 +58,22 @@ SECCOMP_ALLOW, SECCOMP_TRACE = 0x7FFF_0000, 0x7FF0_0000
 
 _libc = ctypes.CDLL(None, use_errno=True)
 _libc.ptrace.argtypes = [ctypes.c_long, ctypes.c_long, ctypes.c_void_p, ctypes.c_void_p]
-_AUDIT, _SECCOMP, _KILL, _PRCTL = ARCHITECTURES.get(os.uname().machine, (0, -1, 0, 0))
+_AUDIT, _SECCOMP, _KILL, _PRCTL, _SIGWAIT = ARCHITECTURES.get(os.uname().machine, (0, -1, 0, 0, 0))
 
 
 def seize(pid: int) -> bool:
     """Trace a process and all that it starts. False where the machine forbids that."""
     options = sum(1 << event for event in (*BIRTHS, EVENT_SECCOMP)) | KILL_WITH_TRACER
-    return not _libc.ptrace(PTRACE_SEIZE, pid, None, options)
+    return not _libc.ptrace(PTRACE_SEIZE, pid, None, options | MARK_RETURNS)
 
 
 def show_own_kills() -> None:
-    """For a traced process, before its exec. Each of the three calls takes its signal second."""
+    """For a traced process, before its exec. The calls that can kill take their signal second."""
     steps = [  # each: the operation, the steps to skip if equal and if not, the operand
         (BPF_LOAD, 0, 0, 4),  # the architecture
-        (BPF_JUMP_IF_EQUAL, 0, 9, _AUDIT),
+        (BPF_JUMP_IF_EQUAL, 0, 10, _AUDIT),
         (BPF_LOAD, 0, 0, 0),  # the call
+        (BPF_JUMP_IF_EQUAL, 7, 0, _SIGWAIT),
         (BPF_JUMP_IF_EQUAL, 4, 0, _KILL),
         (BPF_JUMP_IF_EQUAL, 3, 0, PIDFD_SEND_SIGNAL),
         (BPF_JUMP_IF_EQUAL, 0, 5, _PRCTL),
@@ -88,6 +91,22 @@ def show_own_kills() -> None:
         # Without a capability it takes this. Being traced has made setuid void already.
         _libc.prctl(PR_SET_NO_NEW_PRIVS, *map(ctypes.c_ulong, (1, 0, 0, 0)))
         _libc.syscall(*arguments)
+
+
+def _ask(request: int, thread: int) -> bytes:
+    answer = ctypes.create_string_buffer(SIGINFO_BYTES)
+    if _libc.ptrace(request, thread, len(answer), answer) < 0:
+        raise OSError(ctypes.get_errno(), "ptrace")
+    return answer.raw
+
+
+def _call_of(thread: int) -> list[int]:
+    """The system call in which a thread has stopped, and its first two arguments."""
+    with open(f"/proc/{thread}/syscall") as file:
+        words = file.read().split()
+    if len(words) < 3:  # it has been killed meanwhile
+        raise ProcessLookupError
+    return [int(word, 0) for word in words[:3]]
 
 
 def _fields(path: str) -> dict[str, list[str]]:
@@ -121,16 +140,22 @@ class Tracer:
         """Look at a stopped thread, and let it go on as if nobody had."""
         event, number = status >> 8, status & 0xFF
         self._live.add(thread)
+        onward = PTRACE_LISTEN if event == EVENT_STOP and number != SIGTRAP else PTRACE_CONT
         # It may be killed at any moment, and its end is then reported in its turn.
         with contextlib.suppress(OSError):
             if event in BIRTHS:
                 self._born(thread)
             elif event == EVENT_SECCOMP:
-                self._orders_kill(thread)
+                call, first, _ = _call_of(thread)
+                if call == _SIGWAIT:
+                    onward = PTRACE_SYSCALL
+                else:
+                    self._orders_kill(thread, call, first)
+            elif number == RETURNED:
+                self._waited(thread)
             elif not event and number not in HARMLESS:
-                self._gets(thread, number)
-        suspended = event == EVENT_STOP and number != SIGTRAP
-        _libc.ptrace(PTRACE_LISTEN if suspended else PTRACE_CONT, thread, 0, 0 if event else number)
+                self._gets(thread, _ask(PTRACE_GETSIGINFO, thread))
+        _libc.ptrace(onward, thread, 0, 0 if event or number == RETURNED else number)
 
     def ended(self, thread: int, status: int) -> None:
         """Call before it is reaped. `status` is negative for a signal."""
@@ -166,11 +191,14 @@ class Tracer:
         if number not in self._dismissals.get(thread, ()) and not (orphaned and number == SIGKILL):
             self.killed = number, " ".join(fields["Name"])
 
-    def _gets(self, thread: int, number: int) -> None:
-        info = ctypes.create_string_buffer(SIGINFO_BYTES)
-        if _libc.ptrace(PTRACE_GETSIGINFO, thread, None, info):
-            return
-        code, sender = struct.unpack_from("8xi4xi", info)
+    def _waited(self, thread: int) -> None:
+        (taken,) = struct.unpack_from("24xq", _ask(PTRACE_GET_SYSCALL_INFO, thread))
+        if taken > 0 and taken not in HARMLESS and (address := _call_of(thread)[2]):
+            with open(f"/proc/{thread}/mem", "rb", buffering=0) as memory:
+                self._gets(thread, os.pread(memory.fileno(), SIGINFO_BYTES, address))
+
+    def _gets(self, thread: int, siginfo: bytes) -> None:
+        number, code, sender = struct.unpack_from("i4xi4xi", siginfo)
         from_process = code in (SI_USER, SI_QUEUE, SI_TKILL)
         if not from_process and (code != SI_KERNEL or number not in (SIGHUP, SIGXCPU)):
             return  # a timer or a fault, which matters only if the process dies of it
@@ -189,9 +217,7 @@ class Tracer:
         elif not int(fields["SigIgn"][0], 16) >> (number - 1) & 1:
             self.signalled = self.signalled or (number, name)
 
-    def _orders_kill(self, thread: int) -> None:
-        with open(f"/proc/{thread}/syscall") as file:
-            call, first = (int(word, 0) for word in file.read().split()[:2])
+    def _orders_kill(self, thread: int, call: int, first: int) -> None:
         target, sender = ctypes.c_int(first).value, describe(thread)
         process = int(sender["Tgid"][0])
         if call == _PRCTL:
