@@ -18,6 +18,7 @@ from tests.trials.owners import Owners
 Fault = Literal[
     "late", "repeats", "lost", "failover", "no_majority", "deposed",
     "node_restart", "node_cut", "node_wipe", "node_rollback", "node_destroyed", "node_drain",
+    "node_turns", "node_outage",
     "rot", "outputs_full", "worker_kill", "worker_leaves", "worker_pause", "worker_faulty",
     "library_restart", "drive_dies", "bad_read", "unreadable", "repack", "commands", "cancel",
     "destination_down", "destination_slow", "in_the_way", "redirect",
@@ -66,6 +67,8 @@ class Nemesis:
             "node_rollback": partial(self._kill_node, self._roll_back),
             "node_destroyed": partial(self._kill_node, self._destroy),
             "node_drain": self._drain,
+            "node_turns": self._take_turns,
+            "node_outage": self._kill_all_nodes,
             "rot": self._rot,
             "outputs_full": self._fill_outputs,
             "worker_kill": lambda: self._kill(rng.choice(self._nodes.workers)),
@@ -127,6 +130,31 @@ class Nemesis:
         node = self._storage_node()
         self._kill(node)
         damage(node)
+
+    def _kill_all_nodes(self) -> None:
+        for node in self._nodes.storage.values():
+            self._kill(node)
+
+    def _take_turns(self) -> None:
+        """One node is away until its files are read again. It then returns while another is away,
+        and loses its copies before that one is back.
+        """
+        first, second = self._rng.sample(list(self._nodes.storage.values()), 2)
+        clock = self._clock
+
+        def hold_down(node: StorageNode) -> None:
+            node.kill(clock.now)
+            self._repairs.setdefault(node, partial(self._revive, node))
+
+        def swap() -> None:
+            if first in self._repairs:
+                hold_down(second)
+                clock.after(2, partial(self._repair, first))
+                clock.after(15, lambda: first.lose(list(first.staged), clock.now))
+                clock.after(25, partial(self._repair, second))
+
+        hold_down(first)
+        clock.after(self._rng.uniform(70, 300), swap)
 
     def _cut_node(self) -> None:
         node, length_s = self._storage_node(), self._length_s()

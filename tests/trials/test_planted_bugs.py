@@ -29,7 +29,16 @@ def wrap(patch, owner, name, instead):
     patch.setattr(owner, name, lambda self, *args: instead(real.__get__(self), self, *args))
 
 
+def no_second_look(patch):
+    """Else the verdict would save the copies that another bug has marked."""
+    wrap(patch, Buffer, "_verdict", lambda real, _, copy: (
+        Verdict.RELEASED if real(copy) is Verdict.KEEP else real(copy))
+    )  # fmt: skip
+
+
 def release_at_the_first_commit(patch):
+    no_second_look(patch)
+
     def committed(real, catalog, record):
         real(record)
         return sorted(
@@ -40,6 +49,7 @@ def release_at_the_first_commit(patch):
 
 
 def cancel_takes_the_others_files(patch):
+    no_second_look(patch)
     wrap(patch, Catalog, "_unclaim", lambda real, _, inputs: (real(inputs), inputs)[1])
 
 
@@ -48,6 +58,8 @@ def claims_outlive_a_cancel(patch):
 
 
 def claim_lapses_between_retries(patch):
+    no_second_look(patch)
+
     def applied(real, scheduler, record, unclaimed):
         if isinstance(record, r.Failed):
             campaigns = scheduler._context.catalog.campaigns
@@ -253,8 +265,8 @@ BUGS = [
     ),
     (
         a_spare_stays_condemned_when_the_other_copy_is_gone,
-        ["hot", "split", "late"],
-        ["node_restart", "node_cut", "rot", "lost"],
+        ["hot", "split", "stalls"],
+        ["node_turns"],
         "early delete",
     ),
     (a_written_off_node_is_emptied_when_it_returns, ["split"], ["node_cut"], "early delete"),
