@@ -34,6 +34,7 @@ class Custody:
         self._doubts = Doubts(context)
         self._reconciler = Reconciler(context, self._needs, self._repair, self._doubts)
         self.deliveries = Deliveries(context, self._needs)
+        self._dropping: set[int] = set()  # campaigns; a node that is no holder may have a spare
         self._losses_seen = 0
         self._routine_at = context.now + self._routine_s
         self._tidy_at = context.now  # the earliest next look for garbage on full nodes
@@ -124,6 +125,7 @@ class Custody:
             isinstance(record, r.OutputsFlagged) and record.flags & r.TaskFlag.DROPPED
         ):
             self._drop(campaigns[record.campaign], r.unpack(record.tasks))
+            self._dropping.add(record.campaign)
         elif isinstance(record, r.TasksChanged) and record.state == r.TaskState.SUPERSEDED:
             self._needs.update(campaigns[record.campaign], r.unpack(record.tasks))
         elif isinstance(record, r.NodeJoined | r.WrittenOff | r.NodeDraining):
@@ -136,6 +138,9 @@ class Custody:
         while self._due:
             node, key = self._due.pop()
             self.strike(node, [key])
+        for number in [n for n in self._dropping if self._has_dropped_all(n)]:
+            self._dropping.remove(number)
+            self._list_all()
         if needs.scan():
             context.wake(context.now)
         elif needs.losses != self._losses_seen:  # some node may have a spare copy
@@ -232,6 +237,10 @@ class Custody:
                 if node.output_full:
                     self._reconciler.start(peer, check=False)
         context.wake(self._tidy_at)
+
+    def _has_dropped_all(self, number: int) -> bool:
+        campaign = self._context.catalog.campaigns[number]
+        return not (campaign.unfinished or self.deliveries.owed(campaign))
 
     def _drop(self, campaign: Campaign, tasks: Tasks) -> None:
         """A holder that is away loses its copies when it is next listed."""

@@ -1,0 +1,21 @@
+"""Trials in which delivery is busier than a random draw makes it."""
+
+from collections import Counter
+
+import pytest
+
+from carousel.core.custody import route
+from tests.trials.trial import Trial
+
+TROUBLES = ["redirect", "in_the_way", "destination_down", "destination_slow"]
+
+
+@pytest.mark.parametrize(
+    "faults", [["failover", "deposed"], ["node_restart", "node_cut", "rot"]], ids=str
+)
+def test_far_more_outputs_than_the_window_holds_are_all_delivered(monkeypatch, faults):
+    for name, value in {"WINDOW_OUTPUTS": 6, "MAX_ORDER_OUTPUTS": 2, "PAGE_TASKS": 16}.items():
+        monkeypatch.setattr(route, name, value)
+    trials = (Trial(seed, ["delivered", "split"], TROUBLES + faults) for seed in range(20))
+    seen = sum((trial.run() for trial in trials), Counter())
+    assert seen["deliveries"] and seen["deliveries refused"]
