@@ -5,33 +5,38 @@ import logging
 import os
 import threading
 from collections.abc import AsyncIterator, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 from aiohttp import web
 from msgspec.structs import replace
 
 from carousel import files
-from carousel.consensus import backup, frames, room
+from carousel.config import Site
+from carousel.consensus import backup, frames, lone_marks, room
 from carousel.consensus.blobs import BlobStore
 from carousel.consensus.calls import Scribe
 from carousel.consensus.folder import Folder
 from carousel.consensus.frames import GENESIS, Base, Head
 from carousel.consensus.history import History
 from carousel.consensus.interface import Checkpoint, Entry, Restored, Term
+from carousel.consensus.peers import Peers
 from carousel.consensus.term import BaseTerm
-from carousel.errors import Corrupt, NotFound, Unavailable
-from carousel.waits import in_thread
+from carousel.errors import CarouselError, Corrupt, NotFound, Unavailable
+from carousel.waits import first, in_thread
 
 log = logging.getLogger(__name__)
 
+EMPTY = Head(1, 0, 0, GENESIS, "")
 ROOM_BYTES = 16 * 10**6  # to begin a term, so that it does not end with its first entry
 
 
 class LocalLog:
-    def __init__(self, cluster: str, name: str, folder: Folder) -> None:
+    def __init__(self, site: Site, name: str, folder: Folder) -> None:
         self.blobs = BlobStore(folder.blobs)
-        self._cluster, self._name, self._folder = cluster, name, folder
+        self._cluster, self._name, self._folder = site.cluster.id, name, folder
+        self._peers = Peers(site)
+        self._terms: asyncio.Queue[tuple[_LocalTerm, Head]] = asyncio.Queue()  # and their starts
         self._segments = _Segments(folder)
         self._running = asyncio.Event()
         self._term: _LocalTerm | None = None
@@ -43,14 +48,35 @@ class LocalLog:
     async def run(self) -> None:
         with files.locked(self._folder.path):
             self.blobs.clear_scratch()
-            self._running.set()
             try:
-                await asyncio.Future()
+                async with self._peers:
+                    await self._watch_disk()
             finally:
                 self._running.clear()
                 if self._term:
                     await self._term.resign()
                 await in_thread(self._segments.close)
+
+    async def _watch_disk(self) -> None:
+        """Let terms begin, and keep their marks, unless the disk proves to be an old copy."""
+        try:
+            with suppress(CarouselError):  # `follow` meets the same damage, and reports it
+                head = (await in_thread(self._segments.read)).head
+                for name, said in (await self._peers.testimonies()).items():
+                    lone_marks.check(head, name, said)
+            self._running.set()
+            while True:
+                term, began = await self._terms.get()
+                names = self._peers.roster.witnesses
+                marking = [lone_marks.keep(self._peers, name, term, began) for name in names]
+                await first(term.lost(), *marking)
+        except lone_marks.OldDisk as error:
+            log.error("waiting for %s", error)
+            self._obstacle = str(error)
+            self._running.clear()
+            if self._term:
+                self._term.end("its disk is an old copy")
+            await asyncio.Future()
 
     def waiting_for(self) -> str | None:
         return None if self._term and not self._term.over else self._obstacle
@@ -71,6 +97,7 @@ class LocalLog:
             if link.item.sequence > after:
                 yield link.item
         self._term = _LocalTerm(history, self.blobs, self._segments, self._folder.path)
+        self._terms.put_nowait((self._term, history.head))
         yield self._term
 
     async def _open(self) -> History:
@@ -129,7 +156,7 @@ class _Segments:
         self._writing = threading.Lock()
         self._trimming = threading.Lock()
         self._descriptor = -1
-        self._head = Head(1, 0, 0, GENESIS, "")
+        self._head = EMPTY
         self._path = folder.seed
         self._closed: dict[Path, int] = {}  # with the last sequence number in each
 

@@ -17,7 +17,7 @@ def open_log(site: Site, name: str, data: Path) -> Log:
     site.coordinator(name)
     folder = Folder(site, name, data)
     if site.cluster.consensus == "local":
-        return LocalLog(site.cluster.id, name, folder)
+        return LocalLog(site, name, folder)
     if len(site.cluster.coordinator) not in SIZES:
         raise BadInput(f"with etcd, the number of coordinators must be one of {SIZES}")
     return ReplicatedLog(site, name, folder)
