@@ -149,7 +149,7 @@ def test_a_campaign_that_cannot_fit_is_reported_and_the_rest_finish(tmp_path):
     pl.DataFrame(rows).write_parquet(folder / "pairs.parquet")
     text = Shell(tmp_path)("simulate", "s", status=1)
     assert "600 of 600 tasks: done" in text
-    assert "0 of 1 tasks" in text
+    assert "0 of 1 task:" in text and "Refused" in text and "Finished" not in text
     assert "3 TB" in text
 
 

@@ -211,7 +211,7 @@ def _fetch(
     from carousel.cli.progress import Bars
 
     def watch(so_far: "Fetched") -> None:
-        note = f"{so_far.files:,} files, {units.size(so_far.bytes)}"
+        note = f"{units.count(so_far.files, 'file')}, {units.size(so_far.bytes)}"
         bars.show(campaign, so_far.bytes, total_bytes, note)
 
     with Bars() as bars:

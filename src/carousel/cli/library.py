@@ -60,8 +60,8 @@ def ingest(
     common.emit(
         done,
         as_json,
-        f"Wrote {done.files:,} files ({units.size(done.bytes)}) of dataset {done.dataset} to "
-        f"{len(done.cartridges):,} cartridges.\n"
+        f"Wrote {units.count(done.files, 'file')} ({units.size(done.bytes)}) of dataset "
+        f"{done.dataset} to {units.count(len(done.cartridges), 'cartridge')}.\n"
         f"Next: carousel inventory add {shlex.quote(done.inventory)}",
     )
 
@@ -82,7 +82,10 @@ def verify(cluster: ClusterOption = DEFAULT_CLUSTER, as_json: JsonOption = False
             damaged[label] = str(error)
     if not sound and not damaged:
         raise BadInput(f"{shelf.folder} has no cartridges: run `carousel library ingest`")
-    lines = [*damaged.values(), f"{len(sound):,} cartridges unchanged, {len(damaged):,} damaged."]
+    lines = [
+        *damaged.values(),
+        f"{units.count(len(sound), 'cartridge')} unchanged, {len(damaged):,} damaged.",
+    ]
     common.emit({"sha256": sound, "damaged": damaged}, as_json, "\n".join(lines))
     if damaged:
         raise typer.Exit(common.Exit.FAILED)

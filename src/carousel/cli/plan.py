@@ -12,7 +12,7 @@ from carousel.cli.common import DEFAULT_CLUSTER, ClusterOption, JsonOption
 from carousel.config import LibraryConfig
 from carousel.errors import BadInput
 from carousel.protocol.forecast import Forecast
-from carousel.units import duration, parse_size, size
+from carousel.units import count, duration, parse_size, size
 
 OFFLINE = "With no cluster"
 ANY_POOL = "any"
@@ -151,8 +151,8 @@ def _finish(answer: Forecast) -> str:
 def describe(answer: Forecast) -> str:
     facts = {
         "Tasks": f"{answer.tasks:,}",
-        "Reads": f"{size(answer.input_bytes)} in {answer.files:,} files, "
-        f"on {answer.cartridges:,} cartridges",
+        "Reads": f"{size(answer.input_bytes)} in {count(answer.files, 'file')}, "
+        f"on {count(answer.cartridges, 'cartridge')}",
         "Shares": f"{size(answer.shared_bytes)} of that with other campaigns",
         "Buffer": f"needs {size(answer.least_buffer_bytes)} at the least, and about "
         f"{size(answer.streaming_buffer_bytes)} to keep the drives streaming; "

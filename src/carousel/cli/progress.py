@@ -93,5 +93,5 @@ def _note(campaign: CampaignStatus) -> str:
     elif campaign.forecast_at and campaign.forecast_at > time.time():
         parts.append(f"{units.duration(campaign.forecast_at - time.time())} left")
     if campaign.failures:
-        parts.append(f"{campaign.failures:,} failures")
+        parts.append(units.count(campaign.failures, "failure"))
     return ", ".join(parts)

@@ -119,7 +119,7 @@ def _describe(summary: "Summary", options: Options) -> str:
         seed = "" if options.seed is None else f" of seed {options.seed}"
         lines.append(f"Faults{seed}: {counts}.")
     if summary.retried_by_owner:
-        lines.append(f"{summary.retried_by_owner:,} held tasks were retried.")
+        lines.append(f"Retried: {units.count(summary.retried_by_owner, 'held task')}.")
     if summary.tape_api:
         lines.append(f"At the tape site: {summary.tape_api}.")
     lines += [f"VIOLATION: {what}: {case}" for what, case in summary.violations.items()]

@@ -4,6 +4,7 @@ import asyncio
 from collections import Counter
 from functools import partial
 
+from carousel import units
 from carousel.coordinator import errands
 from carousel.coordinator.desk import Desk
 from carousel.core.context import LiveNode
@@ -41,7 +42,9 @@ async def audit(desk: Desk) -> Audit:
         found.problems.append(f"the shares add up to {shares_bytes:,} bytes, which is past the cap")
     for campaign in campaigns:
         if lost := desk.engine.custody.lost(campaign.id):
-            found.problems.append(f"{lost:,} outputs of {campaign.name} have no good copy")
+            found.problems.append(
+                f"no good copy is left of {units.count(lost, 'output')} of {campaign.name}"
+            )
         if degraded := desk.engine.custody.degraded(campaign.id, doubted):
             lack = "are not known to have two copies" if doubted else "have only one copy"
             found.problems.append(f"{degraded:,} outputs of {campaign.name} {lack}")
@@ -66,7 +69,9 @@ async def _buffer(desk: Desk, node: LiveNode, found: Audit) -> None:
     name, paths = node.facts.name, desk.catalog.files.names
     disk = await errands.ask(desk, node, m.ListCopies, m.CopyListing, ANSWER_S)
     if disk.damaged:
-        found.problems.append(f"{name} had lost {len(disk.damaged):,} staged copies from its disk")
+        found.problems.append(
+            f"{name} had lost {units.count(len(disk.damaged), 'staged file')} from its disk"
+        )
     if unwanted := _unwanted(desk, disk.copies):
         await asyncio.sleep(SECOND_LOOK_S)
         disk = await errands.ask(desk, node, m.ListCopies, m.CopyListing, ANSWER_S)
@@ -74,7 +79,8 @@ async def _buffer(desk: Desk, node: LiveNode, found: Audit) -> None:
         if files:
             known = [paths[file] for file in files[:EXAMPLES] if file < len(desk.catalog.files)]
             found.problems.append(
-                f"{name} keeps {len(files):,} files that nothing claims: {', '.join(known)}"
+                f"{name} keeps {units.count(len(files), 'file')} that nothing claims: "
+                + ", ".join(known)
             )
     found.staged_files += len(disk.copies)
     found.buffer_bytes += disk.buffer_bytes
@@ -110,7 +116,7 @@ async def _missing_outputs(desk: Desk, node: LiveNode, deep: bool, found: Audit)
                 missing[campaign.name] += len(tasks)
                 desk.leader.feed(_strike, desk, node, keys_of(campaign, tasks))
     found.problems += [
-        f"{node.facts.name} had no good copy of {count:,} outputs of {name}"
+        f"{node.facts.name} had no good copy of {units.count(count, 'output')} of {name}"
         for name, count in missing.items()
     ]
 
@@ -134,9 +140,11 @@ async def _extra_outputs(desk: Desk, node: LiveNode, found: Audit) -> None:
             break
         after_attempt = page.attempts[-1]
     if garbage:
-        found.notes.append(f"{node.facts.name} has {garbage:,} outputs that wait to be collected")
+        found.notes.append(
+            f"{node.facts.name} has {units.count(garbage, 'output')} waiting to be collected"
+        )
     if strangers:
         found.notes.append(
-            f"{node.facts.name} has {strangers:,} outputs that the catalog does not know, as after "
-            "a restore. They are kept"
+            f"{node.facts.name} has {units.count(strangers, 'output')} that the catalog does not "
+            "know, as after a restore. They are kept"
         )

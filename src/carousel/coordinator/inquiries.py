@@ -23,7 +23,7 @@ from carousel.protocol.api import (
     Moment,
     Story,
 )
-from carousel.units import duration, size
+from carousel.units import count, duration, size
 
 MAX_STORY_LINES = 20  # inputs of a task, or readers of a file in one campaign
 FIRST_HELLOS_S, HELLO_POLL_S = 3, 0.02
@@ -128,7 +128,7 @@ async def task_story(desk: Desk, campaign: Campaign, name: str) -> Story:
         for file in inputs[:MAX_STORY_LINES]
     ]
     if len(inputs) > MAX_STORY_LINES:
-        now.append(f"and {len(inputs) - MAX_STORY_LINES:,} more inputs")
+        now.append(f"and {count(len(inputs) - MAX_STORY_LINES, 'more input')}")
     history = await _history(desk, {(campaign.id, task): ""})
     return Story(subject=f"task {name} of {campaign.name}", now=now, history=history)
 
@@ -156,7 +156,7 @@ async def file_story(desk: Desk, name: str) -> Story:
             now.append(f"{verb} by {label}: {_task_now(desk, campaign, task)}")
             readers[campaign.id, task] = f"{label} "
         if len(tasks) > MAX_STORY_LINES:
-            now.append(f"and {len(tasks) - MAX_STORY_LINES:,} more readers in {campaign.name}")
+            now.append(f"and {len(tasks) - MAX_STORY_LINES:,} more in {campaign.name}")
     if readers and not files.claims[file]:
         cause = "the last commit of its readers" if all_committed else "its last claim"
         now.insert(2, f"{'its' if all_committed else 'any'} copy was released with {cause}")

@@ -17,6 +17,7 @@ from carousel.core.bulk import FileBatch
 from carousel.core.campaign import Campaign
 from carousel.protocol.api import InventoryRequest
 from carousel.protocol.commands import Outcome
+from carousel.units import count
 
 
 async def change(desk: Desk, request: InventoryRequest, caller: Caller) -> Outcome:
@@ -51,7 +52,7 @@ async def _preview(desk: Desk, paths: list[Path]) -> Outcome:
         return Outcome(changed=False, message="nothing to change: the inventory says so already")
     outcome, parts = Outcome(changed=True, message=""), []
     if added or moved:
-        parts.append(f"{added:,} files added and {moved:,} moved")
+        parts.append(f"{count(added, 'file')} added and {moved:,} moved")
     if corrected:
         batch = await asyncio.to_thread(tables.load_files, paths[-1])
         outcome = desk.engine.corrections.review(batch)

@@ -8,6 +8,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from carousel import units
 from carousel.core import records as r
 from carousel.core.bulk import Bulk, FileBatch, TaskBatch
 from carousel.core.campaign import (
@@ -235,7 +236,7 @@ class Catalog:
         campaign.flags[tasks] |= np.uint8(TaskFlag.DROPPED | TaskFlag.DELETED)
         campaign.facts.deleted += int(np.count_nonzero(campaign.state[tasks] == COMMITTED))
         campaign.touch(tasks)
-        _decided(campaign, record, f"{len(tasks):,} outputs deleted by the owner")
+        _decided(campaign, record, f"{units.count(len(tasks), 'output')} deleted by the owner")
 
     def _tasks_changed(self, record: r.TasksChanged) -> Unclaimed | None:
         campaign, tasks, state = (
@@ -265,7 +266,11 @@ class Catalog:
             campaign.attempt[tasks[(before > LAST_CLAIMING) | (state > LAST_CLAIMING)]] = (
                 record.floor
             )
-        _decided(campaign, record, f"{len(tasks):,} tasks {state.name.lower()}: {record.reason}")
+        _decided(
+            campaign,
+            record,
+            f"{units.count(len(tasks), 'task')} {state.name.lower()}: {record.reason}",
+        )
         if not campaign.active:
             return None
         if state <= LAST_CLAIMING:

@@ -22,6 +22,7 @@ from carousel.errors import CarouselError
 from carousel.protocol import relay, storage, tape, worker
 from carousel.protocol.base import Message
 from carousel.protocol.commands import CampaignSpec, Command, DeleteOutputs, Outcome, Redo
+from carousel.units import count
 
 S = TypeVar("S", bound=Scheduling)
 
@@ -101,7 +102,7 @@ class Engine(Generic[S]):
 
         def answer(outcome: Outcome) -> None:
             files = context.catalog.files
-            parts = [f"{counts[0]:,} files added and {counts[1]:,} moved"]
+            parts = [f"{count(counts[0], 'file')} added and {counts[1]:,} moved"]
             parts = parts * (any(counts) or not corrected) + [outcome.message] * bool(corrected)
             parts.append(f"the inventory has {len(files) - len(files.retired):,}")
             outcome.message = "; ".join(parts)

@@ -10,6 +10,7 @@ from carousel.core.campaign import Campaign
 from carousel.core.context import Context, Scheduling
 from carousel.errors import BadInput, CarouselError, Conflict, TooLarge
 from carousel.protocol.commands import MAX_OPEN_CAMPAIGNS, Outcome
+from carousel.units import count
 
 
 @dataclass(slots=True)
@@ -58,7 +59,7 @@ class Intake:
                 record.needs_output = parent.facts.declared.needs_output
             context.catalog.attach(record.blob, tasks)
             context.record(record)
-            message = f"{record.spec.name} is accepted, with {tasks.count:,} tasks"
+            message = f"{record.spec.name} is accepted, with {count(tasks.count, 'task')}"
             outcome = Outcome(changed=True, message=message, tasks=tasks.count)
             self.answer_when_settled(request, context.catalog.campaigns[-1], outcome)
 

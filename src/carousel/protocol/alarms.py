@@ -11,7 +11,6 @@ CampaignAlarmKind = Literal[
     "tasks_overdue",
     "tasks_outlast_workers",
     "tasks_restarting",
-    "inputs_unreadable",
     "outputs_cramped",
     "outputs_lost",
     "outputs_stranded",
@@ -22,7 +21,6 @@ AlarmKind = Literal[
     CampaignAlarmKind,
     # The subject is a cartridge.
     "cartridge_unreadable",
-    "reads_stuck",
     # The subject is a node.
     "storage_awaited",
     "storage_away",

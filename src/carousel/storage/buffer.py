@@ -327,7 +327,7 @@ class Buffer:
         else:
             return
         entry.reason = "corrupt"
-        raise Corrupt(f"copy {entry.copy} of file {entry.file} {problem}")
+        raise Corrupt(f"what was read {problem}")
 
     def _rename(self, entry: Entry, adler32: int, suffix: str) -> None:
         renamed = Entry(entry.copy, entry.file, entry.size, adler32, suffix)
@@ -347,7 +347,7 @@ class Buffer:
     def _find(self, copy: int) -> Entry:
         entry = self._entries.get(copy)
         if entry is None or entry.state != "staged":
-            raise NotFound(f"copy {copy} is not staged on this node")
+            raise NotFound("the input is not staged on this node")
         return entry
 
     def _opened(self, entry: Entry) -> FileIO:
@@ -363,8 +363,8 @@ class Buffer:
         return file
 
     def _condemn(self, entry: Entry, problem: str) -> Corrupt:
-        error = Corrupt(f"copy {entry.copy} of file {entry.file} {problem}, and was removed")
-        log.warning("%s", error)
+        error = Corrupt(f"the staged copy {problem}, and was removed")
+        log.warning("%s: %s", self._path(entry), error)
         entry.reason = "corrupt"
         self._remove(entry)
         return error

@@ -281,7 +281,7 @@ class StorageClient:
             await self._check(source.node, wire.CheckCopy(source.copy))
         except CarouselError as error:
             return error
-        return Unavailable(f"copy {source.copy} from {source.node} was damaged on the way")
+        return Unavailable(f"an input from {source.node} was damaged on the way")
 
     async def _store(
         self,

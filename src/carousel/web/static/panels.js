@@ -177,7 +177,7 @@ function progressCell(campaign, colour) {
     bar(
       tasks,
       [committed, colour],
-      [running + ready, "window"],
+      [running + ready, "waiting"],
       [held + unreadable, "bad"],
       [deferred + abandoned + campaign.superseded, "other"],
     ),
