@@ -4,6 +4,7 @@ from collections.abc import Callable, Sequence
 
 import numpy as np
 
+from carousel import units
 from carousel.core import records as r
 from carousel.core.campaign import NO_NODE, Campaign
 from carousel.core.catalog import Unclaimed
@@ -191,16 +192,16 @@ class Custody:
             name = campaign.name
             if count := self._count(campaign.id, Need.LOST):
                 message = (
-                    f"LOST: every copy of {count:,} committed outputs of {name} is gone. "
-                    f"`carousel outputs {name}` names them, and `carousel redo` runs "
+                    f"LOST: every copy of {units.count(count, 'committed output')} of {name} is "
+                    f"gone. `carousel outputs {name}` names them, and `carousel redo` runs "
                     "their tasks again"
                 )
                 alarms.append(Alarm("outputs_lost", name, message))
             if count := self._count(campaign.id, Need.STRANDED):
                 away = [n.facts.name for n in context.nodes if n.facts.standing == "written_off"]
                 message = (
-                    f"{count:,} committed outputs of {name} cannot be read: their only "
-                    f"copies are on written-off nodes. Bring back {' or '.join(sorted(away))}"
+                    f"{units.count(count, 'committed output')} of {name} cannot be read: the "
+                    f"only copies are on written-off nodes. Bring back {' or '.join(sorted(away))}"
                 )
                 alarms.append(Alarm("outputs_stranded", name, message))
             waiting += self._count(campaign.id, Need.COPY, Need.MOVE)
