@@ -26,7 +26,7 @@ class Account:
 
     @property
     def over(self) -> bool:
-        done = (TaskState.COMMITTED, TaskState.ABANDONED)
+        done = (TaskState.COMMITTED, TaskState.ABANDONED, TaskState.SUPERSEDED)
         return self.phase == Phase.CANCELLED or all(state in done for state in self.states)
 
     def claimants(self, file: int) -> list[int]:
@@ -37,7 +37,8 @@ class Account:
 
 class Books:
     def __init__(self, site: RandomSite) -> None:
-        self._declarations = {declared.spec.name: declared for declared in site.campaigns}
+        self.declarations = {declared.spec.name: declared for declared in site.campaigns}  # by blob
+        self.deleted: set[int] = set()  # winners whose owners have deleted their outputs
         self.accounts: list[Account] = []
         self.nodes: list[str] = []
         self.shares: Counter[str] = Counter()
@@ -77,8 +78,8 @@ class Books:
 
     def apply(self, record: r.Record) -> None:
         match record:
-            case r.Declared(spec=spec):
-                declared = self._declarations[spec.name]
+            case r.Declared():
+                declared = self.declarations[record.blob]
                 account = Account(declared, [TaskState.OPEN] * len(declared.inputs))
                 for task, inputs in enumerate(declared.inputs):
                     for file in inputs:
@@ -100,6 +101,9 @@ class Books:
                 for result in record.results:
                     self.accounts[result.campaign].states[result.task] = TaskState.COMMITTED
                     self.accounts[result.campaign].winners[result.task] = result.attempt
+            case r.OutputsDeleted():
+                winners = self.accounts[record.campaign].winners
+                self.deleted.update(winners[task] for task in r.unpack(record.tasks).tolist())
             case r.NodeJoined(name=name):
                 self.nodes += [name] * (name not in self.nodes)
                 self.written_off.discard(name)

@@ -57,6 +57,7 @@ class Checker(Observer):
         self.sole_copies_lost: set[int] = set()  # attempts whose last output copy a fault took
         self.dispensable: set[int] = set()  # winners that the nodes need no longer keep
         self.followers: list[Callable[[r.Record], None]] = []  # further checks of each record
+        self.overseers: list[Callable[[int, Ready, bool], None]] = []  # and of each Ready
         self._site = site
         self._stays: dict[int, _Stay] = {}
         self._homes: dict[int, str] = {}  # the node of every copy that there has been
@@ -177,6 +178,8 @@ class Checker(Observer):
     def decided(self, epoch: int, ready: Ready, deposed: bool, linked: set[str]) -> None:
         """`linked` are the storage nodes whose connections this leader has not seen end."""
         self.exact_reads &= not (deposed and ready.eager)
+        for oversee in self.overseers:
+            oversee(epoch, ready, deposed)
         for stay in self._listed.pop(epoch, ()):
             stay.out_of_sight &= deposed
         for record in ready.records:

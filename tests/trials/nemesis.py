@@ -14,6 +14,7 @@ from carousel.sim.wire import Node
 from tests.trials.leaders import Council
 from tests.trials.network import Weather
 from tests.trials.owners import Owners
+from tests.trials.releases import Releases
 
 Fault = Literal[
     "late", "repeats", "lost", "failover", "no_majority", "deposed",
@@ -21,7 +22,7 @@ Fault = Literal[
     "node_turns", "node_outage",
     "rot", "outputs_full", "worker_kill", "worker_leaves", "worker_pause", "worker_faulty",
     "library_restart", "drive_dies", "bad_read", "unreadable", "repack", "commands", "cancel",
-    "destination_down", "destination_slow", "in_the_way", "redirect",
+    "destination_down", "destination_slow", "in_the_way", "redirect", "releases",
 ]  # fmt: skip
 FAULTS: tuple[Fault, ...] = get_args(Fault)
 
@@ -43,7 +44,7 @@ class Nemesis:
             weather.repeat_odds = rng.choice([0.05, 0.3])
         self._network.weather = weather
         for fault, strike in self._strikes().items():
-            most = {"cancel": 1, "commands": 25, "lost": 20}.get(fault, 6)
+            most = {"cancel": 1, "commands": 25, "releases": 20, "lost": 20}.get(fault, 6)
             for _ in range(rng.randint(1, most) if fault in faults else 0):
                 self._clock.at(rng.uniform(0, span_s), partial(self._strike, fault, strike))
         for _ in range(3):
@@ -89,6 +90,7 @@ class Nemesis:
             "destination_slow": self._slow_destinations,
             "in_the_way": lambda: self._repair_later(object(), council.destinations.obstruct()),
             "commands": partial(owners.steer, council),
+            "releases": Releases(rng, self._nodes, council, owners).act,
             "cancel": partial(owners.cancel_one, council),
         }
 

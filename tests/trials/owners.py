@@ -18,6 +18,7 @@ from carousel.sim.nodes import Nodes
 from tests.trials.checks import Checker, require
 from tests.trials.destinations import draw_change
 from tests.trials.leaders import Answer, Council, Term
+from tests.trials.meanings import Meanings
 from tests.trials.sites import APART, FOR_GOOD, Declaration, RandomSite
 
 MAX_NAMED_TASKS = 6
@@ -38,6 +39,7 @@ class Owners:
         self.refused: set[str] = set()
         self.shrunk = False  # the buffer was cut down at some time, which may excuse a refusal
         self._rng, self._site, self._nodes, self._checker = rng, site, nodes, checker
+        self.meanings = Meanings(checker)
         self._calls: dict[int, _Call] = {}
         self._requests = count(1)
         self._repacks = count(1)
@@ -45,6 +47,9 @@ class Owners:
     @property
     def waiting(self) -> bool:
         return bool(self._calls)
+
+    def ask(self, make: Callable[[Term, int], None], then: Callable[[Answer], None]) -> None:
+        self._calls[next(self._requests)] = _Call(make, then)
 
     def call_leader(self, council: Council) -> None:
         if term := council.leader:
@@ -100,13 +105,18 @@ class Owners:
             term.stir()
 
     def command(self, council: Council, command: c.Command, tasks: list[int] | None = None) -> None:
-        asked_s = council.clock.now
+        asked_s, asked_at = council.clock.now, self.meanings.position
         ids = None if tasks is None else np.array(tasks, np.int32)
 
         def make(term: Term, request: int) -> None:
             term.engine.command(council.clock.now, request, command, ids)
 
-        self._calls[next(self._requests)] = _Call(make, partial(self._done, command, asked_s))
+        def then(answer: Answer) -> None:
+            self._done(command, asked_s, answer)
+            if not (isinstance(answer, CarouselError) or command.dry_run):
+                self.meanings.answered(command, tasks, asked_at)
+
+        self.ask(make, then)
 
     def _done(self, command: c.Command, asked_s: float, answer: Answer) -> None:
         """Once `retry` is answered, promise 1 covers the tasks that were open again by then."""

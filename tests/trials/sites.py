@@ -1,6 +1,6 @@
 """Small random sites. A seed picks the layout, the campaigns, the stalls and the cap."""
 
-from collections.abc import Collection
+from collections.abc import Collection, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from random import Random
@@ -46,6 +46,8 @@ class Declaration:
     start_s: float
     inputs: list[list[int]]  # by task
     work: Work
+    root: str | None = None  # of a redo
+    origins: Sequence[int] = ()  # of a redo: each task's id in the root
 
 
 @dataclass(frozen=True, slots=True)

@@ -5,6 +5,7 @@ import pytest
 from msgspec.structs import replace
 
 from carousel.core import records as r
+from carousel.core import redo
 from carousel.core.campaign import Campaign
 from carousel.core.catalog import Catalog
 from carousel.core.context import Context
@@ -236,7 +237,43 @@ def broken_rule(seed, traits, faults):
     return None
 
 
+def a_withdrawn_revision_may_still_win(patch):
+    wrap(
+        patch,
+        Catalog,
+        "_revision_withdrawn",
+        lambda real, _, record: real(replace(record, floor=0)),
+    )
+
+
+def a_redo_counts_its_revisions_from_one(patch):
+    patch.setattr(redo, "revision_for", lambda campaign, command, above: above + 1)
+
+
+def a_cancelled_redo_is_taken_over_twice(patch):
+    def flagged(real, catalog, record):
+        real(replace(record, flags=record.flags & ~r.TaskFlag.HANDED_ON))
+
+    wrap(patch, Catalog, "_outputs_flagged", flagged)
+
+
+def a_delete_of_superseded_outputs_takes_all(patch):
+    def delete(real, engine, now, request, command, outputs):
+        real(now, request, replace(command, superseded=False), outputs)
+
+    wrap(patch, Engine, "delete_outputs", delete)
+
+
+def a_retry_is_only_answered(patch):
+    patch.setattr(Scheduler, "retry", lambda scheduler, campaign, tasks, then: then())
+
+
 BUGS = [
+    (a_withdrawn_revision_may_still_win, [], ["releases"], "a redone revision stands"),
+    (a_redo_counts_its_revisions_from_one, [], ["releases"], "two commands under one revision"),
+    (a_cancelled_redo_is_taken_over_twice, [], ["releases"], "two campaigns stand for a task"),
+    (a_delete_of_superseded_outputs_takes_all, [], ["releases"], "deleted unasked"),
+    (a_retry_is_only_answered, ["doomed"], ["releases"], "a retried task is held"),
     (release_at_the_first_commit, ["hot"], [], "early delete"),
     (cancel_takes_the_others_files, ["joins", "stalls"], ["cancel"], "early delete"),
     (claims_outlive_a_cancel, ["joins"], ["cancel"], "slow release"),

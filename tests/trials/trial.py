@@ -8,7 +8,9 @@ from random import Random
 
 import msgspec
 
+from carousel.core.account import fold
 from carousel.core.bulk import FileBatch
+from carousel.core.records import TaskState
 from carousel.protocol.status import Status
 from carousel.sim.clock import Clock
 from carousel.sim.nodes import Nodes
@@ -146,11 +148,16 @@ class Trial:
             return "outputs not repaired"
         if rule := self.council.destinations.unfinished():
             return rule
+        if any(map(checker.holders, checker.books.deleted)):
+            return "deleted outputs kept"
         buffer = self._check_status(leader).buffer
         if buffer.staged_bytes or buffer.arriving_bytes:
             return "space leaked"
         for number, account in enumerate(checker.books.accounts):
-            kept = set(account.winners.values()) - checker.dispensable
+            valid = {
+                a for t, a in account.winners.items() if account.states[t] == TaskState.COMMITTED
+            }
+            kept = valid - checker.dispensable
             gone = sum(not checker.holders(attempt) for attempt in kept)
             if leader.engine.custody.lost(number) < gone:
                 return "lost outputs not reported"
@@ -160,6 +167,7 @@ class Trial:
         """The views must work in any state, encode, and balance."""
         scheduler = leader.engine.scheduler
         status: Status = scheduler.status()
+        fold(leader.engine.context.catalog, status.campaigns)
         msgspec.json.encode([status, scheduler.sample(), scheduler.cartridge_map()])
         for c in status.campaigns:
             parts = (c.committed, c.open, c.held, c.unreadable, c.deferred, c.abandoned)
@@ -173,8 +181,12 @@ class Trial:
     def _check_the_end(self) -> None:
         checker, log = self.checker, self.council.log
         self.council.destinations.check_the_end()
-        decided = len(checker.books.accounts) + len(self.owners.refused)
+        roots = [account for account in checker.books.accounts if not account.declared.root]
+        decided = len(roots) + len(self.owners.refused)
         require(decided == len(self.site.campaigns), "campaign lost", f"{decided} were decided")
+        for row in self._check_status(self.council.terms[-1]).campaigns:
+            if not row.redoes:
+                self.owners.meanings.check_account(row)
         checker.check_catalog(self.council.terms[-1].engine.context.catalog, "the leader")
         checker.check_catalog(log.rebuild(from_checkpoint=False), "the log")
         checker.check_catalog(log.rebuild(from_checkpoint=True), "the checkpoint")
