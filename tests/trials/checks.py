@@ -40,8 +40,8 @@ class _Stay:
     copy: Copy
     node: StorageNode
     idle_since_s: float | None = None  # unclaimed, with a leader in reach all the while
-    # Released, brought back, or hot while its node was away. The leader is excused for not counting
-    # on it only until the node has listed it: by then it has either kept it or ordered its delete.
+    # Brought back; or released, replaced or hot while its node was away. The leader is excused for
+    # not counting on it only until the node has listed it: it has then kept it or sent its delete.
     out_of_sight: bool = False
     returned: bool = False  # it was gone from the disk, and a rollback brought it back
     known_whole: set[int] = field(default_factory=set)  # to the leaders of these epochs
@@ -166,6 +166,7 @@ class Checker(Observer):
         if isinstance(message, Staged | StorageHello):
             for copy in message.copies if isinstance(message, Staged) else message.staged:
                 told[copy.copy] = copy.file, self._homes[copy.copy]
+                self._excuse_twins(copy)
                 if stay := self._stays.get(copy.copy):
                     stay.known_whole.add(epoch)
                     if isinstance(message, StorageHello) and stay.node.peer:
@@ -216,6 +217,12 @@ class Checker(Observer):
         servable = {file for file, home in told.values() if home in in_reach}
         self._spares.difference_update(copies)
         self._spares.update(number for number, file in files.items() if file in servable)
+
+    def _excuse_twins(self, copy: Copy) -> None:
+        """A leader that is told of a whole copy stops counting on any other that is away."""
+        for stay in self._stays.values():
+            if stay.copy.file == copy.file and stay.copy.copy != copy.copy:
+                stay.out_of_sight |= stay.node.name in self._absent or not stay.node.peer
 
     def _excuse_hot(self) -> None:
         for stay in self._stays.values() if self._absent else ():
