@@ -101,6 +101,7 @@ def test_a_campaign_and_its_redos_have_one_account(carousel, tmp_path):
     rows = client.manifest("one")
     assert rows["made_by"].to_pylist() == ["again"] * 2 + ["fix"] * 6 + ["last"]
     assert rows["revision"].to_pylist() == [3] * 2 + [2] * 6 + [4]
+    assert "redone by last: committed" in carousel("story", "one", 8)
     books, now = client.books("one"), client.campaign("one")
     assert (books.declared, books.committed, books.superseded, books.redone) == (9, 9, 0, 9)
     assert now.committed_input_bytes == now.input_bytes

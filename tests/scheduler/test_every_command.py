@@ -190,13 +190,28 @@ def look(site):
     status = site.status()
     for row in status.campaigns:
         site.engine.custody.deliveries.describe(row)
-    fold(site.catalog, status.campaigns)
+    fold(site.catalog, status)
     msgspec.json.encode([status, site.engine.custody.alarms()])
     assert (site.catalog.files.claims == site.catalog.derive_claims()).all()
     for row in status.campaigns:
         given_up = row.abandoned + row.superseded
         states = row.committed, row.open, row.held, row.unreadable, row.deferred, given_up
         assert min(states) >= 0 and sum(states) == row.tasks
+    return status
+
+
+def test_a_redo_that_stopped_half_way_holds_its_campaign_until_it_is_repeated():
+    site, command = Steered(tidy(FILES)), c.Redo(campaign="reco", name="new", revision=1)
+    STATES["done"](site)
+    site._ask(site.engine.withdraw, command)
+    site.fail_over(gap_s=200)
+    status = look(site)
+    assert status.campaigns[0].state == "held"
+    assert "carousel redo reco --name NEW --revision 1" in status.alarms[0]
+    give(site, command)
+    site.wait(1_000)
+    status = look(site)
+    assert (status.campaigns[0].state, status.campaigns[0].redone, status.alarms) == ("done", 6, [])
 
 
 def test_no_kind_of_command_is_left_out():

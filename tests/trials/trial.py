@@ -167,7 +167,7 @@ class Trial:
         """The views must work in any state, encode, and balance."""
         scheduler = leader.engine.scheduler
         status: Status = scheduler.status()
-        fold(leader.engine.context.catalog, status.campaigns)
+        fold(leader.engine.context.catalog, status)
         msgspec.json.encode([status, scheduler.sample(), scheduler.cartridge_map()])
         for c in status.campaigns:
             parts = (c.committed, c.open, c.held, c.unreadable, c.deferred, c.abandoned)

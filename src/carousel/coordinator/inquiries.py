@@ -1,6 +1,7 @@
 """The requests that look something up."""
 
 import asyncio
+from contextlib import suppress
 from pathlib import Path
 from typing import get_args
 
@@ -129,7 +130,13 @@ async def task_story(desk: Desk, campaign: Campaign, name: str) -> Story:
     ]
     if len(inputs) > MAX_STORY_LINES:
         now.append(f"and {count(len(inputs) - MAX_STORY_LINES, 'more input')}")
-    history = await _history(desk, {(campaign.id, task): ""})
+    labels = {(campaign.id, task): ""}
+    for redo in campaign.family[campaign.family.index(campaign) + 1 :]:
+        with suppress(NotFound):
+            its = int((await desk.task_ids(redo, [name]))[0])
+            now.append(f"redone by {redo.name}: {_task_now(desk, redo, its)}")
+            labels[redo.id, its] = f"in {redo.name}: "
+    history = await _history(desk, labels)
     return Story(subject=f"task {name} of {campaign.name}", now=now, history=history)
 
 

@@ -38,7 +38,7 @@ class Watch:
             engine.custody.deliveries.describe(row)
             row.outputs_lost = engine.custody.lost(campaign)
             row.outputs_degraded = engine.custody.degraded(campaign, doubted)
-        account.fold(leader.catalog, status.campaigns)
+        account.fold(leader.catalog, status)
         unchecked = engine.custody.unchecked()
         for node in status.storage:
             node.checking = node.name in unchecked

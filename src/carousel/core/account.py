@@ -4,10 +4,12 @@ from msgspec.structs import replace
 
 from carousel.core.campaign import Campaign
 from carousel.core.catalog import Catalog
-from carousel.protocol.status import CampaignStatus, Why
+from carousel.protocol.alarms import Alarm
+from carousel.protocol.status import CampaignStatus, Status, Why
 from carousel.units import count
 
 ENDED = ("done", "cancelled")
+REDO_PATIENCE_S = 120  # from a redo's first step to its second, which takes seconds at any size
 _UNFINISHED = ("open", "held", "unreadable", "deferred", "abandoned")
 _SUMMED = (
     "committed", "ready", "running", "failures", "delivered", "outputs_lost", "outputs_degraded",
@@ -16,21 +18,37 @@ _SUMMED = (
 )  # fmt: skip
 
 
-def fold(catalog: Catalog, rows: list[CampaignStatus]) -> None:
-    """Turn each campaign's own figures into its account. `rows` are by campaign id.
+def fold(catalog: Catalog, status: Status) -> None:
+    """Turn each campaign's own figures into its account.
 
     Superseded outputs count nowhere. A redo's row stays its own, and is part of its root's too.
     """
+    rows = status.campaigns
     for campaign, row in zip(catalog.campaigns, rows, strict=True):
         facts = campaign.facts
         row.output_bytes -= facts.superseded_output_bytes
         row.committed_input_bytes -= facts.superseded_input_bytes
         row.outputs_deleted = facts.deleted
+        for revision, since in facts.half_redone.items():
+            if status.at > since + REDO_PATIENCE_S:
+                status.add_alarms([_hold_for_redo(campaign, row, revision)])
         if campaign is not campaign.root:
             row.redoes = campaign.root.name
     for campaign in catalog.campaigns:
         if campaign is campaign.root and len(campaign.family) > 1:
             _fold_family(campaign, rows[campaign.id], [rows[m.id] for m in campaign.family[1:]])
+
+
+def _hold_for_redo(campaign: Campaign, row: CampaignStatus, revision: int) -> Alarm:
+    """A redo was refused, or lost its leader and its caller, between its two steps."""
+    message = f"revision {revision} of {row.name} was withdrawn, but its outputs were never redone"
+    command = f"carousel redo {campaign.root.name} --name NEW --revision {revision}"
+    if row.state == "done":
+        row.state, row.why = (
+            "held",
+            Why(limit="owner", message=message, commands=[command], blocked=True),
+        )
+    return Alarm("redo_unfinished", row.name, message, (command,))
 
 
 def _fold_family(root: Campaign, row: CampaignStatus, redos: list[CampaignStatus]) -> None:

@@ -45,6 +45,8 @@ class Facts(msgspec.Struct):
     revision_floors: list[int] = []  # the first attempt of each revision but the first
     revisions: list[int] = []  # their numbers, which rise; empty for 1, 2, 3 and so on
     withdrawn: list[int] = []  # revisions that were redone
+    # Those whose outputs have yet to be superseded, each with the time of its withdrawal.
+    half_redone: dict[int, float] = {}
     phase: Phase = Phase.QUEUED
     settled: bool = False
     paused: bool = False
@@ -139,6 +141,17 @@ class Campaign:
             and attempt >= self.attempt_at[task]
             and attempt >= self.facts.floor
         )
+
+    def made_by(self, revision: int) -> NDArray[np.bool_]:
+        """Which tasks have a valid output of this revision. Its attempts are those numbered from
+        its own floor up to the next revision's.
+        """
+        if revision not in self.revisions:
+            return np.zeros(self.tasks.count, np.bool_)
+        floors = [0, *self.facts.revision_floors, np.iinfo(np.int64).max]
+        place = self.revisions.index(revision)
+        ran = (floors[place] <= self.attempt) & (self.attempt < floors[place + 1])
+        return np.asarray(ran & (self.state == TaskState.COMMITTED))
 
     def claimed_inputs(self, tasks: NDArray[Any] | None = None) -> NDArray[np.int32]:
         """The inputs, with repeats, of those tasks (by default all) whose state makes a claim."""

@@ -222,6 +222,8 @@ class Catalog:
     def _revision_withdrawn(self, record: r.RevisionWithdrawn) -> None:
         campaign = self.campaigns[record.campaign]
         campaign.facts.withdrawn.append(record.revision)
+        if campaign.made_by(record.revision).any():
+            campaign.facts.half_redone[record.revision] = record.at
         campaign.facts.floor = max(campaign.facts.floor, record.floor)
         _decided(campaign, record, f"revision {record.revision} withdrawn, to be redone")
 
@@ -229,6 +231,9 @@ class Catalog:
         facts = campaign.facts
         facts.superseded_input_bytes += self.files.bytes_of(campaign.tasks.inputs_of(tasks))
         facts.superseded_output_bytes += output_bytes
+        facts.half_redone = {
+            n: at for n, at in facts.half_redone.items() if campaign.made_by(n).any()
+        }
         facts.deleted -= int(np.count_nonzero(campaign.flags[tasks] & np.uint8(TaskFlag.DELETED)))
 
     def _outputs_deleted(self, record: r.OutputsDeleted) -> None:

@@ -8,6 +8,7 @@ A redo by revision has two steps. `withdraw` closes the revision, so that the se
 cannot grow. The caller then builds their task list off the loop, and `declare` supersedes them.
 """
 
+import shlex
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 
@@ -56,16 +57,6 @@ def _numbered_alike(campaign: Campaign) -> list[Campaign]:
     return list(filter(alike, campaign.family)) if alike(campaign) else [campaign]
 
 
-def _made_by(member: Campaign, revision: int) -> NDArray[np.bool_]:
-    """A revision's attempts are those numbered from its own floor up to the next revision's."""
-    if revision not in member.revisions:
-        return np.zeros(member.tasks.count, np.bool_)
-    floors = [0, *member.facts.revision_floors, np.iinfo(np.int64).max]
-    place = member.revisions.index(revision)
-    ran = (floors[place] <= member.attempt) & (member.attempt < floors[place + 1])
-    return np.asarray(ran & (member.state == TaskState.COMMITTED))
-
-
 def _left_undone(member: Campaign, tasks: Tasks | slice) -> NDArray[np.bool_]:
     """Tasks that a cancelled redo never committed, and that no later one has taken over."""
     cancelled = member is not member.root and member.facts.phase == Phase.CANCELLED
@@ -111,7 +102,7 @@ class Redos:
             return _select_named(parent, named or {})
         parts = []
         for member in _running(parent, redo.revision, with_its_redos=True):
-            chosen = _made_by(member, redo.revision)
+            chosen = member.made_by(redo.revision)
             if member.facts.declared.redone_revision == redo.revision:
                 chosen |= _left_undone(member, slice(None))
             if chosen.any():
@@ -155,7 +146,12 @@ class Redos:
             f"{undone * (tasks > outputs)}, and read {size(int(files.size[wanted].sum()))} in "
             f"{count(int(wanted.sum()), 'file')} from {count(int(cartridges), 'cartridge')}"
         )
-        message += redo_warning(self._catalog.campaign(redo.campaign), redo, delivered)
+        parent = self._catalog.campaign(redo.campaign)
+        command = redo.command or parent.facts.commands[-1]
+        message += f". It would run `{shlex.join(command)}`"
+        if redo.command is None and redo.revision == parent.revision:
+            message += f", as revision {redo.revision} did"
+        message += redo_warning(parent, redo, delivered)
         return Outcome(changed=True, message=message, tasks=tasks)
 
     def declare(
@@ -224,7 +220,7 @@ def _running(parent: Campaign, revision: int, with_its_redos: bool = False) -> l
 def _withdrawal(redo: Redo, members: list[Campaign]) -> str:
     if not any(member.unfinished for member in members):
         return f"revision {redo.revision} is withdrawn"
-    return f"revision {redo.revision} is withdrawn, and its attempts under way start again"
+    return f"revision {redo.revision} is withdrawn, and tasks that run it start again without it"
 
 
 def _select_named(parent: Campaign, named: Named) -> list[Part]:

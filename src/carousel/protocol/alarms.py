@@ -11,6 +11,7 @@ CampaignAlarmKind = Literal[
     "tasks_overdue",
     "tasks_outlast_workers",
     "tasks_restarting",
+    "redo_unfinished",
     "outputs_cramped",
     "outputs_lost",
     "outputs_stranded",
