@@ -32,7 +32,7 @@ async def redo(desk: Desk, command: Redo, caller: Caller) -> Outcome:
             await desk.leader.confirm()
             return repeat
         withdrawal = await desk.leader.ask(desk.engine.withdraw, command)
-        parts = redos.select(command, named)
+        parts = await asyncio.to_thread(redos.select, command, named)  # checked again in the core
         if not parts:
             await desk.leader.confirm()
             withdrawal.message += f". It has no output to supersede, so there is no {command.name}"
@@ -101,7 +101,11 @@ async def delete(desk: Desk, command: DeleteOutputs, caller: Caller) -> Outcome:
     outputs = await caller.awaits(
         desk.offload.run(pages.rows, _outputs, pages, ids, command.through)
     )
-    return await desk.leader.ask(desk.engine.delete_outputs, command, outputs)
+    parts = [
+        await desk.leader.ask(desk.engine.delete_outputs, command, [part])
+        for part in deletion.in_parts(outputs)
+    ]
+    return deletion.together(command, parts)
 
 
 def _outputs(pages: Pages, campaigns: Sequence[int], through: int | None) -> list[deletion.Outputs]:

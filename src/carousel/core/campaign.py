@@ -165,4 +165,6 @@ class Campaign:
         return self.tasks.inputs[claiming]
 
     def touch(self, tasks: NDArray[Any]) -> None:
-        self.changed_pages.update(np.flatnonzero(np.bincount(tasks >> PAGE_SHIFT)).tolist())
+        pages = tasks >> PAGE_SHIFT  # mostly in order, so only their changes need counting
+        firsts = pages[np.diff(pages, prepend=pages.dtype.type(-1)) != 0]
+        self.changed_pages.update(np.flatnonzero(np.bincount(firsts)).tolist())

@@ -1,6 +1,6 @@
 """`outputs --delete`: the owner's word that committed outputs are no longer wanted on the nodes."""
 
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 
 import numpy as np
 from numpy.typing import NDArray
@@ -19,6 +19,7 @@ Outputs = tuple[int, Tasks, NDArray[np.int64]]  # a campaign, some of its tasks,
 
 DROPPED = np.uint8(TaskFlag.DROPPED)
 MAX_NAMED = 3
+PART_OUTPUTS = 1 << 19
 
 
 def scope(campaign: Campaign) -> list[Campaign]:
@@ -43,6 +44,22 @@ def delete(context: Context, command: DeleteOutputs, outputs: Sequence[Outputs])
         total_bytes += int(sizes[chosen].sum())
         if chosen.any() and not command.dry_run:
             context.record(r.OutputsDeleted(context.now, number, r.pack(tasks[chosen])))
+    return _outcome(command, total, total_bytes, undelivered)
+
+
+def in_parts(outputs: Sequence[Outputs]) -> Iterator[Outputs]:
+    """Each is as much as one step of the core should take on."""
+    for number, tasks, sizes in outputs:
+        for at in range(0, len(tasks), PART_OUTPUTS):
+            yield number, tasks[at : at + PART_OUTPUTS], sizes[at : at + PART_OUTPUTS]
+
+
+def together(command: DeleteOutputs, parts: Sequence[Outcome]) -> Outcome:
+    sums = (sum(getattr(x, n) for x in parts) for n in ("tasks", "freed_bytes", "undelivered"))
+    return _outcome(command, *sums)
+
+
+def _outcome(command: DeleteOutputs, total: int, total_bytes: int, undelivered: int) -> Outcome:
     kind = "superseded output" if command.superseded else "output"
     if total:
         message = "dry run: " * command.dry_run + (
@@ -59,6 +76,7 @@ def delete(context: Context, command: DeleteOutputs, outputs: Sequence[Outputs])
         tasks=total,
         freed_bytes=total_bytes,
         through=command.through,
+        undelivered=undelivered,
     )
 
 

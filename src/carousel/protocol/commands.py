@@ -146,4 +146,5 @@ class Outcome(msgspec.Struct, kw_only=True):
     tasks: int = 0
     freed_files: int = 0  # staged now, and claimed by nothing else
     freed_bytes: int = 0
-    through: int | None = None  # for DeleteOutputs
+    through: int | None = None  # this and the next are for DeleteOutputs
+    undelivered: int = 0  # outputs that are kept for their destination

@@ -128,7 +128,7 @@ class Custody:
             self._drop(campaigns[record.campaign], r.unpack(record.tasks))
             self._dropping.add(record.campaign)
         elif isinstance(record, r.TasksChanged) and record.state == r.TaskState.SUPERSEDED:
-            self._needs.update(campaigns[record.campaign], r.unpack(record.tasks))
+            self._needs.lessen(campaigns[record.campaign], r.unpack(record.tasks))
         elif isinstance(record, r.NodeJoined | r.WrittenOff | r.NodeDraining):
             self._nodes_changed(record)
         elif isinstance(record, r.PhaseChanged) and record.phase == r.Phase.CANCELLED:
@@ -245,7 +245,7 @@ class Custody:
 
     def _drop(self, campaign: Campaign, tasks: Tasks) -> None:
         """A holder that is away loses its copies when it is next listed."""
-        self._needs.update(campaign, tasks)
+        self._needs.lessen(campaign, tasks)
         if len(tasks) > MAX_COLLECTED_BY_NAME:
             self._list_all()
             return

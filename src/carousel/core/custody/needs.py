@@ -36,6 +36,7 @@ class Need(IntEnum):
     COPY = 2  # one good copy
     STRANDED = 3  # none, except on nodes that are written off
     LOST = 4
+    REDONE = 5  # stranded or lost, and superseded: a spare copy is welcome, and nobody is alarmed
 
 
 def worth_of(node: Node) -> Worth:
@@ -177,11 +178,16 @@ class Needs:
         self.losses += bool(arisen.max(initial=0) >= Need.STRANDED)
         column[tasks] = needs
 
+    def lessen(self, campaign: Campaign, tasks: Tasks) -> None:
+        """`update`, after a change that cannot give rise to a need."""
+        if campaign.id in self._columns:
+            self.update(campaign, tasks[self._columns[campaign.id][tasks] != Need.NONE])
+
     def of(self, campaign: Campaign, tasks: Tasks | slice) -> NDArray[np.uint8]:
         worths = self.worth.take(campaign.holders[tasks])
         needs: NDArray[np.uint8] = _NEED_BY_WORTHS.take(worths[:, 0] * len(Worth) + worths[:, 1])
-        if campaign.facts.counts[r.TaskState.SUPERSEDED]:  # a redo is the cure for their loss
-            needs[(needs >= Need.STRANDED) & (campaign.state[tasks] > COMMITTED)] = Need.NONE
+        if campaign.facts.counts[r.TaskState.SUPERSEDED]:
+            needs[(needs >= Need.STRANDED) & (campaign.state[tasks] > COMMITTED)] = Need.REDONE
         return needs * kept(campaign, tasks)
 
     def count(self, campaign: int, *needs: Need) -> int:
