@@ -214,6 +214,21 @@ def test_a_redo_that_stopped_half_way_holds_its_campaign_until_it_is_repeated():
     assert (status.campaigns[0].state, status.campaigns[0].redone, status.alarms) == ("done", 6, [])
 
 
+def test_redoing_a_lost_output_ends_its_alarm_and_deleting_it_does_not():
+    site = Steered(tidy(FILES))
+    STATES["done"](site)
+    winner, custody = int(site.catalog.campaigns[0].attempt[0]), site.engine.custody
+    for node in site.nodes.storage.values():
+        if winner in node.outputs:
+            node.report_rotten(node.outputs.pop(winner))
+    site.wait(10)
+    give(site, c.DeleteOutputs(campaign="reco", through=1))
+    assert [alarm.kind for alarm in custody.alarms()] == ["outputs_lost"]
+    give(site, c.Redo(campaign="reco", name="new"), [0])
+    site.wait(1_000)
+    assert (custody.alarms(), custody.lost(0), look(site).campaigns[0].committed) == ([], 0, 6)
+
+
 def test_no_kind_of_command_is_left_out():
     assert {type(command) for command, _ in commands("reco")} == set(get_args(c.AnyCommand))
 
