@@ -177,7 +177,8 @@ async def test_what_does_not_read_back_is_not_delivered(rig, bucket):
     bucket.garbles = True
     async with bucket.up():
         answer = await deliver(rig, "s3://results", await parcel(rig, 1, ONE))
-    assert "read back" in answer.outage and not answer.delivered and not bucket.objects
+    assert "read back" in answer.outage and not answer.delivered
+    assert not bucket.objects.keys() & ONE.keys()
 
 
 @pytest.mark.parametrize("path", ["theirs", "theirs/below", "folder", "x" * 300])

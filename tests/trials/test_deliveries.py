@@ -11,7 +11,7 @@ TROUBLES = ["redirect", "in_the_way", "destination_down", "destination_slow"]
 
 
 @pytest.mark.parametrize(
-    "faults", [["failover", "deposed"], ["node_restart", "node_cut", "rot"]], ids=str
+    "faults", [["failover", "deposed"], ["node_restart", "node_cut", "rot"], ["releases"]], ids=str
 )
 def test_far_more_outputs_than_the_window_holds_are_all_delivered(monkeypatch, faults):
     for name, value in {"WINDOW_OUTPUTS": 6, "MAX_ORDER_OUTPUTS": 2, "PAGE_TASKS": 16}.items():
@@ -19,3 +19,4 @@ def test_far_more_outputs_than_the_window_holds_are_all_delivered(monkeypatch, f
     trials = (Trial(seed, ["delivered", "split"], TROUBLES + faults) for seed in range(20))
     seen = sum((trial.run() for trial in trials), Counter())
     assert seen["deliveries"] and seen["deliveries refused"]
+    assert seen["superseded files replaced"] or "releases" not in faults

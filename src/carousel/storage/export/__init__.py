@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import hashlib
 import logging
 import os
 import threading
@@ -172,27 +171,24 @@ class Exporter:
             write = Write(
                 Draft(path, output.attempt, self._node),
                 file.size,
-                partial(self._pieces, job, output, start, file),
+                file.sha256,
+                partial(self._pieces, job, output, start, start + file.size),
                 partial(self._drafts.note, job.order.url),
                 parcel.holders,
                 frozenset(version.attempt for version in parcel.superseded),
                 destination.may_clash(parcel.version.template),
             )
-            _send_file(job, write, file.sha256, stale)
+            _send_file(job, write, stale)
             start += file.size
         self._drafts.forget(name)
 
     def _pieces(
-        self, job: _Job, output: Output, start: int, file: OutputFile, piece_bytes: int
+        self, job: _Job, output: Output, start: int, end: int, piece_bytes: int
     ) -> Iterator[bytes]:
-        digest, end = hashlib.sha256(), start + file.size
         for piece in self._read(output, start, end, piece_bytes):
             job.check_wanted()
-            digest.update(piece)
             yield piece
         job.check_wanted()
-        if digest.digest() != file.sha256:
-            raise Corrupt(f"{file.name} of attempt {output.attempt} is not the file committed")
 
     def _read(self, output: Output, start: int, end: int, piece_bytes: int) -> Iterator[bytes]:
         if output.data is not None:
@@ -206,21 +202,16 @@ class Exporter:
             raise Corrupt(f"the output of attempt {output.attempt}: {error.strerror}") from None
 
 
-def _send_file(job: _Job, write: Write, sha256: bytes, stale: set[tuple[str, bytes]]) -> None:
+def _send_file(job: _Job, write: Write, stale: set[tuple[str, bytes]]) -> None:
     place, path = job.place, write.draft.path
     destination.check_path(path)
-    added = place.add(write, replace=False)
-    found = place.sha256(path)
-    if found != sha256 and (path, found) in stale:
-        if not job.order.replace_superseded:
-            raise _SupersededInTheWay(f"{path} is there already, from the output it supersedes")
-        added, found = place.add(write, replace=True), place.sha256(path)
-    if found == sha256:
+    if place.add(write, replace=False) or (found := place.sha256(path)) == write.sha256:
         return
-    if not added:
+    if (path, found) not in stale:
         raise Conflict(f"{path} is there already, with other content")
-    place.remove(path)
-    raise Unavailable(f"{path} did not read back as it was written")
+    if not job.order.replace_superseded:
+        raise _SupersededInTheWay(f"{path} is there already, from the output it supersedes")
+    place.add(write, replace=True)
 
 
 def _placed(version: Version, task: str) -> list[tuple[str, OutputFile]]:

@@ -1,10 +1,12 @@
 """An object store as a destination."""
 
+import dataclasses
 import hashlib
 from collections.abc import Iterable, Iterator
+from functools import partial
 from typing import Protocol
 
-from carousel.errors import Conflict, Unavailable
+from carousel.errors import Conflict, Corrupt, Unavailable
 from carousel.storage.export.place import Draft, Write
 
 PART_BYTES = 8 << 20  # of a multipart upload, or more if it would take too many
@@ -77,9 +79,17 @@ class Bucket:
         self._store.put(name, _mark(draft), replace=True)
 
     def _put(self, write: Write, replace: bool) -> bool:
-        if write.size <= PART_BYTES:
-            return self._store.put(write.draft.path, b"".join(write.pieces(PART_BYTES)), replace)
-        self._store.upload(write, max(PART_BYTES, -(-write.size // MAX_PARTS)))
+        path, checked = (
+            write.draft.path,
+            dataclasses.replace(write, pieces=partial(_checked, write)),
+        )
+        if write.size > PART_BYTES:
+            self._store.upload(checked, max(PART_BYTES, -(-write.size // MAX_PARTS)))
+        elif not self._store.put(path, b"".join(checked.pieces(PART_BYTES)), replace):
+            return False
+        if self.sha256(path) != write.sha256:
+            self._store.delete(path)
+            raise Unavailable(f"{path} did not read back as it was written")
         return True
 
     def sha256(self, path: str) -> bytes | None:
@@ -98,6 +108,16 @@ class Bucket:
     def _read(self, path: str) -> bytes | None:
         pieces = self._store.get(path)
         return None if pieces is None else b"".join(pieces)
+
+
+def _checked(write: Write, piece_bytes: int) -> Iterator[bytes]:
+    """It raises before an upload can be completed."""
+    digest = hashlib.sha256()
+    for piece in write.pieces(piece_bytes):
+        digest.update(piece)
+        yield piece
+    if digest.digest() != write.sha256:
+        raise Corrupt(f"{write.draft.path} is not the file that was committed")
 
 
 def _reservation(draft: Draft) -> str:

@@ -8,7 +8,7 @@ from io import FileIO
 from pathlib import Path
 
 from carousel import files, streams
-from carousel.errors import Conflict, Unavailable
+from carousel.errors import Conflict, Corrupt, Unavailable
 from carousel.storage.export.place import Draft, Write
 
 # About one path, not about the destination as a whole.
@@ -36,7 +36,7 @@ class Folder:
             added = (replace or not os.path.lexists(target)) and self._write(write, replace)
             for node in write.holders:
                 self.discard(Draft(draft.path, draft.attempt, node))
-            if target.exists():  # a link that leads nowhere is in the way too
+            if not added and target.exists():  # a link that leads nowhere is in the way too
                 files.sync(target)
             files.sync(target.parent)
         except OSError as error:
@@ -55,6 +55,9 @@ class Folder:
                 for piece in write.pieces(streams.CHUNK_BYTES):
                     sink(piece)
                 os.fsync(file.fileno())
+            # Reading the draft back checks the node's copy too, so each byte is hashed once.
+            if _read_back(part) != write.sha256:
+                raise Corrupt(f"{write.draft.path} did not read back as it was committed")
             (os.replace if replace else os.link)(part, target)  # a link never replaces
         except FileExistsError:
             return False
@@ -63,11 +66,8 @@ class Folder:
         return True
 
     def sha256(self, path: str) -> bytes | None:
-        target = self._root / path
         try:
-            with FileIO(target) as file:  # so that it comes from the destination, not our cache
-                os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
-            return streams.sha256_of(target)
+            return _read_back(self._root / path)
         except OSError as error:
             if error.errno in (errno.ENOENT, *_PATH_ERRORS):
                 return None
@@ -83,3 +83,9 @@ class Folder:
 
     def _part(self, draft: Draft) -> Path:
         return (self._root / draft.path).with_name(f".carousel-{draft.attempt}-{draft.node}.part")
+
+
+def _read_back(path: Path) -> bytes:
+    with FileIO(path) as file:  # so that it comes from the destination, not from our cache
+        os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+    return streams.sha256_of(path)

@@ -20,8 +20,8 @@ class Draft(msgspec.Struct):
 class Write:
     draft: Draft
     size: int
-    # Gives the bytes in pieces of the size asked for, and raises at their end if they were wrong.
-    pieces: Callable[[int], Iterator[bytes]]
+    sha256: bytes
+    pieces: Callable[[int], Iterator[bytes]]  # of the size asked for; they have not been checked
     note: Callable[[Draft], None]  # keeps the draft where a restarted node will find it
     holders: list[str]  # the nodes that may have left a draft of this file
     superseded: frozenset[int]  # attempts whose reservation of the name no longer counts
@@ -32,8 +32,8 @@ class Place(Protocol):
     """Its calls block. They raise Unavailable or an OSError while the destination is down."""
 
     def add(self, write: Write, replace: bool) -> bool:
-        """Write a file whole and durably. Without `replace`, one that is there already stays as it
-        is, and the answer is False.
+        """Write a file whole and durably, and read it back. Without `replace`, one that is there
+        already stays as it is, and the answer is False. Corrupt pieces never come to be the file.
         """
 
     def sha256(self, path: str) -> bytes | None:
