@@ -17,9 +17,9 @@ from msgspec.structs import replace
 from schedule import generate
 
 from carousel.core import forecast
-from carousel.core.bulk import FileBatch, TaskBatch
+from carousel.core.catalog.bulk import FileBatch, TaskBatch
+from carousel.core.plan.demand import Demand
 from carousel.core.scheduler import Scheduler
-from carousel.core.scheduler.demand import Demand
 from carousel.inputs import inventory
 from carousel.sim import scenario, world
 

@@ -12,9 +12,9 @@ from contextlib import contextmanager
 import numpy as np
 import polars as pl
 
-from carousel.core import deletion
-from carousel.core import records as r
-from carousel.core.bulk import FileBatch, TaskBatch
+from carousel.core.catalog import records as r
+from carousel.core.catalog.bulk import FileBatch, TaskBatch
+from carousel.core.outputs import deletion
 from carousel.protocol.commands import CampaignSpec, DeleteOutputs, Redo
 from tests.core.harness import Harness
 

@@ -25,7 +25,7 @@ from carousel.inputs import selection
 from carousel.protocol.commands import CampaignSpec
 from carousel.site import init
 from carousel.site.local import LocalCluster
-from carousel.storage.shelf import Layout
+from carousel.storage.output_index import Layout
 
 POLL_S = 0.1
 

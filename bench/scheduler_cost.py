@@ -12,12 +12,12 @@ from pathlib import Path
 
 import numpy as np
 
-from carousel.core.bulk import FileBatch, TaskBatch
+from carousel.core.catalog.bulk import FileBatch, TaskBatch
+from carousel.core.plan.demand import Demand, Want
+from carousel.core.plan.itinerary import Itinerary
+from carousel.core.plan.planner import make_plan
 from carousel.core.scheduler import Scheduler
-from carousel.core.scheduler.demand import Demand, Want
-from carousel.core.scheduler.itinerary import Itinerary
-from carousel.core.scheduler.planner import make_plan
-from carousel.core.scheduler.readers import Readers
+from carousel.core.tasks.readers import Readers
 from carousel.inputs import inventory
 from carousel.sim import scenario, world
 

@@ -77,7 +77,7 @@ class Pool(WarmSite):
         self.connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, False)
 
 
-class Door(HTTPServer):
+class PortDemux(HTTPServer):
     request_queue_size = 1_024
     context: ssl.SSLContext | None = None
 
@@ -88,11 +88,11 @@ class Door(HTTPServer):
             super().finish_request(request, address)
 
 
-class ThreadingDoor(socketserver.ThreadingMixIn, Door):
+class ThreadingDoor(socketserver.ThreadingMixIn, PortDemux):
     daemon_threads = True
 
 
-class ForkingDoor(socketserver.ForkingMixIn, Door):
+class ForkingDoor(socketserver.ForkingMixIn, PortDemux):
     max_children = 1_024
 
 

@@ -9,8 +9,8 @@ from pathlib import Path
 
 import numpy as np
 
-from carousel.core.campaign import LAST_CLAIMING
-from carousel.core.catalog import COMMITTED, Catalog
+from carousel.core.catalog.campaign import LAST_CLAIMING
+from carousel.core.catalog.state import COMMITTED, Catalog
 from carousel.core.scheduler import Scheduler
 from carousel.sim import scenario, world
 

@@ -7,8 +7,8 @@ import argparse
 import math
 from collections import Counter
 
-from carousel.core.scheduler import planner, proposals
-from carousel.core.scheduler.admission import Admission
+from carousel.core.plan import planner, proposals
+from carousel.core.recall.admission import Admission
 from tests.trials.checks import Violation
 from tests.trials.trial import Trial
 

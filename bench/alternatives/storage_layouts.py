@@ -15,7 +15,7 @@ import time
 from pathlib import Path
 
 from carousel import files
-from carousel.storage.shelf import Layout, Output, Shelf
+from carousel.storage.output_index import Layout, Output, OutputIndex
 
 HELD = 1_000_000  # before the clock starts
 TIMED = 20_000
@@ -58,7 +58,7 @@ def rows_by_task(folder: Path):
 
 
 def rows_by_attempt(folder: Path):
-    shelf = Shelf(Layout(folder))
+    shelf = OutputIndex(Layout(folder))
     shelf.recover()
     return shelf.add_small
 

@@ -2,7 +2,7 @@ import pytest
 
 from carousel.consensus.interface import MAX_ENTRY_BYTES, Entry
 from carousel.coordinator import batches
-from carousel.core import records as r
+from carousel.core.catalog import records as r
 from carousel.errors import VersionMismatch
 
 

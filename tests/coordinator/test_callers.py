@@ -15,7 +15,7 @@ from carousel.coordinator import (
     preparation,
     superseding,
 )
-from carousel.coordinator.desk import Desk
+from carousel.coordinator.context import LeaderContext
 from carousel.inputs import inventory, selection
 from carousel.protocol.commands import CampaignSpec
 from carousel.protocol.forecast import Forecast
@@ -78,7 +78,7 @@ async def test_work_is_dropped_with_its_caller(tmp_path, monkeypatch, kind):
 async def test_an_audit_stops_asking_once_its_caller_has_left(tmp_path, monkeypatch):
     asking = set()
 
-    async def unanswered(desk, node, found):
+    async def unanswered(leading, node, found):
         asking.add(node.facts.name)
         try:
             await asyncio.Event().wait()
@@ -93,7 +93,7 @@ async def test_an_audit_stops_asking_once_its_caller_has_left(tmp_path, monkeypa
 
 
 async def test_a_change_that_has_been_worked_out_goes_on_without_its_caller(tmp_path, monkeypatch):
-    publish, begun = Desk.publish_tasks, asyncio.Event()
+    publish, begun = LeaderContext.publish_tasks, asyncio.Event()
 
     async def slow(*arguments):
         begun.set()
@@ -102,7 +102,7 @@ async def test_a_change_that_has_been_worked_out_goes_on_without_its_caller(tmp_
 
     async with playing(tmp_path) as (rig, client), rig.coordinator():
         await rig.submit(client)
-        monkeypatch.setattr(Desk, "publish_tasks", slow)
+        monkeypatch.setattr(LeaderContext, "publish_tasks", slow)
         async with running(client.submit(campaign(tmp_path, "new"))):
             await begun.wait()
         await until(lambda: 1 in rig.team.acknowledged[2::5])

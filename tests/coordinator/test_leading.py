@@ -13,7 +13,7 @@ from carousel.client import AsyncClient
 from carousel.consensus import blobs, term
 from carousel.consensus.term import BaseTerm
 from carousel.coordinator import checkpoints, ledger, node, offload, tables
-from carousel.core.records import Committed
+from carousel.core.catalog.records import Committed
 from carousel.errors import Conflict
 from carousel.inputs import inventory, selection
 from carousel.protocol.commands import CampaignSpec, ChangeCampaign

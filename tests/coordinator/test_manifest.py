@@ -2,8 +2,8 @@ import numpy as np
 import pyarrow as pa
 
 from carousel.coordinator.manifest import Books, _take
-from carousel.core.campaign import NO_NODE
-from carousel.core.records import TaskFlag, TaskState
+from carousel.core.catalog.campaign import NO_NODE
+from carousel.core.catalog.records import TaskFlag, TaskState
 
 GOOD, WRITTEN_OFF = 0, 1
 TASKS = {

@@ -5,7 +5,7 @@ import asyncio
 import pytest
 
 from carousel.consensus.term import BaseTerm
-from carousel.core.records import Committed
+from carousel.core.catalog.records import Committed
 from tests.coordinator.test_leading import playing
 from tests.support.sites import until
 

@@ -4,9 +4,9 @@ import msgspec
 import numpy as np
 import pyarrow as pa
 
-from carousel.core import records as r
-from carousel.core.bulk import FileBatch, TaskBatch
-from carousel.core.catalog import Catalog
+from carousel.core.catalog import records as r
+from carousel.core.catalog.bulk import FileBatch, TaskBatch
+from carousel.core.catalog.state import Catalog
 from carousel.core.engine import Engine
 from carousel.core.interface import Settings
 from carousel.core.outbox import Outbox, Sends

@@ -5,11 +5,11 @@ import numpy as np
 import pyarrow as pa
 import pytest
 
-from carousel.core import bulk, snapshot
-from carousel.core import records as r
-from carousel.core.campaign import Decision
-from carousel.core.catalog import Catalog
-from carousel.core.files import Files
+from carousel.core.catalog import bulk, snapshot
+from carousel.core.catalog import records as r
+from carousel.core.catalog.campaign import Decision
+from carousel.core.catalog.files import Files
+from carousel.core.catalog.state import Catalog
 from carousel.protocol.commands import CampaignSpec
 from carousel.protocol.worker import Receipt, Result
 from tests.core.harness import inventory, task_table

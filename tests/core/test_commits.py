@@ -2,7 +2,7 @@
 
 import pytest
 
-from carousel.core import records as r
+from carousel.core.catalog import records as r
 from carousel.protocol.base import first_id
 from carousel.protocol.commands import Amend, ChangeCampaign, ChangeNode, ChangeTasks
 from tests.core.harness import GRACE_S, Harness

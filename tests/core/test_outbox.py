@@ -1,6 +1,6 @@
 """What may leave before the log has it, and what may not."""
 
-from carousel.core import records as r
+from carousel.core.catalog import records as r
 from carousel.core.interface import Ready
 from carousel.core.outbox import Outbox
 

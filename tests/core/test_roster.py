@@ -1,6 +1,6 @@
 """Promise 3 across nodes, and the barrier behind promise 1."""
 
-from carousel.core.bulk import FileBatch
+from carousel.core.catalog.bulk import FileBatch
 from carousel.errors import Conflict
 from carousel.protocol.commands import ChangeCampaign, ChangeNode, ChangeTasks
 from carousel.protocol.storage import BarrierPassed, StorageHello

@@ -7,8 +7,8 @@ from pathlib import Path
 import numpy as np
 import pyarrow as pa
 
-from carousel.core.bulk import FileBatch, TaskBatch
-from carousel.core.catalog import Catalog
+from carousel.core.catalog.bulk import FileBatch, TaskBatch
+from carousel.core.catalog.state import Catalog
 from carousel.core.engine import Engine
 from carousel.core.outbox import Outbox
 from carousel.core.scheduler import Scheduler

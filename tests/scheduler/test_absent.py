@@ -4,7 +4,7 @@ from dataclasses import replace
 
 import pytest
 
-from carousel.core.scheduler.blame import PATIENCE_RUNS
+from carousel.core.tasks.blame import PATIENCE_RUNS
 from carousel.protocol.commands import ChangeNode
 from carousel.protocol.relay import Detour
 from carousel.protocol.storage import Silence

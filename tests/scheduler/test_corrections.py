@@ -6,10 +6,10 @@ import numpy as np
 import pyarrow as pa
 import pytest
 
-from carousel.core import snapshot
-from carousel.core.bulk import FileBatch, TaskBatch
-from carousel.core.corrections import outdated
-from carousel.core.records import TaskState
+from carousel.core.campaigns.corrections import outdated
+from carousel.core.catalog import snapshot
+from carousel.core.catalog.bulk import FileBatch, TaskBatch
+from carousel.core.catalog.records import TaskState
 from carousel.errors import NoRoom
 from tests.scheduler.rig import FILE_BYTES, Site, each, groups, task_table, tidy
 

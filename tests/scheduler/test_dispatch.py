@@ -5,7 +5,7 @@ from random import Random
 
 import msgspec
 
-from carousel.core.scheduler.blame import MAX_DEATHS
+from carousel.core.tasks.blame import MAX_DEATHS
 from carousel.protocol.commands import Amend, DrainWorker
 from carousel.protocol.worker import Assign, Resources, WorkerHello
 from carousel.sim.scenario import Event

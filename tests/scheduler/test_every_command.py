@@ -9,10 +9,10 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from carousel.core import deletion
-from carousel.core.account import fold
-from carousel.core.bulk import TaskBatch
-from carousel.core.records import Phase, TaskState
+from carousel.core.catalog.account import fold
+from carousel.core.catalog.bulk import TaskBatch
+from carousel.core.catalog.records import Phase, TaskState
+from carousel.core.outputs import deletion
 from carousel.errors import CarouselError
 from carousel.protocol import commands as c
 from carousel.sim.scenario import Work
@@ -189,9 +189,9 @@ STATES = {
 def look(site):
     status = site.status()
     for row in status.campaigns:
-        site.engine.custody.deliveries.describe(row)
+        site.engine.outputs.deliveries.describe(row)
     fold(site.catalog, status)
-    msgspec.json.encode([status, site.engine.custody.alarms()])
+    msgspec.json.encode([status, site.engine.outputs.alarms()])
     assert (site.catalog.files.claims == site.catalog.derive_claims()).all()
     for row in status.campaigns:
         given_up = row.abandoned + row.superseded
@@ -217,16 +217,16 @@ def test_a_redo_that_stopped_half_way_holds_its_campaign_until_it_is_repeated():
 def test_redoing_a_lost_output_ends_its_alarm_and_deleting_it_does_not():
     site = Steered(tidy(FILES))
     STATES["done"](site)
-    winner, custody = int(site.catalog.campaigns[0].attempt[0]), site.engine.custody
+    winner, outputs = int(site.catalog.campaigns[0].attempt[0]), site.engine.outputs
     for node in site.nodes.storage.values():
         if winner in node.outputs:
             node.report_rotten(node.outputs.pop(winner))
     site.wait(10)
     give(site, c.DeleteOutputs(campaign="reco", through=1))
-    assert [alarm.kind for alarm in custody.alarms()] == ["outputs_lost"]
+    assert [alarm.kind for alarm in outputs.alarms()] == ["outputs_lost"]
     give(site, c.Redo(campaign="reco", name="new"), [0])
     site.wait(1_000)
-    assert (custody.alarms(), custody.lost(0), look(site).campaigns[0].committed) == ([], 0, 6)
+    assert (outputs.alarms(), outputs.lost(0), look(site).campaigns[0].committed) == ([], 0, 6)
 
 
 def test_no_kind_of_command_is_left_out():

@@ -207,6 +207,6 @@ def test_plans_that_each_change_what_is_in_the_way_are_not_made_in_turn_for_ever
         scheduler.admission.rescues, scheduler.admission.obstructed = len(plans) % 2, True
 
     scheduler.admission.follow = follow_into_an_obstacle
-    scheduler.planning.replan()
+    scheduler.replanner.replan()
     site.wait(1)
     assert len(plans) > 1

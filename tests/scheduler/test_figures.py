@@ -116,7 +116,7 @@ def test_a_large_buffer_can_be_counted_ahead_of_status(monkeypatch):
     site.wait(5_000)
     counter, inline = site.engine.scheduler.figures, site.status().buffer
     assert counter.slow_count() is None
-    monkeypatch.setattr("carousel.core.scheduler.figures.FILES_PER_COUNT_S", 10)
+    monkeypatch.setattr("carousel.core.views.figures.FILES_PER_COUNT_S", 10)
     job = counter.slow_count()
     job.then(job.work())
     assert counter.slow_count() is None

@@ -7,10 +7,11 @@ from random import Random
 import numpy as np
 import pytest
 
-from carousel.core.scheduler import census, guard
-from carousel.core.scheduler.admission import Admission
-from carousel.core.scheduler.guard import find_fallback
-from carousel.core.scheduler.joins import Joins
+from carousel.core.buffer import copy_snapshot
+from carousel.core.plan import guard
+from carousel.core.plan.guard import find_fallback
+from carousel.core.plan.joins import Joins
+from carousel.core.recall.admission import Admission
 from carousel.errors import TooLarge
 from carousel.protocol.commands import Limit
 from carousel.protocol.storage import Copy
@@ -183,7 +184,7 @@ def test_copies_that_were_gone_and_return_to_leave_no_way_at_all_are_written_off
 
 
 def test_copies_that_no_census_has_as_gone_are_kept_even_then_and_why_names_the_cure(monkeypatch):
-    monkeypatch.setattr(census, "MAX_COPIES", -1)
+    monkeypatch.setattr(copy_snapshot, "MAX_COPIES", -1)
     site = with_old_copies(groups(range(18), 6), [0, 6, 12])
     site.wait(5_000)
     assert {0, 6, 12} <= {copy.file for copy in site.nodes.storage["s1"].staged.values()}

@@ -6,10 +6,10 @@ from random import Random
 import numpy as np
 import pytest
 
-from carousel.core.bulk import FileBatch, TaskBatch
-from carousel.core.scheduler.certificate import gap_bytes
-from carousel.core.scheduler.demand import Demand, Want
-from carousel.core.scheduler.planner import least_buffer_bytes, make_plan, shortfall
+from carousel.core.catalog.bulk import FileBatch, TaskBatch
+from carousel.core.plan.certificate import gap_bytes
+from carousel.core.plan.demand import Demand, Want
+from carousel.core.plan.planner import least_buffer_bytes, make_plan, shortfall
 from tests.scheduler.rig import FILE_BYTES, each, groups, inventory, task_table, tidy
 
 

@@ -7,9 +7,9 @@ import pytest
 from msgspec.structs import replace
 
 from carousel.core import forecast
-from carousel.core.bulk import FileBatch, TaskBatch
+from carousel.core.catalog.bulk import FileBatch, TaskBatch
+from carousel.core.plan.demand import Demand
 from carousel.core.scheduler import Scheduler
-from carousel.core.scheduler.demand import Demand
 from carousel.inputs import inventory
 from carousel.sim import scenario, world
 from tests.support.clusters import GZIP, Shell, write_files

@@ -16,7 +16,7 @@ from carousel.protocol.tape import Read
 from carousel.protocol.worker import Input
 from carousel.storage import node
 from carousel.storage.client import StorageClient
-from carousel.storage.shelf import Layout
+from carousel.storage.output_index import Layout
 from tests.support.sites import FakeLeader, fake_leader, until
 
 

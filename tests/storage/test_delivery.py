@@ -7,7 +7,7 @@ import subprocess
 import pytest
 
 from carousel.client import Client
-from carousel.storage.shelf import Layout
+from carousel.storage.output_index import Layout
 from tests.storage.bucket import Bucket
 from tests.storage.rig import spoil_output
 from tests.support.clusters import Shell, write_files

@@ -11,7 +11,7 @@ from carousel.errors import Conflict, Corrupt, Forbidden, NotFound, TooLarge, Un
 from carousel.protocol import storage as m
 from carousel.protocol.storage import OutputKey
 from carousel.storage import channel, node, outputs, pipe
-from carousel.storage.shelf import ROW_BYTES, Layout, Shelf
+from carousel.storage.output_index import ROW_BYTES, Layout, OutputIndex
 from carousel.storage.wire import SMALL_BYTES
 from carousel.streams import CHUNK_BYTES
 from tests.storage.rig import rig_of, spoil_output
@@ -107,14 +107,14 @@ async def test_storing_again_renews_receipts_and_mends_or_replaces_copies(rig, d
 
 
 async def test_no_receipt_comes_before_the_fsync_and_waiting_outputs_share_one(rig, monkeypatch):
-    go, batches, add = threading.Event(), [], Shelf.add_small
+    go, batches, add = threading.Event(), [], OutputIndex.add_small
 
     def held(shelf, rows):
         batches.append(len(rows))
         go.wait(30)
         return add(shelf, rows)
 
-    monkeypatch.setattr(Shelf, "add_small", held)
+    monkeypatch.setattr(OutputIndex, "add_small", held)
     stores = [
         asyncio.create_task(rig.worker.store(OutputKey(0, n, n), "out", b"%d" % n))
         for n in range(3_000)
@@ -240,14 +240,14 @@ async def test_a_second_damaged_database_stops_the_node_and_is_left_as_it_is(rig
 async def test_a_node_whose_disk_hangs_is_passed_over_though_it_still_answers(rig, monkeypatch):
     monkeypatch.setattr(channel, "TICK_S", 0.02)
     monkeypatch.setattr(channel, "SILENT_TICKS", 10**9)
-    go, add = threading.Event(), Shelf.add_small
+    go, add = threading.Event(), OutputIndex.add_small
 
     def hanging(shelf, rows):
         if shelf._layout.folder == layout(rig, "s2").folder:
             go.wait(30)
         return add(shelf, rows)
 
-    monkeypatch.setattr(Shelf, "add_small", hanging)
+    monkeypatch.setattr(OutputIndex, "add_small", hanging)
     rig.announce(["s1", "s2"], accepting=("s3",))
     assert holders(await rig.worker.store(KEY, "out", SMALL)) == ["s1", "s3"]
     go.set()

@@ -1,6 +1,6 @@
 """What a receipt names would outlive a power cut."""
 
-from carousel.storage.shelf import Layout, Shelf
+from carousel.storage.output_index import Layout, OutputIndex
 from tests.storage.rig import rig_of
 from tests.storage.test_outputs import KEY, LARGE, SMALL
 from tests.support.sites import make_site
@@ -19,14 +19,14 @@ async def test_a_large_output_is_fsynced_on_both_nodes_by_the_time_of_its_receip
 
 
 async def test_sqlite_fsyncs_each_batch_of_small_outputs_as_it_commits(tmp_path, monkeypatch):
-    add, states = Shelf.add_small, []
+    add, states = OutputIndex.add_small, []
 
     def watched(shelf, rows):
         verdicts, database = add(shelf, rows), shelf._db
         states.append((*database.execute("PRAGMA synchronous").fetchone(), database.in_transaction))
         return verdicts
 
-    monkeypatch.setattr(Shelf, "add_small", watched)
+    monkeypatch.setattr(OutputIndex, "add_small", watched)
     async with rig_of(make_site(tmp_path / "cluster", storage=2)) as rig:
         await rig.worker.store(KEY, "out", SMALL)
     assert states == [(SYNCHRONOUS_FULL, False)] * 2

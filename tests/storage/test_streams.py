@@ -16,7 +16,7 @@ import pytest
 from carousel import streams
 from carousel.errors import Conflict, Corrupt, NoRoom, Unavailable
 from carousel.protocol import storage as m
-from carousel.storage import door, pipe, wire
+from carousel.storage import pipe, port_demux, wire
 from tests.storage.rig import input_of, read_of, rig_of
 from tests.support.sites import make_site, until
 
@@ -128,7 +128,7 @@ async def test_the_sender_hears_why_its_upload_was_ended(rig):
 
 @pytest.mark.parametrize("rig", ["process"], indirect=True)
 async def test_decrypters_are_few_and_one_that_dies_costs_only_its_upload(rig, monkeypatch):
-    monkeypatch.setattr(door, "MAX_DECRYPTERS", 1)
+    monkeypatch.setattr(port_demux, "MAX_DECRYPTERS", 1)
     go = asyncio.Event()
     first, second = await begin(rig, 1, go), await begin(rig, 2, go)
     (decrypter,) = decrypters()

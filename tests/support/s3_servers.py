@@ -14,7 +14,7 @@ import botocore.session
 import pytest
 from botocore.exceptions import BotoCoreError, ClientError
 
-from carousel.consensus import tether
+from carousel.consensus import die_with_parent
 from carousel.net.ports import free_port
 from tests.support.sites import eventually
 
@@ -42,7 +42,7 @@ class Server:
             "minio": f"server data --address {address} --certs-dir certs",
             "rclone": f"serve s3 data --addr {address} --auth-key {KEY},{SECRET}",
         }[program].split()
-        tethered = [sys.executable, "-I", tether.__file__, str(os.getpid())]
+        tethered = [sys.executable, "-I", die_with_parent.__file__, str(os.getpid())]
         self._command = [*tethered, shutil.which(program), *words]
         self.client = botocore.session.Session().create_client(
             "s3",

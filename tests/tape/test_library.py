@@ -13,7 +13,7 @@ from carousel.protocol.storage import Address, Directory
 from carousel.protocol.tape import Read, Recall, TakeBack, TapeHello, TapeReport
 from carousel.storage import pipe
 from carousel.tape import conditions, courier, library
-from carousel.tape.cartridge import CHUNK_BYTES, Shelf
+from carousel.tape.cartridge import CHUNK_BYTES, OutputIndex
 from tests.support.sites import fake_leader, make_site, paused_node, until
 from tests.tape.rig import Rig, archive, rigged, storage, violations
 
@@ -42,7 +42,7 @@ async def test_bytes_arrive_no_earlier_than_the_log_says_and_tape_is_unchanged(t
     staged = {r[2]: r[1] for r in eventlog.read(rig.journal, "storage") if r[0] == "staged"}
     for copy, end_s in reads.select("copy", "end_s").iter_rows():
         assert (staged[copy] - rig.origin_s) * CONFIG.time_scale >= end_s - 1
-    shelf = Shelf(rig.site.folder / "tape")
+    shelf = OutputIndex(rig.site.folder / "tape")
     for label in shelf.labels():
         shelf.open(label).verify()
         assert not shelf.path(label).stat().st_mode & 0o222
@@ -136,7 +136,7 @@ async def test_a_drive_dies_in_mid_stream(tmp_path):
 async def test_what_cannot_be_read_is_named(tmp_path):
     site, files = prepare(tmp_path, [SMALL, SMALL])
     conditions.add(site.folder / "tape", conditions.Unreadable("T0", time.time() + 3_600))
-    Shelf(site.folder / "tape").path("T1").unlink()
+    OutputIndex(site.folder / "tape").path("T1").unlink()
     async with rigged(site, files) as rig, rig.tape():
         for visit, label in ((1, "T0"), (2, "T1")):
             assert await rig.outcomes(rig.recall(visit, label)) == ["cartridge", "taken_back"]

@@ -5,9 +5,9 @@ from collections import Counter
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 
-from carousel.core import records as r
-from carousel.core.records import Phase, TaskState
-from carousel.core.scheduler import census
+from carousel.core.buffer import copy_snapshot
+from carousel.core.catalog import records as r
+from carousel.core.catalog.records import Phase, TaskState
 from tests.trials.sites import Declaration, RandomSite
 
 CLAIMING = (TaskState.OPEN, TaskState.HELD, TaskState.UNREADABLE)
@@ -107,7 +107,7 @@ class Books:
             case r.NodeJoined(name=name):
                 self.nodes += [name] * (name not in self.nodes)
                 self.written_off.discard(name)
-            case r.Noted(key=census.CENSUS):
+            case r.Noted(key=copy_snapshot.CENSUS):
                 self._census = array("q", record.data)
             case r.ShareChanged():
                 self.shares[self.nodes[record.node]] = record.share_bytes

@@ -4,10 +4,10 @@ from collections import Counter, defaultdict
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
-from carousel.core import records as r
-from carousel.core.catalog import Catalog
+from carousel.core.catalog import records as r
+from carousel.core.catalog.records import Phase, TaskState
+from carousel.core.catalog.state import Catalog
 from carousel.core.interface import Ready
-from carousel.core.records import Phase, TaskState
 from carousel.protocol.base import EPOCH_SHIFT, Message
 from carousel.protocol.storage import Copy, Delete, Directory, Removed, Staged, StorageHello
 from carousel.protocol.tape import Recall

@@ -8,10 +8,10 @@ from collections.abc import Callable
 from functools import partial
 from random import Random
 
-from carousel.core import records as r
+from carousel.core.catalog import records as r
+from carousel.core.catalog.records import TaskFlag, TaskState
 from carousel.core.engine import Engine
 from carousel.core.interface import Commit, Lookup
-from carousel.core.records import TaskFlag, TaskState
 from carousel.protocol import destination
 from carousel.protocol.commands import Destination, DestinationChange
 from carousel.protocol.storage import DeliverOutputs, OutputsDelivered, Parcel, Refusal, Version
@@ -188,7 +188,7 @@ class Destinations:
                 pairs = zip(campaign.state.tolist(), campaign.flags.tolist(), strict=True)
                 settled = TaskFlag.DELIVERED | TaskFlag.DROPPED
                 due = sum(s == TaskState.COMMITTED and not flags & settled for s, flags in pairs)
-                counted = engine.custody.deliveries.owed(campaign)
+                counted = engine.outputs.deliveries.owed(campaign)
                 require(counted == due, "deliveries miscounted", f"{counted} for {due}")
 
     def check_the_end(self) -> None:

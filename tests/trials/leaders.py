@@ -8,10 +8,10 @@ from random import Random
 import msgspec
 import pyarrow as pa
 
-from carousel.core import records as r
-from carousel.core import snapshot
-from carousel.core.bulk import Bulk
-from carousel.core.catalog import Catalog
+from carousel.core.catalog import records as r
+from carousel.core.catalog import snapshot
+from carousel.core.catalog.bulk import Bulk
+from carousel.core.catalog.state import Catalog
 from carousel.core.engine import Engine
 from carousel.core.interface import Job, Lookup, Peer, Settings
 from carousel.core.outbox import Answer, Outbox, Sends

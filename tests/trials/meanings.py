@@ -3,9 +3,9 @@
 from collections import defaultdict
 from dataclasses import dataclass
 
-from carousel.core import records as r
+from carousel.core.catalog import records as r
+from carousel.core.catalog.records import Phase, TaskState
 from carousel.core.interface import Ready
-from carousel.core.records import Phase, TaskState
 from carousel.protocol import commands as c
 from carousel.protocol.status import CampaignStatus
 from carousel.protocol.worker import Assign, Payload

@@ -10,8 +10,8 @@ from typing import Literal
 import numpy as np
 import pyarrow as pa
 
-from carousel.core.bulk import FileBatch, TaskBatch
-from carousel.core.records import Phase, TaskState
+from carousel.core.catalog.bulk import FileBatch, TaskBatch
+from carousel.core.catalog.records import Phase, TaskState
 from carousel.errors import CarouselError
 from carousel.protocol import commands as c
 from carousel.sim.nodes import Nodes
@@ -178,7 +178,7 @@ class Owners:
         for node in site.nodes:
             if node.draining:
                 order(c.ChangeNode(node=node.name, verb="undrain"))
-        for alarm in term.engine.custody.deliveries.alarms():  # each names its cure
+        for alarm in term.engine.outputs.deliveries.alarms():  # each names its cure
             if alarm.kind == "delivery_refused":
                 replacing = "--replace-superseded" in alarm.commands[0]
                 cure = {"replace_superseded": True} if replacing else {"path": APART}

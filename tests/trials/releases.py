@@ -7,11 +7,11 @@ from random import Random
 import numpy as np
 from msgspec.structs import replace
 
-from carousel.core import deletion
-from carousel.core.bulk import TaskBatch
+from carousel.core.campaigns.redo import Part
+from carousel.core.catalog.bulk import TaskBatch
+from carousel.core.catalog.records import TaskState
 from carousel.core.outbox import Answer
-from carousel.core.records import TaskState
-from carousel.core.redo import Part
+from carousel.core.outputs import deletion
 from carousel.errors import CarouselError
 from carousel.protocol import commands as c
 from carousel.sim.nodes import Nodes

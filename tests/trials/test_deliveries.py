@@ -4,7 +4,7 @@ from collections import Counter
 
 import pytest
 
-from carousel.core.custody import route
+from carousel.core.outputs import route
 from tests.trials.trial import Trial
 
 TROUBLES = ["redirect", "in_the_way", "destination_down", "destination_slow"]

@@ -4,18 +4,18 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from carousel.core import records as r
-from carousel.core import redo
-from carousel.core.campaign import Campaign
-from carousel.core.catalog import Catalog
+from carousel.core.buffer.copies import STAGED, Buffer, Verdict
+from carousel.core.campaigns import redo
+from carousel.core.catalog import records as r
+from carousel.core.catalog.campaign import Campaign
+from carousel.core.catalog.state import Catalog
 from carousel.core.context import Context
-from carousel.core.custody import Custody
-from carousel.core.custody.route import Route
 from carousel.core.engine import Engine
-from carousel.core.roster import Roster
+from carousel.core.outputs.keeper import OutputKeeper
+from carousel.core.outputs.route import Route
+from carousel.core.peers.roster import Roster
+from carousel.core.recall.replanning import Replanner
 from carousel.core.scheduler import Scheduler
-from carousel.core.scheduler.buffer import STAGED, Buffer, Verdict
-from carousel.core.scheduler.planning import Planning
 from carousel.errors import TooLarge
 from carousel.protocol.storage import CollectOutputs, Delete, OutputKey, OutputsLost
 from tests.trials.checks import HOT_READERS, Violation
@@ -92,7 +92,7 @@ def no_barrier_before_new_claims(patch):
 def a_file_that_was_once_hot_is_read_again(patch):
     def review(real, scheduler):
         real()
-        buffer, readers = scheduler.buffer, scheduler.lanes.readers
+        buffer, readers = scheduler.buffer, scheduler.queues.readers
         for copy in list(buffer.by_file.values()) if readers else ():
             ever = sum(len(tasks) for *_, tasks in readers.of(np.array([copy.file])))
             if copy.store.node.away and copy.state is STAGED and ever >= HOT_READERS:
@@ -179,19 +179,19 @@ def a_written_off_node_is_emptied_when_it_returns(patch):
 
 
 def a_winners_output_is_collected(patch):
-    def applied(real, custody, record, unclaimed):
+    def applied(real, outputs, record, unclaimed):
         real(record, unclaimed)
         for x in record.results if isinstance(record, r.Committed) else ():
-            for peer in custody._context.node_at:
-                custody._context.send(
+            for peer in outputs._context.node_at:
+                outputs._context.send(
                     peer, CollectOutputs([OutputKey(x.campaign, x.task, x.attempt)])
                 )
 
-    wrap(patch, Custody, "applied", applied)
+    wrap(patch, OutputKeeper, "applied", applied)
 
 
 def lost_outputs_are_not_repaired(patch):
-    wrap(patch, Custody, "receive", lambda real, _, peer, message: (
+    wrap(patch, OutputKeeper, "receive", lambda real, _, peer, message: (
         isinstance(message, OutputsLost) or real(peer, message))
     )  # fmt: skip
 
@@ -209,15 +209,15 @@ def a_returning_node_starts_no_sweep(patch):
 
 
 def any_plan_counts_as_certified(patch):
-    def propose(real, planning, *arguments):
+    def propose(real, replanner, *arguments):
         real(*arguments)
-        for lane in planning._lanes.all:
-            if lane.campaign.facts.phase == r.Phase.QUEUED:
-                planning._context.set_phase(lane.id, r.Phase.ACTIVE)
-                planning.replan(incomplete=True)
+        for queue in replanner._queues.all:
+            if queue.campaign.facts.phase == r.Phase.QUEUED:
+                replanner._context.set_phase(queue.id, r.Phase.ACTIVE)
+                replanner.replan(incomplete=True)
 
-    patch.setattr(Planning, "review", lambda _, spec, tasks, then: then(None))
-    wrap(patch, Planning, "_planned", propose)
+    patch.setattr(Replanner, "review", lambda _, spec, tasks, then: then(None))
+    wrap(patch, Replanner, "_planned", propose)
 
 
 def the_census_forgets_the_hot_copies_of_an_absent_node(patch):
@@ -225,7 +225,7 @@ def the_census_forgets_the_hot_copies_of_an_absent_node(patch):
 
 
 def everything_is_refused(patch):
-    patch.setattr(Planning, "review", lambda _, spec, tasks, then: then(TooLarge("too large")))
+    patch.setattr(Replanner, "review", lambda _, spec, tasks, then: then(TooLarge("too large")))
 
 
 def broken_rule(seed, traits, faults):

@@ -8,9 +8,9 @@ from random import Random
 
 import msgspec
 
-from carousel.core.account import fold
-from carousel.core.bulk import FileBatch
-from carousel.core.records import TaskState
+from carousel.core.catalog.account import fold
+from carousel.core.catalog.bulk import FileBatch
+from carousel.core.catalog.records import TaskState
 from carousel.protocol.status import Status
 from carousel.sim.clock import Clock
 from carousel.sim.nodes import Nodes
@@ -159,7 +159,7 @@ class Trial:
             }
             kept = valid - checker.dispensable
             gone = sum(not checker.holders(attempt) for attempt in kept)
-            if leader.engine.custody.lost(number) < gone:
+            if leader.engine.outputs.lost(number) < gone:
                 return "lost outputs not reported"
         return ""
 

@@ -68,10 +68,10 @@ def ingest(
 
 def verify(cluster: ClusterOption = DEFAULT_CLUSTER, as_json: JsonOption = False) -> None:
     """Read every simulated cartridge, and check it against the checksums it was written with."""
-    from carousel.tape.cartridge import Shelf
+    from carousel.tape.cartridge import OutputIndex
 
     site = Site(cluster)
-    shelf = Shelf(site.folder / _library(site).path)
+    shelf = OutputIndex(site.folder / _library(site).path)
     sound, damaged = {}, {}
     for label in shelf.labels():
         try:

@@ -95,9 +95,9 @@ def _from_files(
     """The last of `campaigns` is the new one. All pools are taken to be one."""
     from msgspec.structs import replace
 
-    from carousel.core.bulk import FileBatch, TaskBatch, Texts
+    from carousel.core.catalog.bulk import FileBatch, TaskBatch, Texts
     from carousel.core.forecast import Picture, forecast
-    from carousel.core.scheduler.demand import Demand
+    from carousel.core.plan.demand import Demand
     from carousel.inputs import campaign, inventory, resolve
     from carousel.tape.machine import timing_of
 

@@ -9,7 +9,7 @@ from collections.abc import Iterable
 from pathlib import Path
 
 from carousel.config import CoordinatorConfig, Site
-from carousel.consensus import tether, versions
+from carousel.consensus import die_with_parent, versions
 from carousel.consensus.binary import find_etcd
 from carousel.consensus.folder import Folder
 from carousel.errors import NotFound, Unavailable, VersionMismatch
@@ -94,7 +94,14 @@ class Process:
             *self._network_flags(),
             *FLAGS,
         ]
-        command = [sys.executable, "-I", "-S", tether.__file__, str(os.getpid()), str(self._binary)]
+        command = [
+            sys.executable,
+            "-I",
+            "-S",
+            die_with_parent.__file__,
+            str(os.getpid()),
+            str(self._binary),
+        ]
         prefix = "ETCD_" if self.version >= RENAMED_IN else "ETCD_EXPERIMENTAL_"
         with self._folder.etcd_log.open("ab") as output:
             self._child = subprocess.Popen(

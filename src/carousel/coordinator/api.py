@@ -13,9 +13,9 @@ from carousel.config import Role, Site
 from carousel.consensus.interface import BACKUP_PATH, Log
 from carousel.coordinator import audit, changes, inquiries, inventory, tables
 from carousel.coordinator.callers import Caller
-from carousel.coordinator.desk import Desk
+from carousel.coordinator.context import LeaderContext
 from carousel.coordinator.watch import Watch
-from carousel.core.campaign import Campaign
+from carousel.core.catalog.campaign import Campaign
 from carousel.errors import BadInput, Unavailable
 from carousel.net import http, hub, wire
 from carousel.net.relay import Relay
@@ -33,7 +33,7 @@ PARQUET = {"Content-Type": "application/vnd.apache.parquet"}
 
 _encode = msgspec.json.Encoder(enc_hook=lambda number: number.item()).encode  # NumPy's scalars
 
-Handler = Callable[[Desk, web.Request], Coroutine[Any, Any, Any]]
+Handler = Callable[[LeaderContext, web.Request], Coroutine[Any, Any, Any]]
 
 
 class Host(Protocol):
@@ -42,7 +42,7 @@ class Host(Protocol):
     watch: Watch
     relay: Relay
     session: aiohttp.ClientSession
-    desk: Desk | None  # while it leads
+    leading: LeaderContext | None  # while it leads
 
     def member(self) -> CoordinatorStatus: ...
 
@@ -107,15 +107,15 @@ class Api:
         self, handler: Handler
     ) -> Callable[[web.Request], Awaitable[web.StreamResponse]]:
         async def handle(request: web.Request) -> web.StreamResponse:
-            desk = self._host.desk
-            if desk is None:
+            leading = self._host.leading
+            if leading is None:
                 return await Caller(request).awaits(self._elsewhere(request))
             if (me := self._host.member()).detail:  # every answer would wait for a commit
                 raise Unavailable(f"{me.name} waits for {me.detail}")
             if request.method == "POST":
                 self._changes.take()
             try:
-                answer = await handler(desk, request)
+                answer = await handler(leading, request)
             except OSError as error:  # a full or failing disk, which soon costs it the lead too
                 cause = error.strerror or error
                 raise Unavailable(f"{me.name} cannot use its data folder: {cause}") from error
@@ -150,8 +150,8 @@ class Api:
     async def _link(self, request: web.Request) -> web.StreamResponse:
         if wire.WAIT in request.query:
             await self._host.wait_to_lead()
-        desk = self._host.desk
-        return await desk.leader.hub.handle(request) if desk else self._not_leader()
+        leading = self._host.leading
+        return await leading.leader.hub.handle(request) if leading else self._not_leader()
 
     async def _member(self, request: web.Request) -> web.Response:
         response = _json(self._host.member())
@@ -161,22 +161,24 @@ class Api:
     async def _metrics(self, request: web.Request) -> web.Response:
         host = self._host
         me = host.member()
-        status = await host.watch.status(host.desk.leader) if host.desk and not me.detail else None
+        status = (
+            await host.watch.status(host.leading.leader) if host.leading and not me.detail else None
+        )
         body = metrics.render(status, me)
         return web.Response(body=body, headers={"Content-Type": metrics.CONTENT_TYPE})
 
-    async def _status(self, desk: Desk, request: web.Request) -> object:
-        status = await self._host.watch.status(desk.leader)
-        await desk.leader.confirm()  # a commit is not reported before it is durable
+    async def _status(self, leading: LeaderContext, request: web.Request) -> object:
+        status = await self._host.watch.status(leading.leader)
+        await leading.leader.confirm()  # a commit is not reported before it is durable
         return status
 
-    async def _history(self, desk: Desk, request: web.Request) -> object:
+    async def _history(self, leading: LeaderContext, request: web.Request) -> object:
         return self._host.watch.history
 
 
 def _droppable(handler: Handler) -> Handler:
     """For bulk work that changes nothing."""
-    return lambda desk, request: Caller(request).awaits(handler(desk, request))
+    return lambda leading, request: Caller(request).awaits(handler(leading, request))
 
 
 class _SentOnce(web.FileResponse):
@@ -202,84 +204,88 @@ async def _body(request: web.Request, kind: Any) -> Any:
         raise BadInput(f"the request's body is wrong: {error}") from None
 
 
-def _campaign(desk: Desk, request: web.Request) -> Campaign:
-    return desk.catalog.campaign(request.match_info["name"])
+def _campaign(leading: LeaderContext, request: web.Request) -> Campaign:
+    return leading.catalog.campaign(request.match_info["name"])
 
 
 def _parquet(path: Path) -> web.FileResponse:
     return web.FileResponse(path, headers=PARQUET)
 
 
-async def _cartridges(desk: Desk, request: web.Request) -> object:
-    return desk.engine.scheduler.cartridge_map()
+async def _cartridges(leading: LeaderContext, request: web.Request) -> object:
+    return leading.engine.scheduler.cartridge_map()
 
 
-async def _story(desk: Desk, request: web.Request) -> object:
+async def _story(leading: LeaderContext, request: web.Request) -> object:
     match dict(request.query):
         case {"file": file, **rest} if not rest:
-            return await inquiries.file_story(desk, file)
+            return await inquiries.file_story(leading, file)
         case {"campaign": campaign, "task": task, **rest} if not rest:
-            return await inquiries.task_story(desk, desk.catalog.campaign(campaign), task)
+            return await inquiries.task_story(leading, leading.catalog.campaign(campaign), task)
     raise BadInput("ask for the story of a `file`, or of a `campaign` and a `task`")
 
 
-async def _detail(desk: Desk, request: web.Request) -> object:
-    await desk.leader.confirm()
-    return inquiries.detail(desk, _campaign(desk, request))
+async def _detail(leading: LeaderContext, request: web.Request) -> object:
+    await leading.leader.confirm()
+    return inquiries.detail(leading, _campaign(leading, request))
 
 
-async def _failures(desk: Desk, request: web.Request) -> object:
-    return await inquiries.failures(desk, _campaign(desk, request))
+async def _failures(leading: LeaderContext, request: web.Request) -> object:
+    return await inquiries.failures(leading, _campaign(leading, request))
 
 
-async def _skipped(desk: Desk, request: web.Request) -> object:
-    return _parquet(inquiries.skipped(desk, _campaign(desk, request)))
+async def _skipped(leading: LeaderContext, request: web.Request) -> object:
+    return _parquet(inquiries.skipped(leading, _campaign(leading, request)))
 
 
-async def _manifest(desk: Desk, request: web.Request) -> object:
-    path, with_inputs = desk.uploads.fresh(), request.query.get("inputs") != "0"
+async def _manifest(leading: LeaderContext, request: web.Request) -> object:
+    path, with_inputs = leading.uploads.fresh(), request.query.get("inputs") != "0"
     try:
         part = msgspec.convert(request.query.get("part", "all"), ManifestPart)
     except msgspec.ValidationError:
         raise BadInput("`part` is all, committed, left or superseded") from None
     try:
-        await inquiries.write_manifest(desk, _campaign(desk, request), part, with_inputs, path)
+        await inquiries.write_manifest(
+            leading, _campaign(leading, request), part, with_inputs, path
+        )
     except BaseException:
         path.unlink(missing_ok=True)
         raise
     return _SentOnce(path)
 
 
-async def _outdated(desk: Desk, request: web.Request) -> object:
-    await inventory.write_outdated(desk, _campaign(desk, request), path := desk.uploads.fresh())
+async def _outdated(leading: LeaderContext, request: web.Request) -> object:
+    await inventory.write_outdated(
+        leading, _campaign(leading, request), path := leading.uploads.fresh()
+    )
     return _SentOnce(path)
 
 
-async def _download(desk: Desk, request: web.Request) -> object:
-    return _parquet(desk.uploads.path(request.match_info["id"]))
+async def _download(leading: LeaderContext, request: web.Request) -> object:
+    return _parquet(leading.uploads.path(request.match_info["id"]))
 
 
-async def _upload(desk: Desk, request: web.Request) -> object:
-    path = await desk.uploads.receive(request)
+async def _upload(leading: LeaderContext, request: web.Request) -> object:
+    path = await leading.uploads.receive(request)
     tables.upload_rows(path)
     return Upload(id=path.name)
 
 
-async def _inventory(desk: Desk, request: web.Request) -> object:
-    return await inventory.change(desk, await _body(request, InventoryRequest), Caller(request))
+async def _inventory(leading: LeaderContext, request: web.Request) -> object:
+    return await inventory.change(leading, await _body(request, InventoryRequest), Caller(request))
 
 
-async def _submit(desk: Desk, request: web.Request) -> object:
-    return await changes.submit(desk, await _body(request, Submission), Caller(request))
+async def _submit(leading: LeaderContext, request: web.Request) -> object:
+    return await changes.submit(leading, await _body(request, Submission), Caller(request))
 
 
-async def _plan(desk: Desk, request: web.Request) -> object:
-    return await changes.plan(desk, await _body(request, Submission))
+async def _plan(leading: LeaderContext, request: web.Request) -> object:
+    return await changes.plan(leading, await _body(request, Submission))
 
 
-async def _command(desk: Desk, request: web.Request) -> object:
-    return await changes.command(desk, await _body(request, AnyCommand), Caller(request))
+async def _command(leading: LeaderContext, request: web.Request) -> object:
+    return await changes.command(leading, await _body(request, AnyCommand), Caller(request))
 
 
-async def _audit(desk: Desk, request: web.Request) -> object:
-    return await audit.audit(desk)
+async def _audit(leading: LeaderContext, request: web.Request) -> object:
+    return await audit.audit(leading)

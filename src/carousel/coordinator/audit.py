@@ -5,13 +5,13 @@ from collections import Counter
 from functools import partial
 
 from carousel import units
-from carousel.coordinator import errands
-from carousel.coordinator.desk import Desk
+from carousel.coordinator import node_requests
+from carousel.coordinator.context import LeaderContext
 from carousel.core.context import LiveNode
-from carousel.core.custody import verdicts
-from carousel.core.custody.needs import among, attempts_of, held_by, kept, keys_of
-from carousel.core.custody.reconcile import PAGE_OUTPUTS
 from carousel.core.interface import Peer
+from carousel.core.outputs import verdicts
+from carousel.core.outputs.needs import among, attempts_of, held_by, kept, keys_of
+from carousel.core.outputs.reconcile import PAGE_OUTPUTS
 from carousel.errors import Unavailable
 from carousel.protocol import storage as m
 from carousel.protocol.api import Audit
@@ -24,9 +24,9 @@ DEEP_LIMIT_OUTPUTS = 1_000_000
 EXAMPLES = 3
 
 
-async def audit(desk: Desk) -> Audit:
+async def audit(leading: LeaderContext) -> Audit:
     """What it finds missing or corrupt is repaired, so a later audit may well be clean."""
-    context, campaigns = desk.engine.context, desk.catalog.campaigns
+    context, campaigns = leading.engine.context, leading.catalog.campaigns
     found = Audit(problems=[], notes=[], staged_files=0, buffer_bytes=0, outputs=0)
     found.outputs = sum(int(kept(c, slice(None)).sum()) for c in campaigns)
     total_bytes = sum(c.facts.output_bytes for c in campaigns)
@@ -34,50 +34,50 @@ async def audit(desk: Desk) -> Audit:
     if not deep:
         found.notes.append("there are too many outputs to read through, so each was looked for")
     present = [node for node in context.nodes if node.facts.standing != "destroyed"]
-    peers = await asyncio.gather(*(_node(desk, node, deep, found) for node in present))
+    peers = await asyncio.gather(*(_node(leading, node, deep, found) for node in present))
     unseen = {n.facts.id for n, peer in zip(present, peers, strict=True) if peer != n.last_peer}
-    doubted = desk.engine.custody.doubted() & unseen
+    doubted = leading.engine.outputs.doubted() & unseen
     shares_bytes = sum(node.facts.share_bytes for node in context.nodes)
     if shares_bytes > context.settings.cap_bytes:
         found.problems.append(f"the shares add up to {shares_bytes:,} bytes, which is past the cap")
     for campaign in campaigns:
-        if lost := desk.engine.custody.lost(campaign.id):
+        if lost := leading.engine.outputs.lost(campaign.id):
             found.problems.append(
                 f"no good copy is left of {units.count(lost, 'output')} of {campaign.name}"
             )
-        if degraded := desk.engine.custody.degraded(campaign.id, doubted):
+        if degraded := leading.engine.outputs.degraded(campaign.id, doubted):
             lack = "are not known to have two copies" if doubted else "have only one copy"
             found.problems.append(f"{degraded:,} outputs of {campaign.name} {lack}")
-    await desk.leader.confirm()
+    await leading.leader.confirm()
     return found
 
 
-async def _node(desk: Desk, node: LiveNode, deep: bool, found: Audit) -> Peer | None:
+async def _node(leading: LeaderContext, node: LiveNode, deep: bool, found: Audit) -> Peer | None:
     """The connection over which it began, unless it could not be finished."""
     peer = node.peer
     try:
-        await _buffer(desk, node, found)
-        await _missing_outputs(desk, node, deep, found)
-        await _extra_outputs(desk, node, found)
+        await _buffer(leading, node, found)
+        await _missing_outputs(leading, node, deep, found)
+        await _extra_outputs(leading, node, found)
     except Unavailable as error:
         found.notes.append(f"{node.facts.name} was not audited: {error}")
         return None
     return peer
 
 
-async def _buffer(desk: Desk, node: LiveNode, found: Audit) -> None:
-    name, paths = node.facts.name, desk.catalog.files.names
-    disk = await errands.ask(desk, node, m.ListCopies, m.CopyListing, ANSWER_S)
+async def _buffer(leading: LeaderContext, node: LiveNode, found: Audit) -> None:
+    name, paths = node.facts.name, leading.catalog.files.names
+    disk = await node_requests.ask(leading, node, m.ListCopies, m.CopyListing, ANSWER_S)
     if disk.damaged:
         found.problems.append(
             f"{name} had lost {units.count(len(disk.damaged), 'staged file')} from its disk"
         )
-    if unwanted := _unwanted(desk, disk.copies):
+    if unwanted := _unwanted(leading, disk.copies):
         await asyncio.sleep(SECOND_LOOK_S)
-        disk = await errands.ask(desk, node, m.ListCopies, m.CopyListing, ANSWER_S)
-        files = [file for copy, file in _unwanted(desk, disk.copies).items() if copy in unwanted]
+        disk = await node_requests.ask(leading, node, m.ListCopies, m.CopyListing, ANSWER_S)
+        files = [file for copy, file in _unwanted(leading, disk.copies).items() if copy in unwanted]
         if files:
-            known = [paths[file] for file in files[:EXAMPLES] if file < len(desk.catalog.files)]
+            known = [paths[file] for file in files[:EXAMPLES] if file < len(leading.catalog.files)]
             found.problems.append(
                 f"{name} keeps {units.count(len(files), 'file')} that nothing claims: "
                 + ", ".join(known)
@@ -95,43 +95,45 @@ async def _buffer(desk: Desk, node: LiveNode, found: Audit) -> None:
         )
 
 
-def _unwanted(desk: Desk, copies: list[m.Copy]) -> dict[int, int]:
-    claims = desk.catalog.files.claims.data
+def _unwanted(leading: LeaderContext, copies: list[m.Copy]) -> dict[int, int]:
+    claims = leading.catalog.files.claims.data
     return {c.copy: c.file for c in copies if c.file >= len(claims) or not claims[c.file]}
 
 
-async def _missing_outputs(desk: Desk, node: LiveNode, deep: bool, found: Audit) -> None:
+async def _missing_outputs(
+    leading: LeaderContext, node: LiveNode, deep: bool, found: Audit
+) -> None:
     missing: Counter[str] = Counter()
-    for bundle in held_by(desk.catalog, node.facts.id, PAGE_OUTPUTS):
+    for bundle in held_by(leading.catalog, node.facts.id, PAGE_OUTPUTS):
         if not bundle:
             await asyncio.sleep(0)
             continue
         question = partial(m.CheckOutputs, attempts=attempts_of(bundle), deep=deep)
-        answer = await errands.ask(desk, node, question, m.OutputsChecked, ANSWER_S)
+        answer = await node_requests.ask(leading, node, question, m.OutputsChecked, ANSWER_S)
         for campaign, absent in among(bundle, answer.missing):
             tasks = absent[kept(campaign, absent)]
             if node.facts.draining:  # it may have handed them over since the question
                 tasks = tasks[(campaign.holders[tasks] == node.facts.id).any(axis=1)]
             if len(tasks):
                 missing[campaign.name] += len(tasks)
-                desk.leader.feed(_strike, desk, node, keys_of(campaign, tasks))
+                leading.leader.feed(_strike, leading, node, keys_of(campaign, tasks))
     found.problems += [
         f"{node.facts.name} had no good copy of {units.count(count, 'output')} of {name}"
         for name, count in missing.items()
     ]
 
 
-def _strike(_: float, desk: Desk, node: LiveNode, keys: list[m.OutputKey]) -> None:
-    desk.engine.custody.strike(node.facts.id, keys)
+def _strike(_: float, leading: LeaderContext, node: LiveNode, keys: list[m.OutputKey]) -> None:
+    leading.engine.outputs.strike(node.facts.id, keys)
 
 
-async def _extra_outputs(desk: Desk, node: LiveNode, found: Audit) -> None:
-    catalog, context = desk.catalog, desk.engine.context
+async def _extra_outputs(leading: LeaderContext, node: LiveNode, found: Audit) -> None:
+    catalog, context = leading.catalog, leading.engine.context
     floor, after_attempt = catalog.site.restored_floor, -1
     garbage = strangers = 0
     while True:
         question = partial(m.ListOutputs, after_attempt=after_attempt, limit=PAGE_OUTPUTS)
-        page = await errands.ask(desk, node, question, m.OutputListing, ANSWER_S)
+        page = await node_requests.ask(leading, node, question, m.OutputListing, ANSWER_S)
         strangers += len(page.attempts)
         for some in verdicts.by_campaign(catalog, page.campaigns, page.tasks, page.attempts):
             garbage += int(some.garbage(floor, context.next_id).sum())

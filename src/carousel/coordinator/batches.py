@@ -5,7 +5,7 @@ from typing import Any
 import msgspec
 
 from carousel.consensus.interface import MAX_ENTRY_BYTES, Entry
-from carousel.core.records import AnyRecord, Committed, Record, blobs_of
+from carousel.core.catalog.records import AnyRecord, Committed, Record, blobs_of
 from carousel.errors import VersionMismatch
 
 FORMAT = 1

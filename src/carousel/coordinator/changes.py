@@ -12,7 +12,7 @@ from pathlib import Path
 
 from carousel.coordinator import preparation, superseding, tables
 from carousel.coordinator.callers import Caller
-from carousel.coordinator.desk import Desk
+from carousel.coordinator.context import LeaderContext
 from carousel.core import forecast
 from carousel.errors import BadInput
 from carousel.protocol import destination, template
@@ -29,15 +29,17 @@ from carousel.protocol.commands import (
 from carousel.protocol.forecast import Forecast
 
 
-async def _resolve(desk: Desk, submission: Submission, tasks: Path, left: Path) -> Submitted:
+async def _resolve(
+    leading: LeaderContext, submission: Submission, tasks: Path, left: Path
+) -> Submitted:
     """Write the submission's tasks, unless it is not accepted, and any that are left out."""
     template.check(submission.spec.command, submission.spec.required_outputs)
     if submission.spec.destination:
         destination.check(submission.spec.destination)
-    upload, unknown = desk.uploads.path(submission.upload), desk.uploads.fresh()
-    rows = tables.upload_rows(upload) + len(desk.catalog.files)
-    work = desk.inventory_paths(), upload, submission, tasks, unknown, left
-    count, news = await desk.offload.run_large(rows, preparation.resolve_tasks, *work)
+    upload, unknown = leading.uploads.path(submission.upload), leading.uploads.fresh()
+    rows = tables.upload_rows(upload) + len(leading.catalog.files)
+    work = leading.inventory_paths(), upload, submission, tasks, unknown, left
+    count, news = await leading.offload.run_large(rows, preparation.resolve_tasks, *work)
     return Submitted(
         accepted=tasks.exists(),
         outcome=Outcome(changed=False, message=news),
@@ -46,40 +48,40 @@ async def _resolve(desk: Desk, submission: Submission, tasks: Path, left: Path) 
     )
 
 
-async def submit(desk: Desk, submission: Submission, caller: Caller) -> Submitted:
-    with desk.scratch() as tasks, desk.scratch() as left:
-        answer = await caller.awaits(_resolve(desk, submission, tasks, left))
+async def submit(leading: LeaderContext, submission: Submission, caller: Caller) -> Submitted:
+    with leading.scratch() as tasks, leading.scratch() as left:
+        answer = await caller.awaits(_resolve(leading, submission, tasks, left))
         if not answer.accepted:
             return answer
-        blob, batch = await desk.publish_tasks(tasks)
+        blob, batch = await leading.publish_tasks(tasks)
         skipped = tables.upload_rows(left) if left.exists() else 0
-        skipped_blob = await desk.blobs.publish(left) if skipped else None
+        skipped_blob = await leading.blobs.publish(left) if skipped else None
     news = answer.outcome.message
-    answer.outcome = await desk.leader.ask(
-        desk.engine.submit, submission.spec, blob, batch, skipped, skipped_blob
+    answer.outcome = await leading.leader.ask(
+        leading.engine.submit, submission.spec, blob, batch, skipped, skipped_blob
     )
     if news:
         answer.outcome.message += f". Skipped: {news}"
     return answer
 
 
-async def plan(desk: Desk, submission: Submission) -> Forecast:
+async def plan(leading: LeaderContext, submission: Submission) -> Forecast:
     """What `submit` would lead to."""
-    with desk.scratch() as path, desk.scratch() as left:
-        answer = await _resolve(desk, submission, path, left)
+    with leading.scratch() as path, leading.scratch() as left:
+        answer = await _resolve(leading, submission, path, left)
         if not answer.accepted:
             raise BadInput(answer.outcome.message)
-        picture = forecast.of_cluster(desk.leader.engine_now())
-        file_name = partial(preparation.file_name, desk.inventory_paths(moves=False))
+        picture = forecast.of_cluster(leading.leader.engine_now())
+        file_name = partial(preparation.file_name, leading.inventory_paths(moves=False))
         picture = replace(picture, file_name=file_name)
         tasks = await asyncio.to_thread(tables.MappedTasks, path)
-        rows = len(desk.catalog.files) + len(tasks.inputs)
-        return await desk.offload.run_large(
+        rows = len(leading.catalog.files) + len(tasks.inputs)
+        return await leading.offload.run_large(
             rows, forecast.forecast, picture, submission.spec, tasks
         )
 
 
-async def command(desk: Desk, command: Command, caller: Caller) -> Outcome:
+async def command(leading: LeaderContext, command: Command, caller: Caller) -> Outcome:
     if argv := getattr(command, "command", None):
         template.check(argv, [])
     if change := isinstance(command, Amend) and command.destination:
@@ -88,16 +90,16 @@ async def command(desk: Desk, command: Command, caller: Caller) -> Outcome:
         if change.path is not None:
             destination.check_template(change.path)
     if isinstance(command, Redo):
-        return await superseding.redo(desk, command, caller)
+        return await superseding.redo(leading, command, caller)
     if isinstance(command, DeleteOutputs):
-        return await superseding.delete(desk, command, caller)
+        return await superseding.delete(leading, command, caller)
     tasks = None
     if isinstance(command, ChangeTasks) and command.tasks is not None:
-        campaign = desk.catalog.campaign(command.campaign)
-        tasks = await caller.awaits(desk.task_ids(campaign, command.tasks))
-    outcome = await desk.leader.ask(desk.engine.command, command, tasks)
+        campaign = leading.catalog.campaign(command.campaign)
+        tasks = await caller.awaits(leading.task_ids(campaign, command.tasks))
+    outcome = await leading.leader.ask(leading.engine.command, command, tasks)
     if isinstance(command, DrainWorker) and command.drained:
-        outcome.message += _unless_known(command.host, desk.engine.scheduler.hosts())
+        outcome.message += _unless_known(command.host, leading.engine.scheduler.hosts())
     return outcome
 
 

@@ -15,8 +15,8 @@ from carousel.coordinator import batches, ledger, tables
 from carousel.coordinator.batches import Segment
 from carousel.coordinator.offload import Offload
 from carousel.coordinator.replica import CheckpointBody, CheckpointHead, Replica
-from carousel.core import snapshot
-from carousel.core.snapshot import PageKey, Snapshot
+from carousel.core.catalog import snapshot
+from carousel.core.catalog.snapshot import PageKey, Snapshot
 from carousel.errors import Unavailable
 
 log = logging.getLogger(__name__)

@@ -9,12 +9,12 @@ import numpy as np
 import polars as pl
 
 from carousel.coordinator import manifest
-from carousel.coordinator.desk import Desk
+from carousel.coordinator.context import LeaderContext
 from carousel.coordinator.ledger import Pages
-from carousel.core import deletion
-from carousel.core.campaign import LAST_CLAIMING, NO_NODE, Campaign
-from carousel.core.catalog import OTHERS
-from carousel.core.records import TaskFlag, TaskState
+from carousel.core.catalog.campaign import LAST_CLAIMING, NO_NODE, Campaign
+from carousel.core.catalog.records import TaskFlag, TaskState
+from carousel.core.catalog.state import OTHERS
+from carousel.core.outputs import deletion
 from carousel.errors import NotFound
 from carousel.protocol.api import (
     CampaignDetail,
@@ -31,7 +31,7 @@ FIRST_HELLOS_S, HELLO_POLL_S = 3, 0.02
 FAILURE_KINDS: tuple[FailureKind, ...] = get_args(FailureKind)
 
 
-def detail(desk: Desk, campaign: Campaign) -> CampaignDetail:
+def detail(leading: LeaderContext, campaign: Campaign) -> CampaignDetail:
     facts, parent = campaign.facts, campaign.facts.declared.parent
     return CampaignDetail(
         id=campaign.id,
@@ -39,14 +39,14 @@ def detail(desk: Desk, campaign: Campaign) -> CampaignDetail:
         destination=campaign.destination,
         commands=facts.commands.copy(),
         revisions=campaign.revisions.copy(),
-        redoes=None if parent is None else desk.catalog.campaigns[parent].name,
+        redoes=None if parent is None else leading.catalog.campaigns[parent].name,
         active=facts.spans.copy(),
-        active_sequences=desk.leader.replica.span_sequences.get(campaign.id, []).copy(),
+        active_sequences=leading.leader.replica.span_sequences.get(campaign.id, []).copy(),
         history=[Moment(at=decision.at, what=decision.what) for decision in facts.decisions],
     )
 
 
-async def failures(desk: Desk, campaign: Campaign) -> list[FailureGroup]:
+async def failures(leading: LeaderContext, campaign: Campaign) -> list[FailureGroup]:
     groups = [
         FailureGroup(
             by=kind,
@@ -77,9 +77,9 @@ async def failures(desk: Desk, campaign: Campaign) -> list[FailureGroup]:
         )
         groups.insert(0, latest)
     if hosts := [g for g in groups if g.by == "host" and g.key not in ("", OTHERS)]:
-        await desk.leader.confirm()
-        pages = desk.ledger.pages([campaign])
-        commits = await desk.offload.run(pages.rows, _commits_by_host, pages, campaign.id)
+        await leading.leader.confirm()
+        pages = leading.ledger.pages([campaign])
+        commits = await leading.offload.run(pages.rows, _commits_by_host, pages, campaign.id)
         for group in hosts:
             group.committed = commits.get(group.key, 0)
             group.failure_rate = group.count / (group.count + group.committed)
@@ -91,41 +91,43 @@ def _commits_by_host(pages: Pages, campaign: int) -> dict[str, int]:
     return dict(counts.collect(engine="streaming").iter_rows())
 
 
-def skipped(desk: Desk, campaign: Campaign) -> Path:
+def skipped(leading: LeaderContext, campaign: Campaign) -> Path:
     blob = campaign.facts.declared.skipped_blob
     if blob is None:
         raise NotFound(f"{campaign.name} skipped no input")
-    return desk.blobs.path(blob)
+    return leading.blobs.path(blob)
 
 
 async def write_manifest(
-    desk: Desk, campaign: Campaign, part: ManifestPart, with_inputs: bool, path: Path
+    leading: LeaderContext, campaign: Campaign, part: ManifestPart, with_inputs: bool, path: Path
 ) -> None:
-    await _hear_from_nodes(desk)
+    await _hear_from_nodes(leading)
     books = manifest.Books.of(
-        desk.catalog, campaign, desk.engine.custody.doubted(), desk.blobs.path
+        leading.catalog, campaign, leading.engine.outputs.doubted(), leading.blobs.path
     )
     members = deletion.scope(campaign).copy()
-    await desk.leader.confirm()
-    pages, tasks = desk.ledger.pages(members), desk.blobs.path(campaign.facts.declared.blob)
-    inventory = desk.inventory_paths(moves=False) if with_inputs else []
+    await leading.leader.confirm()
+    pages, tasks = leading.ledger.pages(members), leading.blobs.path(campaign.facts.declared.blob)
+    inventory = leading.inventory_paths(moves=False) if with_inputs else []
     rows = pages.rows + campaign.tasks.count + len(campaign.tasks.inputs) * with_inputs
-    await desk.offload.run(rows, manifest.write, books, part, pages, tasks, inventory, path)
+    await leading.offload.run(rows, manifest.write, books, part, pages, tasks, inventory, path)
 
 
-async def _hear_from_nodes(desk: Desk) -> None:
+async def _hear_from_nodes(leading: LeaderContext) -> None:
     """A manifest is kept, so it should not call all degraded because the leader is a moment old."""
-    core = desk.engine
-    while core.custody.doubted() and desk.leader.now() < core.context.started_at + FIRST_HELLOS_S:
+    core = leading.engine
+    while (
+        core.outputs.doubted() and leading.leader.now() < core.context.started_at + FIRST_HELLOS_S
+    ):
         await asyncio.sleep(HELLO_POLL_S)
 
 
-async def task_story(desk: Desk, campaign: Campaign, name: str) -> Story:
-    task = int((await desk.task_ids(campaign, [name]))[0])
-    scheduler, inputs = desk.leader.engine_now().scheduler, campaign.inputs(task)
-    now = [_task_now(desk, campaign, task)]
+async def task_story(leading: LeaderContext, campaign: Campaign, name: str) -> Story:
+    task = int((await leading.task_ids(campaign, [name]))[0])
+    scheduler, inputs = leading.leader.engine_now().scheduler, campaign.inputs(task)
+    now = [_task_now(leading, campaign, task)]
     now += [
-        f"reads {desk.catalog.files.names[file]}: {scheduler.file_story(file)}"
+        f"reads {leading.catalog.files.names[file]}: {scheduler.file_story(file)}"
         for file in inputs[:MAX_STORY_LINES]
     ]
     if len(inputs) > MAX_STORY_LINES:
@@ -133,26 +135,26 @@ async def task_story(desk: Desk, campaign: Campaign, name: str) -> Story:
     labels = {(campaign.id, task): ""}
     for redo in campaign.family[campaign.family.index(campaign) + 1 :]:
         with suppress(NotFound):
-            its = int((await desk.task_ids(redo, [name]))[0])
-            now.append(f"redone by {redo.name}: {_task_now(desk, redo, its)}")
+            its = int((await leading.task_ids(redo, [name]))[0])
+            now.append(f"redone by {redo.name}: {_task_now(leading, redo, its)}")
             labels[redo.id, its] = f"in {redo.name}: "
-    history = await _history(desk, labels)
+    history = await _history(leading, labels)
     return Story(subject=f"task {name} of {campaign.name}", now=now, history=history)
 
 
-async def file_story(desk: Desk, name: str) -> Story:
-    file, files = await desk.file_id(name), desk.catalog.files
+async def file_story(leading: LeaderContext, name: str) -> Story:
+    file, files = await leading.file_id(name), leading.catalog.files
     now = [
         f"{size(int(files.size[file]))} on cartridge "
         f"{files.cartridge_names[files.cartridge[file]]} at {files.position[file]:,}",
-        desk.leader.engine_now().scheduler.file_story(file),
+        leading.leader.engine_now().scheduler.file_story(file),
     ]
     if files.floor[file]:
         now.append(
             f"it was {'retired from' if file in files.retired else 'corrected in'} the inventory"
         )
     readers, all_committed = {}, True
-    for campaign in desk.catalog.campaigns.copy():
+    for campaign in leading.catalog.campaigns.copy():
         tasks = await asyncio.to_thread(_readers, campaign, file)
         if tasks and campaign.state_at[tasks[0]] < TaskState.COMMITTED:
             all_committed = False
@@ -160,14 +162,14 @@ async def file_story(desk: Desk, name: str) -> Story:
             label = f"task {campaign.tasks.names[task]} of {campaign.name}"
             claims = campaign.active and campaign.state_at[task] <= LAST_CLAIMING
             verb = "claimed" if claims else "no claim"
-            now.append(f"{verb} by {label}: {_task_now(desk, campaign, task)}")
+            now.append(f"{verb} by {label}: {_task_now(leading, campaign, task)}")
             readers[campaign.id, task] = f"{label} "
         if len(tasks) > MAX_STORY_LINES:
             now.append(f"and {len(tasks) - MAX_STORY_LINES:,} more in {campaign.name}")
     if readers and not files.claims[file]:
         cause = "the last commit of its readers" if all_committed else "its last claim"
         now.insert(2, f"{'its' if all_committed else 'any'} copy was released with {cause}")
-    return Story(subject=f"file {name}", now=now, history=await _history(desk, readers))
+    return Story(subject=f"file {name}", now=now, history=await _history(leading, readers))
 
 
 def _readers(campaign: Campaign, file: int) -> list[int]:
@@ -178,14 +180,14 @@ def _readers(campaign: Campaign, file: int) -> list[int]:
     return ordered
 
 
-def _task_now(desk: Desk, campaign: Campaign, task: int) -> str:
+def _task_now(leading: LeaderContext, campaign: Campaign, task: int) -> str:
     state = TaskState(campaign.state_at[task])
     if state < TaskState.COMMITTED:
-        scheduler = desk.leader.engine_now().scheduler
+        scheduler = leading.leader.engine_now().scheduler
         return f"{state.name.lower()}; {scheduler.task_story(campaign, task)}"
-    nodes, flags = desk.catalog.site.nodes, TaskFlag(int(campaign.flags[task]))
+    nodes, flags = leading.catalog.site.nodes, TaskFlag(int(campaign.flags[task]))
     holders = [nodes[node] for node in campaign.holders[task] if node != NO_NODE]
-    doubted = desk.engine.custody.doubted()
+    doubted = leading.engine.outputs.doubted()
     names = " and ".join(
         node.name + " (unconfirmed)" * (node.id in doubted)
         for node in holders
@@ -198,19 +200,19 @@ def _task_now(desk: Desk, campaign: Campaign, task: int) -> str:
     return "; ".join(facts)
 
 
-async def _history(desk: Desk, labels: dict[tuple[int, int], str]) -> list[Moment]:
+async def _history(leading: LeaderContext, labels: dict[tuple[int, int], str]) -> list[Moment]:
     """The attempts of these tasks, among the decisions about their campaigns."""
-    campaigns = [desk.catalog.campaigns[c] for c in sorted({c for c, _ in labels})]
+    campaigns = [leading.catalog.campaigns[c] for c in sorted({c for c, _ in labels})]
     moments = [
         Moment(at=decision.at, what=f"campaign {campaign.name}: {decision.what}")
         for campaign in campaigns
         for decision in campaign.facts.decisions
         if decision.campaign_wide
     ]
-    await desk.leader.confirm()
-    pages = desk.ledger.pages(campaigns)
+    await leading.leader.confirm()
+    pages = leading.ledger.pages(campaigns)
     if labels:
-        moments += await desk.offload.run(pages.rows, _attempts, pages, labels)
+        moments += await leading.offload.run(pages.rows, _attempts, pages, labels)
     return sorted(moments, key=lambda moment: moment.at)
 
 

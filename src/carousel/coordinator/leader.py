@@ -17,8 +17,8 @@ from carousel.coordinator.checkpoints import Checkpoints
 from carousel.coordinator.ledger import campaigns_in
 from carousel.coordinator.offload import Offload
 from carousel.coordinator.replica import Replica
-from carousel.core import records as r
-from carousel.core.catalog import Catalog
+from carousel.core.catalog import records as r
+from carousel.core.catalog.state import Catalog
 from carousel.core.engine import Engine
 from carousel.core.interface import Job, Lookup, Peer, Settings
 from carousel.core.outbox import Outbox

@@ -10,8 +10,8 @@ import polars as pl
 from carousel.consensus.interface import Blobs
 from carousel.coordinator import batches
 from carousel.coordinator.batches import Segment
-from carousel.core import records as r
-from carousel.core.campaign import Campaign
+from carousel.core.catalog import records as r
+from carousel.core.catalog.campaign import Campaign
 
 # Decoding a row of the tail in Python costs about as much as this many rows of columnar work.
 _TAIL_ROWS_PER_BYTE = 0.2

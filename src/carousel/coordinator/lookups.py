@@ -13,9 +13,9 @@ from carousel.coordinator import tables
 from carousel.coordinator.ledger import Pages
 from carousel.coordinator.offload import Offload
 from carousel.coordinator.replica import Replica
-from carousel.core.catalog import COMMITTED
-from carousel.core.custody.needs import Tasks
+from carousel.core.catalog.state import COMMITTED
 from carousel.core.interface import Commit, Lookup
+from carousel.core.outputs.needs import Tasks
 from carousel.errors import Unavailable
 from carousel.inputs import lookup
 from carousel.protocol import destination

@@ -12,9 +12,9 @@ from numpy.typing import NDArray
 
 from carousel.coordinator import tables
 from carousel.coordinator.ledger import Pages
-from carousel.core.campaign import NO_NODE, Campaign
-from carousel.core.catalog import Catalog
-from carousel.core.records import Phase, TaskFlag, TaskState
+from carousel.core.catalog.campaign import NO_NODE, Campaign
+from carousel.core.catalog.records import Phase, TaskFlag, TaskState
+from carousel.core.catalog.state import Catalog
 from carousel.inputs import lookup
 from carousel.protocol.api import ManifestPart
 

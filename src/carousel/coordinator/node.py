@@ -14,7 +14,7 @@ from carousel.config import Site
 from carousel.consensus.interface import Lost, Term
 from carousel.consensus.open import open_log
 from carousel.coordinator import api, memory
-from carousel.coordinator.desk import Desk
+from carousel.coordinator.context import LeaderContext
 from carousel.coordinator.leader import Leader
 from carousel.coordinator.offload import Offload
 from carousel.coordinator.replica import Replica
@@ -43,7 +43,7 @@ class Coordinator:
         self.log = open_log(site, name, data)
         self.watch = Watch(site, name, session)
         self.relay = Relay(site, site.url(site.coordinator(name)))
-        self.desk: Desk | None = None
+        self.leading: LeaderContext | None = None
         self._leading = asyncio.Event()
         self._waiting_probes = asyncio.Semaphore(MAX_WAITING_PROBES)
         self._uploads, self._offload = Uploads(data / "uploads"), Offload()
@@ -53,7 +53,7 @@ class Coordinator:
         waiting = self.log.waiting_for()
         return CoordinatorStatus(
             name=self._name,
-            role="waiting" if waiting else "leader" if self.desk else "follower",
+            role="waiting" if waiting else "leader" if self.leading else "follower",
             sequence=self._replica.sequence,
             detail=waiting or "",
         )
@@ -76,11 +76,11 @@ class Coordinator:
         log.info("leading", extra={"epoch": term.epoch, "sequence": self._replica.sequence})
         try:
             leader = Leader(self.site, self._replica, term, self._offload)
-            self.desk = Desk(self.site, leader, self._offload, self._uploads)
+            self.leading = LeaderContext(self.site, leader, self._offload, self._uploads)
             self._leading.set()
             await first(leader.run(), self.watch.record_history(leader), memory.keep_pages_huge())
         finally:
-            self.desk = None
+            self.leading = None
             self._leading.clear()
             log.info("no longer leading", extra={"epoch": term.epoch})
             with suppress(Lost, TimeoutError):

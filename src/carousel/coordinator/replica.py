@@ -11,9 +11,9 @@ from carousel.consensus.interface import Blobs, Checkpoint, Entry, Log, Restored
 from carousel.coordinator import batches, tables
 from carousel.coordinator.batches import Batch, Segment
 from carousel.coordinator.ledger import Ledger, campaigns_in
-from carousel.core import records as r
-from carousel.core import snapshot
-from carousel.core.catalog import Catalog
+from carousel.core.catalog import records as r
+from carousel.core.catalog import snapshot
+from carousel.core.catalog.state import Catalog
 from carousel.protocol.base import first_id
 
 MAX_TURN_S = 0.02  # of catching up, before the loop may do something else

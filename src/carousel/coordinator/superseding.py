@@ -12,48 +12,48 @@ from numpy.typing import NDArray
 
 from carousel.coordinator import preparation, tables
 from carousel.coordinator.callers import Caller
-from carousel.coordinator.desk import Desk
+from carousel.coordinator.context import LeaderContext
 from carousel.coordinator.ledger import Pages
-from carousel.core import deletion
-from carousel.core.campaign import Campaign
-from carousel.core.redo import Named, Part
+from carousel.core.campaigns.redo import Named, Part
+from carousel.core.catalog.campaign import Campaign
+from carousel.core.outputs import deletion
 from carousel.errors import BadInput
 from carousel.inputs import lookup
 from carousel.protocol.commands import DeleteOutputs, Outcome, Redo
 
 
-async def redo(desk: Desk, command: Redo, caller: Caller) -> Outcome:
-    parent, redos = desk.catalog.campaign(command.campaign), desk.engine.redos
-    async with desk.redo_lock:  # a repeat waits for the first, and then finds it done
+async def redo(leading: LeaderContext, command: Redo, caller: Caller) -> Outcome:
+    parent, redos = leading.catalog.campaign(command.campaign), leading.engine.redos
+    async with leading.redo_lock:  # a repeat waits for the first, and then finds it done
         named = None
         if command.tasks is not None:
-            named = await caller.awaits(_find(desk, parent, command.tasks))
+            named = await caller.awaits(_find(leading, parent, command.tasks))
         if repeat := redos.repeat(command, named):
-            await desk.leader.confirm()
+            await leading.leader.confirm()
             return repeat
-        withdrawal = await desk.leader.ask(desk.engine.withdraw, command)
+        withdrawal = await leading.leader.ask(leading.engine.withdraw, command)
         parts = await asyncio.to_thread(redos.select, command, named)  # checked again in the core
         if not parts:
-            await desk.leader.confirm()
+            await leading.leader.confirm()
             withdrawal.message += f". It has no output to supersede, so there is no {command.name}"
             return withdrawal
         if command.dry_run:
             outcome = await asyncio.to_thread(redos.forecast, command, parts)
         else:
-            outcome = await _declare(desk, command, parts)
+            outcome = await _declare(leading, command, parts)
     if withdrawal.changed:
         outcome.message += f"; {withdrawal.message}"
     return outcome
 
 
-async def _find(desk: Desk, parent: Campaign, names: list[str]) -> Named:
-    await desk.task_ids(parent, names)  # which names the first that it lacks
+async def _find(leading: LeaderContext, parent: Campaign, names: list[str]) -> Named:
+    await leading.task_ids(parent, names)  # which names the first that it lacks
     found = {}
     for member in parent.family.copy():
-        rows = await desk.offload.run(
+        rows = await leading.offload.run(
             member.tasks.count * (len(names) > preparation.MAX_SCANNED_NAMES),
             preparation.rows_named,
-            [desk.blobs.path(member.facts.declared.blob)],
+            [leading.blobs.path(member.facts.declared.blob)],
             "task",
             names,
         )
@@ -61,18 +61,18 @@ async def _find(desk: Desk, parent: Campaign, names: list[str]) -> Named:
     return found
 
 
-async def _declare(desk: Desk, command: Redo, parts: list[Part]) -> Outcome:
-    members = [desk.catalog.campaigns[part.campaign] for part in parts]
-    await desk.leader.confirm()  # the ledger has only durable commits
-    pages = desk.ledger.pages(members)
-    sources = [desk.blobs.path(member.facts.declared.blob) for member in members]
-    with desk.scratch() as path:
+async def _declare(leading: LeaderContext, command: Redo, parts: list[Part]) -> Outcome:
+    members = [leading.catalog.campaigns[part.campaign] for part in parts]
+    await leading.leader.confirm()  # the ledger has only durable commits
+    pages = leading.ledger.pages(members)
+    sources = [leading.blobs.path(member.facts.declared.blob) for member in members]
+    with leading.scratch() as path:
         rows = pages.rows + sum(len(part.tasks) for part in parts)
-        sizes = await desk.offload.run(rows, _copy_tasks, pages, parts, sources, path)
-        blob, batch = await desk.publish_tasks(path)
+        sizes = await leading.offload.run(rows, _copy_tasks, pages, parts, sources, path)
+        blob, batch = await leading.publish_tasks(path)
     for part, output_bytes in zip(parts, sizes, strict=True):
         part.output_bytes = output_bytes
-    return await desk.leader.ask(desk.engine.redo, command, parts, blob, batch)
+    return await leading.leader.ask(leading.engine.redo, command, parts, blob, batch)
 
 
 def _copy_tasks(pages: Pages, parts: list[Part], sources: list[Path], target: Path) -> list[int]:
@@ -86,23 +86,23 @@ def _copy_tasks(pages: Pages, parts: list[Part], sources: list[Path], target: Pa
     ]
 
 
-async def delete(desk: Desk, command: DeleteOutputs, caller: Caller) -> Outcome:
-    campaign = desk.catalog.campaign(command.campaign)
+async def delete(leading: LeaderContext, command: DeleteOutputs, caller: Caller) -> Outcome:
+    campaign = leading.catalog.campaign(command.campaign)
     if command.through is None and not command.dry_run:
         raise BadInput(
             "a delete needs `through`, which its dry run gives: it keeps a repeat from taking "
             "outputs that have committed since"
         )
-    await desk.leader.confirm()
+    await leading.leader.confirm()
     if command.through is None:
-        command = replace(command, through=desk.leader.replica.sequence)
+        command = replace(command, through=leading.leader.replica.sequence)
     members = deletion.scope(campaign)
-    pages, ids = desk.ledger.pages(members), [member.id for member in members]
+    pages, ids = leading.ledger.pages(members), [member.id for member in members]
     outputs = await caller.awaits(
-        desk.offload.run(pages.rows, _outputs, pages, ids, command.through)
+        leading.offload.run(pages.rows, _outputs, pages, ids, command.through)
     )
     parts = [
-        await desk.leader.ask(desk.engine.delete_outputs, command, [part])
+        await leading.leader.ask(leading.engine.delete_outputs, command, [part])
         for part in deletion.in_parts(outputs)
     ]
     return deletion.together(command, parts)

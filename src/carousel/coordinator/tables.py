@@ -8,7 +8,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 
-from carousel.core import bulk
+from carousel.core.catalog import bulk
 from carousel.errors import BadInput, TooLarge
 from carousel.protocol.api import MAX_ROWS
 

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from carousel.config import CoordinatorConfig, Site
 from carousel.coordinator.leader import Leader
-from carousel.core import account
+from carousel.core.catalog import account
 from carousel.errors import CarouselError
 from carousel.net import http
 from carousel.protocol.alarms import Alarm
@@ -32,18 +32,18 @@ class Watch:
         await self._count_buffer(leader)
         engine = leader.engine_now()
         status = engine.scheduler.status()
-        doubted = engine.custody.doubted()
+        doubted = engine.outputs.doubted()
         for row in status.campaigns:
             campaign = leader.catalog.campaign_ids[row.name]
-            engine.custody.deliveries.describe(row)
-            row.outputs_lost = engine.custody.lost(campaign)
-            row.outputs_degraded = engine.custody.degraded(campaign, doubted)
+            engine.outputs.deliveries.describe(row)
+            row.outputs_lost = engine.outputs.lost(campaign)
+            row.outputs_degraded = engine.outputs.degraded(campaign, doubted)
         account.fold(leader.catalog, status)
-        unchecked = engine.custody.unchecked()
+        unchecked = engine.outputs.unchecked()
         for node in status.storage:
             node.checking = node.name in unchecked
             emptied = node.state == "draining" and not node.buffer_bytes
-            if emptied and not engine.custody.holds_outputs(leader.catalog.node_ids[node.name]):
+            if emptied and not engine.outputs.holds_outputs(leader.catalog.node_ids[node.name]):
                 node.state = "drained"
         me = CoordinatorStatus(name=self._name, role="leader", sequence=leader.replica.sequence)
         # One that led when it was last polled has been deposed since.
@@ -51,7 +51,7 @@ class Watch:
             replace(x, role="follower") if x.role == "leader" else x for x in self._others.values()
         ]
         status.coordinators = sorted([me, *others], key=lambda row: row.name)
-        status.add_alarms(engine.custody.alarms())
+        status.add_alarms(engine.outputs.alarms())
         status.add_alarms(
             Alarm(
                 "coordinator_missing",

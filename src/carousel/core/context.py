@@ -10,10 +10,10 @@ from typing import Any, Protocol, TypeVar
 import numpy as np
 from numpy.typing import NDArray
 
-from carousel.core import records as r
-from carousel.core.bulk import TaskBatch
-from carousel.core.campaign import Campaign
-from carousel.core.catalog import Catalog, Node, Unclaimed
+from carousel.core.catalog import records as r
+from carousel.core.catalog.bulk import TaskBatch
+from carousel.core.catalog.campaign import Campaign
+from carousel.core.catalog.state import Catalog, Node, Unclaimed
 from carousel.core.interface import Job, Peer, Ready, Settings
 from carousel.errors import CarouselError
 from carousel.protocol.alarms import Alarm, AlarmKey, AlarmKind

@@ -4,20 +4,20 @@ from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from typing import Any, Generic, Self, TypeVar
 
-from carousel.core import deletion
-from carousel.core import records as r
-from carousel.core.bulk import FileBatch, TaskBatch
-from carousel.core.catalog import Catalog
-from carousel.core.commits import Judge
+from carousel.core.campaigns.controls import Controls, Tasks
+from carousel.core.campaigns.corrections import Corrections
+from carousel.core.campaigns.intake import Intake
+from carousel.core.campaigns.redo import Part, Redos
+from carousel.core.catalog import records as r
+from carousel.core.catalog.bulk import FileBatch, TaskBatch
+from carousel.core.catalog.state import Catalog
 from carousel.core.context import Context, Scheduling
-from carousel.core.controls import Controls, Tasks
-from carousel.core.corrections import Corrections
-from carousel.core.custody import Custody
-from carousel.core.intake import Intake
 from carousel.core.interface import Job, Lookup, Peer, Ready, Settings
-from carousel.core.links import WorkerLinks
-from carousel.core.redo import Part, Redos
-from carousel.core.roster import Roster
+from carousel.core.outputs import deletion
+from carousel.core.outputs.keeper import OutputKeeper
+from carousel.core.peers.links import WorkerLinks
+from carousel.core.peers.roster import Roster
+from carousel.core.tasks.commits import Judge
 from carousel.errors import CarouselError
 from carousel.protocol import relay, storage, tape, worker
 from carousel.protocol.base import Message
@@ -44,12 +44,12 @@ class Engine(Generic[S]):
         self._judge = Judge(context)
         context.observers.append(lambda record, _: self._roster.applied(record))
         self.scheduler = scheduler(context)
-        self.custody = Custody(context)
+        self.outputs = OutputKeeper(context)
         self._intake = Intake(context, self.scheduler)
-        self._controls = Controls(context, self.scheduler, self._intake, self.custody.deliveries)
+        self._controls = Controls(context, self.scheduler, self._intake, self.outputs.deliveries)
         self.corrections = Corrections(context, self.scheduler, self._intake)
         self.redos = Redos(context, self._intake)
-        context.observers += [self.scheduler.applied, self.custody.applied]
+        context.observers += [self.scheduler.applied, self.outputs.applied]
         context.observers.append(lambda record, _: self._intake.applied(record))
         self._peers: dict[Peer, None] = {}  # ordered, so that a seeded run repeats
         self._dropped: set[Peer] = set()
@@ -76,7 +76,7 @@ class Engine(Generic[S]):
         self.context.now = now
         for message in messages:
             if peer not in self._dropped:
-                route = self._routes.get(type(message)) or self.custody.receive
+                route = self._routes.get(type(message)) or self.outputs.receive
                 route(peer, message)
 
     def gone(self, now: float, peer: Peer) -> None:
@@ -165,12 +165,12 @@ class Engine(Generic[S]):
         dismissed = self._judge.judge()
         if dismissed:
             self.scheduler.dismissed(dismissed)
-            self.custody.dismissed(dismissed)
+            self.outputs.dismissed(dismissed)
         context.fire_timers()
         if self._roster.advance():
             context.ready.eager.extend((peer, self._roster.directory) for peer in self._peers)
         self.scheduler.advance()
-        self.custody.advance()
+        self.outputs.advance()
         self._roster.send_barriers()
         self._intake.answer()
         return context.take_ready()
@@ -191,7 +191,7 @@ class Engine(Generic[S]):
         if peer in self._peers:
             del self._peers[peer]
             self.scheduler.gone(peer)
-            self.custody.gone(peer)
+            self.outputs.gone(peer)
             self._links.gone(peer)
             self._judge.gone(peer)
             self._roster.gone(peer)
@@ -235,4 +235,4 @@ class Engine(Generic[S]):
         self._greet(peer)
         self._roster.hello(peer, hello)
         self.scheduler.receive(peer, hello)
-        self.custody.receive(peer, hello)
+        self.outputs.receive(peer, hello)

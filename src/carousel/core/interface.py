@@ -6,7 +6,7 @@ from typing import Any
 
 from numpy.typing import NDArray
 
-from carousel.core.records import Record
+from carousel.core.catalog.records import Record
 from carousel.errors import CarouselError
 from carousel.protocol.base import Message
 from carousel.protocol.commands import Outcome

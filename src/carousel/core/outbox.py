@@ -8,7 +8,7 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 from functools import partial
 
-from carousel.core import records as r
+from carousel.core.catalog import records as r
 from carousel.core.interface import Job, Lookup, Peer, Ready
 from carousel.errors import CarouselError
 from carousel.protocol.base import Message

@@ -15,7 +15,7 @@ from aiohttp.typedefs import Handler
 from carousel import errors, protocol
 from carousel.config import ROLES, Listener, Role, Site
 from carousel.errors import BadInput, CarouselError, Forbidden, TooFast, VersionMismatch
-from carousel.net import lobby, security
+from carousel.net import accept_queue, security
 
 PROTOCOL_HEADER = "Carousel-Protocol"
 MAX_BODY_BYTES = 64 * 2**20  # for a body that is read whole; streams have limits of their own
@@ -177,7 +177,7 @@ def _listen(site: Site, listener: Listener) -> socket.socket:
     site.cluster.require_tls(listener)
     host = listener.listen or listener.host
     try:
-        return lobby.listen(host, listener.port)
+        return accept_queue.listen(host, listener.port)
     except OSError as error:
         raise cannot_listen(listener.name, host, listener.port, error) from None
 
@@ -207,7 +207,7 @@ async def serve(
         loop, context = asyncio.get_running_loop(), security.server_ssl(site, listener.name)
         await runner.setup()
         try:
-            async with lobby.admitting(door, admit):
+            async with accept_queue.admitting(door, admit):
                 yield
         finally:
             await runner.cleanup()

@@ -13,10 +13,10 @@ from typing import Literal
 import numpy as np
 from numpy.typing import NDArray
 
-from carousel.core import records as r
-from carousel.core.bulk import TaskBatch
-from carousel.core.campaign import Campaign
-from carousel.core.catalog import Unclaimed
+from carousel.core.catalog import records as r
+from carousel.core.catalog.bulk import TaskBatch
+from carousel.core.catalog.campaign import Campaign
+from carousel.core.catalog.state import Unclaimed
 from carousel.core.context import Context
 from carousel.core.interface import Peer
 from carousel.errors import CarouselError

@@ -3,7 +3,7 @@
 from collections.abc import Iterator
 
 from carousel.config import Timers
-from carousel.core.bulk import FileBatch
+from carousel.core.catalog.bulk import FileBatch
 from carousel.core.interface import Peer, Settings
 from carousel.protocol.base import Message
 from carousel.sim.library import TapeService

@@ -10,7 +10,7 @@ import numpy as np
 import numpy.typing as npt
 import pyarrow as pa
 
-from carousel.core.bulk import FileBatch
+from carousel.core.catalog.bulk import FileBatch
 from carousel.protocol.storage import Copy
 from carousel.protocol.tape import Read
 from carousel.sim.scenario import Scenario

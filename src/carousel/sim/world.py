@@ -18,9 +18,9 @@ from typing import Literal, Protocol
 import msgspec
 import numpy as np
 
-from carousel.core import records as r
-from carousel.core.bulk import FileBatch, TaskBatch
-from carousel.core.catalog import Catalog
+from carousel.core.catalog import records as r
+from carousel.core.catalog.bulk import FileBatch, TaskBatch
+from carousel.core.catalog.state import Catalog
 from carousel.core.context import Context, Scheduling
 from carousel.core.engine import Engine
 from carousel.core.interface import Job, Peer

@@ -19,7 +19,7 @@ from carousel.net import http
 from carousel.net.link import LeaderLink
 from carousel.protocol import storage as m
 from carousel.protocol.base import Message
-from carousel.storage import door, server
+from carousel.storage import port_demux, server
 from carousel.storage.buffer import Buffer
 from carousel.storage.client import StorageClient
 from carousel.storage.export import Exporter
@@ -85,7 +85,9 @@ class StorageNode:
             stack.push_async_callback(self.outputs.close)
             stack.push_async_callback(self.buffer.close)
             await self.buffer.open()
-            await stack.enter_async_context(door.serve(app, self._site, self._config, plane.carry))
+            await stack.enter_async_context(
+                port_demux.serve(app, self._site, self._config, plane.carry)
+            )
             stack.push_async_callback(self._stop, plane)
             for part in (self._link.run(), self.outputs.watch(), self.outputs.scrub_for_ever()):
                 self._spawn(part)

@@ -30,7 +30,7 @@ from carousel.protocol.base import Message
 from carousel.protocol.storage import OutputKey, OutputsLost, OutputSpace
 from carousel.storage import disk
 from carousel.storage.batcher import Batcher, Done
-from carousel.storage.shelf import ROW_BYTES, Layout, Output, Shelf
+from carousel.storage.output_index import ROW_BYTES, Layout, Output, OutputIndex
 from carousel.storage.wire import SMALL_BYTES
 
 log = logging.getLogger(__name__)
@@ -72,10 +72,12 @@ class Outputs:
         self._read_thread = ThreadPoolExecutor(1, "read")
         try:
             with contextlib.ExitStack() as on_failure:
-                self._writer = on_failure.enter_context(contextlib.closing(Shelf(self.layout)))
+                self._writer = on_failure.enter_context(
+                    contextlib.closing(OutputIndex(self.layout))
+                )
                 self._writer.recover()
                 self.used_bytes = self._writer.used_bytes()
-                self._reader = Shelf(self.layout)
+                self._reader = OutputIndex(self.layout)
                 on_failure.pop_all()
         except sqlite3.DatabaseError as error:
             failure = self._failure(error)
@@ -169,7 +171,7 @@ class Outputs:
     async def get_many(self, keys: Sequence[OutputKey]) -> list[Output | CarouselError]:
         """A small output is checked here; a large one only has to be there."""
 
-        def look(shelf: Shelf) -> tuple[dict[OutputKey, Output], list[Output]]:
+        def look(shelf: OutputIndex) -> tuple[dict[OutputKey, Output], list[Output]]:
             rows = shelf.get_many([key.attempt for key in keys])
             return {row.key: row for row in rows}, [r for r in rows if not self.layout.is_there(r)]
 
@@ -192,7 +194,7 @@ class Outputs:
             return await self.read(lambda shelf: shelf.missing(attempts))
         good = set()
         for start in range(0, len(attempts), PAGE):
-            page = await self.write(partial(Shelf.get_many, attempts=attempts[start:][:PAGE]))
+            page = await self.write(partial(OutputIndex.get_many, attempts=attempts[start:][:PAGE]))
             good |= {row.attempt for row in page} - {row.attempt for row in await self.check(page)}
         return [attempt for attempt in attempts if attempt not in good]
 
@@ -208,13 +210,13 @@ class Outputs:
     def collect(self, keys: Sequence[OutputKey]) -> asyncio.Future[None]:
         return self.write(lambda shelf: shelf.collect(keys))
 
-    async def read(self, work: Callable[[Shelf], T]) -> T:
+    async def read(self, work: Callable[[OutputIndex], T]) -> T:
         try:
             return await self._loop.run_in_executor(self._read_thread, work, self._reader)
         except (sqlite3.DatabaseError, OSError) as error:
             raise self._failure(error) from None
 
-    def write(self, work: Callable[[Shelf], T]) -> asyncio.Future[T]:
+    def write(self, work: Callable[[OutputIndex], T]) -> asyncio.Future[T]:
         """Takes its turn from this call, not from when it is awaited."""
         outcome: asyncio.Future[T] = self._loop.create_future()
 
@@ -250,7 +252,7 @@ class Outputs:
     async def scrub_for_ever(self) -> None:
         while True:
             try:
-                if await self.read(Shelf.scrubbed) < 0:
+                if await self.read(OutputIndex.scrubbed) < 0:
                     await asyncio.sleep(SCRUB_REST_S)
                 await self.scrub()
             except CarouselError as error:
@@ -259,14 +261,14 @@ class Outputs:
 
     async def scrub(self) -> None:
         """One slow pass over every output. A restart goes on from where the last one got."""
-        after = await self.read(Shelf.scrubbed)
+        after = await self.read(OutputIndex.scrubbed)
         saved_at = time.monotonic()
-        while page := await self.read(partial(Shelf.page, after_attempt=after, limit=PAGE)):
+        while page := await self.read(partial(OutputIndex.page, after_attempt=after, limit=PAGE)):
             await self.check(page, SCRUB_BYTES_PER_S)
             await asyncio.sleep(len(page) / SCRUB_OUTPUTS_PER_S)
             after = page[-1].attempt
             if time.monotonic() > saved_at + SCRUB_REST_S / 10:
-                await self.write(partial(Shelf.set_scrubbed, attempt=after))
+                await self.write(partial(OutputIndex.set_scrubbed, attempt=after))
                 saved_at = time.monotonic()
         await self.write(lambda shelf: shelf.set_scrubbed(-1))
 
@@ -291,7 +293,7 @@ class Outputs:
     async def _discard(self, suspect: Output) -> bool:
         """Look again where no write can interfere: it may have been collected or stored anew."""
 
-        def discard(shelf: Shelf) -> tuple[bool, bool]:
+        def discard(shelf: OutputIndex) -> tuple[bool, bool]:
             output = shelf.get(suspect.attempt)
             if output is None or self.layout.is_good(output):
                 return output is None, False

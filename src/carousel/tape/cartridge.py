@@ -101,7 +101,7 @@ class Cartridge:
         )
 
 
-class Shelf:
+class OutputIndex:
     """A folder of cartridges, with the indexes last used kept in memory."""
 
     def __init__(self, folder: Path) -> None:

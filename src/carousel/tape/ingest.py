@@ -47,7 +47,7 @@ def ingest(
     cartridge_bytes: int | None = None,
 ) -> Ingested:
     """Files are named `/DATASET/path/in/folder`. On an error, nothing is left behind."""
-    shelf = cartridge.Shelf(cluster_folder / library.path)
+    shelf = cartridge.OutputIndex(cluster_folder / library.path)
     dataset = (folder.resolve().name if dataset is None else dataset).strip("/")
     if not dataset:
         raise BadInput("the dataset needs a name: pass --dataset")
@@ -88,7 +88,7 @@ def _survey(folder: Path, dataset: str, own: set[Path]) -> tuple[list[_Source], 
     return sorted(sources), sorted(skipped)
 
 
-def _refuse_known(shelf: cartridge.Shelf, sources: list[_Source]) -> None:
+def _refuse_known(shelf: cartridge.OutputIndex, sources: list[_Source]) -> None:
     offered = {source.name for source in sources}
     for label, names in shelf.names():
         if known := offered.intersection(names):
@@ -112,7 +112,11 @@ def _pack(sources: list[_Source], limit_bytes: int) -> Iterator[list[_Source]]:
 
 
 def _lay_out(
-    shelf: cartridge.Shelf, loads: list[list[_Source]], scale: int, dataset: str, inventory: Path
+    shelf: cartridge.OutputIndex,
+    loads: list[list[_Source]],
+    scale: int,
+    dataset: str,
+    inventory: Path,
 ) -> list[str]:
     taken = set(shelf.labels())
     free = (label for n in itertools.count(1) if (label := f"TC{n:04d}") not in taken)
@@ -122,7 +126,7 @@ def _lay_out(
         tempfile.TemporaryDirectory(prefix=".ingest-", dir=shelf.folder) as scratch,
         tempfile.NamedTemporaryFile("w", encoding="utf-8", newline="", dir=inventory.parent) as out,
     ):
-        drafts = cartridge.Shelf(Path(scratch))
+        drafts = cartridge.OutputIndex(Path(scratch))
         table = csv.writer(out, lineterminator="\n")
         table.writerow(COLUMNS)
         for label, load in zip(labels, loads, strict=True):

@@ -30,7 +30,7 @@ def build(folder: Path, inventory: pa.Table, size_scale: int) -> pa.Table:
 
     Sizes are rounded up, so that what fits under a scaled cap also fits under the true one.
     """
-    shelf = cartridge.Shelf(folder)
+    shelf = cartridge.OutputIndex(folder)
     folder.mkdir(parents=True, exist_ok=True)
     files = pl.DataFrame(inventory).with_columns(length=-(-pl.col("size") // size_scale))
     rows = files.select("cartridge", "position").with_row_index().sort("cartridge", "position")

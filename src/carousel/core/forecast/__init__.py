@@ -5,16 +5,16 @@ from dataclasses import dataclass, field, replace
 
 import numpy as np
 
-from carousel.core.bulk import TaskBatch
-from carousel.core.campaign import Campaign
+from carousel.core.buffer.copies import under_limit
+from carousel.core.catalog.bulk import TaskBatch
+from carousel.core.catalog.campaign import Campaign
+from carousel.core.catalog.records import Phase, TaskState
 from carousel.core.engine import Engine
 from carousel.core.forecast.pace import Load, Pace, open_inputs, pace
-from carousel.core.records import Phase, TaskState
+from carousel.core.plan.demand import Demand, Flags, Want
+from carousel.core.plan.planner import least_buffer_bytes, make_plan
+from carousel.core.plan.proposals import refusal
 from carousel.core.scheduler import Scheduler
-from carousel.core.scheduler.buffer import under_limit
-from carousel.core.scheduler.demand import Demand, Flags, Want
-from carousel.core.scheduler.planner import least_buffer_bytes, make_plan
-from carousel.core.scheduler.proposals import refusal
 from carousel.errors import BadInput, Conflict, Unavailable
 from carousel.protocol.commands import CampaignSpec
 from carousel.protocol.forecast import Forecast, Neighbour
@@ -71,9 +71,9 @@ def of_cluster(engine: Engine[Scheduler]) -> Picture:
         and campaign.facts.phase not in (Phase.SUSPENDED, Phase.CANCELLED)
     }
     stalled = frozenset(
-        lane.campaign.name
-        for lane in scheduler.lanes.live.values()
-        if lane.stalled and not lane.campaign.spec.may_step_aside
+        queue.campaign.name
+        for queue in scheduler.queues.live.values()
+        if queue.stalled and not queue.campaign.spec.may_step_aside
     )
     name_of = files.names.__getitem__
     return Picture(

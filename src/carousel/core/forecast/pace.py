@@ -15,10 +15,10 @@ import numpy as np
 import polars as pl
 from numpy.typing import NDArray
 
-from carousel.core.scheduler.admission import FEW_READS, FILLER_SHARE, START_SHARE
-from carousel.core.scheduler.demand import Demand, Flags, Ints, Want, run_starts
-from carousel.core.scheduler.itinerary import LAST_ROUNDS
-from carousel.core.scheduler.planner import Plan
+from carousel.core.plan.demand import Demand, Flags, Ints, Want, run_starts
+from carousel.core.plan.itinerary import LAST_ROUNDS
+from carousel.core.plan.planner import Plan
+from carousel.core.recall.admission import FEW_READS, FILLER_SHARE, START_SHARE
 from carousel.protocol.status import Limiter
 from carousel.protocol.tape import Timing
 

@@ -27,8 +27,8 @@ from carousel.storage.export.bucket import Bucket, Store
 from carousel.storage.export.drafts import Drafts
 from carousel.storage.export.folder import Folder
 from carousel.storage.export.place import Draft, Place, Write
+from carousel.storage.output_index import Output
 from carousel.storage.outputs import Outputs
-from carousel.storage.shelf import Output
 
 log = logging.getLogger(__name__)
 

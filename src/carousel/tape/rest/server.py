@@ -17,7 +17,7 @@ from aiohttp.typedefs import Handler
 from carousel.config import LibraryConfig
 from carousel.errors import BadInput, CarouselError, NotFound, TooFast
 from carousel.eventlog import EventLog
-from carousel.net import http, lobby
+from carousel.net import accept_queue, http
 from carousel.tape.cartridge import Extent
 from carousel.tape.logs import SITE_LOG
 from carousel.tape.machine import chunks_of
@@ -76,7 +76,9 @@ async def serve(
     following = asyncio.create_task(site.follow_conditions())
     try:
         try:
-            await web.TCPSite(runner, HOST, port, ssl_context=tls, backlog=lobby.BACKLOG).start()
+            await web.TCPSite(
+                runner, HOST, port, ssl_context=tls, backlog=accept_queue.BACKLOG
+            ).start()
         except OSError as error:
             raise BadInput(f"cannot listen on {HOST}:{port}: {error.strerror}") from None
         yield

@@ -1,0 +1,66 @@
+"""What the API's handlers have to hand during one term."""
+
+import asyncio
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from typing import TypeVar
+
+import numpy as np
+from numpy.typing import NDArray
+
+from carousel.config import Site
+from carousel.coordinator import preparation, tables
+from carousel.coordinator.leader import Leader
+from carousel.coordinator.offload import Offload
+from carousel.coordinator.uploads import Uploads
+from carousel.core.catalog.campaign import Campaign
+from carousel.core.catalog.records import FilesAdded
+
+B = TypeVar("B")
+
+
+class LeaderContext:
+    def __init__(self, site: Site, leader: Leader, offload: Offload, uploads: Uploads) -> None:
+        self.site, self.leader, self.offload, self.uploads = site, leader, offload, uploads
+        self.catalog, self.engine = leader.catalog, leader.engine
+        self.blobs, self.ledger = leader.replica.blobs, leader.replica.ledger
+        self.inventory_lock, self.redo_lock = asyncio.Lock(), asyncio.Lock()
+
+    @contextmanager
+    def scratch(self) -> Iterator[Path]:
+        path = self.blobs.scratch()
+        try:
+            yield path
+        finally:
+            path.unlink(missing_ok=True)
+
+    async def publish(self, path: Path, load: Callable[[Path], B]) -> tuple[str, B]:
+        """Make a scratch file a blob on a majority of coordinators, and load it."""
+        blob = await self.blobs.publish(path)
+        return blob, await asyncio.to_thread(load, self.blobs.path(blob))
+
+    async def publish_tasks(self, path: Path) -> tuple[str, tables.MappedTasks]:
+        blob, tasks = await self.publish(path, tables.MappedTasks)
+        await asyncio.to_thread(self.catalog.files.tally, tasks)
+        return blob, tasks
+
+    def inventory_paths(self, *, moves: bool = True) -> list[Path]:
+        records = self.catalog.site.inventory
+        return [self.blobs.path(x.blob) for x in records if moves or isinstance(x, FilesAdded)]
+
+    async def task_ids(self, campaign: Campaign, names: list[str]) -> NDArray[np.int32]:
+        paths = [self.blobs.path(campaign.facts.declared.blob)]
+        return await self._find(paths, campaign.tasks.count, "task", names, campaign.name)
+
+    async def file_id(self, name: str) -> int:
+        paths = self.inventory_paths(moves=False)
+        rows = await self._find(paths, len(self.catalog.files), "file", [name], "the inventory")
+        return int(rows[0])
+
+    async def _find(
+        self, paths: list[Path], rows: int, column: str, names: list[str], where: str
+    ) -> NDArray[np.int32]:
+        # A scan allocates little and holds no interpreter lock, so it needs no process of its own.
+        work = 0 if len(names) <= preparation.MAX_SCANNED_NAMES else rows
+        return await self.offload.run(work, preparation.find, paths, column, names, where)

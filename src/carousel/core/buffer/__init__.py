@@ -1,0 +1,1 @@
+"""The staged copies, and every delete of one."""

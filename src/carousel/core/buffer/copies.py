@@ -1,0 +1,375 @@
+"""The copies on the storage nodes. A copy's room is set aside when its read is ordered, and is
+given back only when its node says that the bytes are gone.
+"""
+
+from collections import defaultdict
+from collections.abc import Iterable
+from enum import Enum, IntEnum, auto
+from typing import TYPE_CHECKING
+
+import numpy as np
+
+from carousel.core.context import Context, LiveNode
+from carousel.core.interface import Peer
+from carousel.core.plan.demand import Ints
+from carousel.protocol import storage
+
+if TYPE_CHECKING:
+    from carousel.core.recall.visits import Visit
+
+MAX_DELETES_PER_MESSAGE = 20_000
+
+
+class State(Enum):
+    ORDERED = auto()
+    STAGED = auto()
+    DELETING = auto()
+
+
+ORDERED, STAGED, DELETING = State.ORDERED, State.STAGED, State.DELETING
+
+
+class Verdict(IntEnum):
+    """On a copy that was marked for deletion."""
+
+    KEEP = auto()
+    RELEASED = auto()  # no task claims its file
+    LOST = auto()  # it is a spare, is out of date, or leaves the buffer no way to finish
+    ABANDONED = auto()  # its read was given up, so the node keeps it if it has come whole after all
+
+
+class Copy:
+    __slots__ = ("file", "id", "since", "size", "staged_at", "state", "store", "visit", "whole")
+
+    def __init__(self, number: int, file: int, size: int, store: "Store", now: float) -> None:
+        self.id, self.file, self.size, self.store = number, file, size, store
+        self.state = ORDERED
+        self.whole = False  # as its node last told
+        self.since = now  # when it was ordered, found or marked for deletion
+        self.staged_at: float | None = None  # unknown for a copy that was found whole
+        self.visit: Visit | None = None  # until its read is accounted for
+
+
+class Store:
+    """One node's part of the buffer."""
+
+    __slots__ = ("copies", "marked", "name", "node", "room_bytes", "unbooked", "used_bytes")
+
+    def __init__(self, node: LiveNode) -> None:
+        self.node, self.name = node, node.facts.name
+        self.copies: dict[int, Copy] = {}
+        self.used_bytes = 0
+        self.room_bytes = 0
+        self.marked: dict[int, Copy] = {}  # for deletion, with no delete on this connection yet
+        self.unbooked: list[int] = []  # copies that it may have, until its next hello
+
+
+class Buffer:
+    def __init__(self, context: Context) -> None:
+        self._context, self._files = context, context.catalog.files
+        self.stores: list[Store] = []
+        self.by_file: dict[int, Copy] = {}  # the one copy of each file that counts, oldest first
+        self.servable = np.zeros(0, np.bool_)  # by file: staged, on a node within reach
+        self.servable_at = self.servable.data
+        self.used_bytes = 0
+        self.room_bytes = 0  # on the nodes that can take copies now
+        self.shares: tuple[int, ...] = ()  # what plans may count on
+        self.deleting: dict[int, Copy] = {}
+        self.lost: list[Copy] = []  # this and the next wait for the visits to take them
+        self.unwanted: list[Copy] = []  # ordered, and no longer claimed
+        # Put each copy on the fullest node that has room, which keeps the largest gaps whole.
+        self.packing = False
+        self._open: list[Store] = []
+        self._turn = 0
+        self._seen: object = None
+        self._deletes_due = False
+        self._evicted: set[int] = set()  # in this step
+        self.fit_inventory()
+
+    @property
+    def free_bytes(self) -> int:
+        return sum([max(store.room_bytes - store.used_bytes, 0) for store in self._open])
+
+    def files(self) -> Ints:
+        return np.fromiter(self.by_file, np.int32, len(self.by_file))
+
+    def leaving(self) -> Ints:
+        """The files of copies that are being deleted, and that a new leader could yet keep."""
+        files = [
+            copy.file
+            for copy in self.deleting.values()
+            if copy.id >= copy.store.node.facts.copy_floor and 0 <= copy.file < len(self.servable)
+        ]
+        return np.array(files, np.int32)
+
+    def fit_inventory(self) -> None:
+        servable = np.zeros(len(self._files), np.bool_)
+        servable[np.flatnonzero(self.servable)] = True
+        self.servable, self.servable_at = servable, servable.data
+
+    def store(self, node: int) -> Store:
+        self.stores += map(Store, self._context.nodes[len(self.stores) :])
+        return self.stores[node]
+
+    def measure(self) -> bool:
+        """Follow the nodes' shares and the operator's limit. Say whether anything has changed."""
+        nodes, limit = self._context.nodes, self._context.catalog.site.buffer_limit_bytes
+        seen = (limit, [(n.usable_bytes, n.target_bytes, n.facts.standing) for n in nodes])
+        if seen == self._seen:
+            return False
+        self._seen = seen
+        good = [node for node in nodes if node.facts.standing == "good" and node.target_bytes]
+        self.shares = under_limit([node.target_bytes for node in good], limit)
+        self._open = []
+        for node, share_bytes in zip(good, self.shares, strict=True):
+            store = self.store(node.facts.id)
+            store.room_bytes = min(share_bytes, node.usable_bytes)
+            if store.room_bytes:
+                self._open.append(store)
+        self.room_bytes = sum(store.room_bytes for store in self._open)
+        return True
+
+    def shun(self, store: Store) -> None:
+        """Place nothing on a node that refuses copies, until `forgive`."""
+        if store in self._open:
+            self._open.remove(store)
+
+    def forgive(self) -> None:
+        self._seen = None
+
+    def reserve(self, file: int, size: int) -> Copy | None:
+        """On the emptier of the next two nodes, which spreads both the bytes and the traffic."""
+        stores = self._open
+        if not stores:
+            return None
+        self._turn = turn = (self._turn + 1) % len(stores)
+        store, other = stores[turn], stores[turn - 1]
+        if self.packing:
+            store = min(
+                stores, key=lambda s: ((left := s.room_bytes - s.used_bytes - size) < 0, left)
+            )
+        elif other.used_bytes * store.room_bytes < store.used_bytes * other.room_bytes:
+            store = other
+        if store.used_bytes + size > store.room_bytes:
+            store = max(stores, key=lambda store: store.room_bytes - store.used_bytes)
+            if store.used_bytes + size > store.room_bytes:
+                return None
+        context = self._context
+        number = context.next_id
+        context.next_id += 1
+        self.by_file[file] = store.copies[number] = copy = Copy(
+            number, file, size, store, context.now
+        )
+        store.used_bytes += size
+        self.used_bytes += size
+        return copy
+
+    def adopt(
+        self, store: Store, number: int, file: int, size: int, *, whole: bool = False
+    ) -> Copy:
+        """Count a copy that another leader ordered, and delete it unless it is of use."""
+        store.copies[number] = copy = Copy(number, file, size, store, self._context.now)
+        store.used_bytes += size
+        self.used_bytes += size
+        copy.whole, valid = whole, self._is_valid(copy)
+        if valid and whole and file in self.by_file and not self.servable_at[file]:
+            self.give_up(self.by_file[file])  # it is only ordered, or its node is away
+        if valid and file not in self.by_file:
+            self.by_file[file] = copy
+        else:
+            self._mark(copy)
+        return copy
+
+    def staged(self, store: Store, rows: list[storage.Copy]) -> list[Copy]:
+        """Return the copies that have arrived. Those that nobody claims are on their way out."""
+        arrived, copies, claims = [], store.copies, self._files.claims.data
+        for row in rows:
+            copy = copies.get(row.copy)
+            if copy is not None and copy.state is DELETING and not copy.whole:  # it is, after all
+                self.removed(store, [copy.id])
+                copy = None
+            if copy is None:
+                copy = self.adopt(store, row.copy, row.file, row.size, whole=True)
+            elif copy.state is ORDERED:
+                copy.whole, copy.staged_at = True, self._context.now
+            if copy.state is not DELETING:
+                copy.state = STAGED
+                arrived.append(copy)
+                if claims[copy.file]:
+                    self.servable_at[copy.file] = True
+                else:
+                    self._mark(copy)
+        return arrived
+
+    def removed(self, store: Store, numbers: Iterable[int]) -> None:
+        freed_bytes, copies, deleting = 0, store.copies, self.deleting
+        for number in numbers:
+            copy = copies.pop(number, None)
+            if copy:
+                freed_bytes += copy.size
+                if copy.state is DELETING:
+                    del deleting[number]
+                    if store.marked:
+                        store.marked.pop(number, None)
+                else:
+                    self._disown(copy)
+                    self.lost.append(copy)
+        store.used_bytes -= freed_bytes
+        self.used_bytes -= freed_bytes
+
+    def unbook(self, copy: Copy) -> None:
+        """Stop counting on a copy whose node is away, without deleting it."""
+        copy.store.unbooked.append(copy.id)
+        self.removed(copy.store, [copy.id])
+
+    def release(self, files: Iterable[int]) -> None:
+        """The last claim on these files has ended. A read that has begun is left to finish. A copy
+        on a node out of reach is left until it is back: a new claim would wait for the delete.
+        """
+        by_file, servable = self.by_file, self.servable_at
+        for file in files:
+            copy = by_file.get(file)
+            if copy is not None:
+                if servable[file]:
+                    self._mark(copy)
+                elif copy.state is ORDERED:
+                    self.unwanted.append(copy)
+
+    def give_up(self, copy: Copy) -> None:
+        """Stop counting on a copy. Its room comes back when its node has answered."""
+        if copy.state is not DELETING:
+            self._mark(copy)
+            self.lost.append(copy)
+
+    def evict(self, copy: Copy) -> None:
+        """Give up a copy that leaves no way to finish. The finding holds for this step only."""
+        self._evicted.add(copy.id)
+        self.give_up(copy)
+
+    def give_up_outdated(self) -> None:
+        """Copies from before their file was corrected, wherever they are, must never be served."""
+        floor = self._files.floor.data
+        for copy in [copy for copy in self.by_file.values() if copy.id < floor[copy.file]]:
+            self.give_up(copy)
+
+    def doomed(self) -> list[Copy]:
+        """The whole copies of claimed files whose deletes were sent, and have no answer yet."""
+        known, claims = len(self._files), self._files.claims.data
+        sent = (copy for copy in self.deleting.values() if copy.id not in copy.store.marked)
+        return [
+            copy for copy in sent if copy.whole and 0 <= copy.file < known and claims[copy.file]
+        ]
+
+    def hello(self, store: Store, hello: storage.StorageHello) -> list[Copy]:
+        """Square the books with a node's listing, and return the copies that it has staged."""
+        whole = {row.copy for row in hello.staged}
+        listed = whole | {row.copy for row in hello.arriving}
+        store.unbooked.clear()
+        for copy in list(store.copies.values()):
+            copy.whole &= copy.id in whole
+            if copy.state is DELETING:  # a delete was valid only on the old connection
+                store.marked[copy.id] = copy
+            elif copy.id not in listed and (copy.state is STAGED or copy.visit is None):
+                self.give_up(copy)
+        for row in hello.arriving:
+            if row.copy not in store.copies:
+                self.adopt(store, row.copy, row.file, row.size)
+        return self._resume(store, hello.staged)
+
+    def away(self, store: Store) -> None:
+        for copy in store.copies.values():
+            if copy.state is STAGED:
+                self.servable_at[copy.file] = False
+
+    def back(self, store: Store) -> list[Copy]:
+        """Undo `away` for a node that has kept its connection, and return its staged copies."""
+        whole = [copy for copy in store.copies.values() if copy.state is STAGED]
+        return self._resume(store, [storage.Copy(copy.id, copy.file, copy.size) for copy in whole])
+
+    def write_off(self, store: Store) -> None:
+        self.removed(store, list(store.copies))
+
+    def send_deletes(self) -> list[Copy]:
+        """Judge the marked copies on the nodes within reach. Return those that are kept."""
+        kept: list[Copy] = []
+        while self._deletes_due:
+            self._deletes_due = False
+            for store in self.stores:
+                if store.marked and store.node.peer is not None and not store.node.silent:
+                    kept += self._send_deletes(store, store.node.peer)
+        self._evicted.clear()
+        return kept
+
+    def _verdict(self, copy: Copy) -> Verdict:
+        """The one authority for deleting a staged copy. It goes by what is so now, whatever was
+        so when the copy was marked.
+        """
+        file = copy.file
+        if not copy.whole:
+            return Verdict.ABANDONED
+        if 0 <= file < len(self.servable_at) and not self._files.claims_at[file]:
+            return Verdict.RELEASED
+        if not self._is_valid(copy) or self.servable_at[file] or copy.id in self._evicted:
+            return Verdict.LOST
+        return Verdict.KEEP
+
+    def _is_valid(self, copy: Copy) -> bool:
+        """Whether it has the bytes that the inventory now means by its file."""
+        files, file = self._files, copy.file
+        if not 0 <= file < len(self.servable_at) or files.size.item(file) != copy.size:
+            return False
+        return copy.id >= max(copy.store.node.facts.copy_floor, int(files.floor[file]))
+
+    def _send_deletes(self, store: Store, peer: Peer) -> list[Copy]:
+        marked, store.marked = store.marked, {}
+        numbers: defaultdict[Verdict, list[int]] = defaultdict(list)
+        kept = []
+        for copy in marked.values():
+            verdict = self._verdict(copy)
+            if verdict is Verdict.KEEP:
+                kept.append(self._reprieve(copy))
+            else:
+                numbers[verdict].append(copy.id)
+        for verdict, its in numbers.items():
+            for first in range(0, len(its), MAX_DELETES_PER_MESSAGE):
+                order = storage.Delete(
+                    its[first : first + MAX_DELETES_PER_MESSAGE],
+                    "released" if verdict is Verdict.RELEASED else "lost",
+                    unless_whole=verdict is Verdict.ABANDONED,
+                )
+                self._context.send(peer, order)
+        return kept
+
+    def _resume(self, store: Store, whole: list[storage.Copy]) -> list[Copy]:
+        """A node is back. What it may keep counts at once, so that no read is ordered for it."""
+        self._deletes_due = True
+        staged, marked = self.staged(store, whole), list(store.marked.values())
+        return staged + [self._reprieve(c) for c in marked if self._verdict(c) is Verdict.KEEP]
+
+    def _reprieve(self, copy: Copy) -> Copy:
+        if rival := self.by_file.get(copy.file):
+            self.give_up(rival)  # it is only ordered, or its node is away
+        del self.deleting[copy.id]
+        copy.store.marked.pop(copy.id, None)
+        copy.state, self.by_file[copy.file], self.servable_at[copy.file] = STAGED, copy, True
+        return copy
+
+    def _mark(self, copy: Copy) -> None:
+        self._disown(copy)
+        copy.since = self._context.now
+        self.deleting[copy.id] = copy.store.marked[copy.id] = copy
+        self._deletes_due = True
+
+    def _disown(self, copy: Copy) -> None:
+        copy.state = DELETING
+        if self.by_file.get(copy.file) is copy:
+            del self.by_file[copy.file]
+            self.servable_at[copy.file] = False
+
+
+def under_limit(shares: list[int], limit_bytes: int | None) -> tuple[int, ...]:
+    """An operator's limit shrinks every node's share alike."""
+    total_bytes = sum(shares)
+    if limit_bytes is None or limit_bytes >= total_bytes:
+        return tuple(shares)
+    return tuple(share * limit_bytes // total_bytes for share in shares)

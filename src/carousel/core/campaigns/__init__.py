@@ -1,0 +1,1 @@
+"""Campaigns' phases, and the operators' commands."""

@@ -1,0 +1,279 @@
+"""Operators' commands, turned into records. A repeat changes nothing, and says so."""
+
+from dataclasses import dataclass, field
+from functools import partial
+
+import numpy as np
+from numpy.typing import NDArray
+
+from carousel.core.campaigns.intake import Intake
+from carousel.core.campaigns.redo import revision_for
+from carousel.core.catalog import records as r
+from carousel.core.catalog.campaign import Campaign
+from carousel.core.catalog.records import Phase, TaskState
+from carousel.core.context import Context, Scheduling
+from carousel.core.outputs.delivery import Deliveries
+from carousel.core.outputs.redirect import change_destination
+from carousel.errors import BadInput, Conflict, NotFound
+from carousel.protocol import commands as c
+from carousel.protocol.commands import Outcome
+from carousel.units import count, size
+
+Tasks = NDArray[np.int32]
+
+HELD = (TaskState.HELD, TaskState.UNREADABLE)
+CLAIMING = (TaskState.OPEN, *HELD)
+# For each verb: the new state, the states it takes by default, and those it takes by name.
+TASK_VERBS = {
+    "retry": (
+        TaskState.OPEN,
+        (*HELD, TaskState.DEFERRED),
+        (*HELD, TaskState.DEFERRED, TaskState.ABANDONED),
+    ),
+    "abandon": (TaskState.ABANDONED, HELD, (*CLAIMING, TaskState.DEFERRED)),
+    "defer": (TaskState.DEFERRED, HELD, CLAIMING),
+}
+
+
+@dataclass(slots=True)
+class _Change:
+    """What a command comes to. With no records, things are as asked already."""
+
+    what: str
+    records: list[r.Record]
+    tasks: int = 0
+    withdrawn: NDArray[np.int32] | None = None  # an input for each claim that ends
+    reopened: Tasks = field(default_factory=lambda: np.zeros(0, np.int32))
+
+
+class Controls:
+    def __init__(
+        self, context: Context, scheduler: Scheduling, intake: Intake, deliveries: Deliveries
+    ) -> None:
+        self._context, self._scheduler, self._intake = context, scheduler, intake
+        self._catalog, self._deliveries = context.catalog, deliveries
+
+    def command(self, request: int, command: c.Command, tasks: Tasks | None) -> None:
+        context = self._context
+        change = self._change(command, tasks)
+        outcome = self._outcome(change, command.dry_run)
+        if isinstance(command, c.ChangeCampaign | c.ChangeTasks) or (
+            isinstance(command, c.Amend) and not command.destination
+        ):
+            outcome.message += _redos_under_way(self._catalog.campaign(command.campaign))
+        if isinstance(command, c.ChangeTasks) and command.verb == "retry" and not command.dry_run:
+            campaign = self._catalog.campaign(command.campaign)
+            if tasks is None and (refused := self._deliveries.retry(campaign)):
+                again = f"delivery of {count(refused, 'refused output')} is tried again"
+                outcome.message = f"{outcome.message}; {again}" if outcome.changed else again
+                outcome.changed = True
+            self._retry(request, campaign, change, outcome)
+            return
+        if not command.dry_run:
+            for record in change.records:
+                context.record(record)
+        match command:
+            case c.ChangeCampaign(verb="resume", dry_run=False):
+                campaign = self._catalog.campaign(command.campaign)
+                self._intake.answer_when_settled(request, campaign, outcome)
+            case _:
+                self._answer(request, outcome)
+
+    def _retry(self, request: int, campaign: Campaign, change: _Change, outcome: Outcome) -> None:
+        tasks = change.reopened
+
+        def decided() -> None:
+            if waiting := int(np.count_nonzero(campaign.state[tasks] == TaskState.DEFERRED)):
+                outcome.message = (
+                    f"{count(len(tasks), 'task')} of {campaign.name} will run again; "
+                    f"{waiting:,} must wait for room in the buffer, and are deferred until then"
+                )
+            self._intake.when_claims_bind(campaign, partial(self._answer, request, outcome))
+
+        self._scheduler.retry(campaign, tasks, decided)
+
+    def _answer(self, request: int, outcome: Outcome) -> None:
+        self._context.ready.replies.append((request, outcome))
+
+    def _change(self, command: c.Command, tasks: Tasks | None) -> _Change:
+        match command:
+            case c.ChangeCampaign():
+                return self._change_campaign(self._catalog.campaign(command.campaign), command.verb)
+            case c.ChangeTasks():
+                return self._change_tasks(self._live(command.campaign), command.verb, tasks)
+            case c.Amend():
+                return self._amend(command)
+            case c.Limit():
+                return self._limit(command)
+            case c.HoldCartridge():
+                return self._hold(command)
+            case c.DrainWorker():
+                return self._drain_worker(command)
+            case c.ChangeNode():
+                return self._change_node(command)
+        raise TypeError(f"{type(command).__name__} has a call of its own")
+
+    def _outcome(self, change: _Change, dry_run: bool) -> Outcome:
+        if not change.records:
+            return Outcome(changed=False, message=f"nothing to change: {change.what}")
+        outcome = Outcome(changed=True, message=change.what, tasks=change.tasks)
+        if change.withdrawn is not None:
+            files = self._catalog.files
+            on_disk = np.zeros(len(files), np.bool_)
+            on_disk[self._scheduler.staged(change.withdrawn)] = True
+            staged, ending = np.unique_counts(change.withdrawn[on_disk[change.withdrawn]])
+            freed = staged[files.claims[staged] == ending]
+            outcome.freed_files, outcome.freed_bytes = len(freed), int(files.size[freed].sum())
+            outcome.message += (
+                f"; this frees {size(outcome.freed_bytes)} in {count(len(freed), 'staged file')}"
+            )
+        if dry_run:
+            outcome.message = f"dry run: {outcome.message}"
+        return outcome
+
+    def _live(self, name: str) -> Campaign:
+        campaign = self._catalog.campaign(name)
+        if campaign.facts.phase == Phase.CANCELLED:
+            raise Conflict(f"{name} was cancelled: submit what is left of it under a new name")
+        return campaign
+
+    def _change_campaign(self, campaign: Campaign, verb: str) -> _Change:
+        now, facts, name = self._context.now, campaign.facts, campaign.name
+        if verb != "cancel":
+            self._live(name)
+
+        def move(phase: Phase, needed: bool) -> list[r.Record]:
+            return [r.PhaseChanged(now, campaign.id, phase, self._context.next_id)] * needed
+
+        if verb in ("pause", "resume"):
+            pause = verb == "pause"
+            records: list[r.Record] = [r.Paused(now, campaign.id, pause)] * (facts.paused != pause)
+            if pause:
+                return _Change(f"{name} is paused, and keeps its claims", records)
+            records += move(Phase.QUEUED, facts.phase == Phase.SUSPENDED)
+            return _Change(f"{name} may run", records)
+        phase = Phase.SUSPENDED if verb == "suspend" else Phase.CANCELLED
+        if facts.phase != phase and not campaign.unfinished:
+            return _Change(f"{name} has finished", [])
+        withdrawn = campaign.claimed_inputs() if campaign.active else np.zeros(0, np.int32)
+        what = f"{name} is {phase.name.lower()}"
+        return _Change(what, move(phase, facts.phase != phase), campaign.unfinished, withdrawn)
+
+    def _change_tasks(self, campaign: Campaign, verb: str, named: Tasks | None) -> _Change:
+        state, by_default, by_name = TASK_VERBS[verb]
+        if named is None:
+            tasks = np.flatnonzero(np.isin(campaign.state, by_default, kind="table"))
+        else:
+            tasks = np.unique(named[np.isin(campaign.state[named], by_name)])
+        if not len(tasks):
+            states = " or ".join(s.name.lower() for s in (by_default if named is None else by_name))
+            which = f"no task of {campaign.name}" if named is None else "none of these tasks"
+            return _Change(f"{which} is {states}", [])
+        context = self._context
+        record = r.TasksChanged(
+            context.now, campaign.id, r.pack(tasks), state, context.next_id, "by the owner"
+        )
+        are = "is" if len(tasks) == 1 else "are"
+        what = f"{count(len(tasks), 'task')} of {campaign.name} {are} {state.name.lower()}"
+        if state == TaskState.OPEN:
+            return _Change(f"{what} again", [record], len(tasks), reopened=tasks.astype(np.int32))
+        withdrawn = campaign.claimed_inputs(tasks if campaign.active else tasks[:0])
+        return _Change(what, [record], len(tasks), withdrawn)
+
+    def _amend(self, amend: c.Amend) -> _Change:
+        """A cancelled campaign still delivers what it committed, so its destination may change."""
+        changes = []
+        if amend.destination is None or (amend.priority, amend.command) != (None, None):
+            changes.append(self._amend_work(self._live(amend.campaign), amend))
+        if amend.destination is not None:
+            campaign, now = self._catalog.campaign(amend.campaign), self._context.now
+            changes.append(_Change(*change_destination(now, campaign, amend.destination)))
+        records = [record for change in changes for record in change.records]
+        return _Change("; ".join(change.what for change in changes), records)
+
+    def _amend_work(self, campaign: Campaign, amend: c.Amend) -> _Change:
+        facts, context = campaign.facts, self._context
+        priority = None if amend.priority == facts.priority else amend.priority
+        command = None if amend.command == facts.commands[-1] else amend.command
+        revision = campaign.revision
+        if command is not None:
+            revision = revision_for(campaign, command, above=revision)
+        what = (
+            f"{campaign.name} has priority {facts.priority if priority is None else priority} "
+            f"and runs revision {revision} of its command"
+        )
+        record = r.Amended(context.now, campaign.id, priority, command, context.next_id, revision)
+        return _Change(what, [] if priority is None and command is None else [record])
+
+    def _limit(self, limit: c.Limit) -> _Change:
+        site, cap_bytes = self._catalog.site, self._context.settings.cap_bytes
+        before = (site.drive_limit, site.buffer_limit_bytes)
+        drives, buffer_bytes = (None, None) if limit.lift else before
+        if limit.drives is not None:
+            drives = limit.drives
+        if limit.buffer_bytes is not None:
+            buffer_bytes = limit.buffer_bytes
+            if buffer_bytes > cap_bytes:
+                raise BadInput(f"a limit cannot raise the cap, which is {size(cap_bytes)}")
+            self._scheduler.review_buffer_limit(buffer_bytes)
+        what = (
+            f"campaigns may use {'all' if drives is None else drives} drives and "
+            f"{size(cap_bytes if buffer_bytes is None else buffer_bytes)} of buffer"
+        )
+        record = r.Limited(self._context.now, drives, buffer_bytes)
+        return _Change(what, [] if (drives, buffer_bytes) == before else [record])
+
+    def _hold(self, hold: c.HoldCartridge) -> _Change:
+        cartridge = self._catalog.files.cartridge_ids.get(hold.cartridge)
+        if cartridge is None:
+            raise NotFound(f"the inventory has no cartridge named {hold.cartridge!r}")
+        reason = hold.reason if hold.held else None
+        record = r.CartridgeHeld(self._context.now, cartridge, reason)
+        same = self._catalog.site.held_cartridges.get(cartridge) == reason
+        what = f"{hold.cartridge} {'is held' if hold.held else 'may be mounted'}"
+        return _Change(what, [] if same else [record])
+
+    def _drain_worker(self, drain: c.DrainWorker) -> _Change:
+        reason = drain.reason if drain.drained else None
+        record = r.HostDrained(self._context.now, drain.host, reason)
+        same = self._catalog.site.drained_hosts.get(drain.host) == reason
+        what = f"workers on {drain.host} {'get no new' if drain.drained else 'may take'} tasks"
+        return _Change(what, [] if same else [record])
+
+    def _change_node(self, change: c.ChangeNode) -> _Change:
+        context, name = self._context, change.node
+        if name not in self._catalog.node_ids:
+            raise NotFound(f"no storage node named {name!r} has joined")
+        node = context.nodes[self._catalog.node_ids[name]]
+        facts = node.facts
+        if change.verb == "destroyed":
+            if node.peer is not None:
+                raise Conflict(f"{name} is connected, so its disk is not gone: drain it instead")
+            record = r.WrittenOff(context.now, facts.id, context.next_id, destroyed=True)
+            what = f"{name} is written off for good, and its share goes to the other nodes"
+            return _Change(what, [] if facts.standing == "destroyed" else [record])
+        if change.verb == "write_off":
+            if node.peer is not None:
+                raise Conflict(f"{name} is connected, so there is no need to go on without it")
+            what = f"{name} is written off until it returns, and its files are read again"
+            return _Change(what, [r.WrittenOff(context.now, facts.id, context.next_id)] * node.away)
+        draining = change.verb == "drain"
+        what = f"{name} is {'draining' if draining else 'in service'}"
+        if facts.draining == draining:
+            return _Change(what, [])
+        others = [n.facts for n in context.nodes if n is not node and not n.facts.draining]
+        others = [other for other in others if other.standing == "good"]
+        if draining:
+            if len(others) < 2:
+                raise Conflict(f"outputs need two nodes: add one before draining {name}")
+            left_bytes = sum(other.most_bytes for other in others)
+            self._scheduler.review_buffer_limit(min(left_bytes, context.settings.cap_bytes))
+        return _Change(what, [r.NodeDraining(context.now, facts.id, draining)])
+
+
+def _redos_under_way(campaign: Campaign) -> str:
+    """They are part of its account, so its owner might think that they were steered with it."""
+    going = [redo.name for redo in campaign.family[1:] if redo.unfinished]
+    if campaign is not campaign.root or not going:
+        return ""
+    return f". Its redos are steered by their own names: {', '.join(going)}"

@@ -1,0 +1,125 @@
+"""Inventory entries that were wrong: their content is replaced, or they are retired.
+
+A plan's certificate rests on the files' sizes, and a running attempt on their bytes. So the tasks
+that claim such a file first give up their claims, which voids their attempts. If the file has a new
+content, they are then let in again as after a `retry`.
+"""
+
+from collections.abc import Callable
+from functools import partial
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from carousel.core.campaigns.intake import Intake
+from carousel.core.catalog import records as r
+from carousel.core.catalog.bulk import FileBatch
+from carousel.core.catalog.campaign import LAST_CLAIMING, Campaign
+from carousel.core.catalog.records import TaskState
+from carousel.core.catalog.state import Catalog
+from carousel.core.context import Context, Scheduling
+from carousel.core.peers.shares import targets
+from carousel.errors import NoRoom
+from carousel.protocol.commands import Outcome
+from carousel.units import count, size
+
+Tasks = NDArray[np.int32]
+
+
+class _Readers(NamedTuple):
+    """One campaign's tasks that read any of the files."""
+
+    campaign: Campaign
+    unfinished: Tasks
+    committed: int
+
+
+class Corrections:
+    def __init__(self, context: Context, scheduler: Scheduling, intake: Intake) -> None:
+        self._context, self._scheduler, self._intake = context, scheduler, intake
+
+    def review(self, batch: FileBatch) -> Outcome:
+        """What `apply` would do. Raises if it may not."""
+        return self._review(batch, self._readers(batch))
+
+    def apply(self, blob: str, batch: FileBatch, then: Callable[[Outcome], None]) -> None:
+        """Call `then` once the claims of the tasks that run again bind every node."""
+        context, readers = self._context, self._readers(batch)
+        outcome = self._review(batch, readers)
+        affected = [(x.campaign, x.unfinished) for x in readers if len(x.unfinished)]
+        state = TaskState.ABANDONED if batch.retired else TaskState.DEFERRED
+        reason = f"an input was {'retired' if batch.retired else 'corrected'} in the inventory"
+        for campaign, tasks in affected:
+            context.set_tasks(campaign.id, tasks, state, reason)
+        context.catalog.attach(blob, batch)
+        context.record(r.FilesCorrected(context.now, blob, context.next_id))
+        waiting = set() if batch.retired else {campaign.id for campaign, _ in affected}
+
+        def bound(campaign: Campaign) -> None:
+            waiting.remove(campaign.id)
+            if not waiting:
+                then(outcome)
+
+        if not waiting:
+            then(outcome)
+            return
+        for campaign, tasks in affected:
+            decided = partial(self._intake.when_claims_bind, campaign, partial(bound, campaign))
+            self._scheduler.retry(campaign, tasks, decided)
+
+    def _readers(self, batch: FileBatch) -> list[_Readers]:
+        catalog = self._context.catalog
+        chosen = np.zeros(len(catalog.files), np.bool_)
+        chosen[batch.ids] = True
+        # A deferred task has neither a claim nor an attempt, and will read whatever is there then.
+        last = TaskState.DEFERRED if batch.retired else LAST_CLAIMING
+        found = []
+        for campaign in catalog.campaigns:
+            tasks = np.unique(campaign.tasks.tasks_at(chosen[campaign.tasks.inputs]))
+            state = campaign.state[tasks]
+            unfinished = tasks[(state <= last) & bool(campaign.unfinished)]
+            committed = int(np.count_nonzero(state == TaskState.COMMITTED))
+            found.append(_Readers(campaign, unfinished, committed))
+        return found
+
+    def _review(self, batch: FileBatch, readers: list[_Readers]) -> Outcome:
+        tasks = sum(len(x.unfinished) for x in readers)
+        parts = [f"{count(len(batch.size), 'file')} {'retired' if batch.retired else 'corrected'}"]
+        if tasks:
+            if not batch.retired:
+                self._refuse_too_large(batch)
+            fate = "abandoned" if batch.retired else "started anew"
+            each = _by_campaign({x.campaign.name: len(x.unfinished) for x in readers})
+            parts.append(f"{count(tasks, 'task')} {fate} ({each}), with any staged inputs given up")
+        if outputs := sum(x.committed for x in readers):
+            each = _by_campaign({x.campaign.name: x.committed for x in readers})
+            parts.append(
+                f"{count(outputs, 'output')} came from the old content ({each}): "
+                "`carousel inventory outdated` lists them"
+            )
+        return Outcome(changed=True, message="; ".join(parts), tasks=tasks)
+
+    def _refuse_too_large(self, batch: FileBatch) -> None:
+        settings, catalog = self._context.settings, self._context.catalog
+        shares = targets(settings, catalog, with_draining=True).values()
+        most_bytes = max([*shares, *settings.storage_nodes.values()], default=settings.cap_bytes)
+        most_bytes = min(most_bytes, settings.cap_bytes)
+        for row in np.flatnonzero(batch.size > most_bytes)[:1].tolist():
+            raise NoRoom(
+                f"{batch.names[row].as_py()} would be {size(int(batch.size[row]))}, and no storage "
+                f"node stages more than {size(most_bytes)}: abandon the tasks that read it first"
+            )
+
+
+def outdated(catalog: Catalog, campaign: Campaign) -> tuple[Tasks, NDArray[np.int32]]:
+    """The committed tasks that read a file before it was corrected or retired, and those files."""
+    inputs, floor = campaign.tasks.inputs, catalog.files.floor
+    touched = (floor != 0)[inputs]
+    tasks, files = campaign.tasks.tasks_at(touched), inputs[touched]
+    old = (campaign.state[tasks] == TaskState.COMMITTED) & (campaign.attempt[tasks] < floor[files])
+    return tasks[old], files[old]
+
+
+def _by_campaign(counts: dict[str, int]) -> str:
+    return ", ".join(f"{number:,} of {name}" for name, number in counts.items() if number)

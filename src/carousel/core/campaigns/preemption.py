@@ -1,0 +1,166 @@
+"""Campaigns that give way and come back: standing aside, and the later sweep for deferred tasks."""
+
+from functools import partial
+
+from carousel.core.buffer.copies import Buffer
+from carousel.core.catalog import records as r
+from carousel.core.catalog.records import Phase, TaskState
+from carousel.core.context import Context
+from carousel.core.recall.admission import Admission, Lack
+from carousel.core.recall.replanning import Replanner
+from carousel.core.recall.visits import Visits
+from carousel.core.tasks.queues import TaskQueue, TaskQueues
+
+# A campaign that is only slow stands aside if it keeps more than this share of the drives idle
+# for as long as they would take to fill the buffer. Less is cheaper than reading its files again.
+IDLE_SHARE = 1 / 2
+SETTLING_SHARE = 1 / 20  # of the storage grace: a barrier that takes longer may take until its end
+SWEPT = b"swept"
+
+
+class Preemption:
+    def __init__(
+        self,
+        context: Context,
+        parts: tuple[Buffer, TaskQueues, Visits, Admission],
+        replanner: Replanner,
+    ) -> None:
+        self._context, self._replanner = context, replanner
+        self._buffer, self._queues, self._visits, self._admission = parts
+        self._waste_s: dict[int, float] = {}
+        self._away_s: dict[int, float] = {}  # how long each stayed away last time
+        self._back_at: dict[int, float] = {}
+        self._deferred_at: dict[int, float] = {}
+        self._asked: set[int] = set()  # their owners have deferred tasks since the last sweep
+        self._reviewed_at = context.now
+
+    def deferred(self, queue: TaskQueue, *, by_owner: bool) -> None:
+        self._deferred_at[queue.id] = self._context.now
+        if by_owner:
+            self._asked.add(queue.id)
+
+    def activated(self, queue: TaskQueue) -> None:
+        context = self._context
+        again_at = context.now + SETTLING_SHARE * context.settings.storage_grace_s
+        context.at(
+            again_at, partial(self._consider_holding_back, queue, queue.campaign.facts.floor)
+        )
+
+    def mended(self, queue: TaskQueue) -> None:
+        self._back_at.pop(queue.id, None)
+
+    def swept(self, queue: TaskQueue) -> bool:
+        """Tasks get one later sweep. Those that fail in it too wait for their owner."""
+        return self._context.catalog.site.notes.get(_note(queue)) == SWEPT
+
+    def sweep_begun(self, queue: TaskQueue) -> None:
+        self._asked.discard(queue.id)
+        self._context.record(r.Noted(self._context.now, _note(queue), SWEPT))
+
+    def review(self) -> None:
+        now = self._context.now
+        elapsed_s, self._reviewed_at = now - self._reviewed_at, now
+        while self._asked:
+            self._context.record(r.Noted(now, _note(self._queues.all[self._asked.pop()]), b""))
+        for queue in self._queues.all:
+            facts = queue.campaign.facts
+            if facts.phase == Phase.ASIDE:
+                self._consider_return(queue)
+            elif queue.live:
+                if queue.campaign.spec.may_step_aside:
+                    self._consider_stepping_aside(queue, elapsed_s)
+                if facts.counts[TaskState.DEFERRED]:
+                    self._consider_later_sweep(queue)
+
+    def _healthy(self, but: TaskQueue) -> list[TaskQueue]:
+        """The other campaigns that could use more files."""
+        blocked = self._admission.budgets.soft
+        return [
+            queue
+            for queue in self._queues.live.values()
+            if queue is not but
+            and queue.open_tasks
+            and not queue.stalled
+            and queue.id not in blocked
+        ]
+
+    def _consider_holding_back(self, queue: TaskQueue, floor: int) -> None:
+        """A campaign that is not settled cannot run, and would stop those that share its files. It
+        has been promised nothing yet, so it goes back to the queue while it waits.
+        """
+        context, facts = self._context, queue.campaign.facts
+        if facts.settled or facts.floor != floor:
+            return
+        if queue.id not in self._admission.budgets.soft:
+            self.activated(queue)
+            return
+        self._replanner.held_back.add(queue.id)
+        context.set_phase(queue.id, Phase.QUEUED)
+        late = [node.facts.id for node in context.nodes if node.waits]
+        context.barrier(partial(self._let_go, queue), f"the campaign {queue.campaign.name}", late)
+
+    def _let_go(self, queue: TaskQueue) -> None:
+        self._replanner.held_back.discard(queue.id)
+        self._replanner.replan()
+
+    def _consider_stepping_aside(self, queue: TaskQueue, elapsed_s: float) -> None:
+        admission, itinerary = self._admission, self._admission.itinerary
+        if itinerary is None or not admission.drives:
+            return
+        in_the_way = (
+            queue.id in admission.budgets.soft
+            and admission.lack is not Lack.NOTHING
+            and itinerary.shared_steps(
+                itinerary.bits([queue.id]), itinerary.bits(o.id for o in self._healthy(queue))
+            )
+        )
+        idle_share = 1 - len(self._visits.open) / admission.drives if in_the_way else 0
+        waste_s = max(self._waste_s.get(queue.id, 0) + (idle_share - IDLE_SHARE) * elapsed_s, 0)
+        self._waste_s[queue.id] = waste_s
+        stuck = queue.stalled or (queue.id in admission.budgets.hard and not queue.runs)
+        queued = any(o.campaign.facts.phase == Phase.QUEUED and o.slots for o in self._queues.all)
+        queued &= queue.stalled and bool(queue.open_tasks) and not self._replanner.busy
+        if (in_the_way and stuck) or queued or waste_s > IDLE_SHARE * self._fill_s():
+            if queue.slots and not queue.campaign.facts.paused:  # nothing will tell when it is well
+                away_s = self._away_s[queue.id] = 2 * self._away_s.get(queue.id, self._fill_s())
+                self._back_at[queue.id] = self._context.now + away_s
+                self._context.at(self._back_at[queue.id], self.review)
+            self._waste_s[queue.id] = 0
+            self._context.set_phase(queue.id, Phase.ASIDE)
+
+    def _consider_return(self, queue: TaskQueue) -> None:
+        due = self._context.now >= self._back_at.get(queue.id, 0) or not any(
+            other.open_tasks or other.campaign.facts.phase == Phase.QUEUED
+            for other in self._queues.all
+            if other.live or other.campaign.facts.phase == Phase.QUEUED
+        )
+        if not (due and queue.slots and not queue.campaign.facts.paused):
+            self._replanner.returning.discard(queue.id)
+        elif queue.id not in self._replanner.returning:
+            self._replanner.returning.add(queue.id)
+            self._replanner.replan()
+
+    def _consider_later_sweep(self, queue: TaskQueue) -> None:
+        """The sweep is over once the campaigns that were in it have run all that they can."""
+        if queue.open_tasks or queue.stalled or self.swept(queue):
+            return
+        deferred_at = self._deferred_at.get(queue.id, self._context.started_at)
+        sweeping = any(
+            other.open_tasks
+            and not other.stalled
+            and other.campaign.facts.declared.at <= deferred_at
+            for other in self._queues.live.values()
+            if other.id not in self._admission.budgets.hard or other.runs
+        )
+        if not sweeping and queue.id not in self._replanner.second_sweep:
+            self._replanner.second_sweep.add(queue.id)
+            self._replanner.replan()
+
+    def _fill_s(self) -> float:
+        timing = self._visits.timing
+        rate = timing.drive_bytes_per_s * max(self._admission.drives, 1) if timing else 1
+        return sum(self._buffer.shares) / rate
+
+
+def _note(queue: TaskQueue) -> str:
+    return f"later sweep of campaign {queue.id}"

@@ -1,0 +1,241 @@
+"""`redo`: supersede outputs, and run their tasks again as a linked campaign.
+
+A campaign and its redos are a family, whose first member is its root. They share their tasks' names
+and one numbering of revisions. At any time one member at most stands for a task: it has the task's
+valid output, or may yet commit it.
+
+A redo by revision has two steps. `withdraw` closes the revision, so that the set of its outputs
+cannot grow. The caller then builds their task list off the loop, and `declare` supersedes them.
+"""
+
+import shlex
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass
+
+import numpy as np
+from msgspec.structs import replace
+from numpy.typing import NDArray
+
+from carousel.core.campaigns.intake import Intake
+from carousel.core.catalog import records as r
+from carousel.core.catalog.bulk import TaskBatch
+from carousel.core.catalog.campaign import Campaign
+from carousel.core.catalog.records import Phase, TaskFlag, TaskState
+from carousel.core.context import Context
+from carousel.core.outputs.redirect import destination_of_redo, redo_warning
+from carousel.errors import BadInput, Conflict
+from carousel.protocol.commands import Outcome, Redo
+from carousel.units import count, size
+
+Tasks = NDArray[np.int32]
+Named = Mapping[int, Tasks]  # by campaign: its ids of the tasks that a command names
+
+
+@dataclass(slots=True)
+class Part:
+    """The tasks that a redo takes over from one member. Its task list is the parts in turn."""
+
+    campaign: int
+    tasks: Tasks
+    output_bytes: int = 0  # of their outputs; only the ledger knows
+
+
+def revision_for(campaign: Campaign, command: list[str], above: int) -> int:
+    """The number under which a member of this family runs `command` from now on."""
+    for member in _numbered_alike(campaign):
+        if member.facts.commands[-1] == command and member.revision > above:
+            return member.revision
+    return max(member.revision for member in campaign.family) + 1
+
+
+def _numbered_alike(campaign: Campaign) -> list[Campaign]:
+    """A redo that was stored with no `first_revision` counts its own revisions from 1."""
+
+    def alike(member: Campaign) -> bool:
+        return member is member.root or member.facts.declared.first_revision is not None
+
+    return list(filter(alike, campaign.family)) if alike(campaign) else [campaign]
+
+
+def _left_undone(member: Campaign, tasks: Tasks | slice) -> NDArray[np.bool_]:
+    """Tasks that a cancelled redo never committed, and that no later one has taken over."""
+    cancelled = member is not member.root and member.facts.phase == Phase.CANCELLED
+    free = member.flags[tasks] & np.uint8(TaskFlag.HANDED_ON) == 0
+    return np.asarray((member.state[tasks] < TaskState.COMMITTED) & free & cancelled)
+
+
+def _open_to_redo(member: Campaign, tasks: Tasks) -> NDArray[np.bool_]:
+    return np.asarray((member.state[tasks] == TaskState.COMMITTED) | _left_undone(member, tasks))
+
+
+class Redos:
+    def __init__(self, context: Context, intake: Intake) -> None:
+        self._context, self._catalog, self._intake = context, context.catalog, intake
+
+    def repeat(self, redo: Redo, named: Named | None) -> Outcome | None:
+        """The answer, if this was done before. Any other use of the name is refused."""
+        if (redo.revision is None) == (named is None):
+            raise BadInput("name either a revision or some tasks to redo")
+        parent = self._catalog.campaign(redo.campaign)
+        if redo.name not in self._catalog.campaign_ids:
+            return None
+        known = self._catalog.campaign(redo.name)
+        declared = known.facts.declared
+        same = declared.parent == parent.id and redo.command in (None, known.spec.command)
+        if named is not None:
+            same &= len(named[parent.root.id]) == len(named.get(known.id, ())) == known.tasks.count
+        elif declared.first_revision is not None:
+            same &= declared.redone_revision == redo.revision
+        if not same:
+            raise Conflict(
+                f"a campaign named {redo.name!r} exists with other content: use a new name"
+            )
+        if known.facts.phase == Phase.CANCELLED:
+            raise Conflict(f"{redo.name} was cancelled: redo what it left under a new name")
+        message = f"{redo.name} redoes {count(known.tasks.count, 'task')} of {parent.name} already"
+        return Outcome(changed=False, message=message, tasks=known.tasks.count)
+
+    def select(self, redo: Redo, named: Named | None) -> list[Part]:
+        """What the redo would take over now. For a revision, it may be nothing."""
+        parent = self._catalog.campaign(redo.campaign)
+        if redo.revision is None:
+            return _select_named(parent, named or {})
+        parts = []
+        for member in _running(parent, redo.revision, with_its_redos=True):
+            chosen = member.made_by(redo.revision)
+            if member.facts.declared.redone_revision == redo.revision:
+                chosen |= _left_undone(member, slice(None))
+            if chosen.any():
+                parts.append(Part(member.id, np.flatnonzero(chosen).astype(np.int32)))
+        return parts
+
+    def withdraw(self, redo: Redo) -> Outcome:
+        """No attempt of the revision can win from now on. Whoever still runs it gets a new one."""
+        context, parent = self._context, self._catalog.campaign(redo.campaign)
+        revision, command = redo.revision, redo.command or parent.facts.commands[-1]
+        if revision is None:
+            return Outcome(changed=False, message="")
+        members = [m for m in _running(parent, revision) if revision not in m.facts.withdrawn]
+        if not redo.dry_run:
+            self._intake.require_room()
+            for member in members:
+                if member.revision == revision:
+                    number = revision_for(member, command, above=revision)
+                    floor = context.next_id
+                    context.record(r.Amended(context.now, member.id, None, command, floor, number))
+                floor = member.facts.revision_floors[member.revisions.index(revision)]
+                context.record(r.RevisionWithdrawn(context.now, member.id, revision, floor))
+        return Outcome(changed=bool(members), message=_withdrawal(redo, members))
+
+    def forecast(self, redo: Redo, parts: Sequence[Part]) -> Outcome:
+        """For a dry run."""
+        files, campaigns = self._catalog.files, self._catalog.campaigns
+        wanted = np.zeros(len(files), np.bool_)
+        outputs = tasks = delivered = 0
+        for part in parts:
+            member = campaigns[part.campaign]
+            wanted[member.tasks.inputs_of(part.tasks)] = True
+            outputs += int(np.count_nonzero(member.state[part.tasks] == TaskState.COMMITTED))
+            tasks += len(part.tasks)
+            flags = member.flags[part.tasks] & np.uint8(TaskFlag.DELIVERED)
+            delivered += int(np.count_nonzero(flags))
+        cartridges = np.count_nonzero(np.bincount(files.cartridge[wanted]))
+        undone = f", take over {count(tasks - outputs, 'task')} of a cancelled redo"
+        message = (
+            f"{redo.name} would supersede {count(outputs, 'output')} of {redo.campaign}"
+            f"{undone * (tasks > outputs)}, and read {size(int(files.size[wanted].sum()))} in "
+            f"{count(int(wanted.sum()), 'file')} from {count(int(cartridges), 'cartridge')}"
+        )
+        parent = self._catalog.campaign(redo.campaign)
+        command = redo.command or parent.facts.commands[-1]
+        message += f". It would run `{shlex.join(command)}`"
+        if redo.command is None and redo.revision == parent.revision:
+            message += f", as revision {redo.revision} did"
+        message += redo_warning(parent, redo, delivered)
+        return Outcome(changed=True, message=message, tasks=tasks)
+
+    def declare(
+        self, request: int, redo: Redo, parts: Sequence[Part], blob: str, batch: TaskBatch
+    ) -> None:
+        context, campaigns = self._context, self._catalog.campaigns
+        parent = self._catalog.campaign(redo.campaign)
+        record = r.Declared(context.now, parent.spec, blob, parent=parent.id)
+        record.redone_revision = redo.revision
+
+        def follow_parent() -> None:
+            command = redo.command or parent.facts.commands[-1]
+            priority = parent.facts.priority
+            destination = destination_of_redo(parent, redo)
+            spec = replace(parent.spec, priority=priority, destination=destination)
+            record.spec = replace(spec, name=redo.name, command=command)
+            record.first_revision = revision_for(parent.root, command, above=0)
+
+        def supersede() -> None:
+            if not all(_open_to_redo(campaigns[p.campaign], p.tasks).all() for p in parts):
+                raise Conflict(f"another redo has just taken some of these tasks of {parent.name}")
+            follow_parent()  # its command may have been withdrawn during the review
+            for part in parts:
+                self._take_over(campaigns[part.campaign], part, redo.name)
+
+        follow_parent()
+        self._intake.declare(request, record, batch, supersede)
+
+    def _take_over(self, member: Campaign, part: Part, by: str) -> None:
+        context = self._context
+        made = member.state[part.tasks] == TaskState.COMMITTED
+        if made.any():
+            tasks, state = r.pack(part.tasks[made]), TaskState.SUPERSEDED
+            context.record(
+                r.TasksChanged(
+                    context.now, member.id, tasks, state, 0, f"redone by {by}", part.output_bytes
+                )
+            )
+        if not made.all():
+            tasks = r.pack(part.tasks[~made])
+            context.record(r.OutputsFlagged(context.now, member.id, tasks, TaskFlag.HANDED_ON))
+
+
+def _running(parent: Campaign, revision: int, with_its_redos: bool = False) -> list[Campaign]:
+    """The members that run or ran a revision, and perhaps those that were to redo it."""
+    alike = _numbered_alike(parent)
+    members = [member for member in alike if revision in member.revisions]
+    if not members or (parent is not parent.root and parent not in members):
+        known = ", ".join(map(str, parent.revisions))
+        raise Conflict(f"{parent.name} has no revision {revision}: it has run {known}")
+    if parent is not parent.root and len(members) > 1:
+        others = ", ".join(member.name for member in members if member is not parent)
+        raise Conflict(
+            f"revision {revision} is also that of {others}: to supersede all that it made, redo "
+            f"{parent.root.name}; or else name tasks"
+        )
+    if with_its_redos:
+        return [
+            member
+            for member in parent.family
+            if member in members or member.facts.declared.redone_revision == revision
+        ]
+    return members
+
+
+def _withdrawal(redo: Redo, members: list[Campaign]) -> str:
+    if not any(member.unfinished for member in members):
+        return f"revision {redo.revision} is withdrawn"
+    return f"revision {redo.revision} is withdrawn, and tasks that run it start again without it"
+
+
+def _select_named(parent: Campaign, named: Named) -> list[Part]:
+    """Each task is taken from whichever member stands for it now."""
+    parts = []
+    for member in parent.family:
+        tasks = named.get(member.id)
+        if tasks is not None and len(tasks := tasks[_open_to_redo(member, tasks)]):
+            parts.append(Part(member.id, np.sort(tasks).astype(np.int32)))
+    wanted = len(named[parent.root.id])
+    if not wanted:
+        raise Conflict(f"{parent.name} has no such outputs to redo")
+    if missing := wanted - sum(len(part.tasks) for part in parts):
+        raise Conflict(
+            f"{missing:,} of these tasks of {parent.name} have no output to supersede: they have "
+            "yet to commit, or were given up"
+        )
+    return parts

@@ -1,0 +1,1 @@
+"""The durable facts. They change only by applying a record of the log."""

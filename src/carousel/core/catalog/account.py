@@ -1,0 +1,98 @@
+"""One account of a campaign and its redos, in which each task is counted once."""
+
+from msgspec.structs import replace
+
+from carousel.core.catalog.campaign import Campaign
+from carousel.core.catalog.state import Catalog
+from carousel.protocol.alarms import Alarm
+from carousel.protocol.status import CampaignStatus, Status, Why
+from carousel.units import count
+
+ENDED = ("done", "cancelled")
+REDO_PATIENCE_S = 120  # from a redo's first step to its second, which takes seconds at any size
+_UNFINISHED = ("open", "held", "unreadable", "deferred", "abandoned")
+_SUMMED = (
+    "committed", "ready", "running", "failures", "delivered", "outputs_lost", "outputs_degraded",
+    "outputs_deleted", "undelivered",
+    "committed_input_bytes", "output_bytes", "buffer_bytes", "tasks_per_s",
+)  # fmt: skip
+
+
+def fold(catalog: Catalog, status: Status) -> None:
+    """Turn each campaign's own figures into its account.
+
+    Superseded outputs count nowhere. A redo's row stays its own, and is part of its root's too.
+    """
+    rows = status.campaigns
+    for campaign, row in zip(catalog.campaigns, rows, strict=True):
+        facts = campaign.facts
+        row.output_bytes -= facts.superseded_output_bytes
+        row.committed_input_bytes -= facts.superseded_input_bytes
+        row.outputs_deleted = facts.deleted
+        for revision, since in facts.half_redone.items():
+            if status.at > since + REDO_PATIENCE_S:
+                status.add_alarms([_hold_for_redo(campaign, row, revision)])
+        if campaign is not campaign.root:
+            row.redoes = campaign.root.name
+    for campaign in catalog.campaigns:
+        if campaign is campaign.root and len(campaign.family) > 1:
+            _fold_family(campaign, rows[campaign.id], [rows[m.id] for m in campaign.family[1:]])
+
+
+def _hold_for_redo(campaign: Campaign, row: CampaignStatus, revision: int) -> Alarm:
+    """A redo was refused, or lost its leader and its caller, between its two steps."""
+    message = f"revision {revision} of {row.name} was withdrawn, but its outputs were never redone"
+    command = f"carousel redo {campaign.root.name} --name NEW --revision {revision}"
+    if row.state == "done":
+        row.state, row.why = (
+            "held",
+            Why(limit="owner", message=message, commands=[command], blocked=True),
+        )
+    return Alarm("redo_unfinished", row.name, message, (command,))
+
+
+def _fold_family(root: Campaign, row: CampaignStatus, redos: list[CampaignStatus]) -> None:
+    going = [member for member in (row, *redos) if member.state not in ENDED]
+    if row.state == "cancelled" and going:  # its own tasks must not seem to be under way
+        given_up = sum(getattr(row, state) for state in _UNFINISHED)
+        row.open = row.held = row.unreadable = row.deferred = 0
+        row.abandoned = given_up
+    row.redos, row.redone = [redo.name for redo in redos], row.superseded
+    for redo in redos:
+        for field in _SUMMED + _UNFINISHED * (redo.state != "cancelled"):
+            setattr(row, field, getattr(row, field) + getattr(redo, field))
+    row.superseded = row.tasks - row.committed - sum(getattr(row, s) for s in _UNFINISHED)
+    if going:
+        _follow(row, going)
+        return
+    row.finished_at = max(member.finished_at or 0 for member in (row, *redos))
+    if row.superseded:
+        row.why = _left_without_output(root, row)
+
+
+def _follow(row: CampaignStatus, going: list[CampaignStatus]) -> None:
+    """The family is as far as its unfinished members: `held` only once all of them are."""
+    forecasts = [member.forecast_at for member in going]
+    known = [at for at in forecasts if at is not None]
+    row.forecast_at = max(known) if len(known) == len(forecasts) else None
+    row.finished_at = None
+    lead = min(going, key=lambda member: member.state == "held")
+    if lead is not row:
+        why = lead.why
+        message = f"in its redo {lead.name}, {why.message}"
+        row.state = lead.state
+        row.why = replace(why, message=message)
+        row.no_forecast, row.stalled_s = lead.no_forecast, lead.stalled_s
+
+
+def _left_without_output(root: Campaign, row: CampaignStatus) -> Why:
+    revisions = {
+        member.facts.declared.redone_revision for member in root.family[1:] if member.left_undone
+    }
+    again = [
+        f"carousel redo {root.name} --name NEW "
+        + ("--task TASK" if revision is None else f"--revision {revision}")
+        for revision in sorted(revisions, key=lambda revision: revision or 0)
+    ]
+    message = f"a cancelled redo has left {count(row.superseded, 'task')} with no valid output"
+    return Why(limit="owner", message=message, commands=again, blocked=True)

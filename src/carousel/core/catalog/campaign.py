@@ -1,0 +1,170 @@
+"""One campaign: its small facts, and its tasks as columns."""
+
+from collections.abc import Sequence
+from typing import Any
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from carousel.core.catalog.bulk import TaskBatch
+from carousel.core.catalog.records import Declared, Failure, Phase, TaskState
+from carousel.protocol.commands import Destination
+
+NO_NODE = -1
+PAGE_SHIFT = 20  # a checkpoint writes only those pages of 2**20 tasks that have changed
+LAST_CLAIMING = int(TaskState.UNREADABLE)
+
+
+class FailureGroup(msgspec.Struct):
+    count: int
+    latest: Failure
+    at: float
+
+
+class Decision(msgspec.Struct):
+    """One line of a campaign's history."""
+
+    at: float
+    what: str
+    campaign_wide: bool | None = None  # the others do not say which tasks they concern
+
+    def __post_init__(self) -> None:
+        if self.campaign_wide is None:  # in a checkpoint from before it was recorded
+            self.campaign_wide = not self.what[0].isdigit()
+
+
+class Facts(msgspec.Struct):
+    """All that is durable about a campaign, but for its columns."""
+
+    declared: Declared
+    priority: int
+    commands: list[list[str]]  # one for each revision, in turn
+    counts: list[int]  # of tasks, by TaskState
+    input_bytes: int  # summed over tasks
+    revision_floors: list[int] = []  # the first attempt of each revision but the first
+    revisions: list[int] = []  # their numbers, which rise; empty for 1, 2, 3 and so on
+    withdrawn: list[int] = []  # revisions that were redone
+    # Those whose outputs have yet to be superseded, each with the time of its withdrawal.
+    half_redone: dict[int, float] = {}
+    phase: Phase = Phase.QUEUED
+    settled: bool = False
+    paused: bool = False
+    floor: int = 0  # attempts below this cannot win
+    spans: list[tuple[float, float | None]] = []  # in which it was active and settled
+    finished_at: float | None = None
+    committed_input_bytes: int = 0
+    committed_seconds: float = 0
+    output_bytes: int = 0
+    superseded_input_bytes: int = 0  # these two are part of the two above
+    superseded_output_bytes: int = 0
+    deleted: int = 0  # of the COMMITTED tasks, those whose owner has deleted their outputs
+    delivered: int = 0
+    failures: int = 0
+    failure_groups: dict[str, dict[str, FailureGroup]] = {}  # by "cause", "host" and "cartridge"
+    decisions: list[Decision] = []
+    unreadable: str = ""  # why tasks were last held for an input
+    later_destinations: list[Destination | None] = []  # after the one that was declared
+    destination_untried: bool = False  # it has another URL, to which nothing has been delivered
+
+
+class Campaign:
+    """Only the catalog writes here. The arrays are never replaced, so views of them stay valid."""
+
+    def __init__(self, id: int, facts: Facts, tasks: TaskBatch) -> None:
+        self.id, self.facts, self.tasks = id, facts, tasks
+        self.spec = facts.declared.spec
+        self.name = self.spec.name
+        facts.revisions = facts.revisions or list(range(1, len(facts.commands) + 1))
+        self.revisions = facts.revisions
+        self.root = self  # the campaign that it redoes, however many redos lie between
+        self.family = [self]  # its root and all redos of that, in order; they share this list
+        self.state: NDArray[np.uint8] = np.zeros(tasks.count, np.uint8)  # a TaskState
+        self.failures: NDArray[np.uint8] = np.zeros(tasks.count, np.uint8)  # that count
+        self.flags: NDArray[np.uint8] = np.zeros(tasks.count, np.uint8)  # TaskFlags
+        # The winner of a committed task. For any other, a floor: attempts below it cannot win.
+        self.attempt: NDArray[np.int64] = np.zeros(tasks.count, np.int64)
+        # The two storage nodes that hold a committed task's output, or NO_NODE.
+        self.holders: NDArray[np.int16] = np.zeros((tasks.count, 2), np.int16)
+        self.changed_pages: set[int] = set()  # since the last snapshot
+        self.used_pages: set[int] = set()  # before it
+        # The same columns for one row at a time, which is three times quicker than through NumPy.
+        self.state_at = self.state.data
+        self.attempt_at = self.attempt.data
+        self.holder_at = self.holders.reshape(-1).data
+        self._offset_at, self._input_at = tasks.offsets.data, tasks.inputs.data
+        self.single = len(tasks.inputs) == tasks.count  # each task has one input
+
+    @property
+    def revision(self) -> int:
+        return self.revisions[-1]
+
+    @property
+    def left_undone(self) -> bool:
+        """Whether it was cancelled with tasks that have not committed."""
+        return self.facts.phase == Phase.CANCELLED and any(self.facts.counts[: TaskState.COMMITTED])
+
+    @property
+    def destination(self) -> Destination | None:
+        later = self.facts.later_destinations
+        return later[-1] if later else self.spec.destination
+
+    @property
+    def destinations(self) -> list[Destination]:
+        """All that it has had, the latest last."""
+        return [each for each in (self.spec.destination, *self.facts.later_destinations) if each]
+
+    @property
+    def active(self) -> bool:
+        return self.facts.phase == Phase.ACTIVE
+
+    @property
+    def may_run(self) -> bool:
+        return self.active and self.facts.settled and not self.facts.paused
+
+    @property
+    def unfinished(self) -> int:
+        """How many tasks may yet commit."""
+        if self.facts.phase == Phase.CANCELLED:
+            return 0
+        return sum(self.facts.counts[: TaskState.ABANDONED])
+
+    def inputs(self, task: int) -> Sequence[int]:
+        if self.single:  # a slice costs four times as much
+            return (self._input_at[task],)
+        return self._input_at[self._offset_at[task] : self._offset_at[task + 1]]
+
+    def can_win(self, task: int, attempt: int) -> bool:
+        """Once this is false for an attempt that has been assigned, it is false for good."""
+        return (
+            self.state_at[task] <= LAST_CLAIMING
+            and attempt >= self.attempt_at[task]
+            and attempt >= self.facts.floor
+        )
+
+    def made_by(self, revision: int) -> NDArray[np.bool_]:
+        """Which tasks have a valid output of this revision. Its attempts are those numbered from
+        its own floor up to the next revision's.
+        """
+        if revision not in self.revisions:
+            return np.zeros(self.tasks.count, np.bool_)
+        floors = [0, *self.facts.revision_floors, np.iinfo(np.int64).max]
+        place = self.revisions.index(revision)
+        ran = (floors[place] <= self.attempt) & (self.attempt < floors[place + 1])
+        return np.asarray(ran & (self.state == TaskState.COMMITTED))
+
+    def claimed_inputs(self, tasks: NDArray[Any] | None = None) -> NDArray[np.int32]:
+        """The inputs, with repeats, of those tasks (by default all) whose state makes a claim."""
+        if tasks is not None:
+            return self.tasks.inputs_of(tasks[self.state[tasks] <= LAST_CLAIMING])
+        if sum(self.facts.counts[: LAST_CLAIMING + 1]) == self.tasks.count:
+            return self.tasks.inputs
+        claiming = self.state <= LAST_CLAIMING
+        if not self.single:
+            claiming = np.repeat(claiming, np.diff(self.tasks.offsets))
+        return self.tasks.inputs[claiming]
+
+    def touch(self, tasks: NDArray[Any]) -> None:
+        pages = tasks >> PAGE_SHIFT  # mostly in order, so only their changes need counting
+        firsts = pages[np.diff(pages, prepend=pages.dtype.type(-1)) != 0]
+        self.changed_pages.update(np.flatnonzero(np.bincount(firsts)).tolist())

@@ -1,0 +1,139 @@
+"""The inventory, as columns indexed by file id."""
+
+from collections.abc import Iterator
+from copy import copy
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from carousel.core.catalog.bulk import NO_CARTRIDGE, FileBatch, Places, TaskBatch, Texts
+
+PART_ROWS = 2**16  # at a time: a thread gives up the interpreter lock in between
+TALLIED_SHARE = 1 / 4  # of the files: a list with fewer inputs is not worth a count for each file
+
+
+def _parts(files: NDArray[np.int32]) -> Iterator[NDArray[np.int32]]:
+    return (files[at : at + PART_ROWS] for at in range(0, len(files), PART_ROWS))
+
+
+def count_into(counts: NDArray[np.int32], files: NDArray[np.int32]) -> None:
+    for part in _parts(files):
+        np.add.at(counts, part, np.int32(1))
+
+
+def _extended(column: NDArray[Any], count: int) -> NDArray[Any]:
+    """A longer view. Spare rows are zero, and take no memory, until they are written."""
+    store = column.base
+    if not isinstance(store, np.ndarray) or len(store) < count:
+        store = np.zeros(count + count // 4, column.dtype)
+        store[: len(column)] = column
+    return store[:count]
+
+
+class Files:
+    """Adding files replaces every array here, so take views of them anew after a FilesAdded."""
+
+    def __init__(self) -> None:
+        self.names = Texts()
+        self.size: NDArray[np.int64] = np.zeros(0, np.int64)
+        self.adler32: NDArray[np.int64] = np.zeros(0, np.int64)
+        self.cartridge: NDArray[np.int32] = np.zeros(0, np.int32)
+        self.position: NDArray[np.int64] = np.zeros(0, np.int64)
+        self._second_cartridge: NDArray[np.int32] = np.zeros(0, np.int32)  # plus one; 0: none
+        self._second_position: NDArray[np.int64] = np.zeros(0, np.int64)
+        # Copies and attempts numbered below this had a content that has since been corrected.
+        self.floor: NDArray[np.int64] = np.zeros(0, np.int64)
+        self.retired: NDArray[np.int32] = np.zeros(0, np.int32)  # ids, in rising order
+        # How many tasks claim each file. It follows from the tasks' states and from nothing else.
+        self.claims: NDArray[np.int32] = np.zeros(0, np.int32)
+        self.claims_at = self.claims.data
+        self.cartridge_names: list[str] = []
+        self.cartridge_ids: dict[str, int] = {}
+        self.total_bytes = self.largest_bytes = 0
+        self._prepared: tuple[FileBatch, Files] | None = None
+
+    def __len__(self) -> int:
+        return len(self.size)
+
+    def bytes_of(self, files: NDArray[np.int32]) -> int:
+        return sum(int(self.size.take(part).sum()) for part in _parts(files))
+
+    def tally(self, tasks: TaskBatch) -> None:
+        """Make beforehand, on a thread, the passes over a task list that would stall the loop."""
+        tasks.input_bytes = self.bytes_of(tasks.inputs)
+        if len(tasks.inputs) > TALLIED_SHARE * len(self):
+            readers = np.zeros(int(tasks.inputs.max()) + 1, np.int32)
+            count_into(readers, tasks.inputs)
+            tasks.readers = readers.astype(np.uint8) if readers.max() < 2**8 else readers
+
+    def second_copy(self, file: int) -> tuple[int, int] | None:
+        """The cartridge and position of a file's second copy on tape."""
+        cartridge = int(self._second_cartridge[file]) - 1
+        return None if cartridge == NO_CARTRIDGE else (cartridge, int(self._second_position[file]))
+
+    def prepare(self, batch: FileBatch) -> "Files":
+        """The slow part of `add`, which a thread may do beforehand: nobody can see its effect.
+
+        It writes into spare rows, or into new arrays. Only `claims` may change meanwhile.
+        """
+        grown, rows = copy(self), slice(len(self), len(self) + len(batch.size))
+        grown.cartridge_names, grown.cartridge_ids = [*self.cartridge_names], {**self.cartridge_ids}
+        grown.size = _extended(self.size, rows.stop)
+        grown.adler32 = _extended(self.adler32, rows.stop)
+        grown.cartridge = _extended(self.cartridge, rows.stop)
+        grown.position = _extended(self.position, rows.stop)
+        grown._second_cartridge = _extended(self._second_cartridge, rows.stop)
+        grown._second_position = _extended(self._second_position, rows.stop)
+        grown.floor = _extended(self.floor, rows.stop)
+        grown.size[rows] = batch.size
+        grown.total_bytes += int(batch.size.sum())
+        grown.largest_bytes = int(batch.size.max(initial=self.largest_bytes))
+        grown._place(rows, batch)
+        grown._prepared, self._prepared = None, (batch, grown)
+        return grown
+
+    def add(self, batch: FileBatch) -> None:
+        ready = self._prepared
+        grown = ready[1] if ready and ready[0] is batch else self.prepare(batch)
+        vars(self).update(vars(grown))
+        self.claims = _extended(self.claims, len(self))
+        self.claims_at = self.claims.data
+        self.names.extend(batch.names)
+
+    def move(self, batch: FileBatch) -> None:
+        if batch.ids is None:
+            raise ValueError("moved files need an `id` column")
+        self._prepared = None
+        self._place(batch.ids, batch)
+
+    def correct(self, batch: FileBatch, floor: int) -> None:
+        """`size` becomes a new array, since a plan that is being made may be reading it."""
+        self.move(batch)
+        ids = np.asarray(batch.ids)
+        self.total_bytes -= self.bytes_of(np.setdiff1d(ids, self.retired))
+        self.size = self.size.copy()
+        self.size[ids], self.floor[ids] = batch.size, floor
+        self.retired = (np.union1d if batch.retired else np.setdiff1d)(self.retired, ids)
+        self.total_bytes += 0 if batch.retired else int(batch.size.sum())
+        listed = np.ones(len(self), np.bool_)
+        listed[self.retired] = False
+        self.largest_bytes = int(self.size.max(initial=0, where=listed))
+
+    def _place(self, rows: slice | NDArray[Any], batch: FileBatch) -> None:
+        self.adler32[rows] = batch.adler32
+        self.cartridge[rows] = self._numbered(batch.first)
+        self.position[rows] = batch.first.position
+        if batch.second:
+            self._second_cartridge[rows] = self._numbered(batch.second) + 1
+            self._second_position[rows] = batch.second.position
+        elif self._second_cartridge[rows].any():  # writing zeros over zeros would take memory
+            self._second_cartridge[rows] = 0
+
+    def _numbered(self, places: Places) -> NDArray[np.int32]:
+        for name in places.names:
+            if name not in self.cartridge_ids:
+                self.cartridge_ids[name] = len(self.cartridge_names)
+                self.cartridge_names.append(name)
+        ids = [*(self.cartridge_ids[name] for name in places.names), NO_CARTRIDGE]
+        return np.array(ids, np.int32)[places.cartridge]

@@ -1,0 +1,433 @@
+"""The durable state. It changes only by `apply`, alike on the leader and on every follower."""
+
+from collections import defaultdict
+from collections.abc import Callable, Sequence
+from typing import Any, Literal
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from carousel import units
+from carousel.core.catalog import records as r
+from carousel.core.catalog.bulk import Bulk, FileBatch, TaskBatch
+from carousel.core.catalog.campaign import (
+    LAST_CLAIMING,
+    PAGE_SHIFT,
+    Campaign,
+    Decision,
+    Facts,
+    FailureGroup,
+)
+from carousel.core.catalog.files import Files, count_into
+from carousel.core.catalog.records import TaskFlag, TaskState
+from carousel.errors import NotFound
+from carousel.protocol.worker import Result
+
+MAX_FAILURE_GROUPS = 100  # of each kind, for each campaign; the rest go under OTHERS
+OTHERS = "(others)"
+MAX_DECISIONS = 200
+COMMITTED = int(TaskState.COMMITTED)
+
+Unclaimed = Sequence[int] | NDArray[np.int32]
+
+
+class Node(msgspec.Struct):
+    """A storage node, as the catalog knows it."""
+
+    id: int
+    name: str
+    incarnation: int = 0
+    url: str = ""
+    most_bytes: int = 0
+    share_bytes: int = 0  # the most that it may be holding; these sum to at most the cap
+    copy_floor: int = 0  # copies numbered below this are never used
+    standing: Literal["good", "written_off", "destroyed"] = "good"
+    draining: bool = False
+    write_off_floor: int = 0  # copies below this were counted as gone, and may be in the way
+
+
+class SiteFacts(msgspec.Struct):
+    """All that is durable outside the campaigns and the inventory's columns."""
+
+    inventory: list[r.FilesAdded | r.FilesMoved | r.FilesCorrected] = []
+    nodes: list[Node] = []
+    drive_limit: int | None = None
+    buffer_limit_bytes: int | None = None
+    held_cartridges: dict[int, str] = {}
+    drained_hosts: dict[str, str] = {}
+    notes: dict[str, bytes] = {}
+    restored_floor: int = 0  # outputs of attempts below this are never collected
+
+
+class Catalog:
+    def __init__(self) -> None:
+        self.site = SiteFacts()
+        self.files = Files()
+        self.campaigns: list[Campaign] = []
+        self.campaign_ids: dict[str, int] = {}
+        self.node_ids: dict[str, int] = {}
+        self.before_apply: Callable[[r.Record], None] | None = None  # for a snapshot
+        self._attached: dict[str, Bulk] = {}
+        self._appliers: dict[type, Callable[[Any], Unclaimed | None]] = {
+            r.FilesAdded: self._files_changed,
+            r.FilesMoved: self._files_changed,
+            r.FilesCorrected: self._files_corrected,
+            r.Declared: self._declared,
+            r.PhaseChanged: self._phase_changed,
+            r.Settled: self._settled,
+            r.Paused: self._paused,
+            r.Amended: self._amended,
+            r.RevisionWithdrawn: self._revision_withdrawn,
+            r.OutputsDeleted: self._outputs_deleted,
+            r.TasksChanged: self._tasks_changed,
+            r.Committed: self._committed,
+            r.Failed: self._failed,
+            r.Blamed: self._blamed,
+            r.NodeJoined: self._node_joined,
+            r.ShareChanged: self._share_changed,
+            r.WrittenOff: self._written_off,
+            r.NodeDraining: self._node_draining,
+            r.OutputsMoved: self._outputs_moved,
+            r.OutputsFlagged: self._outputs_flagged,
+            r.DestinationChanged: self._destination_changed,
+            r.DeliveriesUndone: self._deliveries_undone,
+            r.Limited: self._limited,
+            r.CartridgeHeld: self._cartridge_held,
+            r.HostDrained: self._host_drained,
+            r.Noted: self._noted,
+            r.RestoredFromBackup: self._restored,
+        }
+
+    def attach(self, blob: str, bulk: Bulk) -> None:
+        """Hand over a blob's content, just before applying the record that names it."""
+        self._attached[blob] = bulk
+
+    def apply(self, record: r.Record) -> Unclaimed:
+        """Return the files, without repeats, whose last claim this record ended."""
+        if self.before_apply:
+            self.before_apply(record)
+        unclaimed = self._appliers[type(record)](record)
+        return () if unclaimed is None else unclaimed
+
+    def campaign(self, name: str) -> Campaign:
+        if name not in self.campaign_ids:
+            raise NotFound(f"there is no campaign named {name!r}")
+        return self.campaigns[self.campaign_ids[name]]
+
+    def derive_claims(self) -> NDArray[np.int32]:
+        """Claims from first principles. `files.claims` always equals this."""
+        claims = np.zeros(len(self.files), np.int32)
+        for campaign in self.campaigns:
+            if campaign.active:
+                count_into(claims, campaign.claimed_inputs())
+        return claims
+
+    def add_campaign(self, facts: Facts, tasks: TaskBatch) -> Campaign:
+        campaign = Campaign(len(self.campaigns), facts, tasks)
+        if (parent := facts.declared.parent) is not None:
+            campaign.root = self.campaigns[parent].root
+            campaign.family = campaign.root.family
+            campaign.family.append(campaign)
+        self.campaigns.append(campaign)
+        self.campaign_ids[campaign.name] = campaign.id
+        return campaign
+
+    def _files_changed(self, record: r.FilesAdded | r.FilesMoved) -> None:
+        batch = self._attached.pop(record.blob)
+        if not isinstance(batch, FileBatch):
+            raise TypeError(f"blob {record.blob} is not an inventory")
+        (self.files.add if isinstance(record, r.FilesAdded) else self.files.move)(batch)
+        self.site.inventory.append(record)
+
+    def _files_corrected(self, record: r.FilesCorrected) -> None:
+        batch, before = self._attached.pop(record.blob), self.files.size
+        if not isinstance(batch, FileBatch):
+            raise TypeError(f"blob {record.blob} is not an inventory")
+        self.files.correct(batch, record.floor)
+        resized = self.files.size != before
+        for campaign in self.campaigns:
+            chosen = resized[campaign.tasks.inputs]
+            unread = campaign.state[campaign.tasks.tasks_at(chosen)] < COMMITTED
+            files = campaign.tasks.inputs[chosen][unread]
+            campaign.facts.input_bytes += int((self.files.size[files] - before[files]).sum())
+        self.site.inventory.append(record)
+
+    def _declared(self, record: r.Declared) -> None:
+        tasks = self._attached.pop(record.blob)
+        if not isinstance(tasks, TaskBatch):
+            raise TypeError(f"blob {record.blob} is not a task list")
+        facts = Facts(
+            declared=record,
+            priority=record.spec.priority,
+            commands=[record.spec.command],
+            revisions=[record.first_revision or 1],
+            counts=[tasks.count] + [0] * (len(TaskState) - 1),
+            input_bytes=tasks.input_bytes or self.files.bytes_of(tasks.inputs),
+        )
+        facts.floor = self.site.restored_floor
+        _decided(self.add_campaign(facts, tasks), record, "submitted")
+
+    def _claim(self, tasks: TaskBatch, inputs: NDArray[np.int32]) -> None:
+        if inputs is tasks.inputs and tasks.readers is not None:
+            self.files.claims[: len(tasks.readers)] += tasks.readers
+        else:
+            count_into(self.files.claims, inputs)
+        tasks.readers = None
+
+    def _unclaim(self, inputs: NDArray[np.int32]) -> Unclaimed:
+        claims = self.files.claims
+        np.subtract.at(claims, inputs, np.int32(1))
+        unclaimed = np.zeros(len(claims), np.bool_)
+        unclaimed[inputs[claims[inputs] == 0]] = True
+        return np.flatnonzero(unclaimed).astype(np.int32)
+
+    def _phase_changed(self, record: r.PhaseChanged) -> Unclaimed | None:
+        campaign = self.campaigns[record.campaign]
+        facts, was_active = campaign.facts, campaign.active
+        facts.phase = record.phase
+        _decided(campaign, record, record.phase.name.lower())
+        if campaign.active == was_active:
+            return None
+        facts.floor = max(facts.floor, record.floor)
+        if campaign.active:
+            self._claim(campaign.tasks, campaign.claimed_inputs())
+            return None
+        if facts.settled:
+            facts.spans[-1] = (facts.spans[-1][0], record.at)
+        facts.settled = False
+        return self._unclaim(campaign.claimed_inputs())
+
+    def _settled(self, record: r.Settled) -> None:
+        facts = self.campaigns[record.campaign].facts
+        facts.settled = True
+        facts.spans.append((record.at, None))
+
+    def _paused(self, record: r.Paused) -> None:
+        campaign = self.campaigns[record.campaign]
+        campaign.facts.paused = record.paused
+        _decided(campaign, record, "paused" if record.paused else "resumed")
+
+    def _amended(self, record: r.Amended) -> None:
+        campaign = self.campaigns[record.campaign]
+        if record.priority is not None:
+            campaign.facts.priority = record.priority
+            _decided(campaign, record, f"priority set to {record.priority}")
+        if record.command is not None:
+            campaign.facts.commands.append(record.command)
+            campaign.facts.revision_floors.append(record.floor)
+            campaign.revisions.append(record.revision or campaign.revision + 1)
+            _decided(campaign, record, f"command replaced by revision {campaign.revision}")
+
+    def _revision_withdrawn(self, record: r.RevisionWithdrawn) -> None:
+        campaign = self.campaigns[record.campaign]
+        campaign.facts.withdrawn.append(record.revision)
+        if campaign.made_by(record.revision).any():
+            campaign.facts.half_redone[record.revision] = record.at
+        campaign.facts.floor = max(campaign.facts.floor, record.floor)
+        _decided(campaign, record, f"revision {record.revision} withdrawn, to be redone")
+
+    def _superseded(self, campaign: Campaign, tasks: NDArray[np.int32], output_bytes: int) -> None:
+        facts = campaign.facts
+        facts.superseded_input_bytes += self.files.bytes_of(campaign.tasks.inputs_of(tasks))
+        facts.superseded_output_bytes += output_bytes
+        facts.half_redone = {
+            n: at for n, at in facts.half_redone.items() if campaign.made_by(n).any()
+        }
+        facts.deleted -= int(np.count_nonzero(campaign.flags[tasks] & np.uint8(TaskFlag.DELETED)))
+
+    def _outputs_deleted(self, record: r.OutputsDeleted) -> None:
+        campaign, tasks = self.campaigns[record.campaign], r.unpack(record.tasks)
+        campaign.flags[tasks] |= np.uint8(TaskFlag.DROPPED | TaskFlag.DELETED)
+        campaign.facts.deleted += int(np.count_nonzero(campaign.state[tasks] == COMMITTED))
+        campaign.touch(tasks)
+        _decided(campaign, record, f"{units.count(len(tasks), 'output')} deleted by the owner")
+
+    def _tasks_changed(self, record: r.TasksChanged) -> Unclaimed | None:
+        campaign, tasks, state = (
+            self.campaigns[record.campaign],
+            r.unpack(record.tasks),
+            record.state,
+        )
+        before = campaign.state[tasks]
+        if np.any((before >= COMMITTED) != (state == TaskState.SUPERSEDED)) or state == COMMITTED:
+            raise ValueError(f"tasks of {campaign.name} cannot become {state.name}")
+        for old, count in enumerate(np.bincount(before).tolist()):
+            campaign.facts.counts[old] -= count
+        campaign.facts.counts[state] += len(tasks)
+        campaign.state[tasks] = state
+        campaign.touch(tasks)
+        if state == TaskState.OPEN:
+            campaign.failures[tasks] = 0
+        elif state == TaskState.DEFERRED:
+            campaign.flags[tasks] |= np.uint8(TaskFlag.WAS_DEFERRED)
+        elif state == TaskState.UNREADABLE and len(tasks):
+            campaign.facts.unreadable = record.reason
+            latest = r.Failure(campaign.id, int(tasks[0]), 0, 0, 0, "", record.reason, "")
+            _group(campaign, "input", record.reason, FailureGroup(len(tasks), latest, record.at))
+        if state == TaskState.SUPERSEDED:
+            self._superseded(campaign, tasks, record.output_bytes)
+        else:
+            campaign.attempt[tasks[(before > LAST_CLAIMING) | (state > LAST_CLAIMING)]] = (
+                record.floor
+            )
+        _decided(
+            campaign,
+            record,
+            f"{units.count(len(tasks), 'task')} {state.name.lower()}: {record.reason}",
+        )
+        if not campaign.active:
+            return None
+        if state <= LAST_CLAIMING:
+            self._claim(campaign.tasks, campaign.tasks.inputs_of(tasks[before > LAST_CLAIMING]))
+            return None
+        return self._unclaim(campaign.tasks.inputs_of(tasks[before <= LAST_CLAIMING]))
+
+    def _committed(self, record: r.Committed) -> Unclaimed:
+        by_campaign: defaultdict[int, list[Result]] = defaultdict(list)
+        for result in record.results:
+            by_campaign[result.campaign].append(result)
+        unclaimed: list[int] = []
+        for number, results in by_campaign.items():
+            campaign = self.campaigns[number]
+            self._commit(campaign, results, unclaimed)
+            if not campaign.facts.counts[0] and not campaign.unfinished:
+                campaign.facts.finished_at = record.at
+        return unclaimed
+
+    def _commit(self, campaign: Campaign, results: list[Result], unclaimed: list[int]) -> None:
+        claims, sizes, node_ids = self.files.claims_at, self.files.size.data, self.node_ids
+        facts, states, holders = campaign.facts, campaign.state_at, campaign.holder_at
+        if not facts.settled:
+            raise ValueError(f"tasks of {campaign.name} cannot commit")
+        opened, seconds, input_bytes, output_bytes = len(results), facts.committed_seconds, 0, 0
+        for result in results:
+            task = result.task
+            if before := states[task]:
+                if before > LAST_CLAIMING:
+                    raise ValueError(f"task {task} of {campaign.name} cannot commit")
+                facts.counts[before] -= 1
+                opened -= 1
+            states[task] = COMMITTED
+            campaign.attempt_at[task] = result.attempt
+            first, second = result.receipts
+            holders[task + task] = node_ids[first.node]
+            holders[task + task + 1] = node_ids[second.node]
+            campaign.changed_pages.add(task >> PAGE_SHIFT)
+            seconds += result.seconds
+            output_bytes += result.size
+            for file in campaign.inputs(task):
+                input_bytes += sizes[file]
+                claims[file] = left = claims[file] - 1
+                if not left:
+                    unclaimed.append(file)
+        facts.counts[0] -= opened
+        facts.counts[COMMITTED] += len(results)
+        facts.committed_seconds = seconds
+        facts.committed_input_bytes += input_bytes
+        facts.output_bytes += output_bytes
+
+    def _failed(self, record: r.Failed) -> None:
+        for failure in record.failures:
+            campaign, task = self.campaigns[failure.campaign], failure.task
+            campaign.facts.failures += 1
+            cartridge = self.files.cartridge_names[self.files.cartridge[campaign.inputs(task)[0]]]
+            keys = {"cause": failure.cause, "host": failure.host, "cartridge": cartridge}
+            for kind, key in keys.items():
+                _group(campaign, kind, key, FailureGroup(1, failure, record.at))
+
+    def _blamed(self, record: r.Blamed) -> None:
+        campaign = self.campaigns[record.campaign]
+        for task in r.unpack(record.tasks).tolist():
+            campaign.failures[task] = min(int(campaign.failures[task]) + 1, 255)
+            campaign.changed_pages.add(task >> PAGE_SHIFT)
+
+    def _node_joined(self, record: r.NodeJoined) -> None:
+        if record.name not in self.node_ids:
+            self.node_ids[record.name] = len(self.site.nodes)
+            floor = self.site.restored_floor  # it may have joined in the part that a backup lacks
+            self.site.nodes.append(Node(len(self.site.nodes), record.name, copy_floor=floor))
+        node = self.site.nodes[self.node_ids[record.name]]
+        node.incarnation, node.url = record.incarnation, record.url
+        node.most_bytes, node.standing = record.most_bytes, "good"
+
+    def _share_changed(self, record: r.ShareChanged) -> None:
+        self.site.nodes[record.node].share_bytes = record.share_bytes
+
+    def _written_off(self, record: r.WrittenOff) -> None:
+        node = self.site.nodes[record.node]
+        node.write_off_floor = record.floor
+        node.standing = "destroyed" if record.destroyed else "written_off"
+        if record.destroyed:
+            node.share_bytes, node.copy_floor = 0, record.floor
+
+    def _node_draining(self, record: r.NodeDraining) -> None:
+        self.site.nodes[record.node].draining = record.draining
+
+    def _outputs_moved(self, record: r.OutputsMoved) -> None:
+        campaign, tasks = self.campaigns[record.campaign], r.unpack(record.tasks)
+        campaign.holders[tasks] = r.unpack(record.holders).reshape(-1, 2)
+        campaign.touch(tasks)
+
+    def _outputs_flagged(self, record: r.OutputsFlagged) -> None:
+        campaign, tasks = self.campaigns[record.campaign], r.unpack(record.tasks)
+        newly = np.uint8(record.flags) & ~campaign.flags[tasks]
+        campaign.facts.delivered += int(np.count_nonzero(newly & np.uint8(TaskFlag.DELIVERED)))
+        campaign.facts.destination_untried &= not record.flags & TaskFlag.DELIVERED
+        campaign.flags[tasks] |= np.uint8(record.flags)
+        campaign.touch(tasks)
+
+    def _destination_changed(self, record: r.DestinationChanged) -> None:
+        campaign, new = self.campaigns[record.campaign], record.destination
+        if new and [new.url] != [old.url for old in campaign.destinations[-1:]]:
+            campaign.facts.destination_untried = True
+        campaign.facts.later_destinations.append(new)
+        _decided(campaign, record, f"destination set to {new}" if new else "destination removed")
+
+    def _deliveries_undone(self, record: r.DeliveriesUndone) -> None:
+        campaign, tasks = self.campaigns[record.campaign], r.unpack(record.tasks)
+        delivered = np.uint8(TaskFlag.DELIVERED)
+        campaign.facts.delivered -= int(np.count_nonzero(campaign.flags[tasks] & delivered))
+        campaign.flags[tasks] &= ~delivered
+        campaign.touch(tasks)
+
+    def _limited(self, record: r.Limited) -> None:
+        self.site.drive_limit, self.site.buffer_limit_bytes = record.drives, record.buffer_bytes
+
+    def _cartridge_held(self, record: r.CartridgeHeld) -> None:
+        _set_or_clear(self.site.held_cartridges, record.cartridge, record.reason)
+
+    def _host_drained(self, record: r.HostDrained) -> None:
+        _set_or_clear(self.site.drained_hosts, record.host, record.reason)
+
+    def _noted(self, record: r.Noted) -> None:
+        self.site.notes[record.key] = record.data
+
+    def _restored(self, record: r.RestoredFromBackup) -> None:
+        self.site.restored_floor = record.floor
+        for campaign in self.campaigns:
+            campaign.facts.floor = record.floor
+        for node in self.site.nodes:  # the file ids of their copies may now mean other files
+            node.copy_floor = record.floor
+
+
+def _group(campaign: Campaign, kind: str, key: str, more: FailureGroup) -> None:
+    groups = campaign.facts.failure_groups.setdefault(kind, {})
+    if key not in groups and len(groups) >= MAX_FAILURE_GROUPS:
+        key = OTHERS
+    more.count += groups[key].count if key in groups else 0
+    groups[key] = more
+
+
+def _decided(campaign: Campaign, record: r.Record, what: str) -> None:
+    facts = campaign.facts
+    facts.decisions.append(Decision(record.at, what, not r.tasks_of(record)))
+    del facts.decisions[1:-MAX_DECISIONS]
+    facts.finished_at = None if campaign.unfinished else facts.finished_at or record.at
+
+
+def _set_or_clear(reasons: dict[Any, str], key: Any, reason: str | None) -> None:
+    if reason is None:
+        reasons.pop(key, None)
+    else:
+        reasons[key] = reason

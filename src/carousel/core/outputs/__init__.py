@@ -1,0 +1,1 @@
+"""Committed outputs: their two copies, their repair and their delivery."""

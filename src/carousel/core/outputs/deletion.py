@@ -1,0 +1,96 @@
+"""`outputs --delete`: the owner's word that committed outputs are no longer wanted on the nodes."""
+
+from collections.abc import Iterator, Sequence
+
+import numpy as np
+from numpy.typing import NDArray
+
+from carousel.core.catalog import records as r
+from carousel.core.catalog.campaign import Campaign
+from carousel.core.catalog.records import TaskFlag, TaskState
+from carousel.core.catalog.state import Catalog
+from carousel.core.context import Context
+from carousel.core.outputs.route import owed
+from carousel.protocol.commands import DeleteOutputs, Outcome
+from carousel.units import count, size
+
+Tasks = NDArray[np.int32]
+Outputs = tuple[int, Tasks, NDArray[np.int64]]  # a campaign, some of its tasks, and their sizes
+
+DROPPED = np.uint8(TaskFlag.DROPPED)
+MAX_NAMED = 3
+PART_OUTPUTS = 1 << 19
+
+
+def scope(campaign: Campaign) -> list[Campaign]:
+    """A root's outputs include those of its redos."""
+    return campaign.family if campaign is campaign.root else [campaign]
+
+
+def delete(context: Context, command: DeleteOutputs, outputs: Sequence[Outputs]) -> Outcome:
+    """`outputs` are those that had committed by `command.through`. Some may have to stay."""
+    total = total_bytes = undelivered = 0
+    good = np.array([*(node.standing == "good" for node in context.catalog.site.nodes), False])
+    for number, tasks, sizes in outputs:
+        member = context.catalog.campaigns[number]
+        flags, valid = member.flags[tasks], member.state[tasks] == TaskState.COMMITTED
+        chosen = (flags & DROPPED == 0) & ~(valid & command.superseded)
+        # Deleting a lost output would free nothing, and would hide the loss.
+        chosen &= ~valid | good[member.holders[tasks]].any(axis=1)
+        if member.destination:
+            undelivered += int(np.count_nonzero(chosen & owed(member, tasks)))
+            chosen &= ~owed(member, tasks)
+        total += int(np.count_nonzero(chosen))
+        total_bytes += int(sizes[chosen].sum())
+        if chosen.any() and not command.dry_run:
+            context.record(r.OutputsDeleted(context.now, number, r.pack(tasks[chosen])))
+    return _outcome(command, total, total_bytes, undelivered)
+
+
+def in_parts(outputs: Sequence[Outputs]) -> Iterator[Outputs]:
+    """Each is as much as one step of the core should take on."""
+    for number, tasks, sizes in outputs:
+        for at in range(0, len(tasks), PART_OUTPUTS):
+            yield number, tasks[at : at + PART_OUTPUTS], sizes[at : at + PART_OUTPUTS]
+
+
+def together(command: DeleteOutputs, parts: Sequence[Outcome]) -> Outcome:
+    sums = (sum(getattr(x, n) for x in parts) for n in ("tasks", "freed_bytes", "undelivered"))
+    return _outcome(command, *sums)
+
+
+def _outcome(command: DeleteOutputs, total: int, total_bytes: int, undelivered: int) -> Outcome:
+    kind = "superseded output" if command.superseded else "output"
+    if total:
+        message = "dry run: " * command.dry_run + (
+            f"{count(total, kind)} of {command.campaign}, {size(total_bytes)}, "
+            f"{'is' if total == 1 else 'are'} deleted from the storage nodes for good"
+        )
+    else:
+        message = f"nothing to change: {command.campaign} has no {kind} to delete"
+    if undelivered:
+        message += f"; {undelivered:,} that have yet to be delivered are kept"
+    return Outcome(
+        changed=bool(total),
+        message=message,
+        tasks=total,
+        freed_bytes=total_bytes,
+        through=command.through,
+        undelivered=undelivered,
+    )
+
+
+def ways_to_room(catalog: Catalog) -> list[str]:
+    """Commands that would free the output area, for the campaigns that take the most of it."""
+    kept_bytes: dict[Campaign, float] = {}
+    for member in catalog.campaigns:
+        facts = member.facts
+        if made := sum(facts.counts[TaskState.COMMITTED :]):
+            kept = made - int(np.count_nonzero(member.flags & DROPPED))
+            if member.destination:
+                kept -= int(np.count_nonzero(owed(member, slice(None))))
+            if kept:
+                share = facts.output_bytes * kept / made
+                kept_bytes[member.root] = kept_bytes.get(member.root, 0) + share
+    largest = sorted(kept_bytes, key=kept_bytes.__getitem__, reverse=True)[:MAX_NAMED]
+    return [f"carousel outputs {root.name} --fetch DIR --delete" for root in largest]

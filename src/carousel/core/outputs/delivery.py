@@ -1,0 +1,143 @@
+"""Delivers committed outputs to their campaigns' destinations, and drops them if asked to.
+
+The leader only gives orders and records the answers: the storage nodes move the bytes. What is
+owed is derived from the catalog, so a new leader needs nothing from the old one.
+"""
+
+import shlex
+
+from carousel.core.catalog import records as r
+from carousel.core.catalog.campaign import Campaign
+from carousel.core.context import Context, LiveNode
+from carousel.core.outputs.needs import Needs
+from carousel.core.outputs.route import Route
+from carousel.protocol.alarms import Alarm
+from carousel.protocol.status import CampaignStatus, Why
+from carousel.protocol.storage import OutputsDelivered
+from carousel.units import count
+
+
+class Deliveries:
+    def __init__(self, context: Context, needs: Needs) -> None:
+        self._context, self._needs = context, needs
+        self._routes: dict[int, Route] = {}  # by campaign
+        # With those of earlier destinations, while a node may still be at work for them.
+        self._former: list[Route] = []
+        self._stirred: dict[Route, None] = {}
+        for campaign in context.catalog.campaigns:
+            self._open(campaign)
+
+    def _open(self, campaign: Campaign) -> None:
+        self._former = [route for route in self._former if route.busy]
+        if former := self._routes.pop(campaign.id, None):
+            former.close()
+            self._former.append(former)
+        if destination := campaign.destination:
+            self._routes[campaign.id] = Route(
+                self._context, self._needs, campaign, destination, self._stir, self._overtaking
+            )
+
+    def _stir(self, route: Route) -> None:
+        self._stirred[route] = None
+
+    def _overtaking(self, route: Route) -> bool:
+        """Whether a node is still writing outputs that those of this route may supersede."""
+        mine = route.campaign
+        return any(
+            other.carries_superseded
+            for other in (*self._routes.values(), *self._former)
+            if other.campaign.id < mine.id and other.campaign.root is mine.root
+        )
+
+    def applied(self, record: r.Record) -> None:
+        routes, campaigns = self._routes, self._context.catalog.campaigns
+        if isinstance(record, r.Committed):
+            for result in record.results if routes else ():
+                if route := routes.get(result.campaign):
+                    route.committed(result)
+        elif isinstance(record, r.Declared):
+            self._open(campaigns[-1])
+        elif isinstance(record, r.DestinationChanged):
+            self._open(campaigns[record.campaign])
+        elif routes:
+            for campaign, _ in r.tasks_of(record):
+                if route := routes.get(campaign):
+                    route.changed(record)
+
+    def answered(self, node: LiveNode, answer: OutputsDelivered) -> None:
+        for route in [*self._routes.values(), *self._former]:
+            route.answered(node, answer)
+
+    def joined(self) -> None:
+        for route in self._routes.values():
+            route.sweep_soon()
+
+    def gone(self, node: LiveNode) -> None:
+        for route in (*self._routes.values(), *self._former):
+            route.gone(node)
+
+    def advance(self) -> None:
+        stirred, self._stirred = self._stirred, {}
+        for route in stirred:
+            route.advance()
+        if self._stirred:
+            self._context.wake(self._context.now)
+
+    def retry(self, campaign: Campaign) -> int:
+        """Try the refused outputs again now, and count them."""
+        return sum(self._routes[c.id].retry() for c in campaign.family if c.id in self._routes)
+
+    def owed(self, campaign: Campaign) -> int:
+        route = self._routes.get(campaign.id)
+        return route.owed if route else 0
+
+    def alarms(self) -> list[Alarm]:
+        return [alarm for route in self._routes.values() for alarm in _alarms(route)]
+
+    def describe(self, status: CampaignStatus) -> None:
+        """A campaign is not done while its destination lacks an output that could be sent."""
+        route = self._routes.get(self._context.catalog.campaign_ids[status.name])
+        if route is None:
+            return
+        status.undelivered, alarms = route.owed, _alarms(route)
+        sendable = route.owed - route.without_a_copy()
+        trouble = "; ".join(alarm.message for alarm in alarms)
+        cures = list(dict.fromkeys(command for alarm in alarms for command in alarm.commands))
+        if status.state == "done" and sendable:
+            held = route.refused >= sendable
+            status.state, status.finished_at = "held" if held else "delivering", None
+            left = f"{count(sendable, 'output')} still to deliver to {route.destination.url}"
+            status.why = Why(
+                limit="delivery" if alarms else "none",
+                message=trouble or left + route.waits_for(),
+                commands=cures,
+                blocked=held,
+            )
+        elif alarms and status.why.limit == "outputs" and route.destination.drop:
+            status.why.message += f"; {trouble}"
+            status.why.commands = cures + status.why.commands
+
+
+def _alarms(route: Route) -> list[Alarm]:
+    name, url = route.campaign.name, route.destination.url
+    amend, alarms = f"carousel amend {shlex.quote(name)}", []
+    if route.refused and route.refusal:
+        task, refusal = route.refusal
+        message = (
+            f"{count(route.refused, 'output')} of {name} cannot be delivered to {url}, and "
+            f"will stay on the nodes. For task {task}, {refusal.cause}"
+        )
+        if refusal.superseded:
+            cures = [f"{amend} --replace-superseded"]
+        else:
+            message += ". Move it away, or give each task paths of its own"
+            cures = [f"carousel retry {name}"]
+        cures += [f"{amend} --destination-path '{{campaign}}/{{task}}/{{file}}'"]
+        alarms.append(
+            Alarm("delivery_refused", name, message, (*cures, f"{amend} --no-destination"))
+        )
+    if outage := route.outage():
+        message = f"deliveries of {name} to {url} fail, and are being tried again ({outage})"
+        ways_out = f"{amend} --destination URL", f"{amend} --no-destination"
+        alarms.append(Alarm("delivery_failing", name, message, ways_out))
+    return alarms

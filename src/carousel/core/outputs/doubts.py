@@ -1,0 +1,83 @@
+"""Copies that the catalog counts, and that nobody has seen on their node's present disk.
+
+A disk can only be lost or swapped between two incarnations of its node. So a node is vouched for
+while it is connected, and its incarnation has been asked for every output that it should have. The
+catalog notes that incarnation, so a new leader doubts just what the last one did.
+"""
+
+import numpy as np
+
+from carousel.core.catalog import records as r
+from carousel.core.catalog.campaign import Campaign
+from carousel.core.context import Context, LiveNode
+from carousel.core.outputs.needs import PAGE_TASKS, Worth, kept, pages, worth_of
+
+# What a holder adds to an output's score. Two good copies, not both vouched for, score at least 4.
+_NO_COPY, _VOUCHED, _DOUBTED = -4, 1, 3
+_LEAST_IN_DOUBT = _VOUCHED + _DOUBTED
+
+
+def _note(node: LiveNode) -> str:
+    return f"checked:{node.facts.id}"
+
+
+class Doubts:
+    def __init__(self, context: Context) -> None:
+        self._context = context
+        self._scores: list[int] = []  # by node id, as the counts were made
+        self._counts: dict[tuple[int, int], int] = {}  # by campaign and page
+
+    def checked(self, node: LiveNode) -> bool:
+        return self._context.catalog.site.notes.get(_note(node)) == self._disk(node)
+
+    def vouch(self, node: LiveNode) -> None:
+        """All that the node lacks has been struck out."""
+        if not self.checked(node):
+            self._context.record(r.Noted(self._context.now, _note(node), self._disk(node)))
+
+    def nodes(self) -> set[int]:
+        """One that is out of reach may be coming back with an empty disk."""
+        good = (node for node in self._context.nodes if node.facts.standing == "good")
+        return {node.facts.id for node in good if node.out_of_reach or not self.checked(node)}
+
+    def count(self, campaign: Campaign, doubted: set[int]) -> int:
+        """The outputs that have two copies only if these nodes still have theirs."""
+        if not doubted:
+            self._counts.clear()
+            return 0
+        scores = [
+            _NO_COPY if worth_of(n) < Worth.LEAVING else _DOUBTED if n.id in doubted else _VOUCHED
+            for n in self._context.catalog.site.nodes
+        ]
+        if scores != self._scores:
+            self._scores, self._counts = scores, {}
+        by_node, total = np.array([*scores, _NO_COPY], np.int8), 0
+        for page in pages(campaign):
+            key = campaign.id, page.start // PAGE_TASKS
+            if key not in self._counts:
+                both = by_node.take(campaign.holders[page])
+                in_doubt = (both[:, 0] + both[:, 1] >= _LEAST_IN_DOUBT) & kept(campaign, page)
+                self._counts[key] = int(np.count_nonzero(in_doubt))
+            total += self._counts[key]
+        return total
+
+    def applied(self, record: r.Record) -> None:
+        if not self._counts:
+            return
+        if isinstance(record, r.NodeJoined):  # it may be new, and have no score
+            self._counts.clear()
+        elif isinstance(record, r.OutputsMoved | r.OutputsDeleted):
+            for page in np.unique(r.unpack(record.tasks) // PAGE_TASKS).tolist():
+                self._counts.pop((record.campaign, page), None)
+        elif isinstance(record, r.Committed):  # they touch every page, so none is counted again
+            ids, scores = self._context.catalog.node_ids, self._scores
+            for result in record.results:
+                key = result.campaign, result.task // PAGE_TASKS
+                if key in self._counts:
+                    first, second = result.receipts
+                    score = scores[ids[first.node]] + scores[ids[second.node]]
+                    self._counts[key] += score >= _LEAST_IN_DOUBT
+
+    def _disk(self, node: LiveNode) -> bytes:
+        """A restored catalog may count copies that have been moved since its backup."""
+        return b"%d %d" % (node.facts.incarnation, self._context.catalog.site.restored_floor)

@@ -1,0 +1,256 @@
+"""Keeps two good copies of each committed output, and clears away outputs that can never win."""
+
+from collections.abc import Callable, Sequence
+
+import numpy as np
+
+from carousel import units
+from carousel.core.catalog import records as r
+from carousel.core.catalog.campaign import NO_NODE, Campaign
+from carousel.core.catalog.state import Unclaimed
+from carousel.core.context import Context, LiveNode
+from carousel.core.interface import Peer
+from carousel.core.outputs import verdicts
+from carousel.core.outputs.delivery import Deliveries
+from carousel.core.outputs.doubts import Doubts
+from carousel.core.outputs.needs import Need, Needs, Tasks, keys_of, pages
+from carousel.core.outputs.reconcile import Reconciler
+from carousel.core.outputs.repair import Repair
+from carousel.protocol import storage as m
+from carousel.protocol.alarms import Alarm
+from carousel.protocol.base import Message
+from carousel.protocol.worker import Result
+
+GRACES_PER_ROUTINE_PASS = 10_000  # a week with the default grace
+MAX_LOST_EARLY = 100_000  # past it, the routine pass finds them
+MAX_COLLECTED_BY_NAME = 50_000  # more are found by listing the nodes, a page at a time
+_ANY_NEED = (Need.MOVE, Need.COPY, Need.STRANDED, Need.LOST)
+
+
+class OutputKeeper:
+    def __init__(self, context: Context) -> None:
+        self._context = context
+        self._needs = Needs(context)
+        self._repair = Repair(context, self._needs)
+        self._doubts = Doubts(context)
+        self._reconciler = Reconciler(context, self._needs, self._repair, self._doubts)
+        self.deliveries = Deliveries(context, self._needs)
+        self._dropping: set[int] = set()  # campaigns; a node that is no holder may have a spare
+        self._losses_seen = 0
+        self._routine_at = context.now + self._routine_s
+        self._tidy_at = context.now  # the earliest next look for garbage on full nodes
+        self._targets: list[tuple[bool, bool]] = []
+        self._questions: dict[int, tuple[Peer, Callable[[Message | None], None]]] = {}  # by token
+        # Lost between its receipt and its commit: by attempt, then by node id.
+        self._lost_early: dict[int, dict[int, m.OutputKey]] = {}
+        self._due: list[tuple[int, m.OutputKey]] = []  # those that have now committed
+
+    @property
+    def _routine_s(self) -> float:
+        return self._context.settings.storage_grace_s * GRACES_PER_ROUTINE_PASS
+
+    def receive(self, peer: Peer, message: Message) -> None:
+        node = self._context.node_at[peer]
+        if question := self._questions.pop(getattr(message, "token", 0), None):
+            question[1](message)
+        elif isinstance(message, m.StorageHello):
+            # Whatever it told an earlier connection may have been lost with it.
+            self._reconciler.start(peer, check=True)
+            self._repair.nudge()
+            self.deliveries.joined()
+        elif isinstance(message, m.OutputListing | m.OutputsChecked):
+            self._reconciler.answered(peer, message)
+        elif isinstance(message, m.OutputsCopied):
+            self._repair.copied(node, message)
+        elif isinstance(message, m.OutputsDelivered):
+            self.deliveries.answered(node, message)
+        elif isinstance(message, m.OutputsLost):
+            self.strike(node.facts.id, message.keys)
+
+    def ask(
+        self, node: LiveNode, token: int, question: Message, then: Callable[[Message | None], None]
+    ) -> None:
+        """For the audit. `then` gets the answer, or None if the node is away."""
+        if node.peer is None:
+            then(None)
+        else:
+            self._questions[token] = node.peer, then
+            self._context.send(node.peer, question)
+
+    def forget(self, token: int) -> None:
+        self._questions.pop(token, None)
+
+    def strike(self, node: int, keys: Sequence[m.OutputKey]) -> None:
+        """A node has said that it has no good copy of these."""
+        for found in verdicts.of_keys(self._context.catalog, keys):
+            self._needs.strike(found.campaign, found.winners(), node)
+            for key in found.keys(found.may_win()):
+                self._lost_early.setdefault(key.attempt, {})[node] = key
+        while len(self._lost_early) > MAX_LOST_EARLY:
+            del self._lost_early[next(iter(self._lost_early))]
+
+    def gone(self, peer: Peer) -> None:
+        if peer in self._context.node_at:
+            self._reconciler.gone(peer)
+            self._repair.gone(peer)
+            self.deliveries.gone(self._context.node_at[peer])
+            for token in [token for token, asked in self._questions.items() if asked[0] == peer]:
+                self._questions.pop(token)[1](None)
+
+    def dismissed(self, results: list[Result]) -> None:
+        """Collect refused results now, rather than at their nodes' next listing."""
+        context, catalog = self._context, self._context.catalog
+        for peer, node in context.node_at.items():
+            keys = [
+                m.OutputKey(result.campaign, result.task, result.attempt)
+                for result in results
+                if any(receipt.node == node.facts.name for receipt in result.receipts)
+            ]
+            for found in verdicts.of_keys(catalog, keys) if keys else ():
+                garbage = found.keys(found.garbage(catalog.site.restored_floor, context.next_id))
+                if garbage:
+                    context.send(peer, m.CollectOutputs(garbage))
+
+    def applied(self, record: r.Record, unclaimed: Unclaimed) -> None:
+        campaigns = self._context.catalog.campaigns
+        self._doubts.applied(record)
+        self.deliveries.applied(record)
+        if isinstance(record, r.Committed):
+            for result in record.results if self._lost_early else ():
+                self._due += self._lost_early.pop(result.attempt, {}).items()
+            if campaigns[record.results[-1].campaign].facts.finished_at is not None:
+                self._list_all()
+        elif isinstance(record, r.OutputsMoved):
+            self._needs.update(campaigns[record.campaign], r.unpack(record.tasks))
+        elif isinstance(record, r.OutputsDeleted) or (
+            isinstance(record, r.OutputsFlagged) and record.flags & r.TaskFlag.DROPPED
+        ):
+            self._drop(campaigns[record.campaign], r.unpack(record.tasks))
+            self._dropping.add(record.campaign)
+        elif isinstance(record, r.TasksChanged) and record.state == r.TaskState.SUPERSEDED:
+            self._needs.lessen(campaigns[record.campaign], r.unpack(record.tasks))
+        elif isinstance(record, r.NodeJoined | r.WrittenOff | r.NodeDraining):
+            self._nodes_changed(record)
+        elif isinstance(record, r.PhaseChanged) and record.phase == r.Phase.CANCELLED:
+            self._list_all()
+
+    def advance(self) -> None:
+        context, needs = self._context, self._needs
+        while self._due:
+            node, key = self._due.pop()
+            self.strike(node, [key])
+        for number in [n for n in self._dropping if self._has_dropped_all(n)]:
+            self._dropping.remove(number)
+            self._list_all()
+        if needs.scan():
+            context.wake(context.now)
+        elif needs.losses != self._losses_seen:  # some node may have a spare copy
+            self._losses_seen = needs.losses
+            self._list_all()
+        if context.now >= self._routine_at:
+            self._routine_at = context.now + self._routine_s
+            self._list_all(check=True)
+        targets = [(node.accepting, node.output_full) for node in context.node_at.values()]
+        if targets != self._targets:
+            self._targets = targets
+            self._repair.nudge()
+        if any(full for _, full in targets):
+            self._tidy_full_nodes()
+        self._repair.advance()
+        self.deliveries.advance()
+
+    def unchecked(self) -> set[str]:
+        """The connected nodes that have yet to be asked for every output that they should have."""
+        return self._reconciler.unchecked()
+
+    def doubted(self) -> set[int]:
+        """The nodes whose copies the catalog counts, though their disks may have been lost."""
+        return self._doubts.nodes()
+
+    def lost(self, campaign: int) -> int:
+        """Committed outputs with no good copy, though a written-off node may bring one back."""
+        return self._count(campaign, Need.STRANDED, Need.LOST)
+
+    def degraded(self, campaign: int, doubted: set[int] | None = None) -> int:
+        """The other outputs that are not known to have two copies. It is never too low."""
+        doubted = self.doubted() if doubted is None else doubted
+        in_doubt = self._doubts.count(self._context.catalog.campaigns[campaign], doubted)
+        return self._count(campaign, Need.COPY) + in_doubt
+
+    def holds_outputs(self, node: int) -> bool:
+        """For a draining or written-off node: does any output still count on it?"""
+        return any(
+            (campaign.holders[self._needs.needy(campaign, page, *_ANY_NEED)] == node).any()
+            for campaign in self._context.catalog.campaigns
+            if self._count(campaign.id, *_ANY_NEED)
+            for page in pages(campaign)
+        )
+
+    def alarms(self) -> list[Alarm]:
+        context, alarms, waiting = self._context, self.deliveries.alarms(), 0
+        for campaign in context.catalog.campaigns:
+            name = campaign.name
+            if count := self._count(campaign.id, Need.LOST):
+                message = (
+                    f"LOST: every copy of {units.count(count, 'committed output')} of {name} is "
+                    f"gone. `carousel outputs {name}` names them, and `carousel redo` runs "
+                    "their tasks again"
+                )
+                alarms.append(Alarm("outputs_lost", name, message))
+            if count := self._count(campaign.id, Need.STRANDED):
+                away = [n.facts.name for n in context.nodes if n.facts.standing == "written_off"]
+                message = (
+                    f"{units.count(count, 'committed output')} of {name} cannot be read: the "
+                    f"only copies are on written-off nodes. Bring back {' or '.join(sorted(away))}"
+                )
+                alarms.append(Alarm("outputs_stranded", name, message))
+            waiting += self._count(campaign.id, Need.COPY, Need.MOVE)
+        message = f"{waiting:,} outputs wait for a second copy, and "
+        if waiting and sum(node.writable for node in context.nodes) < 2:
+            message += "fewer than two storage nodes have room: bring a node back, or add one"
+            alarms.append(Alarm("outputs_degraded", "", message))
+        elif waiting and self._repair.failures:
+            alarms.append(Alarm("outputs_degraded", "", message + "copying has failed"))
+        return alarms
+
+    def _count(self, campaign: int, *needs: Need) -> int:
+        while self._needs.scan():  # a figure is never too low because the scan is behind
+            pass
+        return self._needs.count(campaign, *needs)
+
+    def _nodes_changed(self, record: r.NodeJoined | r.WrittenOff | r.NodeDraining) -> None:
+        self._needs.review_nodes()
+        self._repair.nudge()
+        if isinstance(record, r.NodeJoined):
+            return
+        if (peer := self._context.nodes[record.node].peer) is not None:
+            self._reconciler.start(peer, check=False)  # a draining node's spare copies go too
+
+    def _list_all(self, check: bool = False) -> None:
+        for peer in self._context.node_at:
+            self._reconciler.start(peer, check)
+
+    def _tidy_full_nodes(self) -> None:
+        context = self._context
+        if context.now >= self._tidy_at:
+            self._tidy_at = context.now + context.settings.storage_grace_s
+            for peer, node in context.node_at.items():
+                if node.output_full:
+                    self._reconciler.start(peer, check=False)
+        context.wake(self._tidy_at)
+
+    def _has_dropped_all(self, number: int) -> bool:
+        campaign = self._context.catalog.campaigns[number]
+        return not (campaign.unfinished or self.deliveries.owed(campaign))
+
+    def _drop(self, campaign: Campaign, tasks: Tasks) -> None:
+        """A holder that is away loses its copies when it is next listed."""
+        self._needs.lessen(campaign, tasks)
+        if len(tasks) > MAX_COLLECTED_BY_NAME:
+            self._list_all()
+            return
+        holders = campaign.holders[tasks]
+        for node in np.unique(holders[holders != NO_NODE]).tolist():
+            if (peer := self._context.nodes[node].peer) is not None:
+                held = tasks[(holders == node).any(axis=1)]
+                self._context.send(peer, m.CollectOutputs(keys_of(campaign, held)))

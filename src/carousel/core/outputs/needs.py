@@ -1,0 +1,216 @@
+"""Which committed outputs are short of a copy. It is derived from the catalog, a page at a time."""
+
+from collections.abc import Callable, Iterable, Iterator
+from enum import IntEnum
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from carousel.core.catalog import records as r
+from carousel.core.catalog.campaign import NO_NODE, Campaign
+from carousel.core.catalog.state import COMMITTED, Catalog, Node
+from carousel.core.context import Context
+from carousel.protocol.storage import OutputKey
+
+PAGE_TASKS = 1 << 17
+LEAST_PAGE_TASKS = 1 << 10  # a smaller campaign costs as much to look through
+DROPPED = np.uint8(r.TaskFlag.DROPPED)
+
+Tasks = NDArray[Any]
+Bundle = list[tuple[Campaign, Tasks]]  # what one message is about
+
+
+class Worth(IntEnum):
+    """What a copy on a node is worth."""
+
+    GONE = 0
+    WRITTEN_OFF = 1  # its node may yet come back
+    LEAVING = 2
+    SAFE = 3
+
+
+class Need(IntEnum):
+    NONE = 0
+    MOVE = 1  # two good copies, but one is on a draining node
+    COPY = 2  # one good copy
+    STRANDED = 3  # none, except on nodes that are written off
+    LOST = 4
+    REDONE = 5  # stranded or lost, and superseded: a spare copy is welcome, and nobody is alarmed
+
+
+def worth_of(node: Node) -> Worth:
+    if node.standing == "good":
+        return Worth.LEAVING if node.draining else Worth.SAFE
+    return Worth.GONE if node.standing == "destroyed" else Worth.WRITTEN_OFF
+
+
+def _need(first: Worth, second: Worth) -> Need:
+    worse, better = sorted((first, second))
+    if better < Worth.LEAVING:
+        return Need.STRANDED if better == Worth.WRITTEN_OFF else Need.LOST
+    if worse < Worth.LEAVING:
+        return Need.COPY
+    return Need.MOVE if worse == Worth.LEAVING else Need.NONE
+
+
+_NEED_BY_WORTHS = np.array([[_need(a, b) for b in Worth] for a in Worth], np.uint8)
+
+
+def _tally(needs: NDArray[np.uint8]) -> NDArray[np.int64]:
+    """Several times quicker than `bincount`, which widens its input first."""
+    return np.array([np.count_nonzero(needs == int(need)) for need in Need])
+
+
+def kept(campaign: Campaign, tasks: Tasks | slice) -> NDArray[np.bool_]:
+    """Which of these have an output that belongs on the storage nodes."""
+    wanted: NDArray[np.bool_] = campaign.flags[tasks] & DROPPED == 0
+    return (campaign.state[tasks] >= COMMITTED) & wanted
+
+
+def pages(campaign: Campaign) -> Iterator[slice]:
+    """None for a campaign without a commit."""
+    if any(campaign.facts.counts[COMMITTED:]):
+        for start in range(0, campaign.tasks.count, PAGE_TASKS):
+            yield slice(start, start + PAGE_TASKS)
+
+
+def stretches(campaigns: Iterable[Campaign]) -> Iterator[list[tuple[Campaign, slice]]]:
+    """Their pages, about a full one's worth at a time: small campaigns go together."""
+    stretch, rows = [], 0
+    for campaign in campaigns:
+        for page in pages(campaign):
+            stretch.append((campaign, page))
+            rows += max(len(campaign.state[page]), LEAST_PAGE_TASKS)
+            if rows >= PAGE_TASKS:
+                yield stretch
+                stretch, rows = [], 0
+    if stretch:
+        yield stretch
+
+
+def bundles(parts: Bundle, most: Callable[[Campaign], int]) -> Iterator[Bundle]:
+    """`most` says how many of a campaign's outputs would fill a bundle by themselves."""
+    bundle: Bundle = []
+    fullness = 0.0
+    for campaign, tasks in parts:
+        size = most(campaign)
+        for start in range(0, len(tasks), size):
+            piece = tasks[start : start + size]
+            if fullness + len(piece) / size > 1:
+                yield bundle
+                bundle, fullness = [], 0.0
+            bundle.append((campaign, piece))
+            fullness += len(piece) / size
+    if bundle:
+        yield bundle
+
+
+def held_by(catalog: Catalog, node: int, most: int) -> Iterator[Bundle]:
+    """The outputs that a node should have, `most` at a time. A stretch with none yields too."""
+    for stretch in stretches(catalog.campaigns):
+        parts = []
+        for campaign, page in stretch:
+            holders = campaign.holders[page]
+            held = (holders[:, 0] == node) | (holders[:, 1] == node)
+            parts.append((campaign, np.flatnonzero(held & kept(campaign, page)) + page.start))
+        yield from list(bundles(parts, lambda _: most)) or [[]]
+
+
+def attempts_of(bundle: Bundle) -> list[int]:
+    attempts: list[int] = np.sort(np.concatenate([c.attempt[its] for c, its in bundle])).tolist()
+    return attempts
+
+
+def among(bundle: Bundle, attempts: list[int]) -> Bundle:
+    """The part of it that these attempts won."""
+    wanted = np.array(attempts, np.int64)
+    return [(c, its[np.isin(c.attempt[its], wanted)]) for c, its in bundle] if attempts else []
+
+
+def keys_of(campaign: Campaign, tasks: Tasks) -> list[OutputKey]:
+    winners = zip(tasks.tolist(), campaign.attempt[tasks].tolist(), strict=True)
+    return [OutputKey(campaign.id, task, attempt) for task, attempt in winners]
+
+
+class Needs:
+    """A commit has two good copies by construction, so commits cost nothing here."""
+
+    def __init__(self, context: Context) -> None:
+        self._context = context
+        self._columns: dict[int, NDArray[np.uint8]] = {}  # by campaign, from its first need
+        self._counts: dict[int, NDArray[np.int64]] = {}
+        self._unscanned: list[tuple[Campaign, slice]] = []
+        self.worth: NDArray[np.uint8] = np.zeros(1, np.uint8)  # by node id; the last is NO_NODE's
+        self.changes = 0  # rises whenever a need arises or changes
+        self.losses = 0  # rises whenever an output is left with no good copy
+        self.review_nodes()
+
+    def review_nodes(self) -> None:
+        catalog = self._context.catalog
+        worth = [worth_of(node) for node in catalog.site.nodes]
+        if self.worth[:NO_NODE].tolist() != worth:
+            self.worth = np.array([*worth, Worth.GONE], np.uint8)
+            self._unscanned = [(c, page) for c in catalog.campaigns for page in pages(c)]
+
+    def scan(self) -> bool:
+        """Bring one more page up to date. False if all are."""
+        if not self._unscanned:
+            return False
+        campaign, page = self._unscanned.pop()
+        all_safe = self.worth[:NO_NODE].min() == Worth.SAFE and campaign.id not in self._columns
+        if not all_safe or campaign.holders[page].min() == NO_NODE:
+            self.update(campaign, page)
+        return True
+
+    def update(self, campaign: Campaign, tasks: Tasks | slice) -> None:
+        needs = self.of(campaign, tasks)
+        if campaign.id not in self._columns:
+            if not needs.any():
+                return
+            self._columns[campaign.id] = np.zeros(campaign.tasks.count, np.uint8)
+            self._counts[campaign.id] = np.zeros(len(Need), np.int64)
+        column = self._columns[campaign.id]
+        old = column[tasks]
+        self._counts[campaign.id] += _tally(needs) - _tally(old)
+        arisen = needs * (needs != old)
+        self.changes += bool(arisen.any())
+        self.losses += bool(arisen.max(initial=0) >= Need.STRANDED)
+        column[tasks] = needs
+
+    def lessen(self, campaign: Campaign, tasks: Tasks) -> None:
+        """`update`, after a change that cannot give rise to a need."""
+        if campaign.id in self._columns:
+            self.update(campaign, tasks[self._columns[campaign.id][tasks] != Need.NONE])
+
+    def of(self, campaign: Campaign, tasks: Tasks | slice) -> NDArray[np.uint8]:
+        worths = self.worth.take(campaign.holders[tasks])
+        needs: NDArray[np.uint8] = _NEED_BY_WORTHS.take(worths[:, 0] * len(Worth) + worths[:, 1])
+        if campaign.facts.counts[r.TaskState.SUPERSEDED]:
+            needs[(needs >= Need.STRANDED) & (campaign.state[tasks] > COMMITTED)] = Need.REDONE
+        return needs * kept(campaign, tasks)
+
+    def count(self, campaign: int, *needs: Need) -> int:
+        """As far as the scan has got."""
+        counts = self._counts.get(campaign)
+        return 0 if counts is None else sum(int(counts[need]) for need in needs)
+
+    def needy(self, campaign: Campaign, page: slice, *needs: Need) -> Tasks:
+        """The tasks with one of these needs."""
+        if not self.count(campaign.id, *needs):
+            return np.zeros(0, np.int64)
+        column = self._columns[campaign.id][page]
+        tasks: Tasks = np.flatnonzero(np.any([column == int(n) for n in needs], axis=0))
+        return tasks + int(page.start)
+
+    def set_holders(self, campaign: Campaign, tasks: Tasks, holders: NDArray[np.int16]) -> None:
+        if len(tasks):
+            now = self._context.now
+            self._context.record(r.OutputsMoved(now, campaign.id, r.pack(tasks), r.pack(holders)))
+
+    def strike(self, campaign: Campaign, tasks: Tasks, node: int) -> None:
+        """Record that a node does not have these outputs."""
+        tasks = tasks[kept(campaign, tasks) & (campaign.holders[tasks] == node).any(axis=1)]
+        holders = campaign.holders[tasks]
+        holders[holders == node] = NO_NODE
+        self.set_holders(campaign, tasks, holders)

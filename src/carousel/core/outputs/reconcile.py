@@ -1,0 +1,133 @@
+"""Compares a storage node's disk with the catalog, both ways, a page at a time.
+
+No page depends on another, and a node is only ever asked about outputs that had committed before
+the question, so outputs may be stored and committed throughout.
+"""
+
+from collections.abc import Generator
+from dataclasses import dataclass
+from functools import partial
+from typing import Any
+
+from carousel.core.context import Context, LiveNode
+from carousel.core.interface import Peer
+from carousel.core.outputs import verdicts
+from carousel.core.outputs.doubts import Doubts
+from carousel.core.outputs.needs import Need, Needs, among, attempts_of, held_by, keys_of
+from carousel.core.outputs.repair import Repair
+from carousel.protocol.storage import (
+    CheckOutputs,
+    CollectOutputs,
+    ListOutputs,
+    OutputListing,
+    OutputsChecked,
+)
+
+PAGE_OUTPUTS = 4_096
+PAGES_PER_GRACE = 6_000  # of all nodes together: 100 a second with the default grace
+
+Question = CheckOutputs | ListOutputs
+Steps = Generator[Question | None, Any, None]  # a question gets its answer, and None just a pause
+
+
+@dataclass(slots=True)
+class _Pass:
+    node: LiveNode
+    steps: Steps | None = None
+    token: int = 0  # of the question that is out
+    check: bool = False  # these two are wanted, and have not begun
+    listing: bool = False
+    checking: bool = False
+
+
+class Reconciler:
+    def __init__(self, context: Context, needs: Needs, repair: Repair, doubts: Doubts) -> None:
+        self._context, self._needs, self._repair, self._doubts = context, needs, repair, doubts
+        self._passes: dict[Peer, _Pass] = {}
+
+    def unchecked(self) -> set[str]:
+        """The nodes that have yet to be asked for every output that they should have."""
+        return {its.node.facts.name for its in self._passes.values() if its.check or its.checking}
+
+    def start(self, peer: Peer, check: bool) -> None:
+        """List the node's outputs. With `check`, first look for those it should have."""
+        current = self._passes.get(peer)
+        if current is None:
+            current = self._passes[peer] = _Pass(self._context.node_at[peer])
+            self._context.at(self._context.now, partial(self._step, peer, None))
+        current.listing = True
+        current.check |= check
+
+    def gone(self, peer: Peer) -> None:
+        self._passes.pop(peer, None)
+
+    def answered(self, peer: Peer, answer: OutputsChecked | OutputListing) -> None:
+        current = self._passes.get(peer)
+        if current and current.token == answer.token:
+            current.token = 0
+            self._step(peer, answer)
+
+    def _step(self, peer: Peer, answer: OutputsChecked | OutputListing | None) -> None:
+        context, current = self._context, self._passes.get(peer)
+        if current is None:
+            return
+        current.steps = current.steps or self._steps(peer, current)
+        try:
+            question = current.steps.send(answer)
+        except StopIteration:
+            del self._passes[peer]
+            return
+        if question:
+            current.token = question.token
+            context.send(peer, question)
+            return
+        turns = len(self._passes) if self._doubts.checked(current.node) else 1
+        pause_s = turns * context.settings.storage_grace_s / PAGES_PER_GRACE
+        context.at(context.now + pause_s, partial(self._step, peer, None))
+
+    def _steps(self, peer: Peer, current: _Pass) -> Steps:
+        while current.listing:
+            if current.check:
+                current.check, current.checking = False, True
+                yield from self._find_missing(current.node)
+                current.checking = False
+            current.listing = current.check
+            yield from self._find_extra(current.node, peer)
+
+    def _find_missing(self, node: LiveNode) -> Steps:
+        context, mine = self._context, node.facts.id
+        for bundle in held_by(context.catalog, mine, PAGE_OUTPUTS):
+            if bundle:
+                answer = yield CheckOutputs(context.new_id(), attempts_of(bundle))
+                for campaign, tasks in among(bundle, answer.missing):
+                    self._needs.strike(campaign, tasks, mine)
+            yield None
+        self._doubts.vouch(node)
+
+    def _holders_in_doubt(self) -> bool:
+        """A node that is away or unchecked may have lost what a draining node still holds."""
+        return any(node.away for node in self._context.nodes) or bool(self.unchecked())
+
+    def _find_extra(self, node: LiveNode, peer: Peer) -> Steps:
+        context, after_attempt = self._context, -1
+        while True:
+            page = yield ListOutputs(context.new_id(), after_attempt, PAGE_OUTPUTS)
+            while node.facts.draining and self._holders_in_doubt():
+                yield None
+            columns = page.campaigns, page.tasks, page.attempts
+            for found in verdicts.by_campaign(context.catalog, *columns):
+                campaign, floor = found.campaign, context.catalog.site.restored_floor
+                unwanted = found.keys(found.garbage(floor, context.next_id))
+                winners = found.winners()
+                spares = winners[(campaign.holders[winners] != node.facts.id).all(axis=1)]
+                needs = self._needs.of(campaign, spares)
+                if node.facts.draining:
+                    unwanted += keys_of(campaign, spares[needs <= Need.MOVE])
+                if len(wanted := spares[needs >= Need.COPY]):
+                    self._repair.adopt(node, campaign, wanted)
+                if unwanted:
+                    context.send(peer, CollectOutputs(unwanted))
+            if len(page.attempts) < PAGE_OUTPUTS:
+                return
+            after_attempt = page.attempts[-1]
+            yield None

@@ -1,0 +1,83 @@
+"""What an owner's decisions about a destination come to, and the words for them."""
+
+import numpy as np
+from msgspec.structs import asdict, replace
+
+from carousel.core.catalog import records as r
+from carousel.core.catalog.campaign import Campaign
+from carousel.core.catalog.state import COMMITTED
+from carousel.core.outputs.route import SETTLED, owed
+from carousel.errors import BadInput
+from carousel.protocol.commands import Destination, DestinationChange, Redo
+from carousel.units import count
+
+DELIVERED = np.uint8(r.TaskFlag.DELIVERED)
+
+
+def change_destination(
+    now: float, campaign: Campaign, change: DestinationChange
+) -> tuple[str, list[r.Record]]:
+    """It holds for the campaign's later redos too, whose outputs belong beside its own."""
+    settings = {key: value for key, value in asdict(change).items() if value is not None}
+    if settings.pop("remove") == bool(settings):
+        raise BadInput("either give the destination's new settings, or remove it")
+    base = campaign.destination
+    if base is None and change.url:  # one that was removed lends its other settings
+        base = [Destination(url=change.url), *campaign.destinations][-1]
+    if settings and base is None:
+        raise BadInput(f"{campaign.name} has no destination: give its URL")
+    records: list[r.Record] = []
+    anew = left_behind = waiting = 0
+    for member in campaign.root.family:
+        new = replace(member.destination or base, **settings) if base and settings else None
+        if member.id < campaign.id or new == member.destination:
+            continue
+        waiting += int(owed(member, slice(None)).sum())
+        if new and member.destinations and _asks_more(member.destinations[-1], new):
+            flags = np.where(member.state == COMMITTED, member.flags & np.uint8(SETTLED), 0)
+            if len(kept := np.flatnonzero(flags == DELIVERED)):
+                records.append(r.DeliveriesUndone(now, member.id, r.pack(kept)))
+            anew += len(kept)
+            left_behind += int(np.count_nonzero(flags == SETTLED))
+        records.append(r.DestinationChanged(now, member.id, new))
+    if base is None or not settings:
+        stay = f"; what it has not delivered stays on the nodes ({count(waiting, 'output')})"
+        return f"{campaign.name} has no destination" + stay * bool(waiting), records
+    parts = [f"{campaign.name} delivers to {replace(base, **settings)}"]
+    if anew:
+        parts.append(f"{count(anew, 'output')} delivered before will be delivered anew")
+    if left_behind:
+        parts.append(
+            f"it does not apply to the {count(left_behind, 'output')} delivered and dropped before"
+        )
+    return "; ".join(parts), records
+
+
+def _asks_more(old: Destination, new: Destination) -> bool:
+    """An output is read back again before it is dropped, and before it replaces another."""
+    moved = (old.url, old.path) != (new.url, new.path)
+    return moved or new.drop > old.drop or new.replace_superseded > old.replace_superseded
+
+
+def destination_of_redo(parent: Campaign, redo: Redo) -> Destination | None:
+    if parent.destination and redo.replace_superseded:
+        return replace(parent.destination, replace_superseded=True)
+    return parent.destination
+
+
+def redo_warning(parent: Campaign, redo: Redo, delivered: int) -> str:
+    """What becomes of the files of those `delivered` outputs that a redo supersedes."""
+    destination, name = destination_of_redo(parent, redo), redo.name
+    if not delivered:
+        return ""
+    were = f". {delivered:,} of the superseded outputs had been delivered"
+    if destination is None:
+        return f"{were}, and their files stay there"
+    if destination.replace_superseded:
+        return f"{were} to {destination.url}. Their files go as the new ones arrive"
+    unique = any(f"{{{word}}}" in destination.path for word in ("campaign", "attempt"))
+    fate = "beside the new ones" if unique else "and keep out new files of the same path"
+    return (
+        f"{were} to {destination.url}. Their files stay there, {fate}, unless you add "
+        f"--replace-superseded, now or with `carousel amend {name}`"
+    )

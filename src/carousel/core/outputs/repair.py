@@ -1,0 +1,176 @@
+"""Copies outputs between storage nodes, until each has two copies on nodes that are staying."""
+
+import random
+from collections import defaultdict
+from collections.abc import Iterator
+from dataclasses import dataclass
+from itertools import chain, zip_longest
+
+import numpy as np
+
+from carousel.core.catalog.campaign import NO_NODE, Campaign
+from carousel.core.context import Context, LiveNode
+from carousel.core.interface import Peer
+from carousel.core.outputs import verdicts
+from carousel.core.outputs.needs import (
+    Bundle,
+    Need,
+    Needs,
+    Tasks,
+    Worth,
+    bundles,
+    keys_of,
+    stretches,
+)
+from carousel.protocol.storage import CollectOutputs, CopyOutputs, OutputsCopied
+
+ORDERS_PER_NODE = 2
+MAX_ORDER_OUTPUTS = 1_000
+MAX_ORDER_BYTES = 256 << 20
+RETRIES_PER_GRACE = 20
+
+
+def _order_size(campaign: Campaign) -> int:
+    """The core knows no output's size, so this goes by the campaign's mean."""
+    outputs = campaign.tasks.count - campaign.unfinished
+    fitting = MAX_ORDER_BYTES * outputs // max(1, campaign.facts.output_bytes)
+    return min(MAX_ORDER_OUTPUTS, max(1, fitting))
+
+
+@dataclass(slots=True)
+class _Order:
+    peer: Peer
+    source: LiveNode
+    source_peer: Peer | None
+
+
+class Repair:
+    """Works in rounds over all that is needy, so that no output is in two orders at once."""
+
+    def __init__(self, context: Context, needs: Needs) -> None:
+        self._context, self._needs = context, needs
+        self._random = random.Random(context.settings.seed)
+        self._orders: dict[int, _Order] = {}  # by token
+        self._round: Iterator[Bundle | None] | None = None
+        self._changes_seen = 0
+        self._again_at = float("inf")
+        self.failures = 0  # in the last round and this one
+        self._failures_before = 0
+
+    def nudge(self) -> None:
+        """A node has come, gone or changed, which may let a repair go ahead."""
+        self._changes_seen = -1
+
+    def gone(self, peer: Peer) -> None:
+        self._orders = {token: o for token, o in self._orders.items() if o.peer != peer}
+        self.nudge()
+
+    def adopt(self, node: LiveNode, campaign: Campaign, tasks: Tasks) -> None:
+        """Have a node check spare copies of its own, and count them if they are good."""
+        self._order(node, node, [(campaign, tasks)])
+
+    def advance(self) -> None:
+        context = self._context
+        if self._round is None:
+            if self._orders:
+                return
+            if self._changes_seen == self._needs.changes and context.now < self._again_at:
+                context.wake(self._again_at)
+                return
+            self._changes_seen, self._again_at = self._needs.changes, float("inf")
+            self._round = self._batches()
+            self.failures, self._failures_before = (self.failures - self._failures_before,) * 2
+        while len(self._orders) < ORDERS_PER_NODE * max(1, len(context.node_at)):
+            try:
+                batch = next(self._round)
+            except StopIteration:
+                self._round = None
+                self.advance()
+                return
+            if batch is None:  # the end of a page, which is enough for one step
+                context.wake(context.now)
+                return
+            self._place(batch)
+
+    def copied(self, node: LiveNode, answer: OutputsCopied) -> None:
+        context, catalog = self._context, self._context.catalog
+        order = self._orders.pop(answer.token, None)
+        if order is None:
+            return
+        for found in verdicts.of_keys(catalog, answer.stored):
+            self._count_in(node, order.source, found.campaign, found.winners())
+            dropped = found.keys(found.garbage(catalog.site.restored_floor, context.next_id))
+            if dropped:
+                context.send(order.peer, CollectOutputs(dropped))
+        # A source that has reconnected since is being checked afresh.
+        if order.source.peer == order.source_peer:
+            for found in verdicts.of_keys(catalog, answer.absent):
+                self._needs.strike(found.campaign, found.winners(), order.source.facts.id)
+        self.failures += len(answer.failed)
+        self._retry_later()
+
+    def _retry_later(self) -> None:
+        pause_s = self._context.settings.storage_grace_s / RETRIES_PER_GRACE
+        self._again_at = min(self._again_at, self._context.now + pause_s)
+
+    def _batches(self) -> Iterator[Bundle | None]:
+        """The outputs of each have the same two holders, and the pairs of holders take turns."""
+        needs, campaigns = self._needs, self._context.catalog.campaigns
+        for need in (Need.COPY, Need.MOVE):
+            for stretch in stretches(c for c in campaigns if needs.count(c.id, need)):
+                by_pair: defaultdict[int, Bundle] = defaultdict(list)
+                for campaign, page in stretch:
+                    tasks = needs.needy(campaign, page, need)
+                    pairs = np.sort(campaign.holders[tasks], axis=1).view(np.int32).ravel()
+                    order = np.argsort(pairs, kind="stable")
+                    for rows in np.split(order, np.flatnonzero(np.diff(pairs[order])) + 1):
+                        if len(rows):
+                            by_pair[int(pairs[rows[0]])].append((campaign, tasks[rows]))
+                turns = zip_longest(*(bundles(parts, _order_size) for parts in by_pair.values()))
+                yield from filter(None, chain.from_iterable(turns))
+                yield None
+
+    def _place(self, bundle: Bundle) -> None:
+        needs = self._needs
+        bundle = [(c, its[needs.of(c, its) != Need.NONE]) for c, its in bundle]
+        if not (bundle := [part for part in bundle if len(part[1])]):
+            return
+        campaign, tasks = bundle[0]
+        holders, here = campaign.holders[tasks[0]].tolist(), self._context.node_at.values()
+        bundle = [(c, its[np.isin(c.holders[its], holders).all(axis=1)]) for c, its in bundle]
+        sources = [node for node in here if node.facts.id in holders]
+        others = [node for node in here if node.facts.id not in holders]
+        targets = [node for node in others if node.writable]
+        if needs.of(campaign, tasks[:1])[0] == Need.COPY:
+            targets = targets or [node for node in others if node.accepting]
+        elif len(sources) < len(holders):
+            return  # a holder that is away may have lost its copy, so the other's must not go
+        if sources and targets:
+            # Reading from the holder that stays proves its copy, before the other is removed.
+            source = min(sources, key=lambda node: node.facts.draining)
+            self._order(self._random.choice(targets), source, bundle)
+
+    def _order(self, target: LiveNode, source: LiveNode, bundle: Bundle) -> None:
+        if target.peer is not None:
+            token = self._context.new_id()
+            self._orders[token] = _Order(target.peer, source, source.peer)
+            keys = [key for part in bundle for key in keys_of(*part)]
+            self._context.send(target.peer, CopyOutputs(keys, source.facts.name, token))
+
+    def _count_in(self, node: LiveNode, source: LiveNode, campaign: Campaign, tasks: Tasks) -> None:
+        """The new copy takes the place of the worse holder, if it is worth more. Of two alike, the
+        one that was just read stays.
+        """
+        worth, new = self._needs.worth, node.facts.id
+        holders = campaign.holders[tasks]
+        gains = (worth[holders].min(axis=1) < worth[new]) & (holders != new).all(axis=1)
+        tasks, holders = tasks[gains], holders[gains]
+        ranks = 2 * worth[holders] + (holders == source.facts.id)
+        worse = np.arange(len(tasks)), ranks.argmin(axis=1)
+        replaced = holders[worse]
+        holders[worse] = new
+        self._needs.set_holders(campaign, tasks, holders)
+        for old in np.unique(replaced).tolist():
+            peer = None if old == NO_NODE else self._context.nodes[old].peer
+            if peer is not None and worth[old] == Worth.LEAVING:
+                self._context.send(peer, CollectOutputs(keys_of(campaign, tasks[replaced == old])))

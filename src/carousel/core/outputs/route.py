@@ -1,0 +1,408 @@
+"""One campaign's deliveries to one destination.
+
+Only a window of the outputs that are owed is in hand. New commits enter it as they come. Whatever
+found no place in it, or was refused, is found again by a sweep over the campaign's columns.
+"""
+
+from collections import defaultdict
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from functools import partial
+from itertools import islice
+
+import numpy as np
+from numpy.typing import NDArray
+
+from carousel.core.catalog import records as r
+from carousel.core.catalog.campaign import NO_NODE, Campaign
+from carousel.core.catalog.state import COMMITTED
+from carousel.core.context import Context, LiveNode
+from carousel.core.interface import Commit, Lookup
+from carousel.core.outputs.needs import PAGE_TASKS, Need, Needs, Tasks, pages
+from carousel.protocol.commands import Destination
+from carousel.protocol.storage import (
+    DeliverOutputs,
+    OutputKey,
+    OutputsDelivered,
+    Parcel,
+    Refusal,
+    Version,
+)
+from carousel.protocol.worker import OutputFile, Result
+from carousel.units import duration
+
+WINDOW_OUTPUTS = 20_000
+MAX_ORDER_OUTPUTS = 200
+MAX_ORDER_BYTES = 1 << 30
+ORDER_TIMEOUT_S = 120
+SLOWEST_BYTES_PER_S = 1e6  # adds to an order's time limit
+FIRST_PAUSE_S, LAST_PAUSE_S = 0.1, 10.0  # of a node whose order met an outage
+FIRST_SWEEP_S, LAST_SWEEP_S = 1.0, 60.0  # until refused outputs are tried again
+
+SETTLED = r.TaskFlag.DELIVERED | r.TaskFlag.DROPPED
+
+
+@dataclass(slots=True)
+class _Order:
+    token: int
+    commits: list[Commit]
+    sent_at: float
+    overdue_at: float
+    overdue: bool = False  # its outputs have been offered to the other holders
+
+
+@dataclass(slots=True)
+class _Sender:
+    """A storage node, as one route sees it. It has one order at a time."""
+
+    queue: dict[int, Commit] = field(default_factory=dict)  # by task; the other holder has it too
+    order: _Order | None = None
+    outage: str = ""  # until it delivers again
+    pause_s: float = FIRST_PAUSE_S
+    resume_at: float = 0.0
+
+
+def owed(campaign: Campaign, tasks: Tasks | slice) -> NDArray[np.bool_]:
+    """Which of these have a standing output that a destination has yet to get."""
+    unsettled: NDArray[np.bool_] = campaign.flags[tasks] & np.uint8(SETTLED) == 0
+    standing: NDArray[np.bool_] = campaign.state[tasks] == COMMITTED
+    return unsettled & standing
+
+
+class Route:
+    def __init__(
+        self,
+        context: Context,
+        needs: Needs,
+        campaign: Campaign,
+        destination: Destination,
+        stir: Callable[["Route"], None],
+        overtaking: Callable[["Route"], bool],
+    ) -> None:
+        self.campaign, self.destination = campaign, destination
+        self.refusal: tuple[str, Refusal] | None = None  # the latest, with its task's name
+        self._context, self._needs = context, needs
+        self._stir, self._overtaking = partial(stir, self), partial(overtaking, self)
+        self._is_redo = campaign.facts.declared.parent is not None
+        self._senders: defaultdict[int, _Sender] = defaultdict(_Sender)  # by node id
+        self._in_hand: set[int] = set()  # tasks: unread, being read, queued or ordered
+        self._unread: list[int] = []  # their files have to be looked up in the ledger
+        self._reading = self._closed = False
+        self._ledger_trouble = ""
+        self._refused = np.zeros(campaign.tasks.count, np.bool_)
+        self._counts: list[int] | None = None  # owed and refused; None until counted again
+        self._cursor: int | None = None  # the next task of the sweep that is under way
+        self._sweep_at: float | None = None
+        self._sweep_pause_s = FIRST_SWEEP_S
+        self._sweep_in(0)
+
+    @property
+    def owed(self) -> int:
+        return self._counted()[0]
+
+    @property
+    def refused(self) -> int:
+        """Of those owed: something was in their way when they were last tried."""
+        return self._counted()[1]
+
+    @property
+    def busy(self) -> bool:
+        return any(sender.order for sender in self._senders.values())
+
+    @property
+    def carries_superseded(self) -> bool:
+        return any(
+            self.campaign.state_at[commit.task] != COMMITTED
+            for sender in self._senders.values()
+            if sender.order and not sender.order.overdue
+            for commit in sender.order.commits
+        )
+
+    def outage(self) -> str:
+        """A node's outage counts only while an output waits for that node."""
+        for node, sender in self._senders.items() if self.owed else ():
+            if sender.outage and (sender.order or sender.queue):
+                return f"{self._context.nodes[node].facts.name}: {sender.outage}"
+        return self._ledger_trouble if self.owed else ""
+
+    def waits_for(self) -> str:
+        sent = [sender.order.sent_at for sender in self._senders.values() if sender.order]
+        if sent:
+            return f"; the oldest order went out {duration(self._context.now - min(sent))} ago"
+        away = ", ".join(node.facts.name for node in self._context.nodes if node.away)
+        return f"; storage nodes that are away: {away}" * bool(away)
+
+    def without_a_copy(self) -> int:
+        """Of those owed. The keeper has an alarm for them."""
+        campaign, gone = self.campaign, (Need.STRANDED, Need.LOST)
+        found = (self._needs.needy(campaign, page, *gone) for page in pages(campaign))
+        return sum(int(owed(campaign, tasks).sum()) for tasks in found if len(tasks))
+
+    def committed(self, result: Result) -> None:
+        if self._counts:
+            self._counts[0] += 1
+        if len(self._in_hand) >= WINDOW_OUTPUTS:
+            self._sweep_in(0)
+            return
+        self._in_hand.add(result.task)
+        if self._is_redo:  # what it supersedes is in the ledger
+            self._unread.append(result.task)
+        else:
+            files = [OutputFile(f.name, f.size, f.sha256 or result.sha256) for f in result.files]
+            self._queue(
+                Commit(result.campaign, result.task, result.attempt, result.revision, files)
+            )
+        self._stir()
+
+    def changed(self, record: r.Record) -> None:
+        """The record has changed some of the campaign's tasks, other than by a commit."""
+        if isinstance(record, r.OutputsMoved):
+            self.sweep_soon()
+        elif not isinstance(record, r.Blamed):
+            self._counts = None
+
+    def sweep_soon(self) -> None:
+        if self._counts is None or self._counts[0]:
+            self._sweep_in(FIRST_PAUSE_S)
+
+    def retry(self) -> int:
+        if refused := self.refused:
+            self._refused[:], self._counts, self._sweep_pause_s = False, None, FIRST_SWEEP_S
+            self._sweep_in(0)
+        return refused
+
+    def close(self) -> None:
+        """The campaign has another destination, or none. Answers no longer count."""
+        self._closed = True
+
+    def gone(self, node: LiveNode) -> None:
+        if sender := self._senders.pop(node.facts.id, None):
+            ordered = sender.order.commits if sender.order and not sender.order.overdue else []
+            self._queue_again([*ordered, *sender.queue.values()], without=node.facts.id)
+            self._stir()
+
+    def answered(self, node: LiveNode, answer: OutputsDelivered) -> None:
+        sender = self._senders.get(node.facts.id)
+        if not (sender and sender.order and sender.order.token == answer.token):
+            return
+        order, sender.order = sender.order, None
+        if self._closed:
+            return
+        left = {commit.attempt: commit for commit in order.commits}
+        delivered = [left.pop(attempt) for attempt in answer.delivered]
+        absent = [left.pop(attempt) for attempt in answer.absent]
+        refused = [(left.pop(refusal.attempt), refusal) for refusal in answer.refused]
+        if not order.overdue:
+            self._in_hand.difference_update(c.task for c in order.commits if c.attempt not in left)
+        self._record(delivered)
+        self._note_refusals(refused)
+        if absent:
+            self._needs.strike(self.campaign, _tasks(absent), node.facts.id)
+            self.sweep_soon()
+        returned = [] if order.overdue else list(left.values())
+        if answer.outage:
+            self._pause(sender, answer.outage, returned)
+        else:
+            if sender.outage:
+                self.sweep_soon()  # for the outputs that it had no place for
+            sender.outage, sender.pause_s = "", FIRST_PAUSE_S
+            self._queue_again(returned)
+        self._stir()
+
+    def advance(self) -> None:
+        if self._closed:
+            return
+        self._sweep()
+        if self._unread and not self._reading:
+            tasks, self._unread, self._reading = self._unread, [], True
+            lookup = Lookup(self.campaign.id, np.sort(tasks), partial(self._read, tasks))
+            self._context.ready.lookups.append(lookup)
+        if self._is_redo and self._in_hand and self._overtaking():
+            self._context.at(self._context.now + FIRST_SWEEP_S, self._stir)
+            return
+        senders, now = self._senders, self._context.now
+        idle = [n for n, s in senders.items() if s.queue and not s.order and s.resume_at <= now]
+        for node in sorted(idle, key=lambda node: bool(senders[node].outage)):
+            # One node makes the folder. Any that then cannot see it does not share that disk.
+            if self._is_first and any(s.order and not s.order.overdue for s in senders.values()):
+                break
+            self._order(self._context.nodes[node], senders[node])
+
+    @property
+    def _is_first(self) -> bool:
+        facts = self.campaign.facts
+        return facts.destination_untried or not facts.delivered
+
+    def _counted(self) -> list[int]:
+        if self._counts is None:
+            self._counts = [0, 0]
+            for page in pages(self.campaign):
+                due = owed(self.campaign, page)
+                self._counts[0] += int(np.count_nonzero(due))
+                self._counts[1] += int(np.count_nonzero(due & self._refused[page]))
+        return self._counts
+
+    def _is_owed(self, task: int) -> bool:
+        campaign = self.campaign
+        return campaign.state_at[task] == COMMITTED and not int(campaign.flags[task]) & SETTLED
+
+    def _sweep_in(self, pause_s: float) -> None:
+        when = self._context.now + pause_s
+        if self._sweep_at is None or when < self._sweep_at:
+            self._sweep_at = when
+            self._context.at(when, self._stir)
+
+    def _sweep(self) -> None:
+        """Take in a page's worth at most, so that no step grows with the campaign."""
+        context, campaign = self._context, self.campaign
+        if self._cursor is None:
+            if self._sweep_at is None or context.now < self._sweep_at:
+                return
+            self._sweep_at = None
+            if not self.owed:
+                return
+            self._cursor = 0
+            if self.refused:
+                self._sweep_pause_s = min(2 * self._sweep_pause_s, LAST_SWEEP_S)
+        room = WINDOW_OUTPUTS - len(self._in_hand)
+        if room <= WINDOW_OUTPUTS // 2:  # the next answer stirs the route again
+            return
+        page = slice(self._cursor, self._cursor + PAGE_TASKS)
+        found = np.flatnonzero(owed(campaign, page)) + page.start
+        willing = [node.facts.id for node in context.nodes if self._takes_more(node.facts.id)]
+        found = found[np.isin(campaign.holders[found], willing).any(axis=1)]
+        new = [task for task in found[:room].tolist() if task not in self._in_hand]
+        self._in_hand.update(new)
+        self._unread += new
+        self._cursor = int(found[room]) if len(found) > room else page.stop
+        if self._cursor >= campaign.tasks.count:
+            self._cursor = None
+        self._stir()
+
+    def _read(self, tasks: list[int], commits: list[Commit] | str) -> None:
+        """The ledger has answered, or has said why it cannot."""
+        self._reading = False
+        self._in_hand.difference_update(tasks)
+        self._ledger_trouble = commits if isinstance(commits, str) else ""
+        if isinstance(commits, str):
+            self._sweep_in(LAST_PAUSE_S)
+        elif not self._closed:
+            self._in_hand.update(commit.task for commit in commits)
+            self._queue_again(commits)
+        self._stir()
+
+    def _takes_more(self, node: int) -> bool:
+        """A node with an outage gets enough to try again with, and cannot fill the window."""
+        if node == NO_NODE or self._context.nodes[node].peer is None:
+            return False
+        sender = self._senders[node]
+        return not sender.outage or len(sender.queue) < MAX_ORDER_OUTPUTS
+
+    def _queue(self, commit: Commit, without: int = NO_NODE) -> None:
+        """If no holder will take it, a sweep finds it when one comes back or recovers."""
+        task = commit.task
+        holders = self.campaign.holder_at[2 * task : 2 * task + 2] if self._is_owed(task) else ()
+        takers = [node for node in holders if node != without and self._takes_more(node)]
+        for node in takers:
+            self._senders[node].queue[task] = commit
+        if not takers:
+            self._in_hand.discard(task)
+
+    def _queue_again(self, commits: list[Commit], without: int = NO_NODE) -> None:
+        self._unqueue(commits)
+        for commit in commits:
+            self._queue(commit, without)
+
+    def _unqueue(self, commits: list[Commit]) -> None:
+        tasks = {commit.task for commit in commits}
+        for sender in self._senders.values():
+            for task in sender.queue.keys() & tasks if sender.queue else ():
+                del sender.queue[task]
+
+    def _order(self, node: LiveNode, sender: _Sender) -> None:
+        context, taken, size_bytes = self._context, [], 0
+        for commit in islice(sender.queue.values(), MAX_ORDER_OUTPUTS):
+            if size_bytes < MAX_ORDER_BYTES:
+                taken.append(commit)
+                size_bytes += sum(file.size for file in commit.files)
+        self._unqueue(taken)
+        commits = [commit for commit in taken if self._is_owed(commit.task)]
+        if len(commits) < len(taken):
+            self._in_hand.difference_update(c.task for c in taken if not self._is_owed(c.task))
+            self._stir()
+        if not commits or node.peer is None:
+            return
+        overdue_at = context.now + ORDER_TIMEOUT_S + size_bytes / SLOWEST_BYTES_PER_S
+        sender.order = _Order(context.new_id(), commits, context.now, overdue_at)
+        names = self.campaign.tasks.names.take([commit.task for commit in commits])
+        parcels = [self._parcel(commit, name) for commit, name in zip(commits, names, strict=True)]
+        url, replace = self.destination.url, self.destination.replace_superseded
+        context.send(
+            node.peer, DeliverOutputs(sender.order.token, url, parcels, self._is_first, replace)
+        )
+        context.at(overdue_at, partial(self._overdue, node.facts.id, sender.order.token))
+
+    def _overdue(self, node: int, token: int) -> None:
+        sender = self._senders.get(node)
+        if sender and (order := sender.order) and order.token == token:
+            order.overdue = True
+            cause = f"no answer in {duration(order.overdue_at - order.sent_at)}"
+            self._pause(sender, cause, order.commits)
+            self._stir()
+
+    def _pause(self, sender: _Sender, outage: str, returned: list[Commit]) -> None:
+        sender.outage, sender.resume_at = outage, self._context.now + sender.pause_s
+        sender.pause_s = min(2 * sender.pause_s, LAST_PAUSE_S)
+        self._context.at(sender.resume_at, self._stir)
+        self._queue_again([*returned, *sender.queue.values()])
+        self._sweep_in(LAST_PAUSE_S)  # other nodes may empty its queue before it recovers
+
+    def _parcel(self, commit: Commit, name: str) -> Parcel:
+        catalog, url = self._context.catalog, self.destination.url
+        superseded = [
+            _version(earlier, old, template)
+            for old in commit.superseded
+            for earlier in [catalog.campaigns[old.campaign]]
+            for template in dict.fromkeys(d.path for d in earlier.destinations if d.url == url)
+        ]
+        holders = self.campaign.holder_at[2 * commit.task : 2 * commit.task + 2]
+        return Parcel(
+            OutputKey(commit.campaign, commit.task, commit.attempt),
+            name,
+            _version(self.campaign, commit, self.destination.path),
+            superseded,
+            [catalog.site.nodes[node].name for node in holders if node != NO_NODE],
+        )
+
+    def _record(self, commits: list[Commit]) -> None:
+        if not commits:
+            return
+        context, tasks = self._context, _tasks(commits)
+        counts, due = self._counted(), tasks[owed(self.campaign, tasks)]
+        flags = SETTLED if self.destination.drop else r.TaskFlag.DELIVERED
+        context.record(r.OutputsFlagged(context.now, self.campaign.id, r.pack(tasks), flags))
+        self._counts = [counts[0] - len(due), counts[1] - int(self._refused[due].sum())]
+        replaced: defaultdict[int, list[int]] = defaultdict(list)  # tasks, by campaign
+        for commit in commits if self.destination.replace_superseded else ():
+            for old in commit.superseded:
+                replaced[old.campaign].append(old.task)
+        for campaign, its in replaced.items():
+            earlier = context.catalog.campaigns[campaign].destinations
+            if earlier and earlier[-1].url == self.destination.url:
+                context.record(r.DeliveriesUndone(context.now, campaign, r.pack(its)))
+
+    def _note_refusals(self, refused: list[tuple[Commit, Refusal]]) -> None:
+        for commit, refusal in refused:
+            if self._is_owed(commit.task):
+                self._counted()[1] += not self._refused[commit.task]
+                self._refused[commit.task] = True
+                self.refusal = self.campaign.tasks.names[commit.task], refusal
+                self._sweep_in(self._sweep_pause_s)
+
+
+def _tasks(commits: list[Commit]) -> Tasks:
+    return np.array([commit.task for commit in commits])
+
+
+def _version(campaign: Campaign, commit: Commit, template: str) -> Version:
+    return Version(template, campaign.name, commit.attempt, commit.revision, commit.files)

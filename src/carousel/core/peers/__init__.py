@@ -1,0 +1,1 @@
+"""Who is connected, the storage nodes' shares of the cap, and barriers."""

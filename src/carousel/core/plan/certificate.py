@@ -1,0 +1,92 @@
+"""The proof that an order of reads cannot gridlock.
+
+Follow the order, and let every task run once it has its inputs. What is then left on disk is
+pinned: it waits for a later read. If each read fits beside what is pinned at its turn, the order
+can always be followed to its end.
+"""
+
+from dataclasses import dataclass
+
+import numpy as np
+from numpy.typing import NDArray
+
+from carousel.core.plan.demand import Ints, sums
+from carousel.core.plan.joins import Joins
+
+Split = tuple[int, ...]  # of the cap, into the shares of the nodes
+
+
+@dataclass(frozen=True, slots=True)
+class Certificate:
+    need_bytes: NDArray[np.int64]  # at each read: what is pinned, the file, and room lost to gaps
+    pinned_bytes: int  # the most that is on disk at any read
+    holds: bool
+
+    @property
+    def peak_bytes(self) -> int:
+        return int(self.need_bytes.max(initial=0))
+
+
+def certify(joins: Joins, order: Ints, splits: list[Split]) -> Certificate:
+    """`order` lists the joined files still to be read. Needs are in terms of the first split."""
+    place = np.full(len(joins.files), -1, np.int32)
+    place[order] = np.arange(len(order), dtype=np.int32)
+    until = joins.latest(np.maximum.reduceat(place[joins.inputs], joins.starts))
+    kept = np.flatnonzero(until >= 0)
+    spans = np.maximum(place[kept], 0), until[kept], joins.size[kept]
+    return _fit(*spans, joins.size[order], splits)
+
+
+def fit_by_turn(joins: Joins, turn: Ints, splits: list[Split]) -> tuple[NDArray[np.int64], bool]:
+    """The room in which the tasks can run one by one from an empty buffer, at each turn, and
+    whether they can from the buffer as it is. No task is counted on to run before its turn, and
+    any of its inputs may be the last to come. So taking files or tasks away spoils neither.
+    """
+    wanted, largest = joins.wanted, np.empty(len(turn), np.int64)
+    largest[turn] = np.maximum.reduceat(joins.size[joins.inputs], joins.starts)
+    since, until = joins.earliest(turn)[wanted], joins.latest(turn)[wanted]
+    proof = empty = _fit(since, until, joins.size[wanted], largest, splits)
+    if joins.maybe_on_disk.any():
+        since[joins.maybe_on_disk[wanted]] = 0
+        proof = _fit(since, until, joins.size[wanted], largest, splits)
+    return empty.need_bytes, proof.holds
+
+
+def _fit(since: Ints, until: Ints, kept: Ints, size: Ints, splits: list[Split]) -> Certificate:
+    """Files of the sizes `kept` stay for their spans. At each point, one of `size` comes last."""
+    held_bytes = overlap(since, until, kept, len(size))
+    holds, need_bytes = True, held_bytes
+    for shares in splits:
+        needed = held_bytes + gap_bytes(size, shares)
+        doubtful = np.flatnonzero(needed > sum(shares))
+        if len(doubtful):
+            files = overlap(since, until, np.ones(len(kept), np.int64), len(size))[doubtful]
+            holds &= bool((files <= _files_to_block(size[doubtful], int(kept.max()), shares)).all())
+        need_bytes = np.maximum(need_bytes, needed + (sum(splits[0]) - sum(shares)))
+    return Certificate(need_bytes, int(held_bytes.max(initial=0)), holds)
+
+
+def gap_bytes(size: Ints, shares: Split) -> NDArray[np.int64]:
+    """The most room, beyond its own size, that can be free while a file fits on no node."""
+    ordered = np.array(sorted(shares), np.int64)
+    if size.max(initial=0) <= ordered[0]:
+        return (len(ordered) - 1) * np.maximum(size - 1, 0, dtype=np.int64)
+    smaller = np.searchsorted(ordered, size)
+    free = np.r_[0, np.cumsum(ordered)][smaller] + (len(ordered) - smaller) * (size - 1)
+    gap: NDArray[np.int64] = np.maximum(free + 1 - size, 0)
+    return gap
+
+
+def _files_to_block(size: Ints, largest: int, shares: Split) -> Ints:
+    """The fewest files that can leave no node with room for one of `size`."""
+    files = np.zeros(len(size), np.int64)
+    for share, nodes in zip(*np.unique_counts(np.array(shares, np.int64)), strict=True):
+        files += nodes * -(-np.maximum(share - size + 1, 0) // max(largest, 1))
+    return files
+
+
+def overlap(since: Ints, until: Ints, weight: Ints, count: int) -> NDArray[np.int64]:
+    """The total weight at each of `count` points, of spans that include both their ends."""
+    change = sums(since, weight, count + 1)
+    np.subtract.at(change, until + 1, weight)
+    return np.cumsum(change[:count])

@@ -1,0 +1,123 @@
+"""What the planner is asked: a still picture of the campaigns, the tapes and the buffer."""
+
+from collections.abc import Iterable
+from dataclasses import dataclass, field, replace
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from carousel.core.catalog.bulk import TaskBatch
+
+Ints = NDArray[np.signedinteger[Any]]
+Flags = NDArray[np.bool_]
+Masks = NDArray[np.uint8]  # sets of campaigns: a row a set, a bit a campaign
+
+JOINED = 1  # the lowest bit of a mask: the file waits for other inputs of some task
+
+
+@dataclass(frozen=True, slots=True)
+class Want:
+    """One campaign's part of the demand."""
+
+    campaign: int
+    tasks: TaskBatch
+    open: Flags  # by task: it is to be planned for
+    priority: int = 0
+    held: Flags | None = None  # of the open tasks, those that wait for their owner
+    postponed: bool = False  # over its budget, so whatever touches it should come last
+    stalled: bool = False  # and not catching up
+
+    @property
+    def joined(self) -> bool:
+        return len(self.tasks.inputs) > self.tasks.count
+
+
+@dataclass(frozen=True, slots=True)
+class Demand:
+    wants: list[Want]  # the longest active first
+    size: Ints
+    cartridge: Ints
+    position: Ints
+    shares: tuple[int, ...]  # of the storage nodes, in bytes
+    drives: int = 1
+    spare_shares: tuple[int, ...] = ()  # if nodes that are out of service may come back
+    on_disk: Ints = field(default_factory=lambda: np.zeros(0, np.int32))  # or on the way
+    leaving: Ints = field(default_factory=lambda: np.zeros(0, np.int32))  # not yet known to be gone
+    closed: frozenset[int] = frozenset()  # cartridges that may not be mounted now
+    # Campaigns that have no open task now, but had a part in the fixed orders in force.
+    past: list[Want] = field(default_factory=list)
+    idle_bytes: int = 0  # on disk for tasks that are held or stalled, and so not about to go
+    lean: bool = False  # a campaign is waiting for room, so keep little ahead of its time
+
+    @property
+    def splits(self) -> list[tuple[int, ...]]:
+        """More nodes leave more gaps, so a certificate must hold for each of these."""
+        return [self.shares, self.spare_shares] if self.spare_shares else [self.shares]
+
+    def emptied(self) -> "Demand":
+        return replace(self, on_disk=self.on_disk[:0], leaving=self.leaving[:0])
+
+    @property
+    def bits(self) -> dict[int, int]:
+        """Each campaign's bit in a mask."""
+        return {want.campaign: JOINED << (n + 1) for n, want in enumerate(self.wants)}
+
+    @property
+    def mask_bytes(self) -> int:
+        return len(self.wants) // 8 + 1
+
+    def mask(self, wants: Iterable[Want]) -> Masks:
+        bits = self.bits
+        return mask_row(sum(bits[want.campaign] for want in wants), self.mask_bytes)
+
+
+def mask_row(bits: int, width: int) -> Masks:
+    return np.frombuffer(bits.to_bytes(width, "little"), np.uint8)
+
+
+def meets(masks: Masks, row: Masks) -> Flags:
+    """Which of the sets have a member in common with `row`."""
+    hit: Flags = (masks[:, 0] & row[0]) != 0
+    for column in range(1, len(row)):
+        hit |= (masks[:, column] & row[column]) != 0
+    return hit
+
+
+def sums(groups: Ints, values: Ints, count: int) -> NDArray[np.int64]:
+    """Exact totals by group: `bincount` would round them to floats."""
+    totals = np.zeros(count, np.int64)
+    np.add.at(totals, groups, values)
+    return totals
+
+
+def middles(groups: Ints, values: Ints, count: int) -> Ints:
+    """The lower median of each group's values, which are not negative; 0 for an empty group."""
+    span = int(values.max(initial=0)) + 1
+    keys = groups.astype(np.int64) * span + values
+    keys.sort()
+    counts = np.bincount(groups, minlength=count)
+    middle = np.cumsum(counts) - (counts + 1) // 2
+    return np.where(counts, np.r_[keys, 0][middle] % span, 0).astype(np.int32)
+
+
+def sorting_order(keys: Ints) -> Ints:
+    """A stable `argsort` of keys that are not negative. NumPy sorts 16 bits by radix, and a few
+    such passes beat one sort by comparison.
+    """
+    order: Ints = np.argsort(keys.astype(np.uint16), kind="stable")
+    for shift in range(16, int(keys.max(initial=0)).bit_length(), 16):
+        order = order[np.argsort((keys >> shift).astype(np.uint16)[order], kind="stable")]
+    return order
+
+
+def ranks(order: Ints) -> NDArray[np.int32]:
+    """Where each item comes in `order`."""
+    places = np.empty(len(order), np.int32)
+    places[order] = np.arange(len(order), dtype=np.int32)
+    return places
+
+
+def run_starts(values: Ints) -> Ints:
+    """Where each run of equal values begins."""
+    return np.flatnonzero(np.r_[len(values) > 0, values[1:] != values[:-1]])

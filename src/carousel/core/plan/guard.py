@@ -1,0 +1,179 @@
+"""Why the buffer cannot gridlock, whatever is lost and whoever leads.
+
+The joined tasks have a fixed order, which any leader can work out from the catalog. The invariant:
+at every turn of it, the files that are needed across that turn, together with those on disk that
+are needed later, fit however they are placed. Losing a copy or a task only takes away from that
+set, so only a read or a new task can break it, and both must ask first. The inputs of the first
+unfinished task are always granted, and so the work can always go on.
+"""
+
+from collections.abc import Callable, Iterable
+from dataclasses import dataclass
+
+import numpy as np
+from numpy.typing import NDArray
+
+from carousel.core.catalog.campaign import LAST_CLAIMING, Campaign
+from carousel.core.catalog.state import Catalog
+from carousel.core.plan.certificate import Split, fit_by_turn, gap_bytes
+from carousel.core.plan.demand import Demand, Ints, sums
+from carousel.core.plan.joins import Joins
+
+# An order that needs less of the buffer than this is good enough, and gets twice its room: nodes
+# fill evenly, so that outlasts the loss of half of them.
+SMALL_SHARE = 1 / 8
+FRONT_TURNS = 512  # an early read is judged exactly if it is due within so many unfinished turns
+MAX_IMPROVISING_STEPS = 10**8  # tasks times inputs: about a second
+
+
+@dataclass(frozen=True, slots=True)
+class Fallback:
+    """An order for which the invariant holds, given what was on disk."""
+
+    splits: list[Split]  # on which it holds
+    fixed: bool  # or else improvised, so that the next leader may not find it
+    turn: Ints  # by task of the Joins
+    campaign: Ints  # this and the next two are by turn
+    task: Ints
+    spare_bytes: NDArray[np.int64]  # left for files that are not yet due
+    due: Ints  # by file id: the turn of its first task, or -1
+    on_disk: Ints
+
+
+def find_fallback(demand: Demand, joins: Joins) -> Fallback | None:
+    """The most frugal fixed one."""
+    return _best(demand, joins, joins.fixed_orders, fixed=True)
+
+
+def improvise_fallback(demand: Demand, joins: Joins) -> Fallback | None:
+    """For a buffer to which an old disk has brought back copies that no fixed order allows for.
+    Of the tasks that have room, always take the one that leaves the least on disk.
+    """
+    if len(joins.counts) * len(joins.inputs) > MAX_IMPROVISING_STEPS:
+        return None
+    size, inputs, starts = joins.size[joins.inputs], joins.inputs, joins.starts
+    gap = gap_bytes(np.maximum.reduceat(size, starts), demand.splits[-1])
+    readers = np.bincount(inputs, minlength=len(joins.files))
+    on_disk, turn = joins.maybe_on_disk.copy(), np.full(len(starts), -1, np.int32)
+    for number in range(len(turn)):
+        free_bytes = sum(demand.splits[-1]) - joins.size[on_disk & (readers > 0)].sum()
+        new_bytes = np.add.reduceat(size * ~on_disk[inputs], starts)
+        gain_bytes = np.add.reduceat(size * (readers[inputs] == 1), starts) - new_bytes
+        task = np.lexsort((-gain_bytes, np.maximum(new_bytes + gap - free_bytes, 0), turn >= 0))[0]
+        its = inputs[starts[task] : starts[task] + joins.counts[task]]
+        turn[task], on_disk[its] = number, True
+        readers[its] -= 1
+    return _best(demand, joins, lambda: [turn], fixed=False)
+
+
+def _best(
+    demand: Demand, joins: Joins, orders: Callable[[], Iterable[Ints]], *, fixed: bool
+) -> Fallback | None:
+    """If the live nodes are too few for any of the orders, one for when all are back."""
+    for first in range(len(demand.splits)):
+        splits, found = demand.splits[first:], []
+        total_bytes = sum(splits[0])
+        for turn in orders():
+            need_bytes, holds = fit_by_turn(joins, turn, splits)
+            if holds:
+                found.append((int(need_bytes.max()), turn, total_bytes - need_bytes))
+                if found[-1][0] <= SMALL_SHARE * total_bytes:
+                    break
+        if found:
+            peak_bytes, turn, spare_bytes = min(found, key=lambda order: order[0])
+            spare_bytes -= peak_bytes if peak_bytes <= SMALL_SHARE * total_bytes else 0
+            due = np.full(len(demand.size), -1, np.int32)
+            due[joins.files[joins.wanted]] = joins.earliest(turn)[joins.wanted]
+            order, on_disk = np.argsort(turn), joins.files[joins.maybe_on_disk]
+            campaign, task = joins.campaign[order], joins.task_id[order]
+            return Fallback(splits, fixed, turn, campaign, task, spare_bytes, due, on_disk)
+    return None
+
+
+class Guard:
+    """Keeps the invariant as reads are ordered. A file is early until its first task is the first
+    unfinished one. A copy that is lost keeps its room, since its node may yet have it.
+    """
+
+    def __init__(self, fallback: Fallback, catalog: Catalog, on_disk: Ints) -> None:
+        self._fallback, self._campaigns, self._files = fallback, catalog.campaigns, catalog.files
+        self._due, self._least_bytes = fallback.due.data, int(fallback.spare_bytes.min())
+        self._head = 0  # no earlier turn is unfinished
+        self._seen = min(FRONT_TURNS, len(fallback.task))
+        self._front: Ints = np.arange(self._seen)  # holds all unfinished turns before `_seen`
+        early = self._early_among(fallback.on_disk[np.isin(fallback.on_disk, on_disk)])
+        self._early = set(early.tolist())
+        self._bytes_due = sums(fallback.due[early], self._files.size[early], len(fallback.task))
+        self._early_bytes = int(self._bytes_due.sum())
+
+    def grant(self, file: int, size: int) -> bool:
+        """Whether the file may be read now. Call `count` if it is."""
+        if self._early_bytes + size <= self._least_bytes or not self._is_new_and_early(file):
+            return True
+        self._review()
+        due, spare_bytes = self._due[file], self._fallback.spare_bytes
+        if due <= self._head:
+            return True
+        before = self._front[self._front < due]
+        return due <= self._seen and self._early_bytes + size <= int(spare_bytes[before].min())
+
+    def count(self, file: int, size: int) -> None:
+        if self._is_new_and_early(file):
+            self._early.add(file)
+            self._bytes_due[self._due[file]] += size
+            self._early_bytes += size
+
+    def catch_up(self, on_disk: Ints) -> bool:
+        """Count the copies that came without asking. Say whether the invariant is still sure."""
+        new = [file for file in self._early_among(on_disk).tolist() if file not in self._early]
+        for file in new:
+            self.count(file, self._files.size.item(file))
+        return not new or self._early_bytes <= self._least_bytes
+
+    def released(self, files: Iterable[int]) -> None:
+        for file in self._early.intersection(files):
+            self._early.remove(file)
+            if (due := self._due[file]) > self._head:
+                size = self._files.size.item(file)
+                self._bytes_due[due] -= size
+                self._early_bytes -= size
+
+    def forget_unclaimed(self) -> None:
+        claims = self._files.claims.data
+        self.released([file for file in self._early if not claims[file]])
+
+    def first_task(self) -> tuple[Campaign, int] | None:
+        """The first that is unfinished."""
+        fallback = self._fallback
+        while self._head < len(fallback.task):
+            campaign = self._campaigns[fallback.campaign.item(self._head)]
+            task = fallback.task.item(self._head)
+            if campaign.active and campaign.state_at[task] <= LAST_CLAIMING:
+                return campaign, task
+            self._review()
+        return None
+
+    def _is_new_and_early(self, file: int) -> bool:
+        return file < len(self._due) and self._due[file] > self._head and file not in self._early
+
+    def _early_among(self, files: Ints) -> Ints:
+        known = files[files < len(self._due)]
+        return known[self._fallback.due[known] > self._head]
+
+    def _review(self) -> None:
+        """Drop the turns that have finished, and look further ahead in their place."""
+        turns, front = len(self._fallback.task), self._unfinished(self._front)
+        while len(front) < FRONT_TURNS and self._seen < turns:
+            more = np.arange(self._seen, min(self._seen + FRONT_TURNS, turns))
+            front, self._seen = np.r_[front, self._unfinished(more)], self._seen + len(more)
+        head = int(front[0]) if len(front) else turns
+        self._early_bytes -= int(self._bytes_due[self._head + 1 : head + 1].sum())
+        self._front, self._head = front, head
+
+    def _unfinished(self, turns: Ints) -> Ints:
+        owner, task = self._fallback.campaign[turns], self._fallback.task[turns]
+        unfinished = np.zeros(len(turns), np.bool_)
+        for number in np.unique(owner).tolist():
+            campaign, its = self._campaigns[number], owner == number
+            unfinished[its] = campaign.active & (campaign.state[task[its]] <= LAST_CLAIMING)
+        return turns[unfinished]

@@ -1,0 +1,118 @@
+"""The tasks with several inputs, as a graph. Only they can gridlock the buffer."""
+
+from collections.abc import Iterator
+from functools import cached_property
+from typing import Any
+
+import numpy as np
+from scipy.sparse import coo_array
+from scipy.sparse.csgraph import connected_components, reverse_cuthill_mckee
+
+from carousel.core.plan.demand import Demand, Flags, Ints, middles, ranks
+
+# A file is hot if it has this many times the readers of the typical file. Hot files tie
+# everything to everything, so they say nothing about which tasks belong together.
+HOT_FACTOR = 8
+
+
+class Joins:
+    """The open tasks with several inputs. Files are numbered by their place in `files`.
+
+    `hot`, `cluster` and `fixed_orders` come from the tasks as declared, whatever has been done
+    since, so that a new leader finds the same ones.
+    """
+
+    def __init__(self, demand: Demand) -> None:
+        counts, inputs, self._open, held, campaign, task_id = _declared(demand)
+        used = np.zeros(len(demand.size), np.bool_)
+        used[inputs] = True
+        self.files = np.flatnonzero(used).astype(np.int32)
+        inputs = (np.cumsum(used, dtype=np.int32) - np.int32(1))[inputs]
+        readers = np.bincount(inputs, minlength=len(self.files))
+        self.hot: Flags = readers > HOT_FACTOR * np.median(readers)
+        task = np.repeat(np.arange(len(counts), dtype=np.int32), counts)
+        first_reader = np.full(len(self.files), len(counts), np.int32)
+        np.minimum.at(first_reader, inputs, task)
+        other, hot = first_reader[inputs], self.hot[inputs]
+        self._links = _graph(task[~hot], other[~hot], len(counts))
+        self._cluster = connected_components(self._links, directed=False)[1]
+        clusters = _graph(self._cluster[task[hot]], self._cluster[other[hot]], len(counts))
+        self._family = connected_components(clusters, directed=False)[1][self._cluster]
+
+        self.cluster: Ints = self._cluster[self._open]  # tasks linked by files that are not hot
+        self.held: Flags = held[self._open]
+        self.campaign: Ints = campaign[self._open]
+        self.task_id: Ints = task_id[self._open]  # in its campaign
+        self.inputs: Ints = inputs[self._open[task]]
+        self.counts: Ints = counts[self._open]
+        self.starts: Ints = np.cumsum(self.counts) - self.counts
+        self.task = np.repeat(np.arange(len(self.counts), dtype=np.int32), self.counts)
+        self.size: Ints = demand.size[self.files]
+        self.cartridge: Ints = demand.cartridge[self.files]
+        used[:] = False
+        used[demand.on_disk] = True
+        self.on_disk: Flags = used[self.files]
+        used[demand.leaving] = True
+        self.maybe_on_disk: Flags = used[self.files]
+        self.wanted: Flags = np.zeros(len(self.files), np.bool_)
+        self.wanted[self.inputs] = True
+
+    @cached_property
+    def to_read(self) -> Ints:
+        return np.flatnonzero(self.wanted & ~self.on_disk).astype(np.int32)
+
+    def fixed_orders(self) -> Iterator[Ints]:
+        """Each open task's turn: by cluster, by cluster with its band narrowed, as listed, and by
+        where most of its inputs are in the inventory.
+        """
+        yield self._turns(np.lexsort((self._cluster, self._family)))
+        if self._links.nnz:
+            banded = ranks(reverse_cuthill_mckee((self._links + self._links.T).tocsr(), True))
+            yield self._turns(np.lexsort((banded, self._cluster, self._family)))
+        yield np.arange(len(self.counts), dtype=np.int32)
+        cold = ~self.hot[self.inputs]
+        middle = middles(self.task[cold], self.files[self.inputs[cold]], len(self.counts))
+        yield ranks(np.argsort(middle, kind="stable"))
+
+    def earliest(self, turn: Ints) -> Ints:
+        """For each file, the first turn of a task that reads it."""
+        first = np.full(len(self.files), np.iinfo(turn.dtype).max, turn.dtype)
+        np.minimum.at(first, self.inputs, turn[self.task])
+        return first
+
+    def latest(self, turn: Ints) -> Ints:
+        last = np.full(len(self.files), -1, turn.dtype)
+        np.maximum.at(last, self.inputs, turn[self.task])
+        return last
+
+    def _turns(self, order: Ints) -> Ints:
+        return ranks(np.argsort(ranks(order)[self._open]))
+
+
+def has_joins(demand: Demand) -> bool:
+    return any(
+        want.joined and bool((np.diff(want.tasks.offsets)[want.open] > 1).any())
+        for want in demand.wants
+    )
+
+
+def _declared(demand: Demand) -> tuple[Ints, Ints, Flags, Flags, Ints, Ints]:
+    counts, inputs, is_open, held, campaign, task = [], [], [], [], [], []
+    for want in sorted(demand.wants + demand.past, key=lambda want: want.campaign):
+        if want.joined:
+            count = np.diff(want.tasks.offsets)
+            several = count > 1
+            counts.append(count[several])
+            inputs.append(want.tasks.inputs[np.repeat(several, count)])
+            is_open.append(want.open[several])
+            held.append(np.zeros_like(is_open[-1]) if want.held is None else want.held[several])
+            task.append(np.flatnonzero(several).astype(np.int32))
+            campaign.append(np.full_like(task[-1], want.campaign))
+    join = np.concatenate
+    return join(counts), join(inputs), join(is_open), join(held), join(campaign), join(task)
+
+
+def _graph(one: Ints, other: Ints, count: int) -> Any:
+    differ = one != other
+    edges = (one[differ], other[differ])
+    return coo_array((np.ones(len(edges[0]), np.bool_), edges), (count, count)).tocsr()

@@ -1,0 +1,1 @@
+"""What is read from tape and when: visits, budgets, bad media and replanning."""

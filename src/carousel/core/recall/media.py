@@ -1,0 +1,111 @@
+"""Reads that fail: another mount, then the second copy, then the affected tasks are held."""
+
+from collections import OrderedDict
+from collections.abc import Container
+
+import numpy as np
+
+from carousel.core.catalog.records import TaskState
+from carousel.core.context import Context
+from carousel.core.tasks.queues import TaskQueues
+from carousel.protocol.tape import ReadFailure
+
+MAX_MOUNTS = 3  # on which a file, or a whole cartridge, may fail before it is given up
+MAX_NOTES = 4_096  # lost copies whose cause may still be on its way from the library
+
+
+class Media:
+    def __init__(self, context: Context, queues: TaskQueues) -> None:
+        self._context, self._queues, self._files = context, queues, context.catalog.files
+        self.detours: dict[int, tuple[int, int]] = {}  # file: where its second copy is
+        self.unreadable: dict[int, str] = {}  # cartridge: why
+        self.rerouted = False  # since the planner last looked
+        self.recheck = True  # more tasks may now need an unreadable cartridge or a retired file
+        self._notes: OrderedDict[int, tuple[int, int, int]] = OrderedDict()  # by copy
+        self._file_faults: dict[int, int] = {}
+        self._cartridge_faults: dict[int, set[int]] = {}  # the visits that failed in a row
+        self._dead: list[tuple[list[int], str]] = []  # files with no copy left to try, and why
+
+    def cartridge(self, file: int) -> int:
+        detour = self.detours.get(file)
+        return detour[0] if detour else int(self._files.cartridge[file])
+
+    def position(self, file: int) -> int:
+        detour = self.detours.get(file)
+        return detour[1] if detour else int(self._files.position[file])
+
+    def note(self, copy: int, file: int, cartridge: int, visit: int) -> None:
+        """A node's Removed and the library's reason for it come in either order."""
+        self._notes[copy] = (file, cartridge, visit)
+        if len(self._notes) > MAX_NOTES:
+            self._notes.popitem(last=False)
+
+    def failed(self, failure: ReadFailure) -> tuple[int, int] | None:
+        """Returns the file and its cartridge, unless the news is stale."""
+        file, cartridge, visit = self._notes.pop(failure.copy, (-1, -1, -1))
+        if file < 0 or cartridge != self.cartridge(file):
+            return None
+        why = failure.detail or failure.cause
+        if failure.cause == "cartridge":
+            self._cartridge_faults.setdefault(cartridge, set()).add(visit)
+            if len(self._cartridge_faults[cartridge]) >= MAX_MOUNTS:
+                self.unreadable[cartridge] = why
+                self.recheck = self.rerouted = True
+        elif failure.cause in ("media", "missing"):
+            faults = self._file_faults[file] = self._file_faults.get(file, 0) + 1
+            if faults >= MAX_MOUNTS or failure.cause == "missing":
+                del self._file_faults[file]
+                name = self._files.names[file]
+                self._give_up([file], f"{name} cannot be read from {self._name(cartridge)}: {why}")
+        return file, cartridge
+
+    def worked(self, cartridge: int) -> None:
+        self._cartridge_faults.pop(cartridge, None)
+
+    def forget(self) -> None:
+        """Something may have been mended, so every first copy gets another chance."""
+        self.rerouted |= bool(self.detours or self.unreadable)
+        for known in (self.detours, self.unreadable, self._file_faults, self._cartridge_faults):
+            known.clear()
+        self.recheck = True
+
+    def hold_tasks(self, on_disk: Container[int]) -> None:
+        """Hold the open tasks that need a file which is neither on disk nor to be had."""
+        if self.recheck and self._queues.readers:
+            self.recheck = False
+            self._doom_retired()
+            for cartridge, why in self.unreadable.items():
+                here = np.flatnonzero(self._files.cartridge == cartridge).tolist()
+                files = [file for file in here if file not in self.detours]
+                files += [file for file, place in self.detours.items() if place[0] == cartridge]
+                self._give_up(files, f"cartridge {self._name(cartridge)} is unreadable: {why}")
+        while self._dead and self._queues.readers:
+            files, why = self._dead.pop()
+            missing = np.array([file for file in files if file not in on_disk], np.int32)
+            for queue, tasks in self._queues.open_readers(missing):
+                self._context.set_tasks(queue.id, tasks, TaskState.UNREADABLE, why)
+                if queue.campaign.spec.out_of_retries == "defer":
+                    self._context.set_tasks(queue.id, tasks, TaskState.DEFERRED, why)
+                self.rerouted = True
+
+    def _doom_retired(self) -> None:
+        """A `retry`, a `redo` or a submission that was on its way can claim a retired file."""
+        files = self._files
+        claimed = files.retired[files.claims[files.retired] > 0].tolist()
+        if claimed:
+            more = f" and {len(claimed) - 1:,} more" * (len(claimed) > 1)
+            why = f"retired from the inventory: {files.names[claimed[0]]}{more}"
+            self._dead.append((claimed, why))
+
+    def _give_up(self, files: list[int], why: str) -> None:
+        dead = []
+        for file in files:
+            second = None if file in self.detours else self._files.second_copy(file)
+            if second and second[0] not in self.unreadable and second[0] != self.cartridge(file):
+                self.detours[file], self.rerouted = second, True
+            else:
+                dead.append(file)
+        self._dead.append((dead, why))
+
+    def _name(self, cartridge: int) -> str:
+        return self._files.cartridge_names[cartridge]

@@ -1,0 +1,434 @@
+"""When to plan, and letting campaigns in: each only with a certificate from what is on disk."""
+
+from collections.abc import Callable
+from functools import partial
+from typing import NamedTuple
+
+import numpy as np
+
+from carousel.core.buffer import copy_snapshot
+from carousel.core.buffer.copies import Buffer, under_limit
+from carousel.core.catalog import records as r
+from carousel.core.catalog.bulk import TaskBatch
+from carousel.core.catalog.campaign import LAST_CLAIMING
+from carousel.core.catalog.records import Phase, TaskState
+from carousel.core.context import Context
+from carousel.core.peers.shares import targets
+from carousel.core.plan.demand import Demand, Ints, Want
+from carousel.core.plan.guard import Guard
+from carousel.core.plan.itinerary import Itinerary
+from carousel.core.plan.planner import Plan, Planner
+from carousel.core.plan.proposals import Proposal, propose, refusal
+from carousel.core.recall.admission import Admission, Lack
+from carousel.core.recall.media import Media
+from carousel.core.recall.visits import Visits
+from carousel.core.tasks.queues import HELD_STATES, TaskQueue, TaskQueues
+from carousel.core.tasks.readers import Readers
+from carousel.errors import CarouselError, Conflict
+from carousel.protocol.commands import CampaignSpec
+from carousel.units import size
+
+CAST = "campaigns in the fixed orders"
+LATER_SWEEP = "a later sweep has begun"
+BY_THE_OWNER = "by the owner"
+RETRY_SHARE = 1 / 50  # a campaign that must wait is tried again after so much of the open work
+CROWDED_RETRY_SHARE = 1 / 8
+IDLE_STEPS = 16  # what stalled work pins counts as changed in so many steps of the buffer
+
+
+class _Asked(NamedTuple):
+    """How things stood when a plan was begun."""
+
+    incomplete: bool
+    quiet: bool
+    at_a_stop: bool
+    answers: int
+
+
+class Replanner:
+    def __init__(
+        self,
+        context: Context,
+        parts: tuple[Buffer, TaskQueues, Visits, Media, Admission],
+        planner: Planner,
+    ) -> None:
+        self._context, self._catalog, self._planner = context, context.catalog, planner
+        self._buffer, self._queues, self._visits, self._media, self._admission = parts
+        self.returning: set[int] = set()  # campaigns that stand aside, and may come back
+        self.held_back: set[int] = set()  # queued until a storage node has passed a barrier
+        self.crowded_out: list[int] = []  # of the last proposal, unless things have changed since
+        self.second_sweep: set[int] = set()  # campaigns whose deferred tasks are due
+        self._retried: dict[int, Ints] = {}  # by campaign: tasks that wait to be open again
+        self._answers: list[Callable[[], None]] = []  # to those retries, after the next plan
+        self.busy = False
+        self._stale = True
+        self._incomplete = False  # the plan in force lacks files that are claimed
+        self._storage_known = False
+        # An earlier leader's reads may be queued, and no joined task comes in until they count.
+        self._tape_known = not any(c.facts.spans for c in context.catalog.campaigns)
+        self._copies_known = False  # all that earlier leaders ordered
+        self._retry_below: int | None = None  # open tasks
+        self._drain_to_bytes = 0
+        # Planned around since a task last ended. A plan can itself change what is in the way.
+        self._tried_obstacles: set[object] = set()
+        self._planned_obstacles: object = None
+        self._planned_tasks = 0
+        context.barrier(self._storage_is_known)
+
+    def replan(self, *, incomplete: bool = False) -> None:
+        self._stale, self.crowded_out = True, []
+        self._incomplete |= incomplete
+        self._admission.search_again()
+
+    def advance(self) -> None:
+        if self.busy:
+            return
+        admission, queues = self._admission, self._queues
+        if self._media.rerouted:
+            self._media.rerouted = False
+            self.replan(incomplete=True)
+        self._copies_known |= self._visits.trusted
+        if self._visits.trusted and not self._tape_known:
+            self._tape_known = True
+            self._stale |= any(self._waits(queue) for queue in queues.all)
+        self._stale |= admission.unsure
+        if self._retry_below is not None and self._open_tasks() < self._retry_below:
+            self._stale = True
+        if admission.frozen:
+            self._stale |= self._buffer.used_bytes <= self._drain_to_bytes or admission.quiet
+        self._stale |= self._incomplete and self._at_a_stop()
+        if admission.budgets.standing and (itinerary := admission.itinerary):
+            self._stale |= itinerary.would_strand(admission.budgets.standing)
+        if admission.obstructed:
+            admission.obstructed = False
+            self._stale |= self._has_new_obstacles()
+        if not self._stale:
+            return
+        batches = {queue.id: queue.campaign.tasks for queue in queues.all if _may_read(queue)}
+        if queues.readers is None or not batches.keys() <= set(queues.readers.campaigns):
+            self.busy = True
+            self._context.run(partial(Readers, batches, self._catalog.files.size), self._indexed)
+        elif self._storage_known and any(self._buffer.shares):
+            self._start()
+
+    def retry(self, queue: TaskQueue, tasks: Ints, then: Callable[[], None]) -> None:
+        """Tasks that gave up their claims, and their place in the fixed order, must be let in
+        like a new campaign. Until then they are deferred.
+        """
+        context, state = self._context, queue.campaign.state[tasks]
+        waits = (state > LAST_CLAIMING) & (queue.campaign.active and not queue.single)
+        if not waits.all():
+            context.set_tasks(queue.id, tasks[~waits], TaskState.OPEN, BY_THE_OWNER)
+        if len(abandoned := tasks[waits & (state == TaskState.ABANDONED)]):
+            context.set_tasks(queue.id, abandoned, TaskState.DEFERRED, "to be retried")
+        if waits.any():
+            self._retried[queue.id] = np.union1d(
+                self._retried.get(queue.id, tasks[:0]), tasks[waits]
+            )
+            self.replan()
+        if waits.any() and any(self._buffer.shares):
+            self._answers.append(then)
+        else:
+            then()
+
+    def tasks_withdrawn(self) -> None:
+        self._stale |= self._retry_below is not None
+        self._admission.search_again()
+
+    def review_postponed(self) -> None:
+        """A campaign that was moved to the end of the plan moves back once it has caught up."""
+        if itinerary := self._admission.itinerary:
+            for want in itinerary.plan.demand.wants:
+                queue = self._queues.all[want.campaign]
+                caught_up = queue.live and not queue.stalled and not queue.ready
+                if want.postponed and caught_up and queue.id not in self._admission.budgets.soft:
+                    self._stale = True
+
+    def review(
+        self, spec: CampaignSpec, tasks: TaskBatch, then: Callable[[CarouselError | None], None]
+    ) -> None:
+        files, want = self._catalog.files, Want(0, tasks, np.ones(tasks.count, np.bool_))
+        options = {self._nominal_shares(draining=draining) for draining in (True, False)}
+        demands = [
+            Demand([want], files.size, files.cartridge, files.position, shares, self._drives())
+            for shares in sorted(options)
+        ]
+        reasons = (refusal(spec.name, demand, files.names.__getitem__) for demand in demands)
+        self._context.run(lambda: next(filter(None, reasons), None), then)
+
+    def review_buffer_limit(self, buffer_bytes: int) -> None:
+        itinerary = self._admission.itinerary
+        shares = self._nominal_shares(draining=False, limit_bytes=buffer_bytes)
+        if itinerary is None or not itinerary.todo.any():
+            return
+        plan = itinerary.plan
+        largest_bytes = int(plan.demand.size[plan.files[itinerary.todo]].max())
+        if largest_bytes > max(shares, default=0):
+            raise Conflict(
+                f"a buffer of {size(buffer_bytes)} leaves each node at most "
+                f"{size(max(shares, default=0))}, and a file of {size(largest_bytes)} is still "
+                "to be read"
+            )
+        need_bytes = itinerary.need_bytes + itinerary.early_bytes
+        if reserve_bytes := sum(plan.demand.shares) - plan.room_bytes:  # what a fixed order needs
+            pinned_bytes = itinerary.joined_bytes(self._buffer.files())
+            need_bytes = min(need_bytes, pinned_bytes + reserve_bytes)
+        if need_bytes > buffer_bytes and buffer_bytes < sum(plan.demand.shares):
+            raise Conflict(
+                f"the running campaigns need {size(need_bytes)} of buffer to finish, which is more "
+                f"than {size(buffer_bytes)}: suspend one of those with several inputs a task first"
+            )
+
+    def _nominal_shares(self, *, draining: bool, limit_bytes: int | None = None) -> tuple[int, ...]:
+        """What the nodes hold when all are here, with or without those that are draining."""
+        settings, site = self._context.settings, self._catalog.site
+        shares = targets(settings, self._catalog, with_draining=draining).values()
+        limit_bytes = site.buffer_limit_bytes if limit_bytes is None else limit_bytes
+        return under_limit(list(filter(None, shares)) or [settings.cap_bytes], limit_bytes)
+
+    def _storage_is_known(self) -> None:
+        self._storage_known = True
+
+    def _drives(self) -> int:
+        return max(len(self._visits.drives), 1)
+
+    def _open_tasks(self) -> int:
+        return sum([queue.open_tasks for queue in self._queues.live.values()])
+
+    def _obstacles(self) -> object:
+        """What a new plan would put last, or work around."""
+        held = sum([len(queue.held) for queue in self._queues.live.values()])
+        budgets = self._admission.budgets
+        idle = IDLE_STEPS * budgets.idle_bytes // max(self._buffer.room_bytes, 1)
+        owed = bool(self._admission.itinerary and self._admission.itinerary.owed_bytes)
+        return budgets.soft, self._admission.closed, held, idle, owed, self._admission.rescues
+
+    def _has_new_obstacles(self) -> bool:
+        if self._planned_tasks == self._open_tasks():
+            return self._obstacles() not in self._tried_obstacles
+        return self._obstacles() != self._planned_obstacles
+
+    def _at_a_stop(self) -> bool:
+        """Whether the plan in force has no more to give, and not for want of drives or slots."""
+        admission = self._admission
+        return admission.lack is not Lack.NOTHING and not admission.budgets.soft and admission.quiet
+
+    def _indexed(self, readers: Readers) -> None:
+        self.busy = False
+        self._queues.use(readers)
+        for campaign in readers.campaigns:
+            queue = self._queues.all[campaign]
+            if queue.campaign.active and not queue.live:
+                self._queues.start(queue)
+
+    def _start(self) -> None:
+        queues, admission, files = self._queues, self._admission, self._catalog.files
+        active = sorted(
+            (queue for queue in queues.live.values() if queue.open_tasks or queue.held),
+            key=_seniority,
+        )
+        self._retried = {c: tasks for c, tasks in self._retried.items() if c in queues.live}
+        waiting = [queue for queue in queues.all if self._waits(queue)]
+        waiting = [queue for queue in waiting if queue.single or self._tape_known]
+        waiting.sort(key=lambda queue: -queue.campaign.facts.priority)
+        cartridge, position = files.cartridge, files.position
+        if detours := self._media.detours:
+            cartridge, position = cartridge.copy(), position.copy()
+            cartridge[list(detours)], position[list(detours)] = zip(*detours.values(), strict=True)
+        spare = self._nominal_shares(draining=True, limit_bytes=self._context.settings.cap_bytes)
+        demand = Demand(
+            wants=[self._want(queue) for queue in active],
+            size=files.size,
+            cartridge=cartridge,
+            position=position,
+            shares=self._buffer.shares,
+            drives=self._drives(),
+            spare_shares=() if sorted(spare) == sorted(self._buffer.shares) else spare,
+            on_disk=self._buffer.files(),
+            leaving=self._buffer.leaving(),
+            closed=admission.closed,
+            idle_bytes=int(admission.budgets.idle_bytes),
+            past=[self._past(queue) for queue in self._cast() if queue not in active],
+        )
+        joiners = [self._want(queue, joining=True) for queue in waiting]
+        if self._planned_tasks != self._open_tasks():
+            self._tried_obstacles.clear()
+        self._planned_obstacles, self._planned_tasks = self._obstacles(), self._open_tasks()
+        self._tried_obstacles.add(self._planned_obstacles)
+        asked = _Asked(self._incomplete, admission.quiet, self._at_a_stop(), len(self._answers))
+        self.busy, self._stale, self._incomplete, self._retry_below = True, False, False, None
+        full_shares = self._nominal_shares(draining=False)
+        work = partial(propose, self._planner, demand, joiners, full_shares)
+        self._context.run(work, partial(self._planned, asked))
+
+    def _cast(self) -> list[TaskQueue]:
+        """The campaigns over which the fixed orders were last proven."""
+        noted = self._catalog.site.notes.get(CAST, b"")
+        return [self._queues.all[campaign] for campaign in r.unpack(noted).tolist()]
+
+    def _past(self, queue: TaskQueue) -> Want:
+        return Want(queue.id, queue.campaign.tasks, np.zeros(queue.campaign.tasks.count, np.bool_))
+
+    def _waits(self, queue: TaskQueue) -> bool:
+        phase = queue.campaign.facts.phase
+        if phase == Phase.ACTIVE:
+            return queue.id in self.second_sweep or queue.id in self._retried
+        if phase == Phase.QUEUED:
+            return queue.id not in self.held_back
+        return phase == Phase.ASIDE and queue.id in self.returning
+
+    def _want(self, queue: TaskQueue, *, joining: bool = False) -> Want:
+        campaign, swept = queue.campaign, joining and queue.id in self.second_sweep
+        is_open = campaign.state <= (TaskState.DEFERRED if swept else LAST_CLAIMING)
+        if joining and (retried := self._retried.get(queue.id)) is not None:
+            is_open[retried] |= campaign.state[retried] == TaskState.DEFERRED
+        return Want(
+            campaign=queue.id,
+            tasks=campaign.tasks,
+            open=is_open,
+            priority=campaign.facts.priority,
+            held=np.isin(campaign.state, HELD_STATES, kind="table") if queue.held else None,
+            postponed=queue.id in self._admission.budgets.soft,
+            stalled=queue.id in self._admission.budgets.standing,
+        )
+
+    def _planned(self, asked: _Asked, proposal: Proposal) -> None:
+        self.busy, self.crowded_out = False, [] if self._stale else proposal.crowded_out
+        admission, queues, itinerary = self._admission, self._queues, proposal.itinerary
+        plan, old = itinerary.plan, admission.itinerary
+        on_disk = np.r_[self._buffer.files(), self._buffer.leaving()]
+        guard = Guard(plan.fallback, self._catalog, on_disk) if plan.fallback else None
+        if not (plan.certified or guard) and self._evict_returned(plan):
+            admission.frozen = self._stale = True
+            self._incomplete |= asked.incomplete
+            return
+        safe = self._catch_up(itinerary)
+        overtaken = (plan.certified and not safe) or bool(guard and not guard.catch_up(on_disk))
+        if proposal.joiners:
+            overtaken |= not itinerary.proven(self._buffer.shares) or not self._covers(plan)
+        # An unproven plan could lead to a dead end, so the old one goes on while it can.
+        at_its_end = asked.incomplete and asked.at_a_stop
+        if safe or old is None or at_its_end or admission.unsure or _is_closer(itinerary, old):
+            admission.follow(itinerary)
+        else:
+            self._incomplete |= asked.incomplete
+        if not overtaken:
+            if proposal.joiners:
+                self._let_in(proposal.joiners, plan)
+            # Where no order can be found again, the one in force is still good.
+            if guard or proposal.joiners or admission.unsure or not plan.joined.any():
+                admission.obey(guard)
+            if plan.fallback and plan.fallback.fixed and self._copies_known:
+                copy_snapshot.take(self._context, self._buffer)
+            for _ in range(asked.answers):
+                self._answers.pop(0)()
+        # Files that are pinned now may be all that rules out a better order, and they will go.
+        pinned_bytes = itinerary.joined_bytes(plan.demand.on_disk)
+        improvised = plan.pinned_bytes and not (plan.fallback and plan.fallback.fixed)
+        if not safe or any(self._waits(queue) for queue in queues.all):
+            self._retry_after(RETRY_SHARE)
+        elif improvised or 2 * pinned_bytes > plan.room_bytes == sum(plan.demand.shares):
+            self._retry_after(CROWDED_RETRY_SHARE)
+        # Admission stops while the buffer drains, or while a plan that was overtaken is made again.
+        admission.frozen = overtaken or (proposal.drain and not asked.quiet)
+        self._drain_to_bytes = self._buffer.used_bytes // 2
+        self._stale |= overtaken
+        admission.reconsider()
+
+    def _evict_returned(self, plan: Plan) -> bool:
+        """No order fits. Say whether copies that were counted as gone are back, and in the way."""
+        returned = copy_snapshot.returned(self._context, self._buffer)
+        returned = [c for c in returned if c.file < len(plan.joined) and plan.joined[c.file]]
+        for copy in returned:
+            self._buffer.evict(copy)
+        return bool(returned)
+
+    def _covers(self, plan: Plan) -> bool:
+        """Whether no task has been retried since: that takes no plan while its campaign waits."""
+        return not any(
+            ((self._queues.all[want.campaign].campaign.state <= LAST_CLAIMING) & ~want.open).any()
+            for want in plan.demand.wants
+            if want.joined
+        )
+
+    def _retry_after(self, share: float) -> None:
+        open_tasks = self._open_tasks()
+        self._retry_below = open_tasks - int(share * open_tasks)
+
+    def _let_in(self, joiners: list[int], plan: Plan) -> None:
+        context, wants = self._context, plan.demand.wants
+        cast = r.pack(sorted(want.campaign for want in wants + plan.demand.past if want.joined))
+        if cast != self._catalog.site.notes.get(CAST, b""):
+            context.record(r.Noted(context.now, CAST, cast))
+        for want in wants:
+            queue = self._queues.all[want.campaign]
+            if queue.id not in joiners or not self._waits(queue):
+                continue
+            self.returning.discard(queue.id)
+            if queue.live:
+                self._reopen(queue, want)
+            else:
+                context.set_phase(queue.id, Phase.ACTIVE)
+
+    def _reopen(self, queue: TaskQueue, want: Want) -> None:
+        state = queue.campaign.state
+        left = (state == TaskState.DEFERRED) & ~want.open
+        tasks = np.flatnonzero((state == TaskState.DEFERRED) & want.open)
+        swept = queue.id in self.second_sweep and not left.any()
+        if swept:
+            self.second_sweep.remove(queue.id)
+        if not left[self._retried.get(queue.id, tasks)].any():
+            self._retried.pop(queue.id, None)
+        if len(tasks):
+            reason = LATER_SWEEP if swept else BY_THE_OWNER
+            self._context.set_tasks(queue.id, tasks, TaskState.OPEN, reason)
+
+    def _catch_up(self, itinerary: Itinerary) -> bool:
+        """Allow for what was ordered and deleted while the plan was made. Is it still proven?"""
+        plan, buffer, sizes = itinerary.plan, self._buffer, self._catalog.files.size.data
+        on_disk = buffer.files()
+        places = plan.place[on_disk[on_disk < len(plan.place)]]
+        places = places[places >= 0]
+        steps = np.searchsorted(plan.starts, places, "right") - 1
+        for place, file, step in np.c_[places, plan.files[places], steps].tolist():
+            if itinerary.joined_todo[place]:
+                itinerary.count_early(file, sizes[file], step)
+            itinerary.strike(place)
+            itinerary.touch(step)
+        gone = plan.demand.on_disk[~np.isin(plan.demand.on_disk, on_disk, kind="table")]
+        for file in _still_wanted(plan, gone, self._queues).tolist():
+            itinerary.give_back(file, sizes[file], self._media.cartridge(file))
+        total_bytes, safe = sum(plan.demand.shares), plan.certified
+        if itinerary.early_bytes:
+            safe &= itinerary.need_bytes + itinerary.early_bytes <= total_bytes
+        if itinerary.owed_bytes:
+            safe &= itinerary.joined_bytes(on_disk) + plan.gap_bytes <= total_bytes
+        return safe
+
+
+def _still_wanted(plan: Plan, files: Ints, queues: TaskQueues) -> Ints:
+    """Those of the files that a task of the plan reads, unless it has committed since."""
+    wants = {want.campaign: want for want in plan.demand.wants}
+    found = [files[:0]]
+    for campaign, file, tasks in queues.readers.of(files) if queues.readers else ():
+        if campaign in wants:
+            unfinished = queues.all[campaign].campaign.state[tasks] <= TaskState.DEFERRED
+            found.append(file[wants[campaign].open[tasks] & unfinished])
+    return np.unique(np.concatenate(found))
+
+
+def _is_closer(new: Itinerary, old: Itinerary) -> bool:
+    """Where neither plan is proven for the nodes that will be there, which asks for less room."""
+    old_bytes = old.need_bytes + old.early_bytes + old.owed_bytes
+    new_bytes = new.need_bytes + new.early_bytes + new.owed_bytes
+    return not old.proven(new.plan.demand.shares) and new_bytes < old_bytes
+
+
+def _may_read(queue: TaskQueue) -> bool:
+    facts = queue.campaign.facts
+    return facts.phase != Phase.CANCELLED and any(facts.counts[: TaskState.COMMITTED])
+
+
+def _seniority(queue: TaskQueue) -> tuple[float, int]:
+    facts = queue.campaign.facts
+    return facts.spans[-1][0] if facts.settled else np.inf, queue.id

@@ -1,0 +1,315 @@
+"""The library as the leader sees it: its drives, and the visits and reads ordered from it."""
+
+from collections.abc import Callable, Iterator
+from functools import partial
+from itertools import chain
+
+from carousel.core.buffer.copies import DELETING, ORDERED, Buffer, Copy, Store
+from carousel.core.context import Context
+from carousel.core.interface import Peer
+from carousel.core.recall.media import Media
+from carousel.core.recall.obstacles import Obstacles
+from carousel.protocol.tape import (
+    Drive,
+    Read,
+    ReadFailure,
+    Recall,
+    TakeBack,
+    TapeHello,
+    TapeReport,
+    Timing,
+)
+
+LINGER_MOUNTS = 2  # a visit with no room keeps its drive for about what coming back would cost
+SHUN_SHARE = 1 / 30  # of the storage grace: how long a node that refused a copy gets no other
+STRAY_SHARE = 1 / 4  # of the storage grace: how long a read may outlast its visit
+
+
+class Visit:
+    """One mount of one cartridge."""
+
+    def __init__(self, number: int, cartridge: int, now: float) -> None:
+        self.id, self.cartridge, self.since = number, cartridge, now
+        self.step = -1  # in the plan; -1 for files that are owed
+        self.files: list[int] = []  # yet to be ordered, the next one last
+        self.places: list[int] = []  # of those, in the plan
+        self.pending: dict[int, Copy] = {}  # ordered and not yet staged
+        self.pending_bytes = 0
+        self.read_files = self.read_bytes = 0
+        self.last_file = -1
+        self.mounted = False
+        self.ended = False
+        self.filler = True  # opened without regard to priorities
+
+
+class Visits:
+    def __init__(self, context: Context, buffer: Buffer, media: Media) -> None:
+        self._context, self._buffer, self._media = context, buffer, media
+        self._files = context.catalog.files
+        self.obstacles = Obstacles(context, self._rested)
+        self.peer: Peer | None = None
+        self.trusted = False  # every read of an earlier connection is accounted for
+        self.timing: Timing | None = None
+        self.drives: dict[int, tuple[float, Drive]] = {}  # with when it was described
+        self.drives_up = 0
+        self.open: dict[int, Visit] = {}
+        self.feeding: dict[int, Visit] = {}  # of the open ones, those that may get more reads
+        self.hungry: dict[int, Visit] = {}  # of those, the ones to look at
+        self.changed = False  # so that a new visit might be possible
+        self.low_bytes = 0.0  # a visit with less than this on order is hungry
+        self.low_reads = 0
+        # A read that rests on a record which is then lost could leave the next leader no room. Once
+        # set this stays, since an order that did not wait would overtake those that do.
+        self.wait_for_log = False
+        self.read_bytes = self.read_files = self.mounts = 0
+        self._draining: dict[int, Visit] = {}  # ended, with reads not yet accounted for
+        self._take_back: list[int] = []
+
+    def hello(self, peer: Peer, hello: TapeHello) -> None:
+        if self.peer is not None and peer < self.peer:
+            return
+        self.peer, self.timing, self.trusted = peer, hello.timing, False
+        self.obstacles.report(hello.obstacles)
+        self.drives.clear()
+        self._note_drives(hello.drives)
+        known = self._draining | self.open
+        for visit in list(self.open.values()):
+            self._end(visit)
+        mounted = {drive.visit for drive in hello.drives}
+        for row in hello.visits:
+            cartridge = self._files.cartridge_ids.get(row.cartridge, -1)
+            visit = known.get(row.visit) or Visit(row.visit, cartridge, self._context.now)
+            self._revive(visit)
+            visit.mounted = row.visit in mounted
+            if cartridge >= 0:
+                self.feeding[visit.id] = visit
+            for read in row.reads:
+                self._adopt(visit, read)
+        listed = {read.copy for row in hello.visits for read in row.reads}
+        unlisted = [c for v in known.values() for c in v.pending.values() if c.id not in listed]
+        # A read that has just finished is in neither hello, but its node reports it before it
+        # passes the barrier. Ordering any sooner could recall a file twice.
+        self._context.barrier(partial(self._trust, peer, unlisted))
+
+    def gone(self, peer: Peer) -> None:
+        if peer == self.peer:
+            self.peer, self.trusted = None, False
+            self.obstacles.report([])
+
+    def report(self, peer: Peer, report: TapeReport) -> None:
+        if peer != self.peer:
+            return
+        if report.obstacles is not None:
+            self.obstacles.report(report.obstacles)
+        for failure in report.failed:
+            self._failed(failure)
+        for number in report.mounted:
+            self._mounted(number)
+        for number in report.ended:
+            if visit := self.open.get(number):
+                self._end(visit)
+                if not visit.read_files and self.obstacles.reported:
+                    self.obstacles.rest(visit.cartridge, self._context.now - visit.since)
+        self._note_drives(report.drives)
+        for drive in report.drives:  # a visit that ended and began again within one report
+            if drive.visit in self._draining and drive.state in ("mounting", "reading"):
+                self._revive(self._draining[drive.visit])
+
+    def arrived(self, copies: list[Copy]) -> None:
+        if self.obstacles.setbacks:
+            self.obstacles.arrived(copy.file for copy in copies)
+        for copy in copies:
+            visit = copy.visit
+            if visit is not None:
+                self.read_bytes += copy.size
+                self.read_files += 1
+                if not visit.read_files:
+                    self._media.worked(visit.cartridge)
+                    self.obstacles.worked(visit.cartridge)
+                visit.read_bytes += copy.size
+                visit.read_files += 1
+                self.settle(copy, visit)
+
+    def settle(self, copy: Copy, visit: Visit) -> None:
+        """The read is over, one way or another."""
+        copy.visit = None
+        del visit.pending[copy.id]
+        visit.pending_bytes -= copy.size
+        if visit.ended:
+            if not visit.pending:
+                self._draining.pop(visit.id, None)
+        elif visit.files and (
+            visit.pending_bytes < self.low_bytes or len(visit.pending) < self.low_reads
+        ):
+            self.hungry[visit.id] = visit
+
+    def order(self, visit: Visit, reads: list[Read]) -> None:
+        """Send a visit's next reads. With none left to order, it gives up its drive after them."""
+        if self.peer is None or self.timing is None:
+            return
+        last = not visit.files
+        self.open[visit.id] = self.feeding[visit.id] = visit
+        if last:
+            self._stop_feeding(visit)
+        linger_s = LINGER_MOUNTS * (self.timing.mount_s + self.timing.unmount_s)
+        name = self._files.cartridge_names[visit.cartridge]
+        self._send(self.peer, Recall(visit.id, name, reads, last, linger_s))
+
+    def close(self, visit: Visit) -> None:
+        if visit.id in self.feeding:
+            visit.files, visit.places = [], []
+            self.order(visit, [])
+
+    def withdraw(self, visit: Visit) -> None:
+        self._take_back += visit.pending
+        self.close(visit)
+
+    def divert_from(self, store: Store) -> None:
+        """A drive would wait at the first read for a node that is out of reach."""
+        for visit in self.open.values():
+            self._take_back += [copy.id for copy in visit.pending.values() if copy.store is store]
+
+    def divert_soon_from(self, store: Store) -> None:
+        """Reads that are taken back need another mount. A silent node gets that long to wake."""
+        context, node, since = self._context, store.node, store.node.silent_since
+
+        def divert() -> None:
+            if node.silent_since == since:
+                self.divert_from(store)
+
+        if timing := self.timing:
+            context.at(context.now + timing.mount_s + timing.unmount_s, divert)
+
+    def take_back(self, copy: Copy) -> None:
+        self._take_back.append(copy.id)
+
+    def send_take_backs(self) -> None:
+        if self._take_back:
+            if self.peer is not None:
+                self._send(self.peer, TakeBack(self._take_back))
+            self._take_back = []
+
+    @property
+    def reading(self) -> bool:
+        return bool(self.open or self._draining)
+
+    @property
+    def pending_bytes(self) -> int:
+        return sum(visit.pending_bytes for visit in (self.open | self._draining).values())
+
+    def _send(self, peer: Peer, order: Recall | TakeBack) -> None:
+        (self._context.send if self.wait_for_log else self._context.send_eager)(peer, order)
+
+    def strays(self) -> Iterator[Copy]:
+        """Those whose visit has ended, and of which no node has spoken yet."""
+        return chain.from_iterable(visit.pending.values() for visit in self._draining.values())
+
+    def _note_drives(self, drives: list[Drive]) -> None:
+        if drives:
+            self.drives.update({drive.drive: (self._context.now, drive) for drive in drives})
+            self.drives_up = sum([drive.state != "down" for _, drive in self.drives.values()])
+            self.changed = True
+
+    def _adopt(self, visit: Visit, read: Read) -> None:
+        node = self._context.catalog.node_ids.get(read.node)
+        if node is None or self._context.nodes[node].facts.standing != "good":
+            self._take_back.append(read.copy)
+            return
+        store = self._buffer.store(node)
+        # One that its node has just removed is still pending, and must not be counted again.
+        copy = store.copies.get(read.copy) or visit.pending.get(read.copy)
+        copy = copy or self._buffer.adopt(store, read.copy, read.file, read.size)
+        if copy.state is DELETING or not self._files.claims[copy.file]:
+            self._take_back.append(copy.id)
+        if copy.state is not DELETING:
+            visit.last_file = copy.file
+        if copy.state is ORDERED and copy.visit is None:
+            copy.visit, visit.pending[copy.id] = visit, copy
+            visit.pending_bytes += copy.size
+
+    def _trust(self, peer: Peer, unlisted: list[Copy]) -> None:
+        if peer == self.peer:
+            self._abandon(unlisted)
+            self.trusted = self.changed = True
+
+    def _abandon(self, copies: list[Copy]) -> None:
+        for copy in copies:
+            if copy.state is ORDERED:
+                self._buffer.give_up(copy)
+
+    def _mounted(self, number: int) -> None:
+        self.mounts += 1
+        if number in self._draining:  # more reads were on their way when it ended
+            self._revive(self._draining[number])
+        if visit := self.open.get(number):
+            visit.mounted = True
+            if visit.files:
+                self.hungry[number] = visit
+
+    def _failed(self, failure: ReadFailure) -> None:
+        visits = chain(self.open.values(), self._draining.values())
+        visit = next((visit for visit in visits if failure.copy in visit.pending), None)
+        copy = visit.pending[failure.copy] if visit else None
+        if copy and copy.state is ORDERED:
+            self._buffer.give_up(copy)
+            if failure.cause == "node":
+                context = self._context
+                self._buffer.shun(copy.store)
+                pause_s = SHUN_SHARE * context.settings.storage_grace_s
+                context.at(context.now + pause_s, self._buffer.forgive)
+        if copy and visit:
+            self._media.note(copy.id, copy.file, visit.cartridge, visit.id)
+        if (place := self._media.failed(failure)) and self.timing:
+            self.obstacles.failed(failure, *place, self.timing.mount_s + self.timing.unmount_s)
+
+    def _rested(self) -> None:
+        self.changed = True
+
+    def _stop_feeding(self, visit: Visit) -> None:
+        visit.files, visit.places = [], []
+        self.feeding.pop(visit.id, None)
+        self.hungry.pop(visit.id, None)
+        self.changed = True
+
+    def _end(self, visit: Visit) -> None:
+        self._stop_feeding(visit)
+        del self.open[visit.id]
+        visit.ended = True
+        if visit.pending:
+            self._draining[visit.id] = visit
+            self._later(partial(self._ask_for_strays, visit), visit)
+
+    def _revive(self, visit: Visit) -> None:
+        self._draining.pop(visit.id, None)
+        self.open[visit.id], visit.ended = visit, False
+
+    def _later(self, then: Callable[[], None], visit: Visit) -> None:
+        """Long enough for the visit's last reads to reach their nodes, however slow the copy."""
+        context, timing = self._context, self.timing
+        pause_s = STRAY_SHARE * context.settings.storage_grace_s
+        if timing:
+            pause_s += 2 * (timing.mount_s + visit.pending_bytes / timing.drive_bytes_per_s)
+        context.at(context.now + pause_s, then)
+
+    def _ask_for_strays(self, visit: Visit) -> None:
+        """A node can lose a copy in a restart before it has told anyone. Nothing else finds it."""
+        if not visit.ended:
+            return
+        if strays := self._unexplained(visit):
+            self._take_back += [copy.id for copy in strays]
+            nodes = {copy.store.node.facts.id for copy in strays}
+            drop = partial(self._drop_strays, visit)
+            self._later(
+                partial(self._context.barrier, drop, "a read that may be lost", nodes), visit
+            )
+        elif visit.pending:
+            self._later(partial(self._ask_for_strays, visit), visit)
+
+    def _drop_strays(self, visit: Visit) -> None:
+        if visit.ended and self.trusted:
+            self._abandon(self._unexplained(visit))
+            if not self.obstacles.copies.isdisjoint(visit.pending):
+                self._later(partial(self._ask_for_strays, visit), visit)
+
+    def _unexplained(self, visit: Visit) -> list[Copy]:
+        return [copy for copy in visit.pending.values() if copy.id not in self.obstacles.copies]

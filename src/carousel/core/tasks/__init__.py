@@ -1,0 +1,1 @@
+"""Queues of ready tasks, workers and their attempts, commits and failures."""

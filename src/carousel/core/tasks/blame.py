@@ -1,0 +1,323 @@
+"""Whose fault a failed attempt was: the task's, the release's or the host's.
+
+Only the first uses a retry, and it is not known at once. A failure is charged to its task when a
+later attempt of its campaign has succeeded and its host is known to work. Until then the task is
+tried again only as often as it could be if every such failure were charged.
+"""
+
+import math
+from dataclasses import dataclass
+from functools import partial
+
+from carousel.core.catalog import records as r
+from carousel.core.catalog.records import TaskState
+from carousel.core.context import Context
+from carousel.core.tasks.breaker import Strike
+from carousel.core.tasks.queues import TaskQueue, TaskQueues
+from carousel.core.tasks.retries import Retries
+from carousel.core.tasks.workforce import FRESH_SHARE, NOT_STARTED, Host, Run, Workforce
+from carousel.protocol.worker import Ended
+from carousel.units import duration
+
+BREAKER_TASKS = 8  # so many tasks failing in a row trip a campaign's breaker
+BAR_TASKS = 4  # so many failing in a row on one host bar it from their campaign
+MAX_DEATHS = 5  # of workers, while they ran one task
+MAX_OUTLASTED = 5  # workers that left before one task had finished
+SUSPECT_OUTLASTED = 3  # fewer may be chance, unless a worker's whole life was too short
+QUICK_PROBES = 16  # the first probes follow each other without a pause
+# Pauses between probes, and bars, start at one run time and double up to these many.
+MAX_PROBE_RUNS = 4
+MAX_BAR_RUNS = 64
+# Or, for probes, to this share of the time that the campaign has been failing. Probes then thin
+# out for ever, and a cure goes unnoticed for little of the time that was lost anyway.
+PROBE_AGE_SHARE = 1 / 64
+PATIENCE_RUNS = 4  # how long a host may take to show that it works
+LEAST_PAUSE_SHARE = 1 / 15  # of the worker grace: stands in for the run time of a quick failure
+OUTLASTED = "outlasted its worker"  # the cause that `carousel failures` shows
+
+
+@dataclass(slots=True)
+class Doubt:
+    attempt: int
+    host: Host
+    at: float
+    cause: str
+
+
+class Blame:
+    def __init__(self, context: Context, queues: TaskQueues) -> None:
+        self._context, self._queues = context, queues
+        self.workforce = Workforce(context, queues, self._ended, self._died)
+        self.doubts: dict[int, dict[int, list[Doubt]]] = {}  # by campaign, then by task
+        self._parked: dict[int, set[int]] = {}  # tasks that may have used their last retry
+        self._deaths: dict[int, dict[int, int]] = {}  # of workers, by campaign and task
+        self._failures: list[r.Failure] = []
+        self._hopeless: list[tuple[TaskQueue, int, str]] = []  # tasks to give up, and why
+        self.retries = Retries(context, queues)
+
+    @property
+    def unsettled(self) -> bool:
+        """Whether `review` has something to come back to."""
+        live = self._queues.live.values()
+        return bool(self.doubts) or any(queue.failing or queue.outlasting for queue in live)
+
+    def advance(self) -> None:
+        if self._failures:
+            failures, self._failures = self._failures, []
+            self._context.record(r.Failed(self._context.now, failures))
+        while self._hopeless:
+            queue, task, reason = self._hopeless.pop()
+            self._give_up(queue, [task], reason)
+        for queue in self._queues.live.values():
+            if queue.breaker.tripped and queue.breaker.won >= queue.breaker.trust_from:
+                # If these were bad files, they must not trip the breaker again.
+                failed = list(queue.breaker.failed)
+                self._clear(queue)
+                queue.suspect[failed] = True
+
+    def review(self, *, tape_idle: bool) -> None:
+        """Let probes go, and charge the failures about which there is no doubt any more."""
+        now = self._context.now
+        self.retries.forget_closed()
+        for queue in self._queues.live.values():
+            breaker = queue.breaker
+            if breaker.tripped and now >= breaker.probe_at:
+                breaker.probes, breaker.probe_at = 1, now + breaker.pause_s
+                most_s = max(
+                    MAX_PROBE_RUNS * self._run_s(queue),
+                    self._context.settings.worker_grace_s,
+                    PROBE_AGE_SHARE * (now - breaker.tripped_at),
+                )
+                breaker.pause_s = min(2 * breaker.pause_s, most_s)
+        for campaign in list(self.doubts):
+            queue = self._queues.all[campaign]
+            # With nothing left to learn from, the tasks themselves are all there is to blame.
+            idle = not queue.runs and queue.id not in self._queues.waiting
+            final = idle and (tape_idle or queue.open_tasks <= len(self._parked.get(campaign, ())))
+            self._charge(queue, final=final)
+
+    def reset(self, queue: TaskQueue) -> None:
+        """The owner has mended the campaign: it starts with a clean sheet."""
+        self._clear(queue)
+        self.retries.start_afresh(queue)
+
+    def _clear(self, queue: TaskQueue) -> None:
+        self._forgive(queue, None)
+        queue.breaker.failed = set()
+        queue.breaker.set(tripped=False, next_attempt=self._context.next_id)
+        for host in self.workforce.hosts.values():
+            host.barred.pop(queue.id, None)
+        self.workforce.changed, self._queues.churn_bytes = True, math.inf
+
+    def forget(self, queue: TaskQueue, tasks: list[int] | None) -> int:
+        """Some tasks are no longer open, or the campaign is no longer active. `tasks` may say
+        which. Return how many of them were parked.
+        """
+        doubts, parked = self.doubts.get(queue.id, {}), self._parked.get(queue.id, set())
+        deaths, before = self._deaths.get(queue.id, {}), len(parked)
+        for task in [*doubts, *deaths] if tasks is None else tasks:
+            if queue.campaign.state_at[task] or not queue.live:
+                doubts.pop(task, None)
+                deaths.pop(task, None)
+                parked.discard(task)
+        return before - len(parked)
+
+    def _run_s(self, queue: TaskQueue) -> float:
+        least_s = LEAST_PAUSE_SHARE * self._context.settings.worker_grace_s
+        return max(queue.times.typical_s or 0, least_s)
+
+    def _ended(self, run: Run, ended: Ended) -> None:
+        queue, host = run.queue, run.worker.host
+        if not queue.campaign.can_win(run.task, run.attempt):
+            return
+        started = run.started != NOT_STARTED and ended.seconds > 0
+        if ended.outcome == "returned" and started and not queue.campaign.state_at[run.task]:
+            self._returned(run, ended)
+            return
+        if ended.outcome in ("cancelled", "returned"):
+            self.workforce.run_again(run)
+            return
+        self._failures.append(
+            r.Failure(
+                queue.id, run.task, run.attempt, ended.revision, ended.seconds, host.name,
+                ended.cause or ended.outcome, ended.log_tail,
+            )
+        )  # fmt: skip
+        if queue.campaign.state_at[run.task]:  # a straggler that outlasted its task's retries
+            return
+        if ended.outcome == "failed":
+            self._failed(run, ended)
+            return
+        if ended.outcome == "worker":
+            self._strike_host(run, first=True)
+        self.retries.after_setback(run, ended.cause or ended.outcome)
+
+    def _returned(self, run: Run, ended: Ended) -> None:
+        queue, worker, seconds = run.queue, run.worker, ended.seconds
+        if not worker.leaving:
+            self.retries.after_setback(run, ended.cause or "it was handed back")
+            return
+        if queue.times.samples and seconds < (queue.times.typical_s or 0):
+            self.workforce.run_again(run)  # most tasks would have been cut short too
+            return
+        outlasted = self.retries.after_outlasting(run, seconds)
+        whole_life = seconds >= FRESH_SHARE * (worker.deadline - worker.joined_at)
+        if whole_life or outlasted >= SUSPECT_OUTLASTED:
+            names = (queue.id, run.task, run.attempt, ended.revision)
+            self._failures.append(r.Failure(*names, seconds, worker.host.name, OUTLASTED, ""))
+            if not queue.times.samples:
+                self._strike(run, seconds)
+        if outlasted >= MAX_OUTLASTED:
+            reason = f"{outlasted} workers left before it finished, the last after "
+            self._hopeless.append((queue, run.task, reason + duration(seconds)))
+
+    def _strike(self, run: Run, seconds: float) -> bool:
+        """Count the attempt against the release. Say whether that has tripped the breaker."""
+        queue, breaker = run.queue, run.queue.breaker
+        if breaker.tripped or queue.suspect_at[run.task]:
+            return False
+        queue.suspect_at[run.task] = True
+        breaker.strike(Strike(run.attempt, run.serial, run.worker.host.name, True))
+        if breaker.convicts(queue.assigned, BREAKER_TASKS, min(queue.hosts, 2)):
+            self._trip(queue, seconds)
+        return breaker.tripped
+
+    def _failed(self, run: Run, ended: Ended) -> None:
+        queue, task, host, breaker = run.queue, run.task, run.worker.host, run.queue.breaker
+        current = ended.revision == queue.campaign.revision
+        if breaker.tripped and current:
+            breaker.failed.add(task)
+            if run.attempt >= breaker.trust_from and breaker.quick_probes:
+                breaker.probes, breaker.quick_probes = 1, breaker.quick_probes - 1
+        if breaker.tripped or run.attempt < breaker.trust_from or not current:
+            self.workforce.run_again(run, first=not breaker.tripped)
+            return
+        doubts = self.doubts.setdefault(queue.id, {}).setdefault(task, [])
+        first = not queue.suspect_at[task]
+        doubts.append(Doubt(run.attempt, host, self._context.now, ended.cause))
+        if not self._strike(run, ended.seconds):
+            self._strike_host(run, first=first)
+        failures = len(self.doubts.get(queue.id, {}).get(task, ())) + queue.failures_at[task]
+        if not failures or breaker.tripped:
+            self.workforce.run_again(run, host.name)
+        elif failures <= queue.campaign.spec.retries:
+            self.retries.after_failure(run, failures, ended.seconds)
+        elif not queue.queued_at[task]:
+            queue.queued_at[task] = True
+            self._parked.setdefault(queue.id, set()).add(task)
+
+    def _trip(self, queue: TaskQueue, seconds: float) -> None:
+        breaker, failed = queue.breaker, set(self.doubts.get(queue.id, ()))
+        self._clear(queue)
+        breaker.failed, breaker.quick_probes = failed, QUICK_PROBES
+        breaker.set(tripped=True, next_attempt=self._context.next_id)
+        breaker.pause_s = max(self._run_s(queue), seconds)
+        breaker.probe_at = breaker.tripped_at = self._context.now
+        self.workforce.cancel_waiting(queue)
+
+    def _strike_host(self, run: Run, *, first: bool) -> None:
+        queue, host, context = run.queue, run.worker.host, self._context
+        breaker = host.breaker
+        if breaker.tripped and breaker.won >= breaker.trust_from:
+            breaker.set(tripped=False, next_attempt=0)
+        breaker.strike(Strike(run.attempt, run.host_serial, host.name, first))
+        if queue.id in host.barred:
+            self._forgive(queue, host)
+        elif queue.hosts > 1 and (breaker.tripped or breaker.convicts(host.assigned, BAR_TASKS, 1)):
+            run_s = self._run_s(queue)
+            if not breaker.tripped:
+                host.bars.clear()
+            runs = min(2 * host.bars.get(queue.id, PATIENCE_RUNS / 2), MAX_BAR_RUNS)
+            breaker.set(tripped=True, next_attempt=context.next_id)
+            host.bars[queue.id], host.barred[queue.id] = runs, (until := context.now + runs * run_s)
+            context.at(
+                context.now + PATIENCE_RUNS * run_s, partial(self._unbar, queue, host, until)
+            )
+            queue.hosts -= 1
+            self.workforce.changed = True
+            self._forgive(queue, host)
+
+    def _unbar(self, queue: TaskQueue, host: Host, until: float) -> None:
+        """A long bar ends early once no other worker is left to take the campaign's tasks."""
+        context = self._context
+        if host.barred.get(queue.id) != until:
+            return
+        if context.now < until and queue.open_tasks and queue.live and self.workforce.serves(queue):
+            again_at = min(context.now + self._run_s(queue), until)
+            context.at(again_at, partial(self._unbar, queue, host, until))
+        else:
+            del host.barred[queue.id]
+            self.workforce.changed = True
+
+    def _died(self, run: Run) -> None:
+        counts = self._deaths.setdefault(run.queue.id, {})
+        deaths = counts[run.task] = counts.get(run.task, 0) + 1
+        if deaths >= MAX_DEATHS:
+            reason = f"{MAX_DEATHS} workers died while they ran it"
+            self._hopeless.append((run.queue, run.task, reason))
+        elif deaths == 1:
+            self.workforce.run_again(run)
+        else:  # tasks that keep dying together are parted, so that only the culprit goes on dying
+            context = self._context
+            pause_s = self._run_s(run.queue) * deaths * (1 + run.serial % BREAKER_TASKS) / 2
+            context.at(context.now + pause_s, partial(self.workforce.run_again, run))
+
+    def _forgive(self, queue: TaskQueue, host: Host | None) -> None:
+        """Drop the doubts about failures on one host, or on all."""
+        doubts = self.doubts.get(queue.id, {})
+        for task in list(doubts):
+            left = [doubt for doubt in doubts[task] if host not in (None, doubt.host)]
+            if len(left) < len(doubts[task]):
+                doubts[task] = left
+                self._unpark(queue, task)
+            if not left:
+                del doubts[task]
+                queue.suspect_at[task] = host is not None or queue.failures_at[task] > 0
+
+    def _unpark(self, queue: TaskQueue, task: int) -> None:
+        if task in self._parked.get(queue.id, ()):
+            self._parked[queue.id].remove(task)
+            queue.queued_at[task] = False
+            if task not in queue.runs:
+                self._queues.requeue(queue, task)
+
+    def _charge(self, queue: TaskQueue, *, final: bool) -> None:
+        doubts, campaign, now = self.doubts[queue.id], queue.campaign, self._context.now
+        overdue = now - PATIENCE_RUNS * self._run_s(queue)
+        charged: list[int] = []
+        causes: dict[int, str] = {}
+        for task, its in list(doubts.items()):
+            spread = len({doubt.host for doubt in its}) > 1
+            left = [
+                doubt
+                for doubt in its
+                if not final
+                and not (
+                    doubt.attempt < queue.breaker.won
+                    and (spread or doubt.attempt < doubt.host.breaker.won or doubt.at < overdue)
+                )
+            ]
+            if campaign.state_at[task]:
+                left = []
+                self._parked.get(queue.id, set()).discard(task)
+            elif len(left) < len(its):
+                charged += [task] * (len(its) - len(left))
+                causes[task] = its[-1].cause
+            doubts[task] = left
+            if not left:
+                del doubts[task]
+        if not doubts:
+            del self.doubts[queue.id]
+        if charged:
+            self._context.record(r.Blamed(now, queue.id, r.pack(charged)))
+        spent = [task for task in causes if queue.failures_at[task] > campaign.spec.retries]
+        if spent:
+            self._give_up(queue, spent, f"out of retries: {causes[spent[-1]]}")
+
+    def _give_up(self, queue: TaskQueue, tasks: list[int], reason: str) -> None:
+        tasks = [task for task in tasks if not queue.campaign.state_at[task]]
+        if tasks and queue.live:
+            defer = queue.campaign.spec.out_of_retries == "defer"
+            self._context.set_tasks(
+                queue.id, tasks, TaskState.DEFERRED if defer else TaskState.HELD, reason
+            )

@@ -1,0 +1,112 @@
+"""Which results win. This is the only place that makes a Committed record."""
+
+from collections import defaultdict
+
+from carousel.core.catalog import records as r
+from carousel.core.catalog.campaign import Campaign
+from carousel.core.catalog.state import COMMITTED
+from carousel.core.context import Context
+from carousel.core.interface import Peer
+from carousel.protocol.worker import Cancel, Ended, Held, Report, Result, Verdicts, WorkerHello
+
+SHA256_BYTES = 32
+
+
+class Judge:
+    def __init__(self, context: Context) -> None:
+        self._context = context
+        self._hosts: dict[Peer, str] = {}
+        self._offers: list[tuple[Peer, str, list[Result]]] = []
+
+    def hello(self, peer: Peer, hello: WorkerHello) -> None:
+        """Note the worker, and strike out attempts that this catalog cannot have assigned."""
+        self._hosts[peer] = hello.host
+        foreign = [held.attempt for held in hello.attempts if not self._known(held)]
+        if foreign:
+            hello.attempts = [held for held in hello.attempts if self._known(held)]
+            self._context.send(peer, Cancel(foreign))
+
+    def gone(self, peer: Peer) -> None:
+        self._hosts.pop(peer, None)
+
+    def report(self, peer: Peer, report: Report) -> None:
+        """Take the report's results for `judge`, striking out likewise."""
+        if report.ended:
+            report.ended = list(filter(self._known, report.ended))
+        for result in report.results:
+            if not self._known(result):
+                foreign = [other.attempt for other in report.results if not self._known(other)]
+                report.results = list(filter(self._known, report.results))
+                self._context.send(peer, Verdicts(refused=foreign))
+                break
+        if report.results:
+            self._offers.append((peer, self._hosts[peer], report.results))
+
+    def judge(self) -> list[Result]:
+        """Commit the winners and answer every offer. Return those that end with no commit."""
+        if not self._offers:
+            return []
+        context, campaigns = self._context, self._context.catalog.campaigns
+        incarnations = {
+            node.name: node.incarnation
+            for node in context.catalog.site.nodes
+            if node.standing == "good" and not node.draining
+        }
+        record = r.Committed(context.now, [], [])
+        winners: defaultdict[int, dict[int, int]] = defaultdict(dict)  # by campaign and task
+        dismissed, answers = [], []
+        for peer, host, results in self._offers:
+            verdicts = Verdicts()
+            answers.append((peer, verdicts))
+            for result in results:
+                task, attempt = result.task, result.attempt
+                campaign, won = campaigns[result.campaign], winners[result.campaign]
+                if task in won or not campaign.can_win(task, attempt):
+                    again = won.get(task, _winner(campaign, task)) == attempt
+                    (verdicts.accepted if again else verdicts.refused).append(attempt)
+                    dismissed.append(result)
+                elif campaign.facts.settled and _stored_twice(result, incarnations):
+                    won[task] = attempt
+                    record.results.append(result)
+                    record.hosts.append(host)
+                    verdicts.accepted.append(attempt)
+                else:
+                    verdicts.stale.append(attempt)
+        self._offers.clear()
+        if record.results:
+            context.record(record)
+        context.ready.sends.extend(answers)
+        return dismissed
+
+    def _known(self, attempt: Held | Result | Ended) -> bool:
+        """A deposed leader may have assigned work under records that never became durable, and a
+        restored catalog has forgotten some that did.
+        """
+        catalog, number, revision = self._context.catalog, attempt.campaign, attempt.revision
+        if number < 0 or number >= len(catalog.campaigns):
+            return False
+        campaign = catalog.campaigns[number]
+        if attempt.task < 0 or attempt.task >= campaign.tasks.count:
+            return False
+        if attempt.attempt < catalog.site.restored_floor:
+            return _winner(campaign, attempt.task) == attempt.attempt
+        revisions = campaign.revisions
+        if revision == revisions[0]:
+            return True
+        floors = campaign.facts.revision_floors
+        return revision in revisions and attempt.attempt >= floors[revisions.index(revision) - 1]
+
+
+def _winner(campaign: Campaign, task: int) -> int | None:
+    return campaign.attempt_at[task] if campaign.state_at[task] >= COMMITTED else None
+
+
+def _stored_twice(result: Result, incarnations: dict[str, int]) -> bool:
+    if len(result.receipts) != 2 or len(result.sha256) != SHA256_BYTES:
+        return False
+    first, second = result.receipts
+    return (
+        first.node != second.node
+        and incarnations.get(first.node) == first.incarnation
+        and incarnations.get(second.node) == second.incarnation
+    )

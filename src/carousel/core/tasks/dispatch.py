@@ -1,0 +1,325 @@
+"""Hands ready tasks to workers: by priority, and then those that have pinned the buffer longest."""
+
+import math
+from itertools import islice
+
+import numpy as np
+
+from carousel.core.buffer.copies import Buffer
+from carousel.core.context import Context
+from carousel.core.interface import Peer
+from carousel.core.tasks.queues import TaskQueue, TaskQueues
+from carousel.core.tasks.runtimes import OVERDUE_FACTOR, RunTimes
+from carousel.core.tasks.workforce import NOT_STARTED, Pool, Run, Worker, Workforce
+from carousel.protocol.worker import Assign, Attempt, Input, Payload
+
+OUTPUT_COPIES = 2
+SHARED_CLAIMS = 8  # a file with so many tasks still to read it is worth a worker's cache
+# Attempts wait on busy workers only while at least this many tasks for each slot of the pool are
+# queued. With fewer, one could wait on one worker while another had nothing to do.
+PREFETCH_BACKLOG = 1 / 8
+MAX_ASSIGNED_PER_STEP = 1_000
+MAX_RETRIES_EXAMINED = 8  # for one that need not avoid the worker at hand
+MAX_PROBES_EXAMINED = 256  # ready tasks, for one that has not failed
+GOLDEN_RATIO = (1 + math.sqrt(5)) / 2  # its multiples spread evenly over any queue
+MAX_RUNS_EXAMINED = 4_096  # the oldest, in one look for stragglers
+DUPLICATE_SHARE = 1 / 50  # of a campaign's running tasks may have a second attempt
+TAIL_DUPLICATE_SHARE = 1 / 4  # or so many, when nothing else is left to start
+TAIL_DUPLICATES = 16  # and then at least so many
+
+
+class Dispatcher:
+    def __init__(
+        self, context: Context, buffer: Buffer, queues: TaskQueues, workforce: Workforce
+    ) -> None:
+        self._context, self._buffer = context, buffer
+        self._queues, self._workforce = queues, workforce
+        self._allowance = 0
+
+    @property
+    def outputs_blocked(self) -> bool:
+        return sum([node.writable for node in self._context.nodes]) < OUTPUT_COPIES
+
+    def advance(self) -> None:
+        waiting = self._queues.waiting
+        if self._workforce.last_hello_at == self._context.now:
+            self.place_outlasting()
+        if not waiting or self.outputs_blocked:
+            return
+        self._allowance = MAX_ASSIGNED_PER_STEP
+        for pool in self._workforce.pools.values():
+            if not (pool.idle or pool.spare or pool.passed):
+                continue
+            queues = [
+                queue
+                for queue in waiting.values()
+                if pool.name in queue.pools
+                and queue.campaign.may_run
+                and (not queue.breaker.tripped or queue.breaker.probes)
+            ]
+            if pool.passed and any(queue.id not in pool.refused for queue in queues):
+                self._workforce.recall_passed(pool)
+            if pool.idle:
+                self._serve(pool, queues, prefetch=False)
+            queues = [
+                queue for queue in queues if not queue.has_needs and not queue.breaker.tripped
+            ]
+            if queues and pool.spare:
+                self._serve(pool, queues, prefetch=True)
+        if self._allowance <= 0:
+            self._context.wake(self._context.now)
+
+    def place_outlasting(self) -> None:
+        """Give the tasks that have outlasted a worker to those that should stay longest."""
+        pools = self._workforce.pools
+        for queue in [queue for queue in self._queues.live.values() if queue.outlasting]:
+            workers = [w for name in sorted(queue.pools) for w in pools[name].workers.values()]
+            for task in sorted(queue.outlasting, key=queue.least_s.__getitem__):
+                if queue.campaign.state_at[task]:
+                    self._queues.wake(queue, task)
+                elif not self._place(queue, task, workers):
+                    break
+
+    def _place(self, queue: TaskQueue, task: int, workers: list[Worker]) -> bool:
+        now, least_s, breaker = self._context.now, queue.least_s[task], queue.breaker
+        able = [w for w in workers if w.usable and w.suits(queue, now) and w.lasts(least_s, now)]
+        queue.outlasted = not able
+        able = [w for w in able if w.load <= w.most and w.has(queue.needs, w.taken)]
+        barred = self.outputs_blocked or (breaker.tripped and not breaker.probes)
+        if not able or barred or not queue.campaign.may_run:
+            return False
+        # Of those that name no deadline, one that has already stayed so long, or else the newest.
+        worker = max(able, key=lambda w: (w.deadline, now - w.joined_at > least_s, w.joined_at))
+        self._queues.wake(queue, task)
+        queue.again.rotate()
+        self._assign(worker, worker.last_peer, [queue], 1)
+        self._workforce.file(worker)
+        return True
+
+    def duplicate_stragglers(self, queue: TaskQueue, least_s: float) -> None:
+        times, now = queue.times, self._context.now
+        times.fit()
+        queue.overdue = {task for task in queue.overdue if task in queue.runs}
+        if queue.breaker.tripped or not queue.campaign.may_run:
+            return
+        before = now - max(times.least_overdue_s, (times.typical_s or 0) + least_s)
+        old = []
+        for runs in islice(queue.runs.values(), MAX_RUNS_EXAMINED):
+            if runs[0].started >= before:
+                break
+            if not runs[0].worker.on_its_way(now):
+                old.append(runs[0])
+        overdue = [
+            (lateness, run.task, run)
+            for run, lateness in _late(old, times, now)
+            if run.in_slot and run.started != NOT_STARTED and len(queue.runs[run.task]) == 1
+            if now - run.started > OVERDUE_FACTOR * queue.least_s.get(run.task, 0)
+        ]
+        most = math.ceil(DUPLICATE_SHARE * len(queue.runs))
+        if queue.open_tasks <= len(queue.runs):
+            most = max(int(TAIL_DUPLICATE_SHARE * len(queue.runs)), TAIL_DUPLICATES)
+        twins = sum(len(queue.runs[t]) > 1 or queue.queued_at[t] for t in queue.overdue)
+        room = max(most - twins, 0)
+        if len(overdue) > room:
+            times.fit(eagerly=True)  # more likely, the pace has changed
+        for _, task, run in sorted(overdue, key=lambda entry: entry[:2], reverse=True)[:room]:
+            if task not in queue.overdue or queue.tries.get(task, 0) <= queue.campaign.spec.retries:
+                queue.overdue.add(task)
+                self._queues.requeue(queue, task, run.worker.host.name)
+
+    def rebalance(self) -> None:
+        """Take back attempts that wait on busy workers while others have free slots."""
+        self.place_outlasting()
+        for queue in self._queues.waiting.values():
+            for _ in range(len(queue.again)):  # a retry has now waited long enough for another host
+                task, size, _ = queue.again.popleft()
+                queue.again.append((task, size, ""))
+        for pool in self._workforce.pools.values():
+            self._workforce.recall_passed(pool)
+        for pool in self._workforce.pools.values():
+            free = sum([worker.slots - worker.load for worker in pool.idle])
+            if not free or any(pool.name in queue.pools for queue in self._queues.waiting.values()):
+                continue
+            waiting = [
+                run
+                for other in self._workforce.pools.values()
+                for worker in other.workers.values()
+                if worker.load > worker.slots
+                for run in worker.runs.values()
+                if run.started == NOT_STARTED and pool.name in run.queue.pools
+                if run.task not in run.queue.least_s
+            ]
+            self._workforce.cancel(waiting[:free], only_waiting=True)
+
+    def _serve(self, pool: Pool, queues: list[TaskQueue], *, prefetch: bool) -> None:
+        """Go round the workers, giving each its whole part of what is ready in one message."""
+        workers, now = pool.spare if prefetch else pool.idle, self._context.now
+        keep = int(PREFETCH_BACKLOG * pool.slots) if prefetch else 0
+        backlog = sum([len(queue.ready) + len(queue.again) for queue in queues]) - keep
+        if any(queue.bulk for queue in queues):
+            backlog = MAX_ASSIGNED_PER_STEP
+        ids, some_needs = {queue.id for queue in queues}, any(queue.has_needs for queue in queues)
+        queues.sort(key=_urgency)
+        refusals = 0
+        turns: list[Worker] = []
+        while queues and backlog > 0 and refusals < len(workers) and self._allowance > 0:
+            # To find its first, a dict steps over all that have left it. So take many at a time.
+            turns = turns or list(islice(workers, backlog))[::-1]
+            count, worker = -(-backlog // len(turns)), turns.pop()
+            peer = workers.pop(worker)
+            room = (worker.most if prefetch else worker.slots) - worker.load
+            suited = queues
+            if some_needs or worker.host.barred or worker.deadline < math.inf:
+                suited = [queue for queue in queues if worker.suits(queue, now)]
+                if not any(worker.suits(self._queues.all[campaign], now) for campaign in ids):
+                    pool.refused = pool.refused & ids if pool.passed else ids
+                    pool.passed[worker] = None
+                    continue
+                suited.sort(key=_urgency)
+            given = self._assign(worker, peer, suited, count if count < room else room)
+            backlog, refusals = backlog - given, 0 if given else refusals + 1
+            self._workforce.file(worker)
+
+    def _assign(self, worker: Worker, peer: Peer, queues: list[TaskQueue], count: int) -> int:
+        """Keep `queues` in order of urgency, and take out those that run dry."""
+        attempts: list[Attempt] = []
+        turn = 0
+        while turn < len(queues) and (most := count - len(attempts)):
+            queue = queues[turn]
+            ready, breaker = queue.ready, queue.breaker
+            if queue.has_needs:
+                if not worker.has(queue.needs, worker.taken):
+                    break  # taking smaller tasks instead would starve this one
+                most = 1
+            if breaker.tripped:
+                most = min(breaker.probes, 1)
+            if (
+                most
+                and breaker.tripped
+                and not (queue.again and queue.again[0][0] in queue.least_s)
+            ):
+                _advance_probe(queue)
+            elif most and queue.again:
+                _advance_retry(queue, worker.host.name)
+            if not (most and ready):
+                turn += 1
+                continue
+            since = ready[0][0]
+            if given := self._attempts(queue, worker, most):
+                attempts += given
+                if breaker.probes:
+                    breaker.probes = max(breaker.probes - len(given), 0)
+                if worker.payloads.get(queue.id) != given[0].revision:
+                    worker.payloads[queue.id] = given[0].revision
+                    self._context.send_eager(peer, _payload(queue))
+            if queue.bulk or not ready:
+                self._queues.settle(queue)
+            if not (ready or queue.again):
+                del queues[turn]
+            elif not turn and len(queues) > 1 and (not ready or ready[0][0] != since):
+                queues.sort(key=_urgency)
+        if attempts:
+            self._allowance -= len(attempts)
+            self._context.send_eager(peer, Assign(attempts))
+        return len(attempts)
+
+    def _attempts(self, queue: TaskQueue, worker: Worker, most: int) -> list[Attempt]:
+        """Take up to `most` of the queue's next tasks, all equally urgent. Some have no use for an
+        attempt. One that has lost an input is queued again when that is back.
+        """
+        campaign, context, ready, runs = queue.campaign, self._context, queue.ready, queue.runs
+        by_file, servable, least_s = self._buffer.by_file, self._buffer.servable_at, queue.least_s
+        claims, revision = context.catalog.files.claims_at, campaign.revision
+        floors = context.catalog.files.floor.data
+        attempts, attempt, taken_bytes = [], context.next_id, 0
+        while most:
+            since, task, size = ready.popleft()
+            most = most - 1 if ready and ready[0][0] == since else 0
+            queue.queued_at[task] = False
+            taken_bytes += size
+            if campaign.state_at[task]:
+                continue
+            if task in least_s and not worker.lasts(least_s[task], context.now):
+                self._queues.await_worker(queue, task)
+                continue
+            number = queue.tries.get(task) or queue.failures_at[task]
+            if task in runs:
+                if len(runs[task]) > (task in queue.overdue):
+                    continue
+                number += runs[task][0].started != NOT_STARTED
+            inputs = []
+            for file in campaign.inputs(task):
+                if not servable[file]:
+                    break
+                copy = by_file[file]
+                shared, node = claims[file] >= SHARED_CLAIMS, copy.store.name
+                inputs.append(Input(file, copy.id, node, copy.size, shared, "", floors[file]))
+            else:
+                worker.take(attempt, queue, task, size)
+                attempts.append(Attempt(attempt, queue.id, task, revision, number, inputs))
+                attempt += 1
+        context.next_id = attempt
+        queue.ready_bytes -= taken_bytes
+        self._queues.churn_bytes += taken_bytes
+        return attempts
+
+
+def _advance_retry(queue: TaskQueue, host: str) -> None:
+    """Put a retry that this host may run at the head of the ready tasks."""
+    for number in range(min(len(queue.again), MAX_RETRIES_EXAMINED)):
+        task, size, avoid = queue.again[number]
+        if avoid != host:
+            del queue.again[number]
+            queue.ready.appendleft((-math.inf, task, size))
+            return
+
+
+def _advance_probe(queue: TaskQueue) -> None:
+    """Put a task that has not failed at the head, and one that lies far from the last probe's.
+
+    Bad files come up together, so the next in line says least about the release.
+    """
+    ready, breaker = queue.ready, queue.breaker
+    while queue.again:
+        task, size, _ = queue.again.popleft()
+        ready.appendleft((-math.inf, task, size))
+    if not ready:
+        return
+    start = int(len(ready) * (len(breaker.failed) * GOLDEN_RATIO % 1))
+    places = [len(ready) - 1] * (len(breaker.failed) % 2)  # by turns, the last to be staged
+    places += [(start + n) % len(ready) for n in range(min(len(ready), MAX_PROBES_EXAMINED))]
+    for place in places:
+        if (entry := ready[place])[1] not in breaker.failed:
+            del ready[place]
+            ready.appendleft(entry)
+            return
+
+
+def _late(runs: list[Run], times: RunTimes, now: float) -> list[tuple[Run, float]]:
+    """Those that are overdue, with how many times over."""
+    if not runs:
+        return []
+    ages_s = now - np.array([run.started for run in runs])
+    lateness = ages_s / times.overdue_s(np.array([run.input_bytes for run in runs], np.float64))
+    return [(runs[row], lateness[row]) for row in np.flatnonzero(lateness > 1).tolist()]
+
+
+def _urgency(queue: TaskQueue) -> tuple[int, float]:
+    since = -math.inf if queue.again or not queue.ready else queue.ready[0][0]
+    return -queue.campaign.facts.priority, since
+
+
+def _payload(queue: TaskQueue) -> Payload:
+    campaign, spec = queue.campaign, queue.campaign.spec
+    return Payload(
+        campaign=queue.id,
+        revision=campaign.revision,
+        name=spec.name,
+        command=campaign.facts.commands[-1],
+        env=spec.env,
+        required_outputs=spec.required_outputs,
+        time_limit_s=spec.time_limit_s,
+        resources=queue.needs,
+        allow_empty_output=not campaign.facts.declared.needs_output,
+        trace_processes=spec.trace_processes,
+    )

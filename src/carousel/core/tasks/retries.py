@@ -1,0 +1,139 @@
+"""When a task is started again after an attempt without a result, and on how lasting a worker."""
+
+from collections.abc import Iterator
+from dataclasses import dataclass
+from functools import partial
+from shlex import join
+
+from carousel.core.context import Context
+from carousel.core.tasks.queues import TaskQueue, TaskQueues
+from carousel.core.tasks.workforce import Run
+from carousel.protocol.alarms import Alarm
+from carousel.units import count, duration
+
+# From the start of a failed attempt to that of the next, the first pause is the longer of these
+# shares of the worker grace and of the typical run time. So three retries span half a minute, or
+# about a run time.
+FIRST_PAUSE_GRACE_SHARE = 1 / 10
+FIRST_PAUSE_RUN_SHARE = 1 / 21
+PAUSE_FACTOR = 4
+MAX_PAUSE_FACTOR = 64  # times the first
+FREE_SETBACKS = 2  # a restarting node or worker causes so many; the pauses grow only after them
+ALARM_SETBACKS = 5
+OUTLASTING_MARGIN = 1.05  # a worker must have this many times the longest run that was cut short
+MAX_NAMED = 5
+
+
+@dataclass(slots=True)
+class Setbacks:
+    """A task's attempts that gave no result and used no retry."""
+
+    count: int = 0
+    cause: str = ""
+    outlasted: int = 0  # workers that left while they ran it
+
+
+class Retries:
+    def __init__(self, context: Context, queues: TaskQueues) -> None:
+        self._context, self._queues = context, queues
+        self._setbacks: dict[int, dict[int, Setbacks]] = {}  # by campaign, then by task
+
+    def after_failure(self, run: Run, failures: int, seconds: float) -> None:
+        """`failures` counts this one, which ran for `seconds`."""
+        self._pause(run, self._pause_s(run.queue, failures - 1) - seconds)
+
+    def after_setback(self, run: Run, cause: str) -> None:
+        """An input could not be fetched, or the worker was at fault."""
+        setbacks = self._of(run)
+        setbacks.count, setbacks.cause = setbacks.count + 1, cause
+        if setbacks.count > FREE_SETBACKS:
+            self._pause(run, self._pause_s(run.queue, setbacks.count - FREE_SETBACKS - 1))
+        else:
+            self._pause(run, 0)
+
+    def after_outlasting(self, run: Run, seconds: float) -> int:
+        """Keep the task for a worker with more time. Return how many it has outlasted."""
+        queue, setbacks = run.queue, self._of(run)
+        setbacks.outlasted += 1
+        queue.least_s[run.task] = max(queue.least_s.get(run.task, 0), OUTLASTING_MARGIN * seconds)
+        self._queues.await_worker(queue, run.task)
+        return setbacks.outlasted
+
+    def start_afresh(self, queue: TaskQueue) -> None:
+        """The owner has mended something, so nothing is known of the tasks, and none waits."""
+        self._setbacks.pop(queue.id, None)
+        queue.least_s.clear()
+        for task in list(queue.resting):
+            self._queues.wake(queue, task)
+
+    def forget_closed(self) -> None:
+        """Drop what is known of the tasks that are no longer open."""
+        for campaign, tasks in list(self._setbacks.items()):
+            queue = self._queues.all[campaign]
+            for task in [t for t in tasks if queue.campaign.state_at[t] or not queue.live]:
+                del tasks[task]
+                queue.least_s.pop(task, None)
+            if not tasks:
+                del self._setbacks[campaign]
+
+    def alarms(self) -> Iterator[Alarm]:
+        self.forget_closed()
+        for campaign, tasks in self._setbacks.items():
+            queue = self._queues.all[campaign]
+            if alarm := outlasting_alarm(queue):
+                yield alarm
+            if stuck := [task for task, its in tasks.items() if its.count >= ALARM_SETBACKS]:
+                name, last = queue.campaign.name, tasks[stuck[-1]]
+                message = (
+                    f"{name}: {_named(queue, stuck)} cannot be run, {last.count} times so far, "
+                    f"through no fault of the command: {last.cause}"
+                )
+                yield Alarm("tasks_restarting", name, message, (f"carousel failures {name}",))
+
+    def _of(self, run: Run) -> Setbacks:
+        return self._setbacks.setdefault(run.queue.id, {}).setdefault(run.task, Setbacks())
+
+    def _pause_s(self, queue: TaskQueue, earlier: int) -> float:
+        first_s = max(
+            FIRST_PAUSE_GRACE_SHARE * self._context.settings.worker_grace_s,
+            FIRST_PAUSE_RUN_SHARE * (queue.times.typical_s or 0),
+        )
+        factor: int = min(PAUSE_FACTOR**earlier, MAX_PAUSE_FACTOR)
+        return first_s * factor
+
+    def _pause(self, run: Run, seconds: float) -> None:
+        queue, task, host = run.queue, run.task, run.worker.host.name
+        if rest := self._queues.rest(queue, task):
+            rest.until = self._context.now + seconds
+            if seconds > 0:
+                self._context.at(rest.until, partial(self._pause_over, queue, task, host))
+            else:
+                self._pause_over(queue, task, host)
+
+    def _pause_over(self, queue: TaskQueue, task: int, avoid: str) -> None:
+        if (rest := queue.resting.get(task)) and rest.until <= self._context.now:
+            self._queues.wake(queue, task, avoid)
+
+
+def outlasting_alarm(queue: TaskQueue) -> Alarm | None:
+    tasks = [task for task in queue.outlasting if not queue.campaign.state_at[task]]
+    if not (tasks and queue.outlasted):
+        return None
+    name, longest_s = queue.campaign.name, max(queue.least_s[task] for task in tasks)
+    message = (
+        f"{name}: {_named(queue, tasks)} had not finished after up to "
+        f"{duration(longest_s / OUTLASTING_MARGIN)}, when the worker had to leave, and no worker "
+        "has more time than that"
+    )
+    names = [str(queue.campaign.tasks.names[task]) for task in tasks[:MAX_NAMED]]
+    commands = (
+        f"carousel worker --pool {min(queue.pools)}",
+        join(["carousel", "abandon", name, *names]),
+    )
+    return Alarm("tasks_outlast_workers", name, message, commands)
+
+
+def _named(queue: TaskQueue, tasks: list[int]) -> str:
+    names = ", ".join(str(queue.campaign.tasks.names[task]) for task in tasks[:MAX_NAMED])
+    more = f" and {count(len(tasks) - MAX_NAMED, 'other')}" * (len(tasks) > MAX_NAMED)
+    return f"{'task' if len(tasks) == 1 else 'tasks'} {names}{more}"

@@ -1,0 +1,46 @@
+"""Workers that have stopped answering, long before their lease and their grace are over.
+
+Such a worker gets no more tasks, and its late attempts get duplicates, however many that takes.
+Nothing is taken from it: if it wakes, its results may still win.
+"""
+
+import math
+
+from carousel.core.context import Context
+from carousel.core.tasks.queues import TaskQueues
+from carousel.core.tasks.workforce import NOT_STARTED, Worker, Workforce
+from carousel.protocol.worker import Assign
+
+QUIET_SHARE = 1 / 4  # of the patience: a worker that has said nothing for so long is polled
+
+
+def review(context: Context, queues: TaskQueues, workforce: Workforce, patience_s: float) -> None:
+    """`patience_s` is how long an answer may take."""
+    now, unanswered = context.now, []
+    everyone = (worker for pool in workforce.pools.values() for worker in pool.workers.values())
+    workers = [worker for worker in everyone if worker.answers_polls]
+    for worker in workers:
+        if worker.polled_at > worker.heard_at:
+            if now - worker.polled_at > patience_s:
+                unanswered.append(worker)
+        elif worker.load and now - worker.heard_at > QUIET_SHARE * patience_s:
+            worker.polled_at = now
+            if worker.peer is not None:
+                context.send_eager(worker.peer, Assign([]))
+    if 2 * len(unanswered) > len(workers):  # more likely, it is the leader that is behind
+        return
+    for worker in unanswered:
+        if not worker.silent:
+            worker.silent = True
+            workforce.review(worker)
+        if not worker.on_its_way(now):
+            _duplicate_late(now, queues, worker)
+
+
+def _duplicate_late(now: float, queues: TaskQueues, worker: Worker) -> None:
+    for run in worker.runs.values():
+        queue, task = run.queue, run.task
+        late = run.started == NOT_STARTED or now - run.started > (queue.times.typical_s or math.inf)
+        if late and queue.runs.get(task) == (run,) and task not in queue.overdue:
+            queue.overdue.add(task)
+            queues.requeue(queue, task)

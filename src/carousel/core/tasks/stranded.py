@@ -1,0 +1,83 @@
+"""Tasks that wait for a storage node which is out of reach.
+
+Most pin little. But the readers of a hot file would fill the other nodes and stop every campaign,
+so what they pin counts against their budget. Since that still stops the campaigns that share their
+inputs, such a file is soon read again.
+"""
+
+import math
+from collections.abc import Set
+
+import numpy as np
+
+from carousel.core.buffer.copies import DELETING, Buffer, Copy
+from carousel.core.catalog.records import TaskState
+from carousel.core.context import Context, LiveNode
+from carousel.core.plan.demand import Ints
+from carousel.core.tasks.dispatch import SHARED_CLAIMS
+from carousel.core.tasks.queues import WIDE_READERS, TaskQueues
+
+RESTART_SHARE = 1 / 6  # of the storage grace: a node that only restarts is back by then
+SILENT_SHARE = 1 / 12  # one that restarts closes its connection, so a silent one gets less
+HARMFUL_SHARE = 1 / 8  # of the live buffer
+
+
+def review(context: Context, buffer: Buffer, queues: TaskQueues, over_budget: Set[int]) -> None:
+    """Bring each queue's `awaited` and `stranded_bytes` up to date, and act on them."""
+    stores = [store for store in buffer.stores if store.node.out_of_reach]
+    away = [copy for store in stores for copy in store.copies.values() if _may_be_there(copy)]
+    claims, live = context.catalog.files.claims.data, queues.live.values()
+    hot = [copy for copy in away if claims[copy.file] >= SHARED_CLAIMS]
+    awaited = _awaited(buffer, queues, away)
+    pinned = _pinned_bytes(buffer, queues, [copy.file for copy in hot]) if hot else {}
+    for queue in live:
+        queue.awaited = awaited.get(queue.id, [])
+        if queue.stranded_bytes != pinned.get(queue.id, 0):
+            queue.stranded_bytes, queues.churn_bytes = pinned.get(queue.id, 0), math.inf
+    harmful = sum([queue.stranded_bytes for queue in live]) > HARMFUL_SHARE * buffer.room_bytes
+    if harmful or any(queue.stranded_bytes and queue.id in over_budget for queue in live):
+        for copy in hot:
+            node = copy.store.node
+            if context.now < patience_ends(context, node, node.away_since):
+                continue
+            if node.peer is None:
+                buffer.unbook(copy)
+            else:  # only a new hello would bring the copy back onto the books
+                context.ready.drops.append(node.peer)
+
+
+def patience_ends(context: Context, node: LiveNode, away_since: float) -> float:
+    grace_s = context.settings.storage_grace_s
+    if node.silent_since is not None:
+        return node.silent_since + SILENT_SHARE * grace_s
+    return away_since + RESTART_SHARE * grace_s
+
+
+def _may_be_there(copy: Copy) -> bool:
+    """A node that has lost only the leader still takes copies, and cannot report them."""
+    return copy.state is not DELETING and (copy.visit is None or copy.visit.ended)
+
+
+def _awaited(buffer: Buffer, queues: TaskQueues, away: list[Copy]) -> dict[int, list[int]]:
+    awaited = {}
+    for campaign, files, tasks in _readers(queues, [copy.file for copy in away]):
+        files = files[queues.all[campaign].campaign.state[tasks] == TaskState.OPEN]
+        awaited[campaign] = sorted({buffer.by_file[f].store.node.facts.id for f in files.tolist()})
+    return awaited
+
+
+def _pinned_bytes(buffer: Buffer, queues: TaskQueues, hot: list[int]) -> dict[int, int]:
+    here, pinned = [file for file in buffer.by_file if buffer.servable_at[file]], {}
+    for number, files, tasks in _readers(queues, here):
+        campaign = queues.all[number].campaign
+        counts = campaign.tasks.offsets[tasks + 1] - campaign.tasks.offsets[tasks]
+        lacking = np.isin(campaign.tasks.inputs_of(tasks), hot)
+        waits = np.logical_or.reduceat(lacking, np.cumsum(counts) - counts)
+        waits &= campaign.state[tasks] == TaskState.OPEN
+        pinned[number] = sum([buffer.by_file[file].size for file in set(files[waits].tolist())])
+    return pinned
+
+
+def _readers(queues: TaskQueues, files: list[int]) -> list[tuple[int, Ints, Ints]]:
+    readers = queues.readers
+    return list(readers.of(np.array(files, np.int32), WIDE_READERS)) if readers and files else []

@@ -1,0 +1,415 @@
+"""The workers, and the attempts that they hold. All of it is learned again from their hellos."""
+
+import math
+from collections.abc import Callable, Iterable
+from functools import partial
+
+import msgspec
+
+from carousel.core.context import Context
+from carousel.core.interface import Peer
+from carousel.core.tasks.breaker import Breaker
+from carousel.core.tasks.queues import TaskQueue, TaskQueues
+from carousel.protocol.worker import Cancel, Ended, Report, Resources, Result, WorkerHello
+
+SLOTS_PER_WAITING = 8  # a worker may hold one waiting attempt for so many slots, and at least one
+DEADLINE_MARGIN = 1.5  # times a task's likely run time: a pilot with less time left does not get it
+FRESH_SHARE = 0.9  # unless the pilot has this much of its life ahead, and so no like one has more
+DETOUR_SHARE = 1 / 2  # of the worker grace: a relay's lease and a dial that times out fit into it
+NOT_STARTED = -math.inf
+
+
+class Host:
+    __slots__ = ("assigned", "barred", "bars", "breaker", "name", "workers")
+
+    def __init__(self, name: str) -> None:
+        self.name = name
+        self.workers = self.assigned = 0
+        self.breaker = Breaker()
+        self.barred: dict[int, float] = {}  # campaign: until when it gets none of its tasks
+        self.bars: dict[int, float] = {}  # campaign: its last bar in this bad spell, in run times
+
+
+class Pool:
+    def __init__(self, name: str) -> None:
+        self.name = name
+        self.workers: dict[str, Worker] = {}
+        self.slots = 0
+        # These two have each worker's connection.
+        self.idle: dict[Worker, Peer] = {}  # those with a free slot
+        self.spare: dict[Worker, Peer] = {}  # those with none, but with room for a waiting attempt
+        self.passed: dict[Worker, None] = {}  # taken out of those two: they fit none of `refused`
+        self.refused: set[int] = set()
+
+
+class Worker:
+    def __init__(self, hello: WorkerHello, host: Host, pool: Pool, now: float) -> None:
+        self.name, self.host, self.pool = hello.worker, host, pool
+        self.slots, self.resources = hello.slots, hello.resources
+        self.most = hello.slots + max(hello.slots // SLOTS_PER_WAITING, 1)
+        # Waiting attempts are topped up once half are used, so that one message carries several.
+        self.top_up_at = (self.slots + self.most) // 2
+        self.peer: Peer | None = None
+        self.last_peer: Peer = -1
+        self.leaving = False
+        self.usable = False  # connected, not silent, not leaving, and its host is not drained
+        self.heard_at = self.polled_at = self.left_at = -math.inf
+        self.detour = (-math.inf, -math.inf)  # since when it needs a new link, and by when
+        self.answers_polls, self.silent = hello.answers_polls, False
+        self.joined_at, self.deadline = now, math.inf
+        self.runs: dict[int, Run] = {}  # by attempt, until each has ended or has a verdict
+        self.load = 0  # of those, the ones that hold a slot or wait for one
+        self.taken = [0, 0, 0]  # their cores, memory and scratch space
+        self.payloads: dict[int, int] = {}  # campaign: the revision sent on this connection
+
+    def on_its_way(self, now: float) -> bool:
+        """Whether its link explains why nothing is heard of its attempts."""
+        since, until = self.detour
+        return now < until and self.heard_at <= since
+
+    def suits(self, queue: TaskQueue, now: float) -> bool:
+        """Whether it could take one of the queue's tasks if it had nothing else to do."""
+        if self.host.barred and queue.id in self.host.barred:
+            return False
+        if not self.lasts(queue.times.typical_s or 0, now):
+            return False
+        return not queue.has_needs or self.has(queue.needs, [0, 0, 0])
+
+    def lasts(self, seconds: float, now: float) -> bool:
+        """Whether it should be given a task that takes so long, or somewhat longer."""
+        fresh_s = FRESH_SHARE * (self.deadline - self.joined_at)
+        return self.deadline - now >= max(seconds, min(DEADLINE_MARGIN * seconds, fresh_s))
+
+    def has(self, needs: Resources, taken: list[int]) -> bool:
+        return all(
+            not limit or need + used <= limit
+            for need, used, limit in zip(
+                _amounts(needs), taken, _amounts(self.resources), strict=True
+            )
+        )
+
+    def take(self, attempt: int, queue: TaskQueue, task: int, size: int) -> "Run":
+        """Enter the attempt in the books of the worker and of the queue."""
+        host, runs = self.host, queue.runs
+        run = self.runs[attempt] = Run(
+            attempt, queue, task, size, self, queue.assigned, host.assigned
+        )
+        runs[task] = (*runs[task], run) if task in runs else (run,)
+        if not queue.suspect_at[task]:
+            queue.assigned += 1
+        host.assigned += 1
+        self.load += 1
+        if queue.has_needs:
+            self.count(queue.needs, 1)
+        return run
+
+    def count(self, needs: Resources, sign: int) -> None:
+        self.taken = [
+            used + sign * need for used, need in zip(self.taken, _amounts(needs), strict=True)
+        ]
+
+
+class Run(msgspec.Struct, eq=False):
+    attempt: int
+    queue: TaskQueue
+    task: int
+    input_bytes: int
+    worker: Worker
+    serial: int  # how many of the queue's attempts came before it
+    host_serial: int  # and of the host's
+    started: float = NOT_STARTED
+    in_slot: bool = True
+
+
+class Workforce:
+    def __init__(
+        self,
+        context: Context,
+        queues: TaskQueues,
+        ended: Callable[[Run, Ended], None],
+        died: Callable[[Run], None],
+    ) -> None:
+        """The callbacks decide what becomes of a task whose attempt ended without a result."""
+        self._context, self._queues, self._ended, self._died = context, queues, ended, died
+        self.pools = {name: Pool(name) for name in context.settings.pools}
+        self.hosts: dict[str, Host] = {}
+        self.last_hello_at = -math.inf
+        self.changed = True  # since the queues' slots were counted
+        self.has_deadlines = False  # so that what a worker suits changes with time alone
+        self.offers: list[tuple[Worker, list[Result]]] = []  # reported in this step
+        self._by_name: dict[str, Worker] = {}
+        self._by_peer: dict[Peer, Worker] = {}
+
+    def hello(self, peer: Peer, hello: WorkerHello) -> None:
+        context, worker = self._context, self._by_name.get(hello.worker)
+        if worker is None:
+            host = self.hosts.setdefault(hello.host, Host(hello.host))
+            pool = self.pools.setdefault(hello.pool, Pool(hello.pool))
+            worker = self._by_name[hello.worker] = Worker(hello, host, pool, context.now)
+            pool.workers[worker.name] = worker
+            pool.slots += worker.slots
+            self.last_hello_at = context.now  # one that merely changes its link brings no news
+            host.workers += 1
+        self._by_peer.pop(worker.last_peer, None)
+        self._by_peer[peer] = worker
+        worker.peer = worker.last_peer = peer
+        worker.leaving, worker.payloads = hello.draining, {}
+        if hello.seconds_left is not None:
+            worker.deadline = context.now + hello.seconds_left
+        worker.heard_at, worker.silent = context.now, False
+        self._square(worker, hello)
+        self.review(worker)
+
+    def gone(self, peer: Peer) -> None:
+        worker, context = self._by_peer.pop(peer, None), self._context
+        if worker:
+            worker.peer, worker.left_at = None, context.now
+            self.review(worker)
+            grace_s = context.settings.worker_grace_s
+            context.at(context.now + grace_s, partial(self._grace_over, worker, peer))
+
+    def detour(self, peer: Peer) -> None:
+        worker, context = self._by_peer.get(peer), self._context
+        if worker and not worker.silent:
+            patience_s = DETOUR_SHARE * context.settings.worker_grace_s
+            worker.detour = context.now, context.now + patience_s
+
+    def report(self, peer: Peer, report: Report) -> None:
+        worker = self._by_peer.get(peer)
+        if worker is None:
+            return
+        worker.heard_at = now = self._context.now
+        runs, load = worker.runs, worker.load
+        if worker.silent:
+            worker.silent = False
+            self.review(worker)
+        for attempt in report.started:
+            if run := runs.get(attempt):
+                run.started = now
+        if report.results:
+            self._offered(worker, report.results)
+        if report.ended or report.cramped or report.draining:
+            self._troubled(worker, report)
+        if worker.load != load or worker.pool.passed:
+            self.file(worker)
+
+    def _troubled(self, worker: Worker, report: Report) -> None:
+        if report.draining and not worker.leaving:
+            worker.leaving = True
+            self.review(worker)
+        for ended in report.ended:
+            if run := worker.runs.get(ended.attempt):
+                self._forget(run)
+                self._ended(run, ended)
+        for waiting in report.cramped:
+            if run := worker.runs.get(waiting.attempt):
+                run.queue.cramped[run] = waiting.size
+
+    def _offered(self, worker: Worker, results: list[Result]) -> None:
+        self.offers.append((worker, results))
+        runs, breaker = worker.runs, worker.host.breaker
+        for result in results:
+            attempt = result.attempt
+            run = runs.get(attempt)
+            if run is not None and run.in_slot:
+                self._free_slot(run)
+                queue = run.queue
+                times = queue.times
+                times.samples.append((run.input_bytes, result.seconds))
+                times.unseen += 1
+                if attempt > queue.breaker.won:
+                    queue.breaker.won = attempt
+                if attempt > breaker.won:
+                    breaker.won = attempt
+
+    def committed(self, results: list[Result]) -> bool:
+        """Say whether one of the tasks was held: an attempt from before can still win."""
+        queues, was_held = self._queues.all, False
+        for result in results:
+            queue, task = queues[result.campaign], result.task
+            for run in queue.runs.pop(task, ()):
+                if run.attempt == result.attempt and not run.in_slot:
+                    del run.worker.runs[run.attempt]
+                elif run.attempt == result.attempt:  # offered on a connection that was replaced
+                    self._forget(run)
+                    self.file(run.worker)
+                else:
+                    self.cancel([run])
+            if task in queue.tries:
+                del queue.tries[task]
+            if queue.held and task in queue.held:
+                queue.held.remove(task)
+                self._queues.weigh_held(queue)
+                was_held = True
+        return was_held
+
+    def dismissed(self, results: list[Result]) -> None:
+        attempts = {result.attempt for result in results}
+        for worker, offered in self.offers:
+            for result in offered:
+                if result.attempt in attempts and result.attempt in worker.runs:
+                    self._lose(worker.runs[result.attempt])
+
+    def cancel(self, runs: list[Run], *, only_waiting: bool = False) -> None:
+        by_peer: dict[Peer, list[int]] = {}
+        for run in runs:
+            if run.in_slot and run.worker.peer is not None:
+                by_peer.setdefault(run.worker.peer, []).append(run.attempt)
+        for peer, attempts in by_peer.items():
+            self._context.send(peer, Cancel(attempts, only_waiting))
+
+    def cancel_hopeless(self, queue: TaskQueue, tasks: Iterable[int]) -> None:
+        """Stop the attempts that can no longer win. They no longer stand in for their tasks."""
+        can_win = queue.campaign.can_win
+        runs = [r for t in tasks for r in queue.runs.get(t, ()) if not can_win(t, r.attempt)]
+        self.cancel(runs)
+        for run in runs:
+            self._unlist(run)
+
+    def cancel_waiting(self, queue: TaskQueue) -> None:
+        waiting = [
+            run for runs in queue.runs.values() for run in runs if run.started == NOT_STARTED
+        ]
+        self.cancel(waiting, only_waiting=True)
+
+    def review(self, worker: Worker) -> None:
+        drained = worker.host.name in self._context.catalog.site.drained_hosts
+        worker.usable = worker.peer is not None and not (worker.silent or worker.leaving or drained)
+        self.changed = True
+        self.file(worker)
+
+    def review_host(self, host: str) -> None:
+        for worker in self._by_name.values():
+            if worker.host.name == host:
+                self.review(worker)
+                if not worker.usable:
+                    waiting = [run for run in worker.runs.values() if run.started == NOT_STARTED]
+                    self.cancel(waiting, only_waiting=True)
+
+    def file(self, worker: Worker) -> None:
+        """List the worker in its pool by what it can take now."""
+        pool, load = worker.pool, worker.load
+        if pool.passed:
+            pool.passed.pop(worker, None)
+        if not worker.usable or load > worker.top_up_at:
+            pool.idle.pop(worker, None)
+            pool.spare.pop(worker, None)
+        elif load < worker.slots:
+            pool.idle[worker] = worker.last_peer
+            if pool.spare:
+                pool.spare.pop(worker, None)
+        else:
+            pool.idle.pop(worker, None)
+            pool.spare[worker] = worker.last_peer
+
+    def serves(self, queue: TaskQueue) -> bool:
+        """Whether any worker would take the queue's tasks now, given a free slot."""
+        now = self._context.now
+        return any(
+            worker.usable and worker.pool.name in queue.pools and worker.suits(queue, now)
+            for worker in self._by_name.values()
+        )
+
+    def recall_passed(self, pool: Pool) -> None:
+        for worker in list(pool.passed):
+            self.file(worker)
+
+    def count_slots(self) -> None:
+        """Work out what each unfinished campaign can run on."""
+        self.changed = False
+        now, drained = self._context.now, self._context.catalog.site.drained_hosts
+        staying = [
+            w for w in self._by_name.values() if not w.leaving and w.host.name not in drained
+        ]
+        # Most campaigns suit the same workers, and there may be a hundred of them.
+        barred = {campaign for host in self.hosts.values() for campaign in host.barred}
+        soonest = min([worker.deadline for worker in staying], default=math.inf)
+        self.has_deadlines = soonest < math.inf
+        counted: dict[object, tuple[int, int]] = {}
+        for queue in [queue for queue in self._queues.all if queue.campaign.unfinished]:
+            special = queue.id in barred or soonest - now < _least_time_s(queue)
+            kind = queue.id if special else (queue.pools, queue.needs)
+            if kind not in counted:
+                able = [w for w in staying if w.pool.name in queue.pools and w.suits(queue, now)]
+                counted[kind] = (sum([w.slots for w in able]), len({w.host for w in able}))
+            if bool(counted[kind][0]) != bool(queue.slots):
+                self._queues.churn_bytes = math.inf
+            queue.slots, queue.hosts = counted[kind]
+        for pool in self.pools.values():
+            self.recall_passed(pool)
+
+    def _square(self, worker: Worker, hello: WorkerHello) -> None:
+        listed = {held.attempt for held in hello.attempts}
+        for attempt in sorted(worker.runs.keys() - listed):
+            self._lose(worker.runs[attempt])
+        hopeless = []
+        for held in hello.attempts:
+            queue = self._queues.all[held.campaign]
+            run = worker.runs.get(held.attempt)
+            if run is None:
+                size = self._queues.input_bytes(queue, held.task)
+                run = worker.take(held.attempt, queue, held.task, size)
+            if held.running_s >= 0:
+                run.started = self._context.now - held.running_s
+            if not queue.campaign.can_win(run.task, run.attempt):
+                hopeless.append(run)
+                self._unlist(run)
+        self.cancel(hopeless)
+
+    def _grace_over(self, worker: Worker, last_peer: Peer) -> None:
+        if worker.last_peer != last_peer:
+            return
+        for run in list(worker.runs.values()):
+            running = run.in_slot and run.started != NOT_STARTED
+            self._forget(run)
+            if running and not worker.leaving:
+                self._died(run)
+            elif running:  # its batch system did not wait for it to hand the attempt back
+                names = (run.attempt, run.queue.id, run.task, run.queue.campaign.revision)
+                self._ended(run, Ended(*names, max(worker.left_at - run.started, 0), "returned"))
+            else:
+                self.run_again(run)
+        del self._by_name[worker.name], worker.pool.workers[worker.name]
+        worker.pool.slots -= worker.slots
+        worker.host.workers -= 1
+        if not worker.host.workers and not worker.host.breaker.tripped:
+            del self.hosts[worker.host.name]
+        self.changed = True
+
+    def run_again(self, run: Run, avoid: str = "", *, first: bool = True) -> None:
+        if run.task not in run.queue.runs:
+            self._queues.requeue(run.queue, run.task, avoid, first=first)
+
+    def _lose(self, run: Run) -> None:
+        self._forget(run)
+        self.run_again(run)
+
+    def _free_slot(self, run: Run) -> None:
+        run.in_slot = False
+        run.worker.load -= 1
+        if run.queue.has_needs:
+            run.worker.count(run.queue.needs, -1)
+
+    def _forget(self, run: Run) -> None:
+        queue, task = run.queue, run.task
+        if run.in_slot:
+            self._free_slot(run)
+        del run.worker.runs[run.attempt]
+        self._unlist(run)
+        if run.started != NOT_STARTED and queue.campaign.can_win(task, run.attempt):
+            queue.tries[task] = max(queue.tries.get(task, 0), queue.failures_at[task]) + 1
+
+    def _unlist(self, run: Run) -> None:
+        runs, task = run.queue.runs, run.task
+        if others := tuple(other for other in runs.get(task, ()) if other is not run):
+            runs[task] = others
+        else:
+            runs.pop(task, None)
+
+
+def _least_time_s(queue: TaskQueue) -> float:
+    return DEADLINE_MARGIN * (queue.times.typical_s or 0)
+
+
+def _amounts(resources: Resources) -> tuple[int, int, int]:
+    return resources.cores, resources.memory_bytes, resources.scratch_bytes

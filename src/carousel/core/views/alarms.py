@@ -1,0 +1,100 @@
+"""The alarms that can be read off the scheduler's state."""
+
+from collections.abc import Iterator
+from typing import TYPE_CHECKING
+
+from carousel.core.context import Context
+from carousel.core.views.why import absence, overdue, tape_obstacle, tape_outage
+from carousel.protocol.alarms import Alarm
+from carousel.protocol.status import Status
+from carousel.units import duration, size
+
+if TYPE_CHECKING:
+    from carousel.core.scheduler import Scheduler
+
+LONG_WAIT_SHARE = 1 / 12  # of the storage grace: a barrier that takes longer raises an alarm
+RELEASE_LAG_S = 120  # the promise is 5 minutes
+SAYS_WHY_IT_STALLS = (
+    "campaign_failing", "tasks_overdue", "tasks_outlast_workers", "tasks_restarting",
+    "outputs_cramped",
+)  # fmt: skip
+
+
+def alarms(context: Context, of: "Scheduler", status: Status) -> list[Alarm]:
+    """Causes first. Then each campaign that has stalled, unless one of those says it already."""
+    causes = [*_of_nodes(context, of, status), *_of_work(context, of, status)]
+    nodes = {a.subject for a in causes if a.kind in ("storage_awaited", "storage_away")}
+    told = {a.subject for a in causes if a.kind in SAYS_WHY_IT_STALLS}
+    tape_told = any(a.kind in ("tape_down", "tape_trouble") for a in causes)
+    for row in status.campaigns:
+        why = row.why
+        known = (
+            row.name in told
+            or (why.limit == "drives" and tape_told)
+            or (why.limit == "buffer" and nodes.intersection(why.blockers))
+        )
+        if row.stalled_s is not None and not known:
+            message = f"{row.name} has not advanced for {duration(row.stalled_s)}: {why.message}"
+            commands = why.commands or [f"carousel failures {row.name}", "carousel status --all"]
+            causes.append(Alarm("campaign_stalled", row.name, message, tuple(commands)))
+    return causes
+
+
+def _of_nodes(context: Context, of: "Scheduler", status: Status) -> Iterator[Alarm]:
+    outage = tape_outage(context, of)
+    waiting = [queue for queue in of.queues.live.values() if tape_obstacle(context, of, queue)]
+    yield from of.visits.obstacles.alarms()
+    if outage and (of.visits.peer is None or waiting) and not of.visits.obstacles.outage:
+        yield Alarm("tape_down", "", outage.message, tuple(outage.commands))
+    awaited = {alarm.subject: alarm for alarm in _long_waits(context)}
+    yield from awaited.values()
+    before = context.now - context.settings.worker_grace_s
+    for node in context.nodes:
+        name = node.facts.name
+        since = node.away_since if node.silent_since is None else node.silent_since
+        if node.facts.standing == "written_off":
+            message = f"storage node {name} is written off: start it again, unless its disk is lost"
+            helps = (f"carousel storage {name}", f"carousel node destroyed {name}")
+            yield Alarm("storage_away", name, message, helps)
+        elif node.out_of_reach and since < before and name not in awaited:
+            message = f"nothing is heard from {absence(context, node)}"
+            yield Alarm("storage_away", name, message, (f"carousel storage {name}",))
+    if (lag_s := status.buffer.release_lag_s) > RELEASE_LAG_S:
+        message = f"a delete has had no answer for {duration(lag_s)}"
+        yield Alarm("release_lag", "", message, ("carousel status --all",))
+
+
+def _of_work(context: Context, of: "Scheduler", status: Status) -> Iterator[Alarm]:
+    yield from context.alarms.values()
+    yield from of.blame.retries.alarms()
+    itinerary, names = of.admission.itinerary, context.catalog.files.cartridge_names
+    if itinerary and not itinerary.proven(of.buffer.shares) and itinerary.todo.any():
+        message = (
+            f"the live buffer of {size(sum(of.buffer.shares))} is too small to prove that the "
+            "campaigns can finish: bring storage back, or suspend a campaign"
+        )
+        yield Alarm("buffer_too_small", "", message)
+    for queue in of.queues.live.values():
+        if queue.failing and not (queue.outlasting and queue.outlasted):
+            name = queue.campaign.name
+            message = f"every task of {name} is failing"
+            yield Alarm("campaign_failing", name, message, (f"carousel failures {name}",))
+        if hung := of.figures.stalls.hung(queue):
+            name, why = queue.campaign.name, overdue(context, of, queue, hung)
+            yield Alarm("tasks_overdue", name, f"{name}: {why.message}", tuple(why.commands))
+    for row in status.campaigns:
+        if row.why.limit == "outputs":
+            helps = tuple(row.why.commands)
+            yield Alarm("outputs_cramped", row.name, f"{row.name}: {row.why.message}", helps)
+    for name in [names[cartridge] for cartridge in of.media.unreadable]:
+        yield Alarm("cartridge_unreadable", name, f"cartridge {name} is unreadable")
+
+
+def _long_waits(context: Context) -> Iterator[Alarm]:
+    before = context.now - LONG_WAIT_SHARE * context.settings.storage_grace_s
+    for node in context.nodes:
+        whats = dict.fromkeys(wait.what for wait in node.waits.values() if wait.since < before)
+        if whats:
+            wait = "waits" if len(whats) == 1 else "wait"
+            message = f"{', '.join(whats)} {wait} for {absence(context, node)}"
+            yield Alarm("storage_awaited", node.facts.name, message)

@@ -1,0 +1,517 @@
+"""What the scheduler has to tell operators. Nothing here affects a decision."""
+
+from collections import Counter, deque
+from dataclasses import dataclass
+from functools import partial
+from itertools import islice, pairwise
+from typing import TYPE_CHECKING, Literal
+
+import numpy as np
+
+from carousel.core.buffer.copies import ORDERED
+from carousel.core.catalog.campaign import LAST_CLAIMING
+from carousel.core.catalog.records import Phase, TaskState
+from carousel.core.context import Context, LiveNode
+from carousel.core.interface import Job
+from carousel.core.plan.demand import Ints, meets, sums
+from carousel.core.plan.itinerary import Itinerary
+from carousel.core.tasks.queues import TaskQueue
+from carousel.core.tasks.runtimes import OVERDUE_FACTOR
+from carousel.core.tasks.workforce import NOT_STARTED, Pool
+from carousel.core.views.alarms import alarms
+from carousel.core.views.stalls import Stalls, committed, mean_run_s
+from carousel.core.views.why import tape_obstacle, why
+from carousel.protocol import status as s
+from carousel.protocol.base import first_id
+from carousel.protocol.tape import Drive
+from carousel.units import count, duration, moment, size
+
+if TYPE_CHECKING:
+    from carousel.core.scheduler import Scheduler
+
+RATE_MARKS = 32  # rates are taken over this many rounds: about eight run times
+MAX_READERS_SAMPLED = 256  # of one file, to see which campaigns claim it
+# Counting the buffer by campaign takes time in proportion to its files, so a count stands for a
+# second for each this many.
+FILES_PER_COUNT_S = 20_000
+PHASES: dict[Phase, s.CampaignState] = {
+    Phase.QUEUED: "queued",
+    Phase.ASIDE: "aside",
+    Phase.SUSPENDED: "suspended",
+    Phase.CANCELLED: "cancelled",
+}
+
+
+@dataclass(frozen=True, slots=True)
+class _Mark:
+    at: float
+    read_bytes: int
+    mounts: int
+    drives_taken: int
+    committed: dict[int, int]
+
+
+@dataclass(frozen=True, slots=True)
+class _Count:
+    until: float
+    by_campaign: dict[int, int]  # staged or on the way
+    staged_by_campaign: dict[int, int]
+    shared_bytes: int
+
+
+class Figures:
+    def __init__(self, context: Context, scheduler: "Scheduler") -> None:
+        self._context, self._catalog, self._of = context, context.catalog, scheduler
+        self._marks: deque[_Mark] = deque(maxlen=RATE_MARKS)
+        self._count = _Count(-np.inf, {}, {}, 0)
+        self._order: Ints = np.zeros(0, np.int64)  # of the cartridges on the map
+        self._ordered_for: Ints | None = None
+        self._totals: tuple[int, Ints] = (-1, np.zeros(0, np.int64))
+        self.stalls = Stalls(context, scheduler)
+        self.mark()
+
+    def mark(self) -> None:
+        self.stalls.observe()
+        done = {queue.id: committed(queue) for queue in self._of.queues.all}
+        now, visits = self._context.now, self._of.visits
+        taken = sum([visit.mounted for visit in visits.open.values()])
+        self._marks.append(_Mark(now, visits.read_bytes, visits.mounts, taken, done))
+
+    def set_in_motion(self) -> None:
+        """A long rest would drag down the rates of the work that follows it."""
+        first, last = self._marks[0], self._marks[-1]
+        if self._context.now - last.at > last.at - first.at:
+            self._marks.clear()
+            self.mark()
+
+    def drives_at_work(self) -> float:
+        """Of the time for which drives lately held cartridges, the share that reads and mounts
+        explain. It is 1 until there is enough to go by.
+        """
+        marks, timing = self._marks, self._of.timing
+        held_s = sum([b.drives_taken * (b.at - a.at) for a, b in pairwise(marks)])
+        mounts = marks[-1].mounts - marks[0].mounts
+        if len(marks) < RATE_MARKS or not (timing and held_s):
+            return 1.0
+        read_s = (marks[-1].read_bytes - marks[0].read_bytes) / timing.drive_bytes_per_s
+        return (read_s + mounts * (timing.mount_s + timing.unmount_s)) / held_s
+
+    def status(self) -> s.Status:
+        context, files, count = self._context, self._catalog.files, self._counted()
+        left = self._left_by_step()
+        self.stalls.observe()
+        unstarted = self._unstarted()
+        campaigns = [
+            self._campaign(queue, count, left, unstarted[queue.id]) for queue in self._of.queues.all
+        ]
+        status = s.Status(
+            at=context.now,
+            epoch=context.epoch,
+            files=len(files),
+            archive_bytes=files.total_bytes,
+            cartridges=len(files.cartridge_names),
+            campaigns=campaigns,
+            buffer=self._buffer(count),
+            tape=self._tape(int(left.sum())),
+            pools=[self._pool(pool) for pool in self._of.workforce.pools.values()],
+            storage=[self._node(node) for node in context.nodes],
+            settling=self._settling(),
+        )
+        status.add_alarms(alarms(context, self._of, status))
+        return status
+
+    def sample(self) -> s.Sample:
+        of, count = self._of, self._counted()
+        drives = [drive.state for _, drive in self._drives()]
+        pools = of.workforce.pools.values()
+        staged_bytes = of.buffer.used_bytes - of.visits.pending_bytes  # the count may be older
+        return s.Sample(
+            at=self._context.now,
+            read_bytes=of.visits.read_bytes,
+            mounts=of.visits.mounts,
+            drives_busy=sum(state not in ("idle", "down") for state in drives),
+            slots=sum(map(_slots, pools)),
+            slots_busy=sum(map(_busy, pools)),
+            buffer_bytes=of.buffer.used_bytes,
+            buffer_by_campaign={
+                of.queues.all[c].campaign.name: min(total, staged_bytes)
+                for c, total in count.staged_by_campaign.items()
+            },
+            committed={queue.campaign.name: committed(queue) for queue in of.queues.all},
+        )
+
+    def cartridge_map(self) -> s.CartridgeMap:
+        files, itinerary = self._catalog.files, self._of.admission.itinerary
+        count, version = len(files.cartridge_names), len(self._catalog.site.inventory)
+        if self._totals[0] != version:
+            self._totals = (version, sums(files.cartridge, files.size, count))
+        self._order = np.r_[self._order, np.arange(len(self._order), count)]
+        on_disk = self._of.buffer.files()
+        staged = self._of.buffer.servable[on_disk]
+        where, sizes = files.cartridge[on_disk], files.size[on_disk]
+        to_read = sums(where[~staged], sizes[~staged], count)
+        if itinerary:
+            to_read += sums(itinerary.plan.cartridge, self._left_by_step(), count)
+            self._follow_plan(itinerary)
+        order = self._order
+        return s.CartridgeMap(
+            names=[files.cartridge_names[cartridge] for cartridge in order.tolist()],
+            total_bytes=self._totals[1][order].tolist(),
+            to_read_bytes=to_read[order].tolist(),
+            staged_bytes=sums(where[staged], sizes[staged], count)[order].tolist(),
+        )
+
+    def file_story(self, file: int) -> str:
+        of, now = self._of, self._context.now
+        cartridge = of.media.cartridge(file)
+        name = self._catalog.files.cartridge_names[cartridge]
+        if copy := of.buffer.by_file.get(file):
+            age = duration(now - copy.since)
+            if copy.state is ORDERED:
+                return f"on its way from {name} to {copy.store.name}, ordered {age} ago"
+            away = ", which is out of reach" * copy.store.node.out_of_reach
+            when = (
+                f"at or before {moment(copy.since)}"
+                if copy.staged_at is None
+                else f"at {moment(copy.staged_at)}"
+            )
+            return f"staged {when} on {copy.store.name}{away}; in the buffer for {age}"
+        if not self._catalog.files.claims[file]:
+            return f"on {name}, and claimed by no task"
+        if cartridge in of.admission.closed:
+            held = cartridge in self._catalog.site.held_cartridges
+            return f"on {name}, which is {'held' if held else 'unreadable'}"
+        if of.queues.readers and not of.queues.wanted(file):
+            return f"on {name}, and read only by held tasks, so it waits for a retry"
+        itinerary = of.admission.itinerary
+        if itinerary and file < len(itinerary.plan.place) and itinerary.plan.place[file] >= 0:
+            place = int(itinerary.plan.place[file])
+            if itinerary.todo[place]:
+                ahead_bytes = int(self._left_by_step()[: itinerary.step_of(place)].sum())
+                return f"on {name}, with {size(ahead_bytes)} of other cartridges planned before it"
+        return f"on {name}, waiting to be read"
+
+    def task_story(self, queue: TaskQueue, task: int) -> str:
+        stories = []
+        for run in queue.runs.get(task, ()):
+            where = f"{run.worker.host.name} (attempt {run.attempt})"
+            if run.started == NOT_STARTED:
+                stories.append(f"waiting for a slot on {where}")
+            elif run.in_slot:
+                stories.append(
+                    f"running for {duration(self._context.now - run.started)} on {where}"
+                )
+            else:
+                stories.append(f"finished on {where}, and storing its output again")
+        if stories:
+            return "; ".join(stories)
+        inputs = queue.campaign.inputs(task)
+        staged = sum(self._of.buffer.servable_at[file] for file in inputs)
+        if staged == len(inputs) and queue.live and not queue.campaign.state_at[task]:
+            return "its inputs are staged, and it waits for a slot"
+        return (
+            f"{staged} of its {count(len(inputs), 'input')} {'is' if staged == 1 else 'are'} staged"
+        )
+
+    def _follow_plan(self, itinerary: Itinerary) -> None:
+        """Put the plan's cartridges in its order. Those that it lacks keep their places."""
+        plan = itinerary.plan
+        if self._ordered_for is not plan.cartridge:
+            self._ordered_for = plan.cartridge
+            by_size = np.argsort(np.diff(plan.starts), kind="stable")
+            main_step = np.full(len(self._order), -1)
+            main_step[plan.cartridge[by_size]] = by_size
+            self._order = self._order[np.argsort(main_step[self._order], kind="stable")]
+
+    def _left_by_step(self) -> Ints:
+        itinerary = self._of.admission.itinerary
+        return itinerary.left_bytes() if itinerary else np.zeros(0, np.int64)
+
+    def slow_count(self) -> Job | None:
+        """Counting a large buffer would stall a busy leader, so it may do that beforehand."""
+        due = self._context.now >= self._count.until
+        return self._recount() if due and len(self._of.buffer.by_file) > FILES_PER_COUNT_S else None
+
+    def _counted(self) -> _Count:
+        if self._context.now >= self._count.until:
+            job = self._recount()
+            job.then(job.work())
+        return self._count
+
+    def _recount(self) -> Job:
+        """The work reads states as they change, which blurs the count by a moment's commits."""
+        readers, sizes = self._of.queues.readers, self._catalog.files.size
+        states = {queue.id: queue.campaign.state for queue in self._of.queues.live.values()}
+        on_disk = self._of.buffer.files()
+        staged = self._of.buffer.servable
+        until = self._context.now + len(on_disk) // FILES_PER_COUNT_S
+
+        def count() -> _Count:
+            by_campaign, staged_by_campaign, claimed = {}, {}, [np.zeros(0, np.int32)]
+            found = readers.of(on_disk, MAX_READERS_SAMPLED) if readers else ()
+            for campaign, file, tasks in found:
+                if campaign in states:
+                    file = file[states[campaign][tasks] <= LAST_CLAIMING]
+                    file = file[np.diff(file, prepend=-1) != 0]
+                    claimed.append(file[staged[file]])
+                    by_campaign[campaign] = int(sizes[file].sum())
+                    staged_by_campaign[campaign] = int(sizes[claimed[-1]].sum())
+            files, campaigns = np.unique_counts(np.concatenate(claimed))
+            shared_bytes = int(sizes[files[campaigns > 1]].sum())
+            return _Count(until, by_campaign, staged_by_campaign, shared_bytes)
+
+        return Job(count, partial(setattr, self, "_count"))
+
+    def _settling(self) -> bool:
+        context = self._context
+        if context.now > context.started_at + context.settings.worker_grace_s:
+            return False
+        unheard = any(node.away and node.last_peer < 0 for node in context.nodes)
+        return unheard or self._of.awaits_workers
+
+    def _unstarted(self) -> Counter[int]:
+        """By campaign, the tasks that a worker holds until one of its slots is free."""
+        found = Counter[int]()
+        for pool in self._of.workforce.pools.values():
+            for worker in pool.workers.values():
+                found.update(
+                    run.queue.id
+                    for run in islice(
+                        reversed(worker.runs.values()), max(worker.load - worker.slots, 0)
+                    )
+                    if run.started == NOT_STARTED and run.queue.runs.get(run.task) == (run,)
+                )
+        return found
+
+    def _rate(self, now_count: int, then_count: int) -> float:
+        elapsed_s = self._context.now - self._marks[0].at
+        return (now_count - then_count) / elapsed_s if elapsed_s > 0 else 0.0
+
+    def _campaign(
+        self, queue: TaskQueue, count: _Count, left: Ints, unstarted: int
+    ) -> s.CampaignStatus:
+        campaign, facts = queue.campaign, queue.campaign.facts
+        counts, done, reason = facts.counts, committed(queue), why(self._context, self._of, queue)
+        rate = self._rate(done, self._marks[0].committed.get(queue.id, 0))
+        stalled, ended = self.stalls.stalled(queue, reason), not campaign.unfinished
+        resting = stalled or (queue.stalled and not queue.runs)
+        unknown = "" if ended else self._no_forecast(queue, reason, stalled)
+        return s.CampaignStatus(
+            name=campaign.name,
+            state=self._state(queue),
+            priority=facts.priority,
+            revision=campaign.revision,
+            tasks=campaign.tasks.count,
+            committed=counts[TaskState.COMMITTED],
+            open=counts[TaskState.OPEN],
+            held=counts[TaskState.HELD],
+            unreadable=counts[TaskState.UNREADABLE],
+            deferred=counts[TaskState.DEFERRED],
+            abandoned=counts[TaskState.ABANDONED],
+            superseded=counts[TaskState.SUPERSEDED],
+            skipped=facts.declared.skipped,
+            ready=queue.ready_tasks() + unstarted,
+            running=len(queue.runs) - unstarted,
+            failures=facts.failures,
+            delivered=facts.delivered,
+            outputs_lost=0,
+            outputs_degraded=0,
+            input_bytes=facts.input_bytes,
+            committed_input_bytes=facts.committed_input_bytes,
+            output_bytes=facts.output_bytes,
+            buffer_bytes=count.by_campaign.get(queue.id, 0) if queue.live else 0,
+            tasks_per_s=rate if queue.live and queue.open_tasks and not resting else 0.0,
+            mean_task_s=facts.committed_seconds / done if done else None,
+            submitted_at=facts.declared.at,
+            finished_at=facts.finished_at,
+            forecast_at=None if unknown or ended else self._forecast(queue, left),
+            no_forecast=unknown,
+            stalled_s=self.stalls.still_s(queue) if stalled else None,
+            deadline=campaign.spec.deadline,
+            why=reason,
+        )
+
+    def _state(self, queue: TaskQueue) -> s.CampaignState:
+        facts = queue.campaign.facts
+        if facts.phase != Phase.CANCELLED and not queue.campaign.unfinished:
+            return "done"
+        if facts.phase in PHASES:
+            return PHASES[facts.phase]
+        if facts.paused:
+            return "paused"
+        sweep_due = facts.counts[TaskState.DEFERRED] and not self._of.preemption.swept(queue)
+        return "running" if queue.open_tasks or sweep_due else "held"
+
+    def _no_forecast(self, queue: TaskQueue, reason: s.Why, stalled: bool) -> str:
+        """Why its end is not known, or nothing if it is."""
+        of, run_s = self._of, mean_run_s(queue)
+        usual = reason.limit in ("none", "drives", "slots", "buffer")
+        if stalled or reason.blocked or not (usual and queue.live and queue.open_tasks):
+            return reason.message
+        if obstacle := tape_obstacle(self._context, of, queue):
+            return obstacle.message
+        if self._settling():
+            return "the leader is new, and has yet to hear from every node"
+        if not of.admission.itinerary:
+            return "the leader is still making its plan"
+        if run_s is None:
+            return "no task has finished yet, and the campaign gives no estimate"
+        if hung := self.stalls.hung(queue):
+            return f"task {queue.campaign.tasks.names[hung[0].task]} runs far longer than expected"
+        first = next(iter(queue.runs.values()))[0] if queue.runs and not committed(queue) else None
+        if first and NOT_STARTED < first.started < self._context.now - OVERDUE_FACTOR * run_s:
+            return f"no task has finished yet, though the estimate was {duration(run_s)}"
+        return ""
+
+    def _forecast(self, queue: TaskQueue, left: Ints) -> float:
+        """The later of when the drives reach its last file and when its slots can be through."""
+        of, itinerary, timing = self._of, self._of.admission.itinerary, self._of.timing
+        run_s = mean_run_s(queue) or 0
+        if not (itinerary and timing and of.drives):  # so all its files are staged
+            return self._context.now + run_s * max(queue.open_tasks / queue.slots, 1)
+        its = meets(itinerary.union, itinerary.row(itinerary.bits([queue.id]))) & (left > 0)
+        before = left[: np.flatnonzero(its)[-1] + 1] if its.any() else left[:0]
+        priority = queue.campaign.facts.priority
+        rivals = [o for o in of.queues.live.values() if o.open_tasks and o is not queue]
+        tape_bytes = float(before.sum())
+        if any(other.campaign.facts.priority < priority for other in rivals):
+            facts = queue.campaign.facts
+            own_bytes = (facts.input_bytes - facts.committed_input_bytes) * queue.distinct
+            tape_bytes = min(tape_bytes, own_bytes * (2 if of.admission.budgets.congested else 1))
+        mounts_s = int(np.count_nonzero(before)) * (timing.mount_s + timing.unmount_s)
+        tape_s = (tape_bytes / timing.drive_bytes_per_s + mounts_s) / of.drives
+        # Each task that shares a file with one of its own runs in the same stretch of the sweep.
+        running = min(len(queue.runs), queue.slots)
+        crowded = queue.id in of.queues.waiting and running
+        slots_s = run_s * queue.open_tasks / (running if crowded else queue.slots)
+        return self._context.now + max(tape_s + run_s, slots_s)
+
+    def _buffer(self, count: _Count) -> s.BufferStatus:
+        buffer, now = self._of.buffer, self._context.now
+        arriving_bytes = self._of.visits.pending_bytes
+        oldest = next(iter(buffer.by_file.values()), None)
+        deleting = (c for c in buffer.deleting.values() if c.store.node.peer is not None)
+        slowest = next(deleting, None)
+        return s.BufferStatus(
+            cap_bytes=self._context.settings.cap_bytes,
+            usable_bytes=buffer.room_bytes,
+            staged_bytes=buffer.used_bytes - arriving_bytes,
+            arriving_bytes=arriving_bytes,
+            shared_bytes=min(count.shared_bytes, buffer.used_bytes - arriving_bytes),
+            files=sum(len(store.copies) for store in buffer.stores),
+            oldest_claim_s=now - oldest.since if oldest else 0.0,
+            oldest_claim_inherited=bool(oldest and oldest.id < first_id(self._context.epoch)),
+            release_lag_s=now - slowest.since if slowest else 0.0,
+        )
+
+    def _drives(self) -> list[tuple[float, Drive]]:
+        """What a tape service said before it went is no longer known to be true."""
+        visits = self._of.visits
+        known = visits.drives.values() if visits.peer is not None else ()
+        return sorted(known, key=lambda pair: pair[1].drive)
+
+    def _tape(self, left_bytes: int) -> s.TapeStatus:
+        visits, names, site = (
+            self._of.visits,
+            self._catalog.files.cartridge_names,
+            self._catalog.site,
+        )
+        drives = []
+        for at, drive in self._drives():
+            visit = visits.open.get(drive.visit)
+            files, read = (visit.read_files, visit.read_bytes) if visit else (0, 0)
+            read, since = max(read, drive.bytes), at - drive.since_s
+            elapsed_s = self._context.now - since
+            drives.append(
+                s.DriveStatus(
+                    drive=drive.drive,
+                    state="reading" if drive.state == "mounting" and files else drive.state,
+                    cartridge=drive.cartridge,
+                    since=since,
+                    files=max(files, drive.files),
+                    bytes=read,
+                    bytes_per_s=read / elapsed_s if drive.visit and elapsed_s > 0 else 0.0,
+                )
+            )
+        closed = self._of.media.unreadable | site.held_cartridges
+        return s.TapeStatus(
+            connected=visits.peer is not None,
+            drives=drives,
+            drive_limit=site.drive_limit,
+            queue=[
+                s.VisitStatus(
+                    cartridge=names[visit.cartridge],
+                    mounted=visit.mounted,
+                    files=len(visit.pending),
+                    bytes=visit.pending_bytes,
+                    since=visit.since,
+                )
+                for visit in visits.open.values()
+                if visit.cartridge >= 0
+            ],
+            drive_bytes_per_s=visits.timing.drive_bytes_per_s if visits.timing else 0.0,
+            bytes_per_s=self._rate(visits.read_bytes, self._marks[0].read_bytes),
+            bytes_to_read=left_bytes + visits.pending_bytes,
+            read_bytes=visits.read_bytes,
+            read_files=visits.read_files,
+            mounts=visits.mounts,
+            held_cartridges={names[cartridge]: reason for cartridge, reason in closed.items()},
+        )
+
+    def _pool(self, pool: Pool) -> s.PoolStatus:
+        hosts = {worker.host for worker in pool.workers.values()}
+        slots, busy, starved = _slots(pool), _busy(pool), self._starved(pool)
+        return s.PoolStatus(
+            name=pool.name,
+            workers=sum(worker.peer is not None for worker in pool.workers.values()),
+            slots=slots,
+            busy=busy,
+            starved=starved,
+            idle=slots - busy - starved,
+            quarantined=sorted(host.name for host in hosts if host.barred),
+            drained=sorted(h.name for h in hosts if h.name in self._catalog.site.drained_hosts),
+        )
+
+    def _starved(self, pool: Pool) -> int:
+        hungry = [
+            queue
+            for queue in self._of.queues.live.values()
+            if pool.name in queue.pools
+            and not queue.stalled
+            and queue.open_tasks > len(queue.runs)
+            and not queue.ready_tasks()
+        ]
+        return sum(
+            worker.slots - worker.load
+            for worker in pool.workers.values()
+            if worker.usable
+            and worker.load < worker.slots
+            and any(worker.suits(queue, self._context.now) for queue in hungry)
+        )
+
+    def _node(self, node: LiveNode) -> s.NodeStatus:
+        facts, used_bytes = node.facts, self._of.buffer.store(node.facts.id).used_bytes
+        state: Literal["up", "away", "written_off", "draining", "drained", "destroyed"] = "up"
+        if facts.standing != "good":
+            state = facts.standing
+        elif node.peer is None:
+            state = "away"
+        elif facts.draining:
+            state = "draining"  # only the outputs' keeper can tell when it is drained
+        return s.NodeStatus(
+            name=facts.name,
+            url=facts.url,
+            state=state,
+            share_bytes=facts.share_bytes,
+            buffer_bytes=used_bytes,
+            output_bytes=node.output_bytes,
+            output_limit_bytes=node.output_limit_bytes,
+        )
+
+
+def _slots(pool: Pool) -> int:
+    return sum(w.slots for w in pool.workers.values() if w.peer is not None)
+
+
+def _busy(pool: Pool) -> int:
+    return sum(min(w.load, w.slots) for w in pool.workers.values() if w.peer is not None)

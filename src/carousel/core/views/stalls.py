@@ -1,0 +1,148 @@
+"""Whether a campaign advances, judged by what has happened and not by what ought to.
+
+A campaign advances if it has lately committed, or has an attempt that is not overdue, or waits its
+turn at something that itself moves. Otherwise it has stalled, whether or not `why` knows the cause.
+Nothing here affects a decision.
+"""
+
+import math
+from dataclasses import dataclass
+from itertools import islice
+from typing import TYPE_CHECKING
+
+from carousel.core.catalog.records import TaskState
+from carousel.core.context import Context
+from carousel.core.interface import Peer
+from carousel.core.tasks.queues import TaskQueue
+from carousel.core.tasks.workforce import NOT_STARTED, Run
+from carousel.protocol.status import Why
+
+if TYPE_CHECKING:
+    from carousel.core.scheduler import Scheduler
+
+PATIENCE = 4  # times as long as the slowest that is known, for a task or for a mount and a read
+UNKNOWN_RUN_S = 6 * 3_600  # the patience for a campaign's first tasks, if it gives no estimate
+MAX_RUNS_EXAMINED = 256  # of a campaign, the oldest first
+
+
+@dataclass(slots=True)
+class Pulse:
+    """When a count was last seen to change."""
+
+    count: int
+    at: float
+
+    def feel(self, count: int, now: float) -> None:
+        if count != self.count:
+            self.count, self.at = count, now
+
+
+def committed(queue: TaskQueue) -> int:
+    return sum(queue.campaign.facts.counts[TaskState.COMMITTED :])
+
+
+def mean_run_s(queue: TaskQueue) -> float | None:
+    """Run times that have been seen take over from the owner's estimate."""
+    done = committed(queue)
+    return queue.campaign.facts.committed_seconds / done if done else queue.campaign.spec.estimate_s
+
+
+class Stalls:
+    def __init__(self, context: Context, scheduler: "Scheduler") -> None:
+        self._context, self._of = context, scheduler
+        self._commits: dict[int, Pulse] = {}
+        self._reads = Pulse(0, context.now)
+        self.tape_lost_at = context.now
+
+    def gone(self, peer: Peer) -> None:
+        if peer == self._of.visits.peer:
+            self.tape_lost_at = self._context.now
+
+    def observe(self) -> None:
+        """Call at each round, and before any question."""
+        now, of = self._context.now, self._of
+        for queue in of.queues.all:
+            if pulse := self._commits.get(queue.id):
+                pulse.feel(committed(queue), now)
+            else:
+                fresh = not committed(queue)
+                self._commits[queue.id] = Pulse(committed(queue), -math.inf if fresh else now)
+        self._reads.feel(of.visits.read_files, now)
+        if not of.visits.reading and any(queue.runs for queue in of.queues.live.values()):
+            self._reads.at = now  # the drives wait for tasks, so their silence means nothing
+
+    def still_s(self, queue: TaskQueue) -> float:
+        """Since it last committed or was steered, as far as this leader knows."""
+        context, decisions = self._context, queue.campaign.facts.decisions
+        steered_at = decisions[-1].at if decisions else queue.campaign.facts.declared.at
+        return context.now - max(self._commits[queue.id].at, steered_at, context.started_at)
+
+    def stalled(self, queue: TaskQueue, why: Why) -> bool:
+        """An owner's pause or suspension is no stall, though what it holds up may be."""
+        if why.limit == "owner" or not queue.campaign.unfinished or self._working(queue):
+            return False
+        if why.blocked or queue.runs:
+            return True
+        if self.still_s(queue) <= self._tape_patience_s():
+            return False
+        others = [other for other in self._of.queues.live.values() if other is not queue]
+        if why.limit == "slots":
+            pools = queue.pools.union(why.blockers)
+            return not any(self._working(other) for other in others if other.pools & pools)
+        if why.limit == "campaign" and why.blockers:
+            return not any(self._working(o) for o in others if o.campaign.name in why.blockers)
+        if self.tape_silent_s() is None:
+            return False
+        return self._of.visits.reading or not any(map(self._working, others))
+
+    def tape_silent_s(self) -> float | None:
+        """How long no file has arrived, if that is longer than mounts and reads explain."""
+        silent_s = self._context.now - self._reads.at
+        return silent_s if silent_s > self._tape_patience_s() else None
+
+    def hung(self, queue: TaskQueue) -> list[Run]:
+        """The first attempts of tasks whose every attempt has run far too long, oldest first."""
+        before = self._context.now - self.run_patience_s(queue)
+        found = [
+            runs[0]
+            for runs in islice(queue.runs.values(), MAX_RUNS_EXAMINED)
+            if NOT_STARTED < max(run.started for run in runs) < before
+            and all(run.in_slot for run in runs)
+        ]
+        return sorted(found, key=lambda run: run.started)
+
+    def longest_run_s(self, queue: TaskQueue) -> float | None:
+        seen = [seconds for _, seconds in queue.times.samples]
+        return max(seen) if seen else mean_run_s(queue)
+
+    def run_patience_s(self, queue: TaskQueue) -> float:
+        longest_s = self.longest_run_s(queue)
+        patience_s = UNKNOWN_RUN_S if longest_s is None else PATIENCE * longest_s
+        return max(patience_s, self._context.settings.worker_grace_s)
+
+    def _working(self, queue: TaskQueue) -> bool:
+        """Probes of a campaign whose every task fails are no work."""
+        if self.still_s(queue) <= self._context.settings.worker_grace_s:
+            return True
+        if queue.failing or not queue.runs:
+            return False
+        # Attempts that begin again and again, and never commit, are each young.
+        patience_s = self.run_patience_s(queue)
+        before, tries, hung = self._context.now - patience_s, queue.tries, len(self.hung(queue))
+        if hung == min(len(queue.runs), MAX_RUNS_EXAMINED):
+            return False
+        return self.still_s(queue) <= patience_s or any(
+            tries.get(task, 0) < PATIENCE and not NOT_STARTED < runs[-1].started < before
+            for task, runs in queue.runs.items()
+        )
+
+    def _tape_patience_s(self) -> float:
+        grace_s, visits = self._context.settings.worker_grace_s, self._of.visits
+        if (timing := visits.timing) is None:
+            return grace_s
+        files = self._context.catalog.files
+        firsts = [next(iter(v.pending.values())).size for v in visits.open.values() if v.pending]
+        cartridge_bytes = files.total_bytes / max(len(files.cartridge_names), 1)
+        seek_s = timing.locate_s + cartridge_bytes / timing.locate_bytes_per_s
+        read_s = max(firsts, default=0) / timing.drive_bytes_per_s
+        return grace_s + PATIENCE * (timing.unmount_s + timing.mount_s + seek_s + read_s)

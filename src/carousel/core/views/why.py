@@ -1,0 +1,378 @@
+"""What limits a campaign now, and the commands that would help."""
+
+import math
+import shlex
+from typing import TYPE_CHECKING, Literal
+
+from carousel.core.catalog.records import Phase, TaskState
+from carousel.core.context import Context, LiveNode
+from carousel.core.outputs import deletion
+from carousel.core.recall.admission import Lack
+from carousel.core.tasks.queues import TaskQueue
+from carousel.core.tasks.retries import outlasting_alarm
+from carousel.core.tasks.workforce import NOT_STARTED, Run
+from carousel.core.views.stalls import MAX_RUNS_EXAMINED, committed
+from carousel.protocol.alarms import Alarm
+from carousel.protocol.status import Why
+from carousel.units import count, duration, size
+
+if TYPE_CHECKING:
+    from carousel.core.scheduler import Scheduler
+
+MAX_BLOCKERS = 20
+MAX_RIVALS = 3  # that are named, those with the most first
+LASTING_RUNS = 4
+HELD_UP_SHARE = 1 / 2
+
+
+def why(context: Context, of: "Scheduler", queue: TaskQueue) -> Why:
+    return (
+        _by_barrier(context, of, queue)
+        or _by_phase(of, queue)
+        or _by_resting(context, queue)
+        or _by_owner(context, of, queue)
+        or _by_outputs(context, queue)
+        or _by_storage(context, queue)
+        or _by_hung(context, of, queue)
+        or _by_workers(context, of, queue)
+        or tape_obstacle(context, of, queue)
+        or _by_others(context, of, queue)
+        or _by_tape(context, of, queue)
+    )
+
+
+def _by_phase(of: "Scheduler", queue: TaskQueue) -> Why | None:
+    name, facts = queue.campaign.name, queue.campaign.facts
+    resume = [f"carousel resume {name}"]
+    if facts.phase == Phase.CANCELLED:
+        return Why(limit="none", message="it was cancelled")
+    if not queue.campaign.unfinished:
+        return Why(limit="none", message="it has finished")
+    if facts.phase == Phase.SUSPENDED:
+        return Why(limit="owner", message="it is suspended, and claims nothing", commands=resume)
+    if facts.paused:
+        return Why(limit="owner", message="it is paused", commands=resume)
+    if facts.phase == Phase.QUEUED:
+        message = "it is queued until there is a plan in which it and the others can all finish"
+        stalled = [of.queues.all[other] for other in sorted(of.admission.budgets.standing)]
+        message += f"; part of the buffer stands idle for {_names(stalled)}" * bool(stalled)
+        return _blocked("buffer", message, stalled)
+    if facts.phase == Phase.ASIDE and queue.slots and not queue.breaker.tripped:
+        return Why(limit="campaign", message="it held other campaigns up, and stands aside for now")
+    return None
+
+
+def _by_resting(context: Context, queue: TaskQueue) -> Why | None:
+    all_rest = len(queue.resting) >= queue.open_tasks
+    if (all_rest or queue.failing or not queue.runs) and (alarm := outlasting_alarm(queue)):
+        message = alarm.message.removeprefix(f"{alarm.subject}: ")
+        return Why(limit="slots", message=message, commands=list(alarm.commands), blocked=True)
+    paused = [rest.until for task, rest in queue.resting.items() if task not in queue.outlasting]
+    if not (all_rest and paused):
+        return None
+    due = duration(max(min(paused) - context.now, 0))
+    message = f"{count(len(paused), 'task')} will be tried again after a pause, the first in {due}"
+    return Why(limit="none", message=message, commands=[f"carousel failures {queue.campaign.name}"])
+
+
+def _by_owner(context: Context, of: "Scheduler", queue: TaskQueue) -> Why | None:
+    name, counts = queue.campaign.name, queue.campaign.facts.counts
+    if queue.failing:
+        return Why(
+            limit="breaker",
+            message="all its tasks were failing, so only a probe runs now and then, using no "
+            f"retry; the next is due in {duration(max(queue.breaker.probe_at - context.now, 0))}",
+            commands=[f"carousel failures {name}", f"carousel amend {name} -- COMMAND"],
+            blocked=True,
+        )
+    over_budget = queue.id in of.admission.budgets.hard and queue.held_bytes > queue.backlog_bytes
+    if queue.open_tasks and not over_budget:
+        return None
+    verbs = [f"carousel {verb} {name}" for verb in ("retry", "defer", "abandon")]
+    if queue.held:
+        message = (
+            f"{size(queue.held_bytes)} of buffer is kept for {count(len(queue.held), 'held task')}"
+        )
+        if counts[TaskState.UNREADABLE] > counts[TaskState.HELD]:
+            message += f", {counts[TaskState.UNREADABLE]:,} with an input that cannot be read"
+            if latest := queue.campaign.facts.unreadable:
+                message += f". The latest: {latest}"
+            return Why(limit="cartridge", message=message, commands=verbs, blocked=True)
+        commands = [f"carousel failures {name}", *verbs]
+        return Why(limit="held", message=message, commands=commands, blocked=True)
+    deferred = count(counts[TaskState.DEFERRED], "deferred task")
+    if of.preemption.swept(queue):
+        message = f"{deferred} failed again in the later sweep"
+        return Why(limit="held", message=message, commands=verbs[:1], blocked=True)
+    return Why(limit="drives", message=f"{deferred} will run in a later sweep", commands=verbs[:1])
+
+
+def _by_outputs(context: Context, queue: TaskQueue) -> Why | None:
+    queue.review_cramped()
+    if not (cramped := queue.cramped):
+        return None
+    run, size_bytes = max(cramped.items(), key=lambda pair: pair[1])
+    others = f", as do {count(len(cramped) - 1, 'other')}" * (len(cramped) > 1)
+    message = (
+        f"the output of task {queue.campaign.tasks.names[run.task]}, {size(size_bytes)} on "
+        f"{run.worker.host.name}, waits for two storage nodes to have room for it{others}"
+    )
+    return _outputs_full(context, message)
+
+
+def _outputs_full(context: Context, what: str) -> Why:
+    message = (
+        f"{what}: delete or deliver outputs, add a node, or raise output_bytes in cluster.toml"
+    )
+    return Why(limit="outputs", message=message, commands=deletion.ways_to_room(context.catalog))
+
+
+def _by_barrier(context: Context, of: "Scheduler", queue: TaskQueue) -> Why | None:
+    facts = queue.campaign.facts
+    held_back = facts.phase == Phase.QUEUED and queue.id in of.replanner.held_back
+    if not held_back and (facts.settled or not queue.campaign.active):
+        return None
+    what = "it starts once no earlier delete can take its files, and waits for"
+    return _waiting_for(context, what, [node for node in context.nodes if node.waits])
+
+
+def _by_storage(context: Context, queue: TaskQueue) -> Why | None:
+    if queue.runs or queue.ready_tasks():
+        return None
+    nodes = [context.nodes[node] for node in queue.awaited if context.nodes[node].out_of_reach]
+    return _waiting_for(context, "some of its inputs are out of reach, on", nodes)
+
+
+def _waiting_for(context: Context, what: str, nodes: list[LiveNode]) -> Why | None:
+    if not nodes:
+        return None
+    message = f"{what} {'; and '.join(absence(context, node) for node in nodes[:MAX_BLOCKERS])}"
+    return Why(limit="buffer", message=message, blockers=[node.facts.name for node in nodes])
+
+
+def absence(context: Context, node: LiveNode) -> str:
+    if not node.away:
+        return f"storage node {node.facts.name}" + ", which has fallen silent" * node.silent
+    if node.write_off_at == math.inf:
+        return (
+            f"storage node {node.facts.name}, which is away like most of the others "
+            f"(`carousel node write-off {node.facts.name}` goes on without it)"
+        )
+    left = duration(max(node.write_off_at - context.now, 0))
+    return f"storage node {node.facts.name}, which is written off in {left} unless it returns"
+
+
+def _by_hung(context: Context, of: "Scheduler", queue: TaskQueue) -> Why | None:
+    """Once they are all that is left to run, or have all the slots."""
+    hung = of.figures.stalls.hung(queue)
+    if not hung or len(hung) < min(queue.open_tasks, queue.slots, MAX_RUNS_EXAMINED):
+        return None
+    return overdue(context, of, queue, hung)
+
+
+def overdue(context: Context, of: "Scheduler", queue: TaskQueue, hung: list[Run]) -> Why:
+    name, run, longest_s = queue.campaign.name, hung[0], of.figures.stalls.longest_run_s(queue)
+    tasks = [queue.campaign.tasks.names[run.task] for run in hung[:MAX_BLOCKERS]]
+    started = min(other.started for other in queue.runs[run.task] if other.started != NOT_STARTED)
+    message = f"task {tasks[0]} has run for {duration(context.now - started)} on "
+    message += run.worker.host.name
+    if longest_s is None:
+        message += ", and none has finished"
+    else:
+        known = "others took up to" if committed(queue) else "the estimate is"
+        message += f", where {known} {duration(longest_s)}"
+    message += f"; {len(hung):,} tasks or more are overdue" * (len(hung) > 1)
+    commands = [
+        shlex.join(["carousel", verb, name, tasks[0]]) for verb in ("story", "defer", "abandon")
+    ]
+    return Why(limit="task", message=message, blockers=tasks, commands=commands)
+
+
+def tape_outage(context: Context, of: "Scheduler") -> Why | None:
+    """Why nothing at all can be read. A connection that has only just broken is no outage."""
+    visits = of.visits
+    if visits.peer is None:
+        away_s = context.now - of.figures.stalls.tape_lost_at
+        if away_s <= context.settings.worker_grace_s:
+            return None
+        message = f"the tape service is not connected, and has not been for {duration(away_s)}"
+        command = "carousel tape"
+    elif alarm := visits.obstacles.outage:
+        return _from_alarm(alarm)
+    elif not visits.drives_up:
+        message, command = "every drive is down", "carousel status"
+    elif not of.drives:
+        message, command = "every drive is lent out", "carousel limit --lift"
+    else:
+        return None
+    return Why(limit="drives", message=message, commands=[command], blocked=True)
+
+
+def _from_alarm(alarm: Alarm) -> Why:
+    return Why(limit="drives", message=alarm.message, commands=list(alarm.commands), blocked=True)
+
+
+def tape_obstacle(context: Context, of: "Scheduler", queue: TaskQueue) -> Why | None:
+    """An outage, if the campaign still has files to read."""
+    outage, itinerary = tape_outage(context, of), of.admission.itinerary
+    if outage is None or queue.ready_tasks() + len(queue.runs) >= queue.open_tasks:
+        return None
+    unread = not itinerary or itinerary.owed or itinerary.cartridges_for(itinerary.bits([queue.id]))
+    return outage if unread or of.visits.reading else None
+
+
+def _silent_tape(context: Context, of: "Scheduler", silent_s: float) -> Why:
+    known, visits = context.catalog.files.cartridge_names, of.visits.open.values()
+    names = [known[visit.cartridge] for visit in visits if visit.cartridge >= 0][:MAX_BLOCKERS]
+    message = f"no file has come from tape for {duration(silent_s)}"
+    message += f", though reads from {', '.join(names)} are on order" * bool(names)
+    commands = ["carousel status", *(shlex.join(["carousel", "hold", n]) for n in names[:1])]
+    return Why(limit="drives", message=message, blockers=names, commands=commands)
+
+
+def _by_workers(context: Context, of: "Scheduler", queue: TaskQueue) -> Why | None:
+    pools = sorted(queue.pools)
+    more = [f"carousel worker --pool {pool}" for pool in pools]
+    if not queue.slots:
+        message, undo = _no_worker(context, of, queue)
+        return Why(
+            limit="slots", message=message, blockers=pools, commands=undo + more, blocked=True
+        )
+    if queue.id not in of.queues.waiting:
+        return None
+    if of.dispatcher.outputs_blocked:
+        message = "fewer than two storage nodes have room for outputs, so no task is started"
+        full = any(node.output_full for node in context.nodes)
+        return _outputs_full(context, message) if full else Why(limit="outputs", message=message)
+    if queue.id in of.admission.budgets.soft or queue.ready_tasks() > len(queue.runs):
+        message = (
+            f"it has {count(queue.ready_tasks(), 'task')} ready, and "
+            f"{count(queue.slots, 'slot')} in {', '.join(pools)}"
+        )
+        rivals = [o for o in of.queues.live.values() if o is not queue and o.pools & queue.pools]
+        rivals = sorted([o for o in rivals if o.runs], key=lambda other: -len(other.runs))
+        if rivals:
+            more_of_them = f" and {count(len(rivals) - MAX_RIVALS, 'other')}"
+            message += f", which it shares with {_names(rivals[:MAX_RIVALS])}"
+            message += more_of_them * (len(rivals) > MAX_RIVALS)
+        names = [other.campaign.name for other in rivals[:MAX_RIVALS]]
+        return Why(limit="slots", message=message, blockers=pools + names, commands=more)
+    return None
+
+
+def _no_worker(context: Context, of: "Scheduler", queue: TaskQueue) -> tuple[str, list[str]]:
+    where, needs = ", ".join(sorted(queue.pools)), queue.needs
+    pools = [pool for pool in of.workforce.pools.values() if pool.name in queue.pools]
+    workers = [worker for pool in pools for worker in pool.workers.values() if not worker.leaving]
+    if not workers:
+        return f"there is no worker in {where}", []
+    hosts = {worker.host.name for worker in workers if worker.has(needs, [0, 0, 0])}
+    if not hosts:
+        wants = [count(needs.cores, "core")] * bool(needs.cores)
+        wants += [f"{size(needs.memory_bytes)} of memory"] * bool(needs.memory_bytes)
+        wants += [f"{size(needs.scratch_bytes)} of scratch space"] * bool(needs.scratch_bytes)
+        return f"no worker in {where} has what one task needs: {', '.join(wants)}", []
+    if drained := sorted(hosts & context.catalog.site.drained_hosts.keys())[:MAX_BLOCKERS]:
+        undo = [shlex.join(["carousel", "drain", host, "--undo"]) for host in drained]
+        return f"the hosts in {where} that could take its tasks are drained", undo
+    return f"the workers in {where} have too little time left, or failed all its tasks", []
+
+
+def _by_others(context: Context, of: "Scheduler", queue: TaskQueue) -> Why | None:
+    admission, itinerary = of.admission, of.admission.itinerary
+    if itinerary is None or admission.lack is Lack.NOTHING:
+        return None
+    own = itinerary.bits([queue.id])
+    blockers = [
+        of.queues.all[other]
+        for other, since in sorted(admission.over_budget_since.items())
+        if other != queue.id
+        and _lasting(context, of.queues.all[other], since)
+        and itinerary.shared_steps(own, itinerary.bits([other]))
+    ]
+    if not blockers:
+        return None
+    if standing := [other for other in blockers if other.standing]:
+        message = f"its remaining files wait for {_names(standing)}, which cannot run"
+        found = _blocked("campaign", message, standing)
+        found.blocked = not of.visits.reading
+        return found
+    blockers = sorted(blockers, key=lambda other: -other.pinned_bytes)[:MAX_RIVALS]
+    pools = sorted({pool for other in blockers for pool in other.pools})
+    return Why(
+        limit="slots",
+        message=f"its files are read as fast as {_names(blockers)}, with which it shares them, "
+        f"can get slots in {', '.join(pools)}",
+        blockers=pools + [other.campaign.name for other in blockers],
+        commands=[f"carousel worker --pool {pool}" for pool in pools],
+    )
+
+
+def _names(queues: list[TaskQueue]) -> str:
+    return ", ".join(queue.campaign.name for queue in queues[:MAX_BLOCKERS])
+
+
+def _blocked(limit: Literal["buffer", "campaign"], message: str, by: list[TaskQueue]) -> Why:
+    by = by[:MAX_BLOCKERS]
+    return Why(
+        limit=limit,
+        message=message,
+        blockers=[other.campaign.name for other in by],
+        commands=[
+            f"carousel {'defer' if other.held_bytes > other.backlog_bytes else 'suspend'} "
+            f"{other.campaign.name}"
+            for other in by
+        ],
+    )
+
+
+def _lasting(context: Context, queue: TaskQueue, since: float) -> bool:
+    """Healthy campaigns take turns at being over budget, and that is nobody's fault."""
+    least_s = max(LASTING_RUNS * (queue.times.typical_s or 0), context.settings.worker_grace_s)
+    return queue.stalled or not queue.runs or context.now - since > least_s
+
+
+def _by_tape(context: Context, of: "Scheduler", queue: TaskQueue) -> Why:
+    admission, site, itinerary = of.admission, context.catalog.site, of.admission.itinerary
+    lift, limited = ["carousel limit --lift"], site.buffer_limit_bytes is not None
+    if itinerary is None:
+        return Why(limit="buffer", message="the storage nodes have yet to report what they hold")
+    cartridges = itinerary.cartridges_for(itinerary.bits([queue.id]))
+    if not cartridges and not of.visits.reading:
+        return Why(limit="none", message="all its files are staged, and its last tasks are running")
+    if of.visits.peer is None:
+        return Why(limit="drives", message="the tape service is not connected")
+    if silent_s := of.visits.reading and of.figures.stalls.tape_silent_s():
+        return _silent_tape(context, of, silent_s)
+    if not of.visits.open and cartridges <= of.visits.obstacles.resting.keys():
+        for alarm in of.visits.obstacles.alarms():
+            return _from_alarm(alarm)
+    if cartridges and cartridges <= admission.closed:
+        names = sorted(context.catalog.files.cartridge_names[c] for c in cartridges)[:MAX_BLOCKERS]
+        return Why(
+            limit="cartridge",
+            message="all that it still needs is on cartridges that are held",
+            blockers=names,
+            commands=[shlex.join(["carousel", "hold", name, "--undo"]) for name in names],
+            blocked=True,
+        )
+    if not itinerary.proven(of.buffer.shares) and admission.lack is not Lack.NOTHING:
+        live = f"{size(sum(of.buffer.shares))}, on {count(len(of.buffer.shares), 'node')}"
+        message = f"the live buffer of {live}, is too small for the campaigns that are running"
+        suspend = [f"carousel suspend {queue.campaign.name}"]
+        return Why(limit="buffer", message=message, commands=lift * limited + suspend)
+    if admission.frozen:
+        return Why(limit="buffer", message="reads wait while the buffer drains for a new plan")
+    if admission.lack in (Lack.ROOM, Lack.SLACK):
+        message = (
+            f"drives wait for room: {size(of.buffer.used_bytes)} of {size(of.buffer.room_bytes)} "
+            "is in use"
+        )
+        return Why(limit="buffer", message=message, commands=lift * limited)
+    message = f"it goes at the pace of {count(admission.drives, 'drive')}"
+    if (share := of.figures.drives_at_work()) < HELD_UP_SHARE:
+        message += (
+            f", but reads and mounts lately took only {share:.0%} of their time: the rest went on "
+            "seeks, or on waiting for the storage nodes or the leader"
+        )
+    return Why(limit="drives", message=message, commands=[] if site.drive_limit is None else lift)

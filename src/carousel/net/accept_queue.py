@@ -1,0 +1,102 @@
+"""Where connections wait for their handshakes, which cost milliseconds each.
+
+When every node calls at once, callers time out and call again. Served in order, each would be met
+just as it gave up, and the queue would never drain. So the newest go first, and those who have
+left cost nothing.
+"""
+
+import asyncio
+import logging
+import select
+import socket
+from collections import deque
+from collections.abc import AsyncIterator, Awaitable, Callable
+from contextlib import asynccontextmanager, suppress
+
+log = logging.getLogger(__name__)
+
+BACKLOG = 4_096  # every node may reconnect at once
+ADMITTED_A_TURN = 32  # of the loop, which their handshakes hold up
+ACCEPT_RETRY_S = 0.1
+
+Admit = Callable[[socket.socket], Awaitable[object]]
+
+
+def listen(host: str, port: int) -> socket.socket:
+    """On one address of `host`: its IPv4 one, if it has both kinds."""
+    family = min(found[0] for found in socket.getaddrinfo(host, port, type=socket.SOCK_STREAM))
+    door = socket.create_server((host, port), family=family, backlog=BACKLOG)
+    door.setblocking(False)
+    return door
+
+
+@asynccontextmanager
+async def admitting(door: socket.socket, admit: Admit) -> AsyncIterator[None]:
+    """A connection is closed when `admit` returns, so it keeps a duplicate. Closes `door`."""
+    lobby = _AcceptQueue(door, admit)
+    usher = asyncio.create_task(lobby.run())
+    try:
+        yield
+    finally:
+        tasks = [usher, *lobby.guests]
+        for task in tasks:
+            task.cancel()
+        try:
+            await asyncio.wait(tasks)
+        finally:
+            for connection in (door, *lobby.waiting):
+                connection.close()
+
+
+async def readable(connection: socket.socket) -> None:
+    loop, ready = asyncio.get_running_loop(), asyncio.Event()
+    loop.add_reader(connection, ready.set)
+    try:
+        await ready.wait()
+    finally:
+        loop.remove_reader(connection)
+
+
+class _AcceptQueue:
+    def __init__(self, door: socket.socket, admit: Admit) -> None:
+        self._door, self._admit = door, admit
+        self.waiting: deque[socket.socket] = deque()
+        self.guests: set[asyncio.Task[None]] = set()
+
+    async def run(self) -> None:
+        while True:
+            await (asyncio.sleep(0) if self.waiting else readable(self._door))
+            try:
+                self._accept()
+            except OSError as error:
+                log.warning("cannot accept a connection", extra={"cause": str(error)})
+                await asyncio.sleep(ACCEPT_RETRY_S)
+            room = ADMITTED_A_TURN
+            while room and self.waiting:
+                room -= self._show_in(self.waiting.pop())
+
+    def _accept(self) -> None:
+        """Not with the loop's own calls: uvloop's take one connection in each turn."""
+        with suppress(BlockingIOError):
+            for _ in range(BACKLOG):
+                self.waiting.append(self._door.accept()[0])
+                if len(self.waiting) > BACKLOG:
+                    self.waiting.popleft().close()
+
+    def _show_in(self, connection: socket.socket) -> bool:
+        hang_up = select.poll()
+        hang_up.register(connection, select.POLLRDHUP)
+        if hang_up.poll(0):
+            connection.close()
+            return False
+        guest = asyncio.create_task(self._host(connection))
+        self.guests.add(guest)
+        guest.add_done_callback(self.guests.discard)
+        guest.add_done_callback(lambda _: connection.close())  # even if it never started
+        return True
+
+    async def _host(self, connection: socket.socket) -> None:
+        with suppress(OSError):
+            connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            connection.setblocking(False)
+            await self._admit(connection)
