@@ -33,7 +33,7 @@ import sites
 from referee import Referee
 
 BENCH = Path(__file__).resolve().parent
-RIVALS = ("release", "model", "window", "window-fullest", "window-keep")
+RIVALS = ("release", "model", "window", "window-fullest", "window-in-step", "window-keep")
 TOLERANCE = 1.03
 SLACK_DAYS = 0.5  # a campaign's end counts as late only by more than this
 QUANTILES = (0, 0.1, 0.25, 0.5, 0.75, 0.9, 0.99, 1)

@@ -8,7 +8,9 @@ import typer
 from carousel.cli import common
 from carousel.cli.common import JsonOption
 
-PolicyName = Literal["carousel", "on-demand", "window", "window-fullest", "window-keep"]
+PolicyName = Literal[
+    "carousel", "on-demand", "window", "window-fullest", "window-in-step", "window-keep"
+]
 MAX_TICK_S = 300  # the time that a release may take
 
 

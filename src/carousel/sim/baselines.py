@@ -65,7 +65,8 @@ class _Worker:
 
 class Baseline:
     """`reach` is how far a campaign asks ahead: as many tasks as it has `slots` for, which is
-    recall on demand, or an equal part of the `buffer`, which is a sliding window.
+    recall on demand; an equal part of the `buffer`, which is a sliding window; or a part in
+    `proportion` to its size, which keeps campaigns that list their files alike in step.
 
     Without `keeps_claims` a file goes as soon as no task in a window reads it. That breaks
     promise 1, and the file is read again for the next campaign that comes to it.
@@ -74,7 +75,7 @@ class Baseline:
     def __init__(
         self,
         context: Context,
-        reach: Literal["slots", "buffer"],
+        reach: Literal["slots", "buffer", "proportion"],
         keeps_claims: bool,
         first: Literal["oldest", "fullest"] = "oldest",
     ) -> None:
@@ -190,6 +191,11 @@ class Baseline:
             return False
         if self._reach == "buffer":
             return window.input_bytes * len(live) < self._context.settings.cap_bytes
+        if self._reach == "proportion":
+            part = window.campaign.facts.input_bytes / sum(
+                w.campaign.facts.input_bytes for w in live
+            )
+            return window.input_bytes < part * self._context.settings.cap_bytes
         share = sum(
             self._slots[pool] / sum(pool in self._pools(other) for other in live)
             for pool in self._pools(window)

@@ -13,5 +13,6 @@ POLICIES: dict[str, Callable[[Context], Policy]] = {
     "on-demand": partial(Baseline, reach="slots", keeps_claims=False),
     "window": partial(Baseline, reach="buffer", keeps_claims=False),
     "window-fullest": partial(Baseline, reach="buffer", keeps_claims=False, first="fullest"),
+    "window-in-step": partial(Baseline, reach="proportion", keeps_claims=False),
     "window-keep": partial(Baseline, reach="buffer", keeps_claims=True),
 }
