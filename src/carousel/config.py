@@ -19,9 +19,12 @@ FILE_NAME = "cluster.toml"
 Port = Annotated[int, Meta(ge=1, le=65_535)]
 Host = Annotated[str, Meta(pattern=r"^[A-Za-z0-9:][A-Za-z0-9_.:-]{0,252}\Z")]
 Positive = Annotated[int, Meta(ge=1)]
+Wait = Annotated[float, Meta(ge=0, le=1e9)]
+Wraps = Annotated[int, Meta(ge=4, le=100_000, multiple_of=4)]  # in four bands
 Role = Literal["operator", "worker", "node", "viewer"]
 ROLES: tuple[Role, ...] = get_args(Role)
 TAPE = "tape"  # the tape service's name, as a node
+SITE_MOUNT_AGE_S = 3_600.0
 
 
 class Listener(Strict, frozen=True, kw_only=True):
@@ -72,14 +75,25 @@ class TapeConfig(Strict, frozen=True, kw_only=True, tag_field="kind"):
     unmount_s: Annotated[float, Meta(ge=0)] = 20
     locate_s: Annotated[float, Meta(ge=0)] = 3
     locate_bytes_per_s: Seconds = 70e9
+    wraps: Wraps | None = None  # of serpentine tape, whose costs replace the two above
+    cartridge_bytes: Positive | None = None  # what all those wraps hold
+    # A cartridge is mounted once this much is queued for it, or a request is this old.
+    mount_bytes: Positive = 500 * 10**9
+    mount_files: Positive = 10_000
+    mount_age_s: Wait | None = None
     time_scale: Seconds = 1
     size_scale: Positive = 1
+
+    def __post_init__(self) -> None:
+        if (self.wraps is None) != (self.cartridge_bytes is None):
+            raise ValueError("serpentine tape needs both `wraps` and `cartridge_bytes`")
 
 
 class LibraryConfig(TapeConfig, frozen=True, kw_only=True, tag="library"):
     """The simulated library."""
 
     path: str = "tape"  # relative to the cluster's folder
+    others_mount_s: Wait = 0  # other users take each idle drive, for about this long at a time
 
 
 class RestConfig(TapeConfig, frozen=True, kw_only=True, tag="rest"):
@@ -97,6 +111,7 @@ class RestConfig(TapeConfig, frozen=True, kw_only=True, tag="rest"):
     activity: str | None = None  # passed to the site as `targetedMetadata`
     movers: Annotated[int, Meta(ge=0, le=256)] = 16  # the most that copy large files, a host
     mover_hosts: list[Host] | None = None  # further machines for movers, reached by ssh
+    mount_age_s: Wait | None = SITE_MOUNT_AGE_S
     request_files: Positive = 200
     poll_s: Seconds = 60  # at full scale
     disk_lifetime_s: Positive = 14_400  # a copy waits minutes; a pin that we lost stays this long

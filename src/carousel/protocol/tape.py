@@ -8,6 +8,21 @@ MAX_NAMED = 5  # files, in an alarm
 ObstacleKind = Literal["unreachable", "credentials", "busy", "failing", "overdue", "download"]
 
 
+class Serpentine(Row):
+    wraps: int
+    wrap_bytes: float
+    time_scale: float = 1  # the costs in `travel` are divided by this
+
+
+class MountRule(Row):
+    """A cartridge is mounted only with so much queued for it, or for a request this old."""
+
+    bytes: float
+    files: int
+    age_s: float
+    others_s: float = 0  # a drive with no such cartridge goes to other users, for about this long
+
+
 class Timing(Row):
     """What tape costs, in the wall seconds and the bytes that the cluster sees."""
 
@@ -16,6 +31,8 @@ class Timing(Row):
     unmount_s: float
     locate_s: float
     locate_bytes_per_s: float
+    serpentine: Serpentine | None = None  # then the two above are not used
+    mount_rule: MountRule | None = None
 
 
 class Read(Row):
@@ -32,9 +49,11 @@ class Read(Row):
 class Recall(Message):
     """Append reads, in order, to a visit: one mount of one cartridge.
 
-    Visits get drives first come, first served, and a cartridge is in one drive at most. A visit
-    that has run out of reads keeps its drive for `linger_s`, in case more follow, unless the last
-    Recall for it said `last`. Reads for a visit that has ended start a new one with the same id.
+    Visits get drives first come, first served, under any `MountRule`. A cartridge is in one drive
+    at most.
+
+    A visit that has run out of reads keeps its drive for `linger_s`, in case more follow, unless
+    its latest Recall said `last`. Reads for a visit that has ended start a new one with that id.
     """
 
     visit: int

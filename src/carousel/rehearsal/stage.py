@@ -70,14 +70,7 @@ def prepare(scenario: Scenario, options: Options, folders: Folders) -> Stage:
     true_files = inventories.read(scenario.inventory_path)
     works = [scenario.work(campaign, true_files) for campaign in scenario.campaigns]
     size_scale = _size_scale(true_files, options.file_bytes)
-    library = LibraryConfig(
-        **{
-            key: getattr(scenario.library, key) for key in scenario.library.timing.__struct_fields__
-        },
-        drives=scenario.library.drives,
-        time_scale=options.time_scale,
-        size_scale=size_scale,
-    )
+    library = scenario.library.config(options.time_scale, size_scale)
     site = _found(scenario, options, folders, library)
     inventory = _write_cartridges(site.folder / library.path, true_files, size_scale)
     tape_server = None

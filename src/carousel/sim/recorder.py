@@ -13,12 +13,12 @@ import pyarrow as pa
 from carousel.core.catalog.bulk import FileBatch
 from carousel.protocol.storage import Copy
 from carousel.protocol.tape import Read
+from carousel.protocol.travel import travel_s
 from carousel.sim.scenario import Scenario
 from carousel.sim.storage import StorageNode
 from carousel.sim.trace import TraceWriter
 from carousel.sim.wire import FATES, Fate, Observer, Reason
 from carousel.sim.workers import Run, Script
-from carousel.tape.drives import travel_s
 
 Mount = tuple[int, str, float, float]  # drive, cartridge, start and end
 _Columns = list[npt.NDArray[Any]]
@@ -89,7 +89,7 @@ class Recorder(Observer):
         self.mounts.append((drive, cartridge, start_s, end_s))
         self.tally.mounts += 1
         self._loaded_s += end_s - start_s
-        self._locating_s += travel_s(self._timing, -self._heads[drive])
+        self._locating_s += travel_s(self._timing, self._heads[drive], 0)
         self._heads[drive] = 0
 
     def read(self, drive: int, read: Read, start_s: float, end_s: float, aborted: bool) -> None:
@@ -97,7 +97,7 @@ class Recorder(Observer):
         self._reads += _READ.pack(drive, file, start_s, end_s, read.copy)
         position = self._position[file]
         if position != heads[drive]:
-            self._locating_s += travel_s(self._timing, position - heads[drive])
+            self._locating_s += travel_s(self._timing, heads[drive], position)
         heads[drive] = position + size
 
     def admitted(self, node: StorageNode, copy: Copy, now: float) -> None:

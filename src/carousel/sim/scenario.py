@@ -9,9 +9,9 @@ import numpy as np
 import numpy.typing as npt
 import polars as pl
 import pyarrow as pa
-from msgspec import Meta
+from msgspec import Meta, structs
 
-from carousel.config import Positive
+from carousel.config import LibraryConfig, Positive, Wait, Wraps
 from carousel.errors import BadInput, NotFound
 from carousel.inputs import grouping
 from carousel.inputs.document import Document
@@ -20,6 +20,7 @@ from carousel.inputs.resolve import TASKS_SCHEMA
 from carousel.inputs.source import Source
 from carousel.protocol.commands import Count, Name, Priority, Seconds, Strict
 from carousel.protocol.tape import Timing
+from carousel.tape.machine import timing_of
 
 FILE_NAME = "scenario.toml"
 
@@ -43,16 +44,25 @@ class Library(Strict, frozen=True, kw_only=True):
     unmount_s: Time
     locate_s: Time
     locate_bytes_per_s: Seconds
+    # The referee knows none of these. They mean what they do in `[tape]`.
+    wraps: Wraps | None = None
+    cartridge_bytes: Positive | None = None
+    mount_bytes: Positive | None = None
+    mount_files: Positive | None = None
+    mount_age_s: Wait | None = None
+    others_mount_s: Wait | None = None
+
+    def __post_init__(self) -> None:
+        self.config()
+
+    def config(self, time_scale: float = 1, size_scale: int = 1) -> LibraryConfig:
+        keys = {key: value for key, value in structs.asdict(self).items() if value is not None}
+        del keys["inventory"]
+        return LibraryConfig(**keys, time_scale=time_scale, size_scale=size_scale)
 
     @property
     def timing(self) -> Timing:
-        return Timing(
-            self.drive_bytes_per_s,
-            self.mount_s,
-            self.unmount_s,
-            self.locate_s,
-            self.locate_bytes_per_s,
-        )
+        return timing_of(self.config())
 
 
 class Buffer(Strict, frozen=True, kw_only=True):

@@ -13,8 +13,10 @@ from heapq import heappop, heappush
 from typing import Literal, Protocol
 
 from carousel.protocol.tape import Drive, Read, ReadFailure, Recall, TapeReport, Timing, Visit
+from carousel.protocol.travel import travel_s
 
 ENDS_VISIT = frozenset({"media", "drive", "cartridge"})
+ROUNDING_S = 1e-6
 _OUTAGE = -1  # in place of a drive's number in the agenda
 
 
@@ -31,12 +33,6 @@ class Listener(Protocol):
     def read_ended(
         self, drive: int, read: Read, start_s: float, end_s: float, aborted: bool, /
     ) -> None: ...
-
-
-def travel_s(timing: Timing, gap_bytes: float) -> float:
-    """How long the head takes to move: forwards it may read through the gap."""
-    locate_s = timing.locate_s + abs(gap_bytes) / timing.locate_bytes_per_s
-    return min(locate_s, gap_bytes / timing.drive_bytes_per_s) if gap_bytes >= 0 else locate_s
 
 
 class _Step(Enum):
@@ -61,10 +57,11 @@ _Extent = tuple[float, float, Read]  # position, size and the order to read it
 
 
 class _Visit:
-    __slots__ = ("cartridge", "drive", "id", "last", "linger_s", "queue")
+    __slots__ = ("cartridge", "drive", "due_s", "id", "last", "linger_s", "queue", "since_s")
 
-    def __init__(self, number: int, cartridge: str) -> None:
+    def __init__(self, number: int, cartridge: str, now: float = 0) -> None:
         self.id, self.cartridge = number, cartridge
+        self.since_s = self.due_s = now  # the mount rule allows it a drive from `due_s`
         self.queue: deque[_Extent] = deque()
         self.last, self.linger_s = False, 0.0
         self.drive: _Drive | None = None
@@ -141,7 +138,7 @@ class Drives:
         if visit is None:
             if order.last and not order.reads:
                 return
-            visit = _Visit(order.visit, order.cartridge)
+            visit = _Visit(order.visit, order.cartridge, now)
             self._visits[visit.id] = self._waiting[visit.id] = visit
         if sizes is None:
             sizes = [read.size for read in order.reads]
@@ -154,6 +151,7 @@ class Drives:
         if drive is None:
             if visit.last and not visit.queue:
                 self._end(visit)
+            self._apply_rule(visit)
             self._assign(now)
         elif drive.step is _Step.LINGERING:
             self._proceed(drive, now)
@@ -169,6 +167,7 @@ class Drives:
                 visit.queue = deque(e for e in visit.queue if e[2].copy not in unwanted)
                 if visit.drive is None and not visit.queue:
                     self._end(visit)
+                self._apply_rule(visit)
 
     def hold(self, drive: int) -> None:
         """Keep the read under way from ending until `resume`: its receiver is behind."""
@@ -241,15 +240,32 @@ class Drives:
         drive.stamp += 1
         heappush(self._agenda, (until_s, drive.number, drive.stamp))
 
+    def _apply_rule(self, visit: _Visit) -> None:
+        if (rule := self.timing.mount_rule) and visit.drive is None:
+            queue = visit.queue
+            enough = len(queue) >= rule.files or sum(size for _, size, _ in queue) >= rule.bytes
+            visit.due_s = visit.since_s + (0 if enough else rule.age_s)
+
+    def _free_s(self, drive: _Drive, from_s: float) -> float:
+        """When an idle drive is next between two mounts of other users. Their lengths differ."""
+        rule = self.timing.mount_rule
+        if not (rule and rule.others_s):
+            return from_s
+        mount_s = rule.others_s * (0.5 + (drive.number + 0.5) / len(self._drives))
+        return drive.since_s + math.ceil((from_s - drive.since_s - ROUNDING_S) / mount_s) * mount_s
+
     def _assign(self, now: float) -> None:
         for drive in self._drives:
             if drive.step is not _Step.IDLE or drive.outages:
                 continue
-            visit = next(
-                (v for v in self._waiting.values() if v.cartridge not in self._loaded), None
-            )
-            if visit is None:
+            waiting = [v for v in self._waiting.values() if v.cartridge not in self._loaded]
+            if not waiting:
                 return
+            start_s = self._free_s(drive, max(now, min(v.due_s for v in waiting)))
+            if start_s > now + ROUNDING_S:
+                self._plan(drive, _Step.IDLE, start_s)
+                continue
+            visit = next(v for v in waiting if v.due_s <= now + ROUNDING_S)
             del self._waiting[visit.id]
             self._loaded.add(visit.cartridge)
             drive.visit, visit.drive, drive.since_s = visit, drive, now
@@ -267,7 +283,7 @@ class Drives:
         while queue:
             position, size, read = extent = queue[0]
             if position != drive.head:
-                arrival_s = now + travel_s(self.timing, position - drive.head)
+                arrival_s = now + travel_s(self.timing, drive.head, position)
                 drive.head = position
                 self._plan(drive, _LOCATING, arrival_s)
                 return
@@ -286,7 +302,9 @@ class Drives:
 
     def _finish_step(self, drive: _Drive, now: float) -> None:
         visit = drive.visit
-        if drive.step is _Step.LINGERING:
+        if drive.step is _Step.IDLE:
+            self._assign(now)
+        elif drive.step is _Step.LINGERING:
             self._unmount(drive, now)
         elif drive.step is _Step.UNMOUNTING:
             self._listener.mount_ended(drive.number, visit.cartridge, drive.since_s, now)
@@ -303,7 +321,7 @@ class Drives:
     def _unmount(self, drive: _Drive, now: float) -> None:
         self._end(drive.visit)
         self._changed.add(drive.number)
-        rewind_s = travel_s(self.timing, -drive.head)
+        rewind_s = travel_s(self.timing, drive.head, 0)
         self._plan(drive, _Step.UNMOUNTING, now + rewind_s + self.timing.unmount_s)
 
     def _give_up(self, visit: _Visit, cause: Literal["drive", "cartridge"], detail: str) -> None:

@@ -16,7 +16,7 @@ from pathlib import Path
 from carousel.config import LibraryConfig, TapeConfig
 from carousel.errors import CarouselError, Corrupt
 from carousel.eventlog import EventLog
-from carousel.protocol.tape import Read, TapeReport, Timing
+from carousel.protocol.tape import MountRule, Read, Serpentine, TapeReport, Timing
 from carousel.storage.wire import SMALL_BYTES
 from carousel.tape import conditions
 from carousel.tape.cartridge import CHUNK_BYTES, Cartridge, Extent, OutputIndex
@@ -29,12 +29,22 @@ log = logging.getLogger(__name__)
 
 
 def timing_of(config: TapeConfig, time_scale: float = 1, size_scale: float = 1) -> Timing:
+    serpentine = rule = None
+    if config.wraps and config.cartridge_bytes:
+        wrap_bytes = config.cartridge_bytes / config.wraps / size_scale
+        serpentine = Serpentine(config.wraps, wrap_bytes, time_scale)
+    others_s = config.others_mount_s if isinstance(config, LibraryConfig) else 0
+    if config.mount_age_s or others_s:
+        age_s, least_bytes = (config.mount_age_s or 0) / time_scale, config.mount_bytes / size_scale
+        rule = MountRule(least_bytes, config.mount_files, age_s, others_s / time_scale)
     return Timing(
         config.drive_bytes_per_s * time_scale / size_scale,
         config.mount_s / time_scale,
         config.unmount_s / time_scale,
         config.locate_s / time_scale,
         config.locate_bytes_per_s * time_scale / size_scale,
+        serpentine,
+        rule,
     )
 
 

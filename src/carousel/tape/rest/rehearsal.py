@@ -9,7 +9,7 @@ from pathlib import Path
 import msgspec
 
 from carousel import eventlog, files
-from carousel.config import LibraryConfig, RestConfig
+from carousel.config import LibraryConfig, RestConfig, TapeConfig
 from carousel.tape import journal as journals
 from carousel.tape.cartridge import OutputIndex
 from carousel.tape.logs import GATEWAY_LOG, SITE_LOG
@@ -34,10 +34,9 @@ def prepare(
     hour_bytes = int(STAGED_PER_DRIVE_S * library.drive_bytes_per_s / library.size_scale)
     staged_bytes = library.drives * max(hour_bytes, STAGED_FILES_PER_DRIVE * largest_bytes)
     files.write_atomic(folder / TOKEN_FILE, secrets.token_hex().encode(), files.OWNER_ONLY)
-    described = msgspec.structs.replace(library, path=".")
-    files.write_atomic(folder / LIBRARY_FILE, msgspec.toml.encode(described))
-    costs = msgspec.structs.asdict(library)
-    del costs["path"]
+    given = {key: value for key, value in msgspec.to_builtins(library).items() if value is not None}
+    files.write_atomic(folder / LIBRARY_FILE, msgspec.toml.encode(given | {"path": "."}))
+    costs = {key: value for key, value in given.items() if key in TapeConfig.__struct_fields__}
     config = RestConfig(
         url=f"http://{HOST}:{port}",
         staged_bytes=staged_bytes,
