@@ -124,6 +124,8 @@ class Timers(Strict, frozen=True, kw_only=True):
     link_lease_s: Seconds = 15  # a silent connection is closed
     worker_grace_s: Seconds = 15  # from a lost connection until its attempts run elsewhere
     storage_grace_s: Seconds = 60  # from a lost connection until the node is written off
+    # Divides the pauses between attempts and the like, where tasks are played faster than life.
+    speedup: Annotated[float, Meta(ge=1, le=1_000)] = 1
 
 
 class Cluster(Strict, frozen=True, kw_only=True):

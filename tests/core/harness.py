@@ -7,6 +7,7 @@ import pyarrow as pa
 from carousel.core.catalog import records as r
 from carousel.core.catalog.bulk import FileBatch, TaskBatch
 from carousel.core.catalog.state import Catalog
+from carousel.core.durations import Durations
 from carousel.core.engine import Engine
 from carousel.core.interface import Settings
 from carousel.core.outbox import Outbox, Sends
@@ -85,7 +86,9 @@ class Harness:
 
     def __init__(self, catalog: Catalog | None = None, epoch: int = 1):
         self.now, self.peers, self.requests = 0.0, 0, 0
-        settings = Settings(900, ("grid",), {"s1": 600, "s2": 600, "s3": 600}, 15, GRACE_S)
+        settings = Settings(
+            900, ("grid",), {"s1": 600, "s2": 600, "s3": 600}, Durations(15, GRACE_S)
+        )
         self.engine = Engine(catalog or Catalog(), settings, epoch, self.now, Obliging)
         self.catalog, self.context = self.engine.context.catalog, self.engine.context
         self.peer: dict[str, int] = {}

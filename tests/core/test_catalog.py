@@ -114,8 +114,8 @@ def test_pages_of_successive_snapshots_restore_the_catalog(seed):
 
 @pytest.mark.parametrize("seed", range(10))
 def test_a_snapshot_stays_as_it_was_while_the_catalog_goes_on(seed, monkeypatch):
-    for module in ("snapshot", "catalog", "campaign"):
-        monkeypatch.setattr(f"carousel.core.{module}.PAGE_SHIFT", 3)
+    for module in ("snapshot", "state", "campaign"):
+        monkeypatch.setattr(f"carousel.core.catalog.{module}.PAGE_SHIFT", 3)
     history = History(seed)
     for _ in range(40):
         history.advance()

@@ -19,7 +19,8 @@ GRACE_S = 5_000  # in which the buffer turns over many times
 def four_nodes(files, share=10, grace_s=GRACE_S, per_cartridge=20, **site):
     site = Site(tidy(files, per_cartridge), shares=[share] * 4, **site)
     context = site.engine.context
-    context.settings = replace(context.settings, storage_grace_s=grace_s)
+    waits = {"restart_s": grace_s / 6, "silence_s": grace_s / 12, "start_wait_s": grace_s}
+    context.durations = replace(context.durations, storage_grace_s=grace_s, **waits)
     return site
 
 
@@ -119,7 +120,7 @@ def test_a_new_leader_waits_for_a_node_whose_deletes_it_cannot_know():
     lose_a_delete(site)
     site.fail_over()
     request = site.offer("second", each([0]))
-    site.wait(site.engine.context.settings.storage_grace_s - 1)
+    site.wait(site.engine.context.durations.storage_grace_s - 1)
     assert request not in site.replies
 
 
@@ -133,7 +134,7 @@ def test_a_retry_waits_for_a_node_whose_deletes_a_new_leader_cannot_know():
     site.fail_over()
     began = site.now
     site.tell("first", "retry", [0])
-    assert site.now >= began + site.engine.context.settings.storage_grace_s
+    assert site.now >= began + site.engine.context.durations.storage_grace_s
 
 
 def test_the_readers_of_a_hot_file_that_is_away_do_not_fill_the_buffer():
@@ -271,7 +272,9 @@ def detoured():
     """A worker that is no longer heard, and whose link is known to be why."""
     site = Site(tidy(400), shares=(20, 20, 20), drives=8, pools={"grid": (3, 8)})
     context = site.engine.context
-    context.settings = replace(context.settings, worker_grace_s=400)
+    context.durations = replace(
+        context.durations, worker_grace_s=400, detour_s=200, late_answer_s=100
+    )
     site.submit("all", each(range(400)))
     site.until(lambda: site.status("all").committed > 100)
     worker = site.nodes.workers[0]
@@ -361,7 +364,7 @@ def test_a_link_whose_hello_was_overtaken_by_one_that_has_ended_is_closed():
 def test_a_worker_that_has_gone_for_good_is_forgotten():
     site = Site(tidy(1))
     site.set_pool("grid", False)
-    site.wait(2 * site.engine.context.settings.worker_grace_s)
+    site.wait(2 * site.engine.context.durations.worker_grace_s)
     assert not site.engine._links._latest
 
 

@@ -170,7 +170,7 @@ def test_a_worker_that_keeps_changing_its_link_does_not_keep_a_new_leader_waitin
     site.until(lambda: site.status("all").ready >= 6)
     site.fail_over(gap_s=2_000)  # the workers have run dry, and all that is left is staged
     context = site.engine.context
-    grace_s = context.settings.worker_grace_s
+    grace_s = context.durations.worker_grace_s
     for _ in range(6):
         site.wait(grace_s / 12)
         site.nodes.workers[0].disconnect()

@@ -7,7 +7,7 @@ from tests.scheduler.rig import Site, each, groups, tidy
 
 def with_grace(site, seconds):
     context = site.engine.context
-    context.settings = replace(context.settings, storage_grace_s=seconds)
+    context.durations = replace(context.durations, storage_grace_s=seconds, start_wait_s=seconds)
     return site
 
 

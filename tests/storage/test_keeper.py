@@ -12,6 +12,7 @@ import pytest
 from carousel.core.catalog import records as r
 from carousel.core.catalog.bulk import FileBatch, TaskBatch
 from carousel.core.catalog.state import Catalog
+from carousel.core.durations import Durations
 from carousel.core.engine import Engine
 from carousel.core.interface import Settings
 from carousel.core.outputs import reconcile
@@ -31,6 +32,7 @@ from tests.support.sites import make_site, running, until
 TASKS = 40
 WORKER = 0  # a peer that no hub hands out
 GRACE_S = 60
+DURATIONS = Durations(storage_grace_s=GRACE_S)
 TICK_S = 0.2  # of the core's time, for each turn of the shell
 
 
@@ -52,7 +54,7 @@ class Cluster(Nodes):
 
     def lead(self) -> None:
         epoch = next(self._epochs)
-        settings = Settings(900, ("grid",), dict.fromkeys(self.names, 900), 15, GRACE_S)
+        settings = Settings(900, ("grid",), dict.fromkeys(self.names, 900), DURATIONS)
         self.engine = engine = Engine(self.catalog, settings, epoch, self.now, Obliging)
         self.context, self.outputs = engine.context, engine.outputs
         self.hub = Hub(

@@ -7,11 +7,11 @@ from functools import partial
 from carousel import units
 from carousel.coordinator import node_requests
 from carousel.coordinator.context import LeaderContext
-from carousel.core.context import LiveNode
 from carousel.core.interface import Peer
 from carousel.core.outputs import verdicts
 from carousel.core.outputs.needs import among, attempts_of, held_by, kept, keys_of
 from carousel.core.outputs.reconcile import PAGE_OUTPUTS
+from carousel.core.peers.node import LiveNode
 from carousel.errors import Unavailable
 from carousel.protocol import storage as m
 from carousel.protocol.api import Audit

@@ -19,6 +19,7 @@ from carousel.coordinator.offload import Offload
 from carousel.coordinator.replica import Replica
 from carousel.core.catalog import records as r
 from carousel.core.catalog.state import Catalog
+from carousel.core.durations import Durations
 from carousel.core.engine import Engine
 from carousel.core.interface import Job, Lookup, Peer, Settings
 from carousel.core.outbox import Outbox
@@ -49,13 +50,14 @@ SLOW_APPEND_S = 0.04  # no pause goes on past this from the append's start: comm
 
 class Leader:
     def __init__(self, site: Site, replica: Replica, term: Term, offload: Offload) -> None:
-        cluster = site.cluster
+        cluster, timers = site.cluster, site.cluster.timers
         settings = Settings(
             cap_bytes=cluster.cap_bytes,
             pools=tuple(cluster.pools),
             storage_nodes={node.name: node.buffer_bytes for node in cluster.storage},
-            worker_grace_s=cluster.timers.worker_grace_s,
-            storage_grace_s=cluster.timers.storage_grace_s,
+            durations=Durations(timers.worker_grace_s, timers.storage_grace_s).sped_up(
+                timers.speedup
+            ),
         )
         self._clock_offset = time.time() - time.monotonic()
         self._loop = asyncio.get_running_loop()

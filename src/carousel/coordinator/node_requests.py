@@ -5,7 +5,7 @@ from collections.abc import Callable
 from typing import TypeVar
 
 from carousel.coordinator.context import LeaderContext
-from carousel.core.context import LiveNode
+from carousel.core.peers.node import LiveNode
 from carousel.errors import Unavailable
 from carousel.protocol.base import Message
 

@@ -7,6 +7,7 @@ from typing import Any
 from numpy.typing import NDArray
 
 from carousel.core.catalog.records import Record
+from carousel.core.durations import Durations
 from carousel.errors import CarouselError
 from carousel.protocol.base import Message
 from carousel.protocol.commands import Outcome
@@ -21,8 +22,7 @@ class Settings:
     pools: tuple[str, ...]
     # The most that each configured node will stage, so that the first to come gets only its share.
     storage_nodes: Mapping[str, int]
-    worker_grace_s: float
-    storage_grace_s: float
+    durations: Durations = field(default_factory=Durations)
     seed: int = 0
 
 

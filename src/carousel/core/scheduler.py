@@ -33,10 +33,6 @@ from carousel.protocol.commands import CampaignSpec
 from carousel.protocol.status import CartridgeMap, Sample, Status
 
 ROUNDS_PER_RUN = 4  # looks for stragglers, probes and the like, in the shortest typical run time
-LEAST_ROUND_SHARE = 1 / 150  # of the worker grace: the least time between rounds
-LEAST_OVERDUE_SHARE = 1 / 4  # of the worker grace: a result may be so late through mere load
-# A new leader takes the workers to be back once none has said hello for this share of their grace.
-QUIET_SHARE = 1 / 5
 MAX_TASKS_BY_NAME = 10_000  # a change to more is quicker to follow by going through the window
 
 
@@ -253,10 +249,9 @@ class Scheduler:
 
     def _await_workers(self) -> None:
         context = self._context
-        grace_s = context.settings.worker_grace_s
-        until = context.started_at + grace_s
+        until = context.started_at + context.durations.worker_grace_s
         if self.workforce.last_hello_at >= context.started_at:
-            until = min(until, self.workforce.last_hello_at + QUIET_SHARE * grace_s)
+            until = min(until, self.workforce.last_hello_at + context.durations.workers_back_s)
         if context.now < until:
             context.wake(until)
         elif self.queues.readers:
@@ -375,22 +370,20 @@ class Scheduler:
         return running or self.visits.reading or self.blame.unsettled
 
     def _round_s(self) -> float:
-        grace_s = self._context.settings.worker_grace_s
+        durations = self._context.durations
         known = [
             queue.times.typical_s
             for queue in self.queues.live.values()
             if queue.times.typical_s is not None and queue.open_tasks
         ]
         if not known:
-            return max(
-                QUIET_SHARE * QUIET_SHARE * grace_s, self.timing.mount_s if self.timing else 0
-            )
-        return max(min(known) / ROUNDS_PER_RUN, LEAST_ROUND_SHARE * grace_s)
+            return max(durations.idle_round_s, self.timing.mount_s if self.timing else 0)
+        return max(min(known) / ROUNDS_PER_RUN, durations.least_round_s)
 
     def _round(self) -> None:
         """The work that no single event calls for."""
         self._round_at, self._turns_due = math.inf, True
-        least_s = LEAST_OVERDUE_SHARE * self._context.settings.worker_grace_s
+        least_s = self._context.durations.late_answer_s
         self.workforce.changed |= self.workforce.has_deadlines
         if not self._inherited:
             silence.review(self._context, self.queues, self.workforce, least_s)

@@ -34,7 +34,7 @@ CHUNK_FILES = 100_000
 # A grace of 15 wall seconds would be two days at a time scale of 10,000.
 LEAST_WORKER_GRACE_S = 2.0
 # Short enough that faults of a few seconds fall on both sides of each.
-FAULT_TIMERS = {"link_lease_s": 3.0, "worker_grace_s": 2.0, "storage_grace_s": 4.0}
+FAULT_TIMERS = {"link_lease_s": 3.0, "worker_grace_s": 2.0, "storage_grace_s": 4.0, "speedup": 7.5}
 
 
 @dataclass(frozen=True, slots=True)
@@ -104,7 +104,8 @@ def _size_scale(files: pa.Table, file_bytes: int | None) -> int:
 
 def _found(scenario: Scenario, options: Options, folders: Folders, tape: LibraryConfig) -> Site:
     grace_s = Timers().worker_grace_s
-    timers = Timers(worker_grace_s=max(grace_s / options.time_scale, LEAST_WORKER_GRACE_S))
+    speedup = max(min(options.time_scale, grace_s / LEAST_WORKER_GRACE_S), 1)
+    timers = Timers(worker_grace_s=grace_s / speedup, speedup=speedup)
     return init.create(
         folders.cluster,
         cap_bytes=scenario.cap_bytes // tape.size_scale,

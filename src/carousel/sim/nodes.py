@@ -2,7 +2,6 @@
 
 from collections.abc import Iterator
 
-from carousel.config import Timers
 from carousel.core.catalog.bulk import FileBatch
 from carousel.core.interface import Peer, Settings
 from carousel.protocol.base import Message
@@ -51,14 +50,11 @@ class Nodes:
         return iter([*self.storage.values(), self.tape, *self.workers])
 
     def settings(self, seed: int) -> Settings:
-        timers = Timers()
         return Settings(
             self.scenario.cap_bytes,
             tuple(pool.name for pool in self.scenario.pools),
             {name: node.most_bytes for name, node in self.storage.items()},
-            timers.worker_grace_s,
-            timers.storage_grace_s,
-            seed,
+            seed=seed,
         )
 
     @property

@@ -9,8 +9,9 @@ from typing import TYPE_CHECKING
 
 import numpy as np
 
-from carousel.core.context import Context, LiveNode
+from carousel.core.context import Context
 from carousel.core.interface import Peer
+from carousel.core.peers.node import LiveNode
 from carousel.core.plan.demand import Ints
 from carousel.protocol import storage
 

@@ -69,7 +69,7 @@ class Intake:
 
     def answer_when_settled(self, request: int, campaign: Campaign, outcome: Outcome) -> None:
         """Hold the answer until the campaign's claims bind every node, or it is known to wait."""
-        until = self._context.now + self._context.settings.storage_grace_s
+        until = self._context.now + self._context.durations.start_wait_s
         self._waiters.append(_Waiter(request, campaign, outcome, until))
 
     def when_claims_bind(self, campaign: Campaign, then: Callable[[], None]) -> None:
@@ -103,8 +103,8 @@ class Intake:
         context = self._context
         for node in context.nodes:
             if node.away and node.waits:
-                written_off_at = node.away_since + context.settings.storage_grace_s
-                waiter.until = max(waiter.until, written_off_at + context.settings.storage_grace_s)
+                written_off_at = node.away_since + context.durations.storage_grace_s
+                waiter.until = max(waiter.until, written_off_at + context.durations.start_wait_s)
         return context.now < waiter.until and not self._scheduler.crowded_out(waiter.campaign.id)
 
     def _settle_after_barrier(self, campaign: Campaign) -> None:

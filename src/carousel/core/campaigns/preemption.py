@@ -14,7 +14,6 @@ from carousel.core.tasks.queues import TaskQueue, TaskQueues
 # A campaign that is only slow stands aside if it keeps more than this share of the drives idle
 # for as long as they would take to fill the buffer. Less is cheaper than reading its files again.
 IDLE_SHARE = 1 / 2
-SETTLING_SHARE = 1 / 20  # of the storage grace: a barrier that takes longer may take until its end
 SWEPT = b"swept"
 
 
@@ -41,7 +40,7 @@ class Preemption:
 
     def activated(self, queue: TaskQueue) -> None:
         context = self._context
-        again_at = context.now + SETTLING_SHARE * context.settings.storage_grace_s
+        again_at = context.now + context.durations.settling_s
         context.at(
             again_at, partial(self._consider_holding_back, queue, queue.campaign.facts.floor)
         )

@@ -8,9 +8,10 @@ import shlex
 
 from carousel.core.catalog import records as r
 from carousel.core.catalog.campaign import Campaign
-from carousel.core.context import Context, LiveNode
+from carousel.core.context import Context
 from carousel.core.outputs.needs import Needs
 from carousel.core.outputs.route import Route
+from carousel.core.peers.node import LiveNode
 from carousel.protocol.alarms import Alarm
 from carousel.protocol.status import CampaignStatus, Why
 from carousel.protocol.storage import OutputsDelivered

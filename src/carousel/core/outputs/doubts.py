@@ -9,8 +9,9 @@ import numpy as np
 
 from carousel.core.catalog import records as r
 from carousel.core.catalog.campaign import Campaign
-from carousel.core.context import Context, LiveNode
+from carousel.core.context import Context
 from carousel.core.outputs.needs import PAGE_TASKS, Worth, kept, pages, worth_of
+from carousel.core.peers.node import LiveNode
 
 # What a holder adds to an output's score. Two good copies, not both vouched for, score at least 4.
 _NO_COPY, _VOUCHED, _DOUBTED = -4, 1, 3

@@ -8,7 +8,7 @@ from carousel import units
 from carousel.core.catalog import records as r
 from carousel.core.catalog.campaign import NO_NODE, Campaign
 from carousel.core.catalog.state import Unclaimed
-from carousel.core.context import Context, LiveNode
+from carousel.core.context import Context
 from carousel.core.interface import Peer
 from carousel.core.outputs import verdicts
 from carousel.core.outputs.delivery import Deliveries
@@ -16,12 +16,12 @@ from carousel.core.outputs.doubts import Doubts
 from carousel.core.outputs.needs import Need, Needs, Tasks, keys_of, pages
 from carousel.core.outputs.reconcile import Reconciler
 from carousel.core.outputs.repair import Repair
+from carousel.core.peers.node import LiveNode
 from carousel.protocol import storage as m
 from carousel.protocol.alarms import Alarm
 from carousel.protocol.base import Message
 from carousel.protocol.worker import Result
 
-GRACES_PER_ROUTINE_PASS = 10_000  # a week with the default grace
 MAX_LOST_EARLY = 100_000  # past it, the routine pass finds them
 MAX_COLLECTED_BY_NAME = 50_000  # more are found by listing the nodes, a page at a time
 _ANY_NEED = (Need.MOVE, Need.COPY, Need.STRANDED, Need.LOST)
@@ -37,17 +37,13 @@ class OutputKeeper:
         self.deliveries = Deliveries(context, self._needs)
         self._dropping: set[int] = set()  # campaigns; a node that is no holder may have a spare
         self._losses_seen = 0
-        self._routine_at = context.now + self._routine_s
+        self._routine_at = context.now + context.durations.routine_check_s
         self._tidy_at = context.now  # the earliest next look for garbage on full nodes
         self._targets: list[tuple[bool, bool]] = []
         self._questions: dict[int, tuple[Peer, Callable[[Message | None], None]]] = {}  # by token
         # Lost between its receipt and its commit: by attempt, then by node id.
         self._lost_early: dict[int, dict[int, m.OutputKey]] = {}
         self._due: list[tuple[int, m.OutputKey]] = []  # those that have now committed
-
-    @property
-    def _routine_s(self) -> float:
-        return self._context.settings.storage_grace_s * GRACES_PER_ROUTINE_PASS
 
     def receive(self, peer: Peer, message: Message) -> None:
         node = self._context.node_at[peer]
@@ -148,7 +144,7 @@ class OutputKeeper:
             self._losses_seen = needs.losses
             self._list_all()
         if context.now >= self._routine_at:
-            self._routine_at = context.now + self._routine_s
+            self._routine_at = context.now + context.durations.routine_check_s
             self._list_all(check=True)
         targets = [(node.accepting, node.output_full) for node in context.node_at.values()]
         if targets != self._targets:
@@ -233,7 +229,7 @@ class OutputKeeper:
     def _tidy_full_nodes(self) -> None:
         context = self._context
         if context.now >= self._tidy_at:
-            self._tidy_at = context.now + context.settings.storage_grace_s
+            self._tidy_at = context.now + context.durations.garbage_check_s
             for peer, node in context.node_at.items():
                 if node.output_full:
                     self._reconciler.start(peer, check=False)

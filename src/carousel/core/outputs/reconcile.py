@@ -9,12 +9,13 @@ from dataclasses import dataclass
 from functools import partial
 from typing import Any
 
-from carousel.core.context import Context, LiveNode
+from carousel.core.context import Context
 from carousel.core.interface import Peer
 from carousel.core.outputs import verdicts
 from carousel.core.outputs.doubts import Doubts
 from carousel.core.outputs.needs import Need, Needs, among, attempts_of, held_by, keys_of
 from carousel.core.outputs.repair import Repair
+from carousel.core.peers.node import LiveNode
 from carousel.protocol.storage import (
     CheckOutputs,
     CollectOutputs,
@@ -24,7 +25,7 @@ from carousel.protocol.storage import (
 )
 
 PAGE_OUTPUTS = 4_096
-PAGES_PER_GRACE = 6_000  # of all nodes together: 100 a second with the default grace
+MAX_PAGES_PER_S = 100  # of all nodes together
 
 Question = CheckOutputs | ListOutputs
 Steps = Generator[Question | None, Any, None]  # a question gets its answer, and None just a pause
@@ -82,7 +83,7 @@ class Reconciler:
             context.send(peer, question)
             return
         turns = len(self._passes) if self._doubts.checked(current.node) else 1
-        pause_s = turns * context.settings.storage_grace_s / PAGES_PER_GRACE
+        pause_s = turns / MAX_PAGES_PER_S
         context.at(context.now + pause_s, partial(self._step, peer, None))
 
     def _steps(self, peer: Peer, current: _Pass) -> Steps:

@@ -9,7 +9,7 @@ from itertools import chain, zip_longest
 import numpy as np
 
 from carousel.core.catalog.campaign import NO_NODE, Campaign
-from carousel.core.context import Context, LiveNode
+from carousel.core.context import Context
 from carousel.core.interface import Peer
 from carousel.core.outputs import verdicts
 from carousel.core.outputs.needs import (
@@ -22,12 +22,12 @@ from carousel.core.outputs.needs import (
     keys_of,
     stretches,
 )
+from carousel.core.peers.node import LiveNode
 from carousel.protocol.storage import CollectOutputs, CopyOutputs, OutputsCopied
 
 ORDERS_PER_NODE = 2
 MAX_ORDER_OUTPUTS = 1_000
 MAX_ORDER_BYTES = 256 << 20
-RETRIES_PER_GRACE = 20
 
 
 def _order_size(campaign: Campaign) -> int:
@@ -110,7 +110,7 @@ class Repair:
         self._retry_later()
 
     def _retry_later(self) -> None:
-        pause_s = self._context.settings.storage_grace_s / RETRIES_PER_GRACE
+        pause_s = self._context.durations.repair_retry_s
         self._again_at = min(self._again_at, self._context.now + pause_s)
 
     def _batches(self) -> Iterator[Bundle | None]:

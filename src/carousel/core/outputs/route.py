@@ -16,9 +16,10 @@ from numpy.typing import NDArray
 from carousel.core.catalog import records as r
 from carousel.core.catalog.campaign import NO_NODE, Campaign
 from carousel.core.catalog.state import COMMITTED
-from carousel.core.context import Context, LiveNode
+from carousel.core.context import Context
 from carousel.core.interface import Commit, Lookup
 from carousel.core.outputs.needs import PAGE_TASKS, Need, Needs, Tasks, pages
+from carousel.core.peers.node import LiveNode
 from carousel.protocol.commands import Destination
 from carousel.protocol.storage import (
     DeliverOutputs,
@@ -34,10 +35,7 @@ from carousel.units import duration
 WINDOW_OUTPUTS = 20_000
 MAX_ORDER_OUTPUTS = 200
 MAX_ORDER_BYTES = 1 << 30
-ORDER_TIMEOUT_S = 120
 SLOWEST_BYTES_PER_S = 1e6  # adds to an order's time limit
-FIRST_PAUSE_S, LAST_PAUSE_S = 0.1, 10.0  # of a node whose order met an outage
-FIRST_SWEEP_S, LAST_SWEEP_S = 1.0, 60.0  # until refused outputs are tried again
 
 SETTLED = r.TaskFlag.DELIVERED | r.TaskFlag.DROPPED
 
@@ -58,7 +56,7 @@ class _Sender:
     queue: dict[int, Commit] = field(default_factory=dict)  # by task; the other holder has it too
     order: _Order | None = None
     outage: str = ""  # until it delivers again
-    pause_s: float = FIRST_PAUSE_S
+    outages: int = 0  # in a row
     resume_at: float = 0.0
 
 
@@ -93,7 +91,7 @@ class Route:
         self._counts: list[int] | None = None  # owed and refused; None until counted again
         self._cursor: int | None = None  # the next task of the sweep that is under way
         self._sweep_at: float | None = None
-        self._sweep_pause_s = FIRST_SWEEP_S
+        self._vain_sweeps = 0
         self._sweep_in(0)
 
     @property
@@ -163,11 +161,11 @@ class Route:
 
     def sweep_soon(self) -> None:
         if self._counts is None or self._counts[0]:
-            self._sweep_in(FIRST_PAUSE_S)
+            self._sweep_in(self._context.durations.delivery_outage.first_s)
 
     def retry(self) -> int:
         if refused := self.refused:
-            self._refused[:], self._counts, self._sweep_pause_s = False, None, FIRST_SWEEP_S
+            self._refused[:], self._counts, self._vain_sweeps = False, None, 0
             self._sweep_in(0)
         return refused
 
@@ -205,7 +203,7 @@ class Route:
         else:
             if sender.outage:
                 self.sweep_soon()  # for the outputs that it had no place for
-            sender.outage, sender.pause_s = "", FIRST_PAUSE_S
+            sender.outage, sender.outages = "", 0
             self._queue_again(returned)
         self._stir()
 
@@ -218,7 +216,9 @@ class Route:
             lookup = Lookup(self.campaign.id, np.sort(tasks), partial(self._read, tasks))
             self._context.ready.lookups.append(lookup)
         if self._is_redo and self._in_hand and self._overtaking():
-            self._context.at(self._context.now + FIRST_SWEEP_S, self._stir)
+            self._context.at(
+                self._context.now + self._context.durations.delivery_refusal.first_s, self._stir
+            )
             return
         senders, now = self._senders, self._context.now
         idle = [n for n, s in senders.items() if s.queue and not s.order and s.resume_at <= now]
@@ -263,7 +263,7 @@ class Route:
                 return
             self._cursor = 0
             if self.refused:
-                self._sweep_pause_s = min(2 * self._sweep_pause_s, LAST_SWEEP_S)
+                self._vain_sweeps += 1
         room = WINDOW_OUTPUTS - len(self._in_hand)
         if room <= WINDOW_OUTPUTS // 2:  # the next answer stirs the route again
             return
@@ -285,7 +285,7 @@ class Route:
         self._in_hand.difference_update(tasks)
         self._ledger_trouble = commits if isinstance(commits, str) else ""
         if isinstance(commits, str):
-            self._sweep_in(LAST_PAUSE_S)
+            self._sweep_in(self._context.durations.delivery_outage.last_s)
         elif not self._closed:
             self._in_hand.update(commit.task for commit in commits)
             self._queue_again(commits)
@@ -332,7 +332,9 @@ class Route:
             self._stir()
         if not commits or node.peer is None:
             return
-        overdue_at = context.now + ORDER_TIMEOUT_S + size_bytes / SLOWEST_BYTES_PER_S
+        overdue_at = (
+            context.now + context.durations.delivery_order_s + size_bytes / SLOWEST_BYTES_PER_S
+        )
         sender.order = _Order(context.new_id(), commits, context.now, overdue_at)
         names = self.campaign.tasks.names.take([commit.task for commit in commits])
         parcels = [self._parcel(commit, name) for commit, name in zip(commits, names, strict=True)]
@@ -351,11 +353,12 @@ class Route:
             self._stir()
 
     def _pause(self, sender: _Sender, outage: str, returned: list[Commit]) -> None:
-        sender.outage, sender.resume_at = outage, self._context.now + sender.pause_s
-        sender.pause_s = min(2 * sender.pause_s, LAST_PAUSE_S)
+        pauses = self._context.durations.delivery_outage
+        sender.outage, sender.resume_at = outage, self._context.now + pauses.after(sender.outages)
+        sender.outages += 1
         self._context.at(sender.resume_at, self._stir)
         self._queue_again([*returned, *sender.queue.values()])
-        self._sweep_in(LAST_PAUSE_S)  # other nodes may empty its queue before it recovers
+        self._sweep_in(pauses.last_s)  # other nodes may empty its queue before it recovers
 
     def _parcel(self, commit: Commit, name: str) -> Parcel:
         catalog, url = self._context.catalog, self.destination.url
@@ -397,7 +400,7 @@ class Route:
                 self._counted()[1] += not self._refused[commit.task]
                 self._refused[commit.task] = True
                 self.refusal = self.campaign.tasks.names[commit.task], refusal
-                self._sweep_in(self._sweep_pause_s)
+                self._sweep_in(self._context.durations.delivery_refusal.after(self._vain_sweeps))
 
 
 def _tasks(commits: list[Commit]) -> Tasks:

@@ -28,7 +28,7 @@ class WorkerLinks:
 
     def gone(self, peer: Peer) -> None:
         if peer in self._names:
-            due = self._context.now + self._context.settings.worker_grace_s
+            due = self._context.now + self._context.durations.worker_grace_s
             self._context.at(due, partial(self._grace_over, self._names.pop(peer), peer))
 
     def _grace_over(self, name: str, last_peer: Peer) -> None:

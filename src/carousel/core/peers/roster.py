@@ -4,9 +4,10 @@ import math
 from functools import partial
 
 from carousel.core.catalog import records as r
-from carousel.core.context import Context, LiveNode, Wait
+from carousel.core.context import Context
 from carousel.core.interface import Peer
 from carousel.core.peers import shares
+from carousel.core.peers.node import LiveNode, Wait
 from carousel.protocol.storage import (
     Address,
     Barrier,
@@ -17,8 +18,6 @@ from carousel.protocol.storage import (
     Silence,
     StorageHello,
 )
-
-SHRINK_CHECKS_PER_GRACE = 10
 
 
 class Roster:
@@ -153,7 +152,7 @@ class Roster:
             if most_are_away or not node.away:
                 node.write_off_at = math.inf
             elif node.write_off_at == math.inf:
-                node.write_off_at = context.now + context.settings.storage_grace_s
+                node.write_off_at = context.now + context.durations.storage_grace_s
             elif node.write_off_at <= context.now:
                 node.write_off_at = math.inf
                 context.record(r.WrittenOff(context.now, node.facts.id, context.next_id))
@@ -191,7 +190,7 @@ class Roster:
         if held_bytes < facts.share_bytes:
             context.record(r.ShareChanged(context.now, facts.id, held_bytes))
         if facts.share_bytes > share_bytes:
-            pause_s = context.settings.storage_grace_s / SHRINK_CHECKS_PER_GRACE
+            pause_s = context.durations.shrink_check_s
             context.at(context.now + pause_s, partial(self._ask_again, node, node.last_peer))
 
     def _ask_again(self, node: LiveNode, peer: Peer) -> None:

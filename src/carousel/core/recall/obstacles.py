@@ -8,13 +8,14 @@ import shlex
 from collections.abc import Callable, Iterable, Iterator
 from typing import NamedTuple
 
+from carousel.backoff import Backoff
 from carousel.core.context import Context
 from carousel.protocol.alarms import Alarm
 from carousel.protocol.tape import MAX_NAMED, Obstacle, ReadFailure
 from carousel.units import count
 
 FREE_SETBACKS = 4  # drives and nodes fail now and then; a file that fails more often is no accident
-MAX_DOUBLINGS = 5  # of a cartridge's rest
+MAX_REST_FACTOR = 32  # times a cartridge's first rest
 
 _WORDING = {
     "unreachable": "the tape site does not answer, so reads wait",
@@ -64,7 +65,7 @@ class Obstacles:
         if cartridge in self.resting:
             return
         rests = self._rests[cartridge] = self._rests.get(cartridge, 0) + 1
-        until = self._context.now + first_s * 2 ** min(rests - 1, MAX_DOUBLINGS)
+        until = self._context.now + Backoff(first_s, MAX_REST_FACTOR * first_s).after(rests - 1)
         self.resting[cartridge] = until
 
         def wake() -> None:

@@ -21,8 +21,6 @@ from carousel.protocol.tape import (
 )
 
 LINGER_MOUNTS = 2  # a visit with no room keeps its drive for about what coming back would cost
-SHUN_SHARE = 1 / 30  # of the storage grace: how long a node that refused a copy gets no other
-STRAY_SHARE = 1 / 4  # of the storage grace: how long a read may outlast its visit
 
 
 class Visit:
@@ -255,7 +253,7 @@ class Visits:
             if failure.cause == "node":
                 context = self._context
                 self._buffer.shun(copy.store)
-                pause_s = SHUN_SHARE * context.settings.storage_grace_s
+                pause_s = context.durations.refusal_pause_s
                 context.at(context.now + pause_s, self._buffer.forgive)
         if copy and visit:
             self._media.note(copy.id, copy.file, visit.cartridge, visit.id)
@@ -286,7 +284,7 @@ class Visits:
     def _later(self, then: Callable[[], None], visit: Visit) -> None:
         """Long enough for the visit's last reads to reach their nodes, however slow the copy."""
         context, timing = self._context, self.timing
-        pause_s = STRAY_SHARE * context.settings.storage_grace_s
+        pause_s = context.durations.stray_read_s
         if timing:
             pause_s += 2 * (timing.mount_s + visit.pending_bytes / timing.drive_bytes_per_s)
         context.at(context.now + pause_s, then)

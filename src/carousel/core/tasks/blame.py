@@ -32,7 +32,6 @@ MAX_BAR_RUNS = 64
 # out for ever, and a cure goes unnoticed for little of the time that was lost anyway.
 PROBE_AGE_SHARE = 1 / 64
 PATIENCE_RUNS = 4  # how long a host may take to show that it works
-LEAST_PAUSE_SHARE = 1 / 15  # of the worker grace: stands in for the run time of a quick failure
 OUTLASTED = "outlasted its worker"  # the cause that `carousel failures` shows
 
 
@@ -85,7 +84,7 @@ class Blame:
                 breaker.probes, breaker.probe_at = 1, now + breaker.pause_s
                 most_s = max(
                     MAX_PROBE_RUNS * self._run_s(queue),
-                    self._context.settings.worker_grace_s,
+                    self._context.durations.probe_pause_s,
                     PROBE_AGE_SHARE * (now - breaker.tripped_at),
                 )
                 breaker.pause_s = min(2 * breaker.pause_s, most_s)
@@ -123,7 +122,7 @@ class Blame:
         return before - len(parked)
 
     def _run_s(self, queue: TaskQueue) -> float:
-        least_s = LEAST_PAUSE_SHARE * self._context.settings.worker_grace_s
+        least_s = self._context.durations.least_run_s
         return max(queue.times.typical_s or 0, least_s)
 
     def _ended(self, run: Run, ended: Ended) -> None:

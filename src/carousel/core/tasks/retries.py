@@ -5,16 +5,16 @@ from dataclasses import dataclass
 from functools import partial
 from shlex import join
 
+from carousel.backoff import Backoff
 from carousel.core.context import Context
 from carousel.core.tasks.queues import TaskQueue, TaskQueues
 from carousel.core.tasks.workforce import Run
 from carousel.protocol.alarms import Alarm
 from carousel.units import count, duration
 
-# From the start of a failed attempt to that of the next, the first pause is the longer of these
-# shares of the worker grace and of the typical run time. So three retries span half a minute, or
+# From the start of a failed attempt to that of the next, the first pause is at least this
+# share of the typical run time. So three retries span half a minute, or
 # about a run time.
-FIRST_PAUSE_GRACE_SHARE = 1 / 10
 FIRST_PAUSE_RUN_SHARE = 1 / 21
 PAUSE_FACTOR = 4
 MAX_PAUSE_FACTOR = 64  # times the first
@@ -95,11 +95,10 @@ class Retries:
 
     def _pause_s(self, queue: TaskQueue, earlier: int) -> float:
         first_s = max(
-            FIRST_PAUSE_GRACE_SHARE * self._context.settings.worker_grace_s,
+            self._context.durations.first_retry_s,
             FIRST_PAUSE_RUN_SHARE * (queue.times.typical_s or 0),
         )
-        factor: int = min(PAUSE_FACTOR**earlier, MAX_PAUSE_FACTOR)
-        return first_s * factor
+        return Backoff(first_s, MAX_PAUSE_FACTOR * first_s, PAUSE_FACTOR).after(earlier)
 
     def _pause(self, run: Run, seconds: float) -> None:
         queue, task, host = run.queue, run.task, run.worker.host.name

@@ -12,13 +12,12 @@ import numpy as np
 
 from carousel.core.buffer.copies import DELETING, Buffer, Copy
 from carousel.core.catalog.records import TaskState
-from carousel.core.context import Context, LiveNode
+from carousel.core.context import Context
+from carousel.core.peers.node import LiveNode
 from carousel.core.plan.demand import Ints
 from carousel.core.tasks.dispatch import SHARED_CLAIMS
 from carousel.core.tasks.queues import WIDE_READERS, TaskQueues
 
-RESTART_SHARE = 1 / 6  # of the storage grace: a node that only restarts is back by then
-SILENT_SHARE = 1 / 12  # one that restarts closes its connection, so a silent one gets less
 HARMFUL_SHARE = 1 / 8  # of the live buffer
 
 
@@ -47,10 +46,9 @@ def review(context: Context, buffer: Buffer, queues: TaskQueues, over_budget: Se
 
 
 def patience_ends(context: Context, node: LiveNode, away_since: float) -> float:
-    grace_s = context.settings.storage_grace_s
     if node.silent_since is not None:
-        return node.silent_since + SILENT_SHARE * grace_s
-    return away_since + RESTART_SHARE * grace_s
+        return node.silent_since + context.durations.silence_s
+    return away_since + context.durations.restart_s
 
 
 def _may_be_there(copy: Copy) -> bool:

@@ -15,7 +15,6 @@ from carousel.protocol.worker import Cancel, Ended, Report, Resources, Result, W
 SLOTS_PER_WAITING = 8  # a worker may hold one waiting attempt for so many slots, and at least one
 DEADLINE_MARGIN = 1.5  # times a task's likely run time: a pilot with less time left does not get it
 FRESH_SHARE = 0.9  # unless the pilot has this much of its life ahead, and so no like one has more
-DETOUR_SHARE = 1 / 2  # of the worker grace: a relay's lease and a dial that times out fit into it
 NOT_STARTED = -math.inf
 
 
@@ -165,13 +164,13 @@ class Workforce:
         if worker:
             worker.peer, worker.left_at = None, context.now
             self.review(worker)
-            grace_s = context.settings.worker_grace_s
+            grace_s = context.durations.worker_grace_s
             context.at(context.now + grace_s, partial(self._grace_over, worker, peer))
 
     def detour(self, peer: Peer) -> None:
         worker, context = self._by_peer.get(peer), self._context
         if worker and not worker.silent:
-            patience_s = DETOUR_SHARE * context.settings.worker_grace_s
+            patience_s = context.durations.detour_s
             worker.detour = context.now, context.now + patience_s
 
     def report(self, peer: Peer, report: Report) -> None:

@@ -12,8 +12,6 @@ from carousel.units import duration, size
 if TYPE_CHECKING:
     from carousel.core.scheduler import Scheduler
 
-LONG_WAIT_SHARE = 1 / 12  # of the storage grace: a barrier that takes longer raises an alarm
-RELEASE_LAG_S = 120  # the promise is 5 minutes
 SAYS_WHY_IT_STALLS = (
     "campaign_failing", "tasks_overdue", "tasks_outlast_workers", "tasks_restarting",
     "outputs_cramped",
@@ -48,7 +46,7 @@ def _of_nodes(context: Context, of: "Scheduler", status: Status) -> Iterator[Ala
         yield Alarm("tape_down", "", outage.message, tuple(outage.commands))
     awaited = {alarm.subject: alarm for alarm in _long_waits(context)}
     yield from awaited.values()
-    before = context.now - context.settings.worker_grace_s
+    before = context.now - context.durations.storage_alarm_s
     for node in context.nodes:
         name = node.facts.name
         since = node.away_since if node.silent_since is None else node.silent_since
@@ -59,7 +57,7 @@ def _of_nodes(context: Context, of: "Scheduler", status: Status) -> Iterator[Ala
         elif node.out_of_reach and since < before and name not in awaited:
             message = f"nothing is heard from {absence(context, node)}"
             yield Alarm("storage_away", name, message, (f"carousel storage {name}",))
-    if (lag_s := status.buffer.release_lag_s) > RELEASE_LAG_S:
+    if (lag_s := status.buffer.release_lag_s) > context.durations.release_alarm_s:
         message = f"a delete has had no answer for {duration(lag_s)}"
         yield Alarm("release_lag", "", message, ("carousel status --all",))
 
@@ -91,7 +89,7 @@ def _of_work(context: Context, of: "Scheduler", status: Status) -> Iterator[Alar
 
 
 def _long_waits(context: Context) -> Iterator[Alarm]:
-    before = context.now - LONG_WAIT_SHARE * context.settings.storage_grace_s
+    before = context.now - context.durations.barrier_alarm_s
     for node in context.nodes:
         whats = dict.fromkeys(wait.what for wait in node.waits.values() if wait.since < before)
         if whats:

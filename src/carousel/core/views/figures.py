@@ -11,8 +11,9 @@ import numpy as np
 from carousel.core.buffer.copies import ORDERED
 from carousel.core.catalog.campaign import LAST_CLAIMING
 from carousel.core.catalog.records import Phase, TaskState
-from carousel.core.context import Context, LiveNode
+from carousel.core.context import Context
 from carousel.core.interface import Job
+from carousel.core.peers.node import LiveNode
 from carousel.core.plan.demand import Ints, meets, sums
 from carousel.core.plan.itinerary import Itinerary
 from carousel.core.tasks.queues import TaskQueue
@@ -264,7 +265,7 @@ class Figures:
 
     def _settling(self) -> bool:
         context = self._context
-        if context.now > context.started_at + context.settings.worker_grace_s:
+        if context.now > context.started_at + context.durations.worker_grace_s:
             return False
         unheard = any(node.away and node.last_peer < 0 for node in context.nodes)
         return unheard or self._of.awaits_workers

@@ -21,7 +21,6 @@ if TYPE_CHECKING:
     from carousel.core.scheduler import Scheduler
 
 PATIENCE = 4  # times as long as the slowest that is known, for a task or for a mount and a read
-UNKNOWN_RUN_S = 6 * 3_600  # the patience for a campaign's first tasks, if it gives no estimate
 MAX_RUNS_EXAMINED = 256  # of a campaign, the oldest first
 
 
@@ -117,12 +116,14 @@ class Stalls:
 
     def run_patience_s(self, queue: TaskQueue) -> float:
         longest_s = self.longest_run_s(queue)
-        patience_s = UNKNOWN_RUN_S if longest_s is None else PATIENCE * longest_s
-        return max(patience_s, self._context.settings.worker_grace_s)
+        patience_s = (
+            self._context.durations.first_run_s if longest_s is None else PATIENCE * longest_s
+        )
+        return max(patience_s, self._context.durations.stall_s)
 
     def _working(self, queue: TaskQueue) -> bool:
         """Probes of a campaign whose every task fails are no work."""
-        if self.still_s(queue) <= self._context.settings.worker_grace_s:
+        if self.still_s(queue) <= self._context.durations.stall_s:
             return True
         if queue.failing or not queue.runs:
             return False
@@ -137,12 +138,12 @@ class Stalls:
         )
 
     def _tape_patience_s(self) -> float:
-        grace_s, visits = self._context.settings.worker_grace_s, self._of.visits
+        least_s, visits = self._context.durations.stall_s, self._of.visits
         if (timing := visits.timing) is None:
-            return grace_s
+            return least_s
         files = self._context.catalog.files
         firsts = [next(iter(v.pending.values())).size for v in visits.open.values() if v.pending]
         cartridge_bytes = files.total_bytes / max(len(files.cartridge_names), 1)
         seek_s = timing.locate_s + cartridge_bytes / timing.locate_bytes_per_s
         read_s = max(firsts, default=0) / timing.drive_bytes_per_s
-        return grace_s + PATIENCE * (timing.unmount_s + timing.mount_s + seek_s + read_s)
+        return least_s + PATIENCE * (timing.unmount_s + timing.mount_s + seek_s + read_s)

@@ -5,8 +5,9 @@ import shlex
 from typing import TYPE_CHECKING, Literal
 
 from carousel.core.catalog.records import Phase, TaskState
-from carousel.core.context import Context, LiveNode
+from carousel.core.context import Context
 from carousel.core.outputs import deletion
+from carousel.core.peers.node import LiveNode
 from carousel.core.recall.admission import Lack
 from carousel.core.tasks.queues import TaskQueue
 from carousel.core.tasks.retries import outlasting_alarm
@@ -193,7 +194,7 @@ def tape_outage(context: Context, of: "Scheduler") -> Why | None:
     visits = of.visits
     if visits.peer is None:
         away_s = context.now - of.figures.stalls.tape_lost_at
-        if away_s <= context.settings.worker_grace_s:
+        if away_s <= context.durations.tape_alarm_s:
             return None
         message = f"the tape service is not connected, and has not been for {duration(away_s)}"
         command = "carousel tape"
@@ -328,7 +329,7 @@ def _blocked(limit: Literal["buffer", "campaign"], message: str, by: list[TaskQu
 
 def _lasting(context: Context, queue: TaskQueue, since: float) -> bool:
     """Healthy campaigns take turns at being over budget, and that is nobody's fault."""
-    least_s = max(LASTING_RUNS * (queue.times.typical_s or 0), context.settings.worker_grace_s)
+    least_s = max(LASTING_RUNS * (queue.times.typical_s or 0), context.durations.stall_s)
     return queue.stalled or not queue.runs or context.now - since > least_s
 
 

@@ -1,0 +1,65 @@
+"""Every duration that the core waits for, in seconds. Each means one thing.
+
+Waits that follow the tape library's timing or a campaign's run time are multiples of those, and
+stand beside the code that measures them.
+"""
+
+from dataclasses import dataclass, replace
+from typing import Self
+
+from carousel.backoff import Backoff
+
+
+@dataclass(frozen=True, slots=True)
+class Durations:
+    # The cluster's settings.
+    worker_grace_s: float = 15  # from a lost connection until its attempts run elsewhere
+    storage_grace_s: float = 60  # from a lost connection until the node is written off
+
+    # Workers and their attempts.
+    workers_back_s: float = 3  # with no hello for so long, a new leader has all its workers
+    detour_s: float = 7.5  # to find a new link: a relay's lease and a dial that times out fit in
+    late_answer_s: float = 3.75  # a result or the answer to a poll may be so late through load
+    least_round_s: float = 0.1  # between two looks for stragglers and probes
+    idle_round_s: float = 0.6  # likewise, while no run time is known
+    least_run_s: float = 1  # stands in for the run time of a campaign whose tasks fail quickly
+    first_retry_s: float = 1.5  # at least, from a failed attempt's start to the next one's
+    probe_pause_s: float = 15  # a failing campaign's probes thin out to at least this
+
+    # Storage nodes.
+    restart_s: float = 10  # a node that only restarts is back by then, so its hot files can wait
+    silence_s: float = 5  # likewise for a silent one: a restart would have closed its connection
+    refusal_pause_s: float = 2  # a node that refused a copy gets no other for so long
+    stray_read_s: float = 15  # a read may outlast its visit by this, beside its time on the drive
+    shrink_check_s: float = 6  # between asking whether a node has shrunk to its share
+
+    # Campaigns.
+    start_wait_s: float = 60  # `submit` and `resume` wait so long for room, and then say "queued"
+    settling_s: float = 3  # a barrier that takes longer probably waits for an absent node
+
+    # Outputs.
+    repair_retry_s: float = 3
+    garbage_check_s: float = 60  # at least, between two looks for garbage on full nodes
+    routine_check_s: float = 600_000  # between two checks of every output: about a week
+    delivery_order_s: float = 120  # for a node to answer an order, beside the time for its bytes
+    delivery_outage: Backoff = Backoff(0.1, 10)  # of a node whose order met an outage
+    delivery_refusal: Backoff = Backoff(1, 60)  # until refused outputs are tried again
+
+    # What operators are told.
+    stall_s: float = 15  # at least so long must a campaign stand still to be called stalled
+    first_run_s: float = 6 * 3_600  # the patience for the first tasks, if no estimate is given
+    tape_alarm_s: float = 15  # from the tape service's lost connection
+    storage_alarm_s: float = 15  # from when a storage node was last heard
+    barrier_alarm_s: float = 5  # from when something began to wait for a storage node
+    release_alarm_s: float = 120  # from an unanswered delete; the promise is 5 minutes
+
+    def sped_up(self, factor: float) -> Self:
+        """For a cluster whose tasks and faults are played faster than life."""
+        return replace(self, **{name: getattr(self, name) / factor for name in _FOLLOW_THE_PLAY})
+
+
+_FOLLOW_THE_PLAY = (
+    "workers_back_s", "detour_s", "late_answer_s", "least_round_s", "idle_round_s", "least_run_s",
+    "first_retry_s", "probe_pause_s", "restart_s", "silence_s", "refusal_pause_s", "shrink_check_s",
+    "repair_retry_s",
+)  # fmt: skip
