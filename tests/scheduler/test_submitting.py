@@ -15,7 +15,7 @@ def test_a_new_leader_calls_no_campaign_queued_before_it_has_heard_its_storage_n
     site = Site(tidy(40))
     dial, site.dial = site.dial, lambda: None
     site.fail_over()
-    site.engine.context.at(site.now + 1, dial)
+    site.engine.context.timers.set(site.now + 1, dial)
     outcome = site.submit("reco", each(range(40)))
     assert "queued" not in outcome.message and site.catalog.campaign("reco").may_run
     site.finish()
@@ -26,7 +26,7 @@ def test_a_new_leader_calls_no_campaign_queued_before_it_has_heard_the_library()
     site.submit("plain", each(range(40)))
     site.fail_over()
     site.nodes.tape.disconnect()
-    site.engine.context.at(site.now + 2, site.dial)
+    site.engine.context.timers.set(site.now + 2, site.dial)
     outcome = site.submit("pairs", groups(range(40), 2))
     assert "queued" not in outcome.message and site.catalog.campaign("pairs").may_run
     site.finish()

@@ -86,7 +86,9 @@ def no_fencing(patch):
 
 
 def no_barrier_before_new_claims(patch):
-    patch.setattr(Context, "barrier", lambda context, then, *_: context.at(context.now, then))
+    patch.setattr(
+        Context, "barrier", lambda context, then, *_: context.timers.set(context.now, then)
+    )
 
 
 def a_file_that_was_once_hot_is_read_again(patch):

@@ -1,8 +1,6 @@
 """What the parts of the core share: the catalog, the time, and the batch of instructions."""
 
-import heapq
 from collections.abc import Callable, Collection
-from itertools import count
 from typing import Any, Protocol, TypeVar
 
 import numpy as np
@@ -14,6 +12,7 @@ from carousel.core.catalog.campaign import Campaign
 from carousel.core.catalog.state import Catalog, Unclaimed
 from carousel.core.interface import Job, Peer, Ready, Settings
 from carousel.core.peers.node import LiveNode, Wait
+from carousel.core.timers import Timers
 from carousel.errors import CarouselError
 from carousel.protocol.alarms import Alarm, AlarmKey, AlarmKind
 from carousel.protocol.base import Message, first_id
@@ -86,8 +85,7 @@ class Context:
         self.next_id = first_id(epoch) + 1  # of a copy, an attempt, a visit or a token
         self.new_barriers: list[Wait] = []  # for the roster to send
         self.alarms: dict[AlarmKey, Alarm] = {}  # those that cannot be read off the state
-        self._timers: list[tuple[float, int, Callable[[], None]]] = []
-        self._timer_order = count()
+        self.timers = Timers()
 
     def new_id(self) -> int:
         self.next_id += 1
@@ -118,10 +116,6 @@ class Context:
         """Run `work` on another thread. It must copy, beforehand, any column that may change."""
         self.ready.jobs.append(Job(work, then))
 
-    def at(self, when: float, then: Callable[[], None]) -> None:
-        """Call `then` in the first step at or after `when`, before `advance`."""
-        heapq.heappush(self._timers, (when, next(self._timer_order), then))
-
     def wake(self, when: float) -> None:
         """Ask for a step by `when`. It holds for this step only."""
         self.ready.wake_at = min(self.ready.wake_at, when)
@@ -144,12 +138,7 @@ class Context:
     def clear_alarm(self, kind: AlarmKind, subject: str) -> None:
         self.alarms.pop((kind, subject), None)
 
-    def fire_timers(self) -> None:
-        while self._timers and self._timers[0][0] <= self.now:
-            heapq.heappop(self._timers)[2]()
-
     def take_ready(self) -> Ready:
-        if self._timers:
-            self.wake(self._timers[0][0])
+        self.wake(self.timers.next_at())
         ready, self.ready = self.ready, Ready()
         return ready

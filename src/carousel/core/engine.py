@@ -166,7 +166,7 @@ class Engine(Generic[S]):
         if dismissed:
             self.scheduler.dismissed(dismissed)
             self.outputs.dismissed(dismissed)
-        context.fire_timers()
+        context.timers.fire(now)
         if self._roster.advance():
             context.ready.eager.extend((peer, self._roster.directory) for peer in self._peers)
         self.scheduler.advance()

@@ -211,7 +211,10 @@ class Scheduler:
     def _review_stranded_later(self, peer: Peer) -> None:
         context = self._context
         due = stranded.patience_ends(context, context.node_at[peer], context.now)
-        context.at(due, self._review_stranded)
+        context.timers.set(due, self._patience_over, context.node_at[peer].facts.id)
+
+    def _patience_over(self, node: int) -> None:
+        self._review_stranded()
 
     def _store(self, peer: Peer) -> Store:
         return self.buffer.store(self._context.node_at[peer].facts.id)
@@ -230,6 +233,7 @@ class Scheduler:
     def _silence(self, peer: Peer, silence: storage.Silence) -> None:
         store = self._store(peer)
         if silence.over:
+            self.visits.spare(store)
             self._returned(self.buffer.back(store))
         else:
             self.buffer.away(store)

@@ -135,7 +135,7 @@ class Buffer:
         if store in self._open:
             self._open.remove(store)
 
-    def forgive(self) -> None:
+    def forgive(self, store: Store) -> None:
         self._seen = None
 
     def reserve(self, file: int, size: int) -> Copy | None:

@@ -41,9 +41,7 @@ class Preemption:
     def activated(self, queue: TaskQueue) -> None:
         context = self._context
         again_at = context.now + context.durations.settling_s
-        context.at(
-            again_at, partial(self._consider_holding_back, queue, queue.campaign.facts.floor)
-        )
+        context.timers.set(again_at, self._consider_holding_back, queue, queue.campaign.facts.floor)
 
     def mended(self, queue: TaskQueue) -> None:
         self._back_at.pop(queue.id, None)
@@ -123,11 +121,13 @@ class Preemption:
             if queue.slots and not queue.campaign.facts.paused:  # nothing will tell when it is well
                 away_s = self._away_s[queue.id] = 2 * self._away_s.get(queue.id, self._fill_s())
                 self._back_at[queue.id] = self._context.now + away_s
-                self._context.at(self._back_at[queue.id], self.review)
+                self._context.timers.set(self._back_at[queue.id], self._consider_return, queue)
             self._waste_s[queue.id] = 0
             self._context.set_phase(queue.id, Phase.ASIDE)
 
     def _consider_return(self, queue: TaskQueue) -> None:
+        if queue.campaign.facts.phase != Phase.ASIDE:
+            return
         due = self._context.now >= self._back_at.get(queue.id, 0) or not any(
             other.open_tasks or other.campaign.facts.phase == Phase.QUEUED
             for other in self._queues.all

@@ -6,7 +6,6 @@ the question, so outputs may be stored and committed throughout.
 
 from collections.abc import Generator
 from dataclasses import dataclass
-from functools import partial
 from typing import Any
 
 from carousel.core.context import Context
@@ -39,6 +38,7 @@ class _Pass:
     check: bool = False  # these two are wanted, and have not begun
     listing: bool = False
     checking: bool = False
+    held: bool = False  # its node is draining, and must keep what others may have lost
 
 
 class Reconciler:
@@ -55,12 +55,13 @@ class Reconciler:
         current = self._passes.get(peer)
         if current is None:
             current = self._passes[peer] = _Pass(self._context.node_at[peer])
-            self._context.at(self._context.now, partial(self._step, peer, None))
+            self._context.timers.set(self._context.now, self._step, peer, None)
         current.listing = True
         current.check |= check
 
     def gone(self, peer: Peer) -> None:
         self._passes.pop(peer, None)
+        self._context.timers.cancel(self._step, peer, None)
 
     def answered(self, peer: Peer, answer: OutputsChecked | OutputListing) -> None:
         current = self._passes.get(peer)
@@ -69,9 +70,7 @@ class Reconciler:
             self._step(peer, answer)
 
     def _step(self, peer: Peer, answer: OutputsChecked | OutputListing | None) -> None:
-        context, current = self._context, self._passes.get(peer)
-        if current is None:
-            return
+        context, current = self._context, self._passes[peer]
         current.steps = current.steps or self._steps(peer, current)
         try:
             question = current.steps.send(answer)
@@ -83,8 +82,8 @@ class Reconciler:
             context.send(peer, question)
             return
         turns = len(self._passes) if self._doubts.checked(current.node) else 1
-        pause_s = turns / MAX_PAGES_PER_S
-        context.at(context.now + pause_s, partial(self._step, peer, None))
+        pause_s = context.durations.repair_retry_s if current.held else turns / MAX_PAGES_PER_S
+        context.timers.set(context.now + pause_s, self._step, peer, None)
 
     def _steps(self, peer: Peer, current: _Pass) -> Steps:
         while current.listing:
@@ -93,7 +92,7 @@ class Reconciler:
                 yield from self._find_missing(current.node)
                 current.checking = False
             current.listing = current.check
-            yield from self._find_extra(current.node, peer)
+            yield from self._find_extra(current, peer)
 
     def _find_missing(self, node: LiveNode) -> Steps:
         context, mine = self._context, node.facts.id
@@ -109,12 +108,14 @@ class Reconciler:
         """A node that is away or unchecked may have lost what a draining node still holds."""
         return any(node.away for node in self._context.nodes) or bool(self.unchecked())
 
-    def _find_extra(self, node: LiveNode, peer: Peer) -> Steps:
-        context, after_attempt = self._context, -1
+    def _find_extra(self, current: _Pass, peer: Peer) -> Steps:
+        context, node, after_attempt = self._context, current.node, -1
         while True:
             page = yield ListOutputs(context.new_id(), after_attempt, PAGE_OUTPUTS)
             while node.facts.draining and self._holders_in_doubt():
+                current.held = True
                 yield None
+            current.held = False
             columns = page.campaigns, page.tasks, page.attempts
             for found in verdicts.by_campaign(context.catalog, *columns):
                 campaign, floor = found.campaign, context.catalog.site.restored_floor

@@ -49,7 +49,7 @@ class _Order:
     overdue: bool = False  # its outputs have been offered to the other holders
 
 
-@dataclass(slots=True)
+@dataclass(slots=True, eq=False)
 class _Sender:
     """A storage node, as one route sees it. It has one order at a time."""
 
@@ -216,8 +216,10 @@ class Route:
             lookup = Lookup(self.campaign.id, np.sort(tasks), partial(self._read, tasks))
             self._context.ready.lookups.append(lookup)
         if self._is_redo and self._in_hand and self._overtaking():
-            self._context.at(
-                self._context.now + self._context.durations.delivery_refusal.first_s, self._stir
+            self._context.timers.set(
+                self._context.now + self._context.durations.delivery_refusal.first_s,
+                self._stir_for,
+                "overtaking",
             )
             return
         senders, now = self._senders, self._context.now
@@ -246,11 +248,15 @@ class Route:
         campaign = self.campaign
         return campaign.state_at[task] == COMMITTED and not int(campaign.flags[task]) & SETTLED
 
+    def _stir_for(self, _: object) -> None:
+        """The argument keeps the timers of different waits apart."""
+        self._stir()
+
     def _sweep_in(self, pause_s: float) -> None:
         when = self._context.now + pause_s
         if self._sweep_at is None or when < self._sweep_at:
             self._sweep_at = when
-            self._context.at(when, self._stir)
+            self._context.timers.set(when, self._stir_for, "sweep")
 
     def _sweep(self) -> None:
         """Take in a page's worth at most, so that no step grows with the campaign."""
@@ -342,7 +348,7 @@ class Route:
         context.send(
             node.peer, DeliverOutputs(sender.order.token, url, parcels, self._is_first, replace)
         )
-        context.at(overdue_at, partial(self._overdue, node.facts.id, sender.order.token))
+        context.timers.set(overdue_at, self._overdue, node.facts.id, sender.order.token)
 
     def _overdue(self, node: int, token: int) -> None:
         sender = self._senders.get(node)
@@ -356,7 +362,7 @@ class Route:
         pauses = self._context.durations.delivery_outage
         sender.outage, sender.resume_at = outage, self._context.now + pauses.after(sender.outages)
         sender.outages += 1
-        self._context.at(sender.resume_at, self._stir)
+        self._context.timers.set(sender.resume_at, self._stir_for, sender)
         self._queue_again([*returned, *sender.queue.values()])
         self._sweep_in(pauses.last_s)  # other nodes may empty its queue before it recovers
 

@@ -1,7 +1,5 @@
 """Which of a worker's links counts. By way of a relay, an old hello can come last."""
 
-from functools import partial
-
 from carousel.core.context import Context
 from carousel.core.interface import Peer
 from carousel.protocol.worker import WorkerHello
@@ -23,14 +21,14 @@ class WorkerLinks:
 
     def hello(self, peer: Peer, hello: WorkerHello) -> None:
         _, connection = self._latest.get(hello.worker, (-1, 0))
+        self._context.timers.cancel(self._grace_over, hello.worker)
         self._names[peer] = hello.worker
         self._latest[hello.worker] = peer, max(hello.connection, connection)
 
     def gone(self, peer: Peer) -> None:
         if peer in self._names:
             due = self._context.now + self._context.durations.worker_grace_s
-            self._context.at(due, partial(self._grace_over, self._names.pop(peer), peer))
+            self._context.timers.set(due, self._grace_over, self._names.pop(peer))
 
-    def _grace_over(self, name: str, last_peer: Peer) -> None:
-        if name in self._latest and self._latest[name][0] == last_peer:
-            del self._latest[name]
+    def _grace_over(self, name: str) -> None:
+        del self._latest[name]

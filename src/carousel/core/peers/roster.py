@@ -1,7 +1,6 @@
 """The storage nodes: who is here, their shares of the cap, write-offs and barriers."""
 
 import math
-from functools import partial
 
 from carousel.core.catalog import records as r
 from carousel.core.context import Context
@@ -58,6 +57,7 @@ class Roster:
         node = self._context.node_at.pop(peer, None)
         if node:
             node.peer, node.granted_bytes, node.usable_bytes = None, 0, 0
+            self._context.timers.cancel(self._ask_again, node)
             self._unconfirmed.pop(node.facts.id, None)
             self._told.pop(node.facts.id, None)
             node.away_since = self._context.now
@@ -191,12 +191,11 @@ class Roster:
             context.record(r.ShareChanged(context.now, facts.id, held_bytes))
         if facts.share_bytes > share_bytes:
             pause_s = context.durations.shrink_check_s
-            context.at(context.now + pause_s, partial(self._ask_again, node, node.last_peer))
+            context.timers.set(context.now + pause_s, self._ask_again, node)
 
-    def _ask_again(self, node: LiveNode, peer: Peer) -> None:
-        if node.peer == peer:
-            self._told.pop(node.facts.id, None)
-            self._changed = True
+    def _ask_again(self, node: LiveNode) -> None:
+        self._told.pop(node.facts.id, None)
+        self._changed = True
 
 
 def _set_usable(node: LiveNode) -> None:

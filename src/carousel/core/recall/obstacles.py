@@ -67,16 +67,13 @@ class Obstacles:
         rests = self._rests[cartridge] = self._rests.get(cartridge, 0) + 1
         until = self._context.now + Backoff(first_s, MAX_REST_FACTOR * first_s).after(rests - 1)
         self.resting[cartridge] = until
-
-        def wake() -> None:
-            if self.resting.get(cartridge) == until:
-                del self.resting[cartridge]
-                self._rested()
-
-        self._context.at(until, wake)
+        self._context.timers.set(until, self._wake, cartridge)
 
     def worked(self, cartridge: int) -> None:
         self._rests.pop(cartridge, None)
+        self._wake(cartridge)
+
+    def _wake(self, cartridge: int) -> None:
         if self.resting.pop(cartridge, None) is not None:
             self._rested()
 

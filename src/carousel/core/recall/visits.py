@@ -164,19 +164,19 @@ class Visits:
 
     def divert_from(self, store: Store) -> None:
         """A drive would wait at the first read for a node that is out of reach."""
+        self.spare(store)
         for visit in self.open.values():
             self._take_back += [copy.id for copy in visit.pending.values() if copy.store is store]
 
     def divert_soon_from(self, store: Store) -> None:
         """Reads that are taken back need another mount. A silent node gets that long to wake."""
-        context, node, since = self._context, store.node, store.node.silent_since
-
-        def divert() -> None:
-            if node.silent_since == since:
-                self.divert_from(store)
-
         if timing := self.timing:
-            context.at(context.now + timing.mount_s + timing.unmount_s, divert)
+            when = self._context.now + timing.mount_s + timing.unmount_s
+            self._context.timers.set(when, self.divert_from, store)
+
+    def spare(self, store: Store) -> None:
+        """A silent node has woken, and keeps its reads."""
+        self._context.timers.cancel(self.divert_from, store)
 
     def take_back(self, copy: Copy) -> None:
         self._take_back.append(copy.id)
@@ -254,7 +254,7 @@ class Visits:
                 context = self._context
                 self._buffer.shun(copy.store)
                 pause_s = context.durations.refusal_pause_s
-                context.at(context.now + pause_s, self._buffer.forgive)
+                context.timers.set(context.now + pause_s, self._buffer.forgive, copy.store)
         if copy and visit:
             self._media.note(copy.id, copy.file, visit.cartridge, visit.id)
         if (place := self._media.failed(failure)) and self.timing:
@@ -275,19 +275,19 @@ class Visits:
         visit.ended = True
         if visit.pending:
             self._draining[visit.id] = visit
-            self._later(partial(self._ask_for_strays, visit), visit)
+            self._later(self._ask_for_strays, visit)
 
     def _revive(self, visit: Visit) -> None:
         self._draining.pop(visit.id, None)
         self.open[visit.id], visit.ended = visit, False
 
-    def _later(self, then: Callable[[], None], visit: Visit) -> None:
+    def _later(self, then: Callable[[Visit], None], visit: Visit) -> None:
         """Long enough for the visit's last reads to reach their nodes, however slow the copy."""
         context, timing = self._context, self.timing
         pause_s = context.durations.stray_read_s
         if timing:
             pause_s += 2 * (timing.mount_s + visit.pending_bytes / timing.drive_bytes_per_s)
-        context.at(context.now + pause_s, then)
+        context.timers.set(context.now + pause_s, then, visit)
 
     def _ask_for_strays(self, visit: Visit) -> None:
         """A node can lose a copy in a restart before it has told anyone. Nothing else finds it."""
@@ -295,19 +295,23 @@ class Visits:
             return
         if strays := self._unexplained(visit):
             self._take_back += [copy.id for copy in strays]
+            self._later(self._fence_strays, visit)
+        elif visit.pending:
+            self._later(self._ask_for_strays, visit)
+
+    def _fence_strays(self, visit: Visit) -> None:
+        if strays := self._unexplained(visit):
             nodes = {copy.store.node.facts.id for copy in strays}
             drop = partial(self._drop_strays, visit)
-            self._later(
-                partial(self._context.barrier, drop, "a read that may be lost", nodes), visit
-            )
-        elif visit.pending:
-            self._later(partial(self._ask_for_strays, visit), visit)
+            self._context.barrier(drop, "a read that may be lost", nodes)
+        else:
+            self._drop_strays(visit)
 
     def _drop_strays(self, visit: Visit) -> None:
         if visit.ended and self.trusted:
             self._abandon(self._unexplained(visit))
             if not self.obstacles.copies.isdisjoint(visit.pending):
-                self._later(partial(self._ask_for_strays, visit), visit)
+                self._later(self._ask_for_strays, visit)
 
     def _unexplained(self, visit: Visit) -> list[Copy]:
         return [copy for copy in visit.pending.values() if copy.id not in self.obstacles.copies]

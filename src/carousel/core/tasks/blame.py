@@ -7,7 +7,6 @@ tried again only as often as it could be if every such failure were charged.
 
 import math
 from dataclasses import dataclass
-from functools import partial
 
 from carousel.core.catalog import records as r
 from carousel.core.catalog.records import TaskState
@@ -229,9 +228,7 @@ class Blame:
             runs = min(2 * host.bars.get(queue.id, PATIENCE_RUNS / 2), MAX_BAR_RUNS)
             breaker.set(tripped=True, next_attempt=context.next_id)
             host.bars[queue.id], host.barred[queue.id] = runs, (until := context.now + runs * run_s)
-            context.at(
-                context.now + PATIENCE_RUNS * run_s, partial(self._unbar, queue, host, until)
-            )
+            context.timers.set(context.now + PATIENCE_RUNS * run_s, self._unbar, queue, host, until)
             queue.hosts -= 1
             self.workforce.changed = True
             self._forgive(queue, host)
@@ -243,7 +240,7 @@ class Blame:
             return
         if context.now < until and queue.open_tasks and queue.live and self.workforce.serves(queue):
             again_at = min(context.now + self._run_s(queue), until)
-            context.at(again_at, partial(self._unbar, queue, host, until))
+            context.timers.set(again_at, self._unbar, queue, host, until)
         else:
             del host.barred[queue.id]
             self.workforce.changed = True
@@ -259,7 +256,7 @@ class Blame:
         else:  # tasks that keep dying together are parted, so that only the culprit goes on dying
             context = self._context
             pause_s = self._run_s(run.queue) * deaths * (1 + run.serial % BREAKER_TASKS) / 2
-            context.at(context.now + pause_s, partial(self.workforce.run_again, run))
+            context.timers.set(context.now + pause_s, self.workforce.run_again, run)
 
     def _forgive(self, queue: TaskQueue, host: Host | None) -> None:
         """Drop the doubts about failures on one host, or on all."""

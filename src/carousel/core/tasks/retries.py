@@ -2,7 +2,6 @@
 
 from collections.abc import Iterator
 from dataclasses import dataclass
-from functools import partial
 from shlex import join
 
 from carousel.backoff import Backoff
@@ -105,7 +104,7 @@ class Retries:
         if rest := self._queues.rest(queue, task):
             rest.until = self._context.now + seconds
             if seconds > 0:
-                self._context.at(rest.until, partial(self._pause_over, queue, task, host))
+                self._context.timers.set(rest.until, self._pause_over, queue, task, host)
             else:
                 self._pause_over(queue, task, host)
 

@@ -2,7 +2,6 @@
 
 import math
 from collections.abc import Callable, Iterable
-from functools import partial
 
 import msgspec
 
@@ -149,6 +148,7 @@ class Workforce:
             pool.slots += worker.slots
             self.last_hello_at = context.now  # one that merely changes its link brings no news
             host.workers += 1
+        context.timers.cancel(self._grace_over, worker)
         self._by_peer.pop(worker.last_peer, None)
         self._by_peer[peer] = worker
         worker.peer = worker.last_peer = peer
@@ -165,7 +165,7 @@ class Workforce:
             worker.peer, worker.left_at = None, context.now
             self.review(worker)
             grace_s = context.durations.worker_grace_s
-            context.at(context.now + grace_s, partial(self._grace_over, worker, peer))
+            context.timers.set(context.now + grace_s, self._grace_over, worker)
 
     def detour(self, peer: Peer) -> None:
         worker, context = self._by_peer.get(peer), self._context
@@ -355,9 +355,7 @@ class Workforce:
                 self._unlist(run)
         self.cancel(hopeless)
 
-    def _grace_over(self, worker: Worker, last_peer: Peer) -> None:
-        if worker.last_peer != last_peer:
-            return
+    def _grace_over(self, worker: Worker) -> None:
         for run in list(worker.runs.values()):
             running = run.in_slot and run.started != NOT_STARTED
             self._forget(run)
