@@ -19,7 +19,15 @@ from carousel.protocol.base import first_id
 MAX_TURN_S = 0.02  # of catching up, before the loop may do something else
 # These can take a pass over millions of rows, for which the workers that a follower relays must not
 # wait. Nothing else reads a follower's catalog, so a thread may apply them.
-_BULKY = (r.FilesAdded, r.FilesMoved, r.FilesCorrected, r.Declared, r.PhaseChanged, r.TasksChanged)
+_BULKY = (
+    r.FilesAdded,
+    r.FilesMoved,
+    r.FilesCorrected,
+    r.Declared,
+    r.TasksAdded,
+    r.PhaseChanged,
+    r.TasksChanged,
+)
 
 
 class CheckpointHead(msgspec.Struct):

@@ -10,6 +10,17 @@ from numpy.typing import NDArray
 NO_CARTRIDGE = -1
 
 
+def extended(column: NDArray[Any], count: int) -> NDArray[Any]:
+    """A view with `count` rows. Spare rows are zero, and take no memory, until they are written."""
+    if len(column) == count:
+        return column
+    store = column.base
+    if not isinstance(store, np.ndarray) or len(store) < count:
+        store = np.zeros((count + count // 4, *column.shape[1:]), column.dtype)
+        store[: len(column)] = column
+    return store[:count]
+
+
 def _whole(column: pa.ChunkedArray) -> pa.Array:
     return column.chunk(0) if column.num_chunks == 1 else column.combine_chunks()
 

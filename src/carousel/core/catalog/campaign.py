@@ -7,7 +7,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from carousel.core.catalog.bulk import TaskBatch
+from carousel.core.catalog.bulk import TaskBatch, extended
 from carousel.core.catalog.records import Declared, Failure, Phase, TaskState
 from carousel.protocol.commands import Destination
 
@@ -66,10 +66,13 @@ class Facts(msgspec.Struct):
     unreadable: str = ""  # why tasks were last held for an input
     later_destinations: list[Destination | None] = []  # after the one that was declared
     destination_untried: bool = False  # it has another URL, to which nothing has been delivered
+    growing: bool = False  # it may get more tasks, until it is closed
+    grown_blob: str | None = None  # its task list, if that is longer than the declared one
+    waiting_blob: str | None = None  # a longer list still, whose further tasks wait to be let in
 
 
 class Campaign:
-    """Only the catalog writes here. The arrays are never replaced, so views of them stay valid."""
+    """Only the catalog writes here. The arrays are replaced only by `fit_columns`."""
 
     def __init__(self, id: int, facts: Facts, tasks: TaskBatch) -> None:
         self.id, self.facts, self.tasks = id, facts, tasks
@@ -88,12 +91,39 @@ class Campaign:
         self.holders: NDArray[np.int16] = np.zeros((tasks.count, 2), np.int16)
         self.changed_pages: set[int] = set()  # since the last snapshot
         self.used_pages: set[int] = set()  # before it
+        self.waiting: TaskBatch | None = None  # the content of `facts.waiting_blob`
+        self.fit_columns()
+
+    def fit_columns(self) -> None:
+        """Call this when `tasks` has grown. The new rows are OPEN."""
+        tasks = self.tasks
+        self.state, self.failures, self.flags, self.attempt, self.holders = (
+            extended(column, tasks.count)
+            for column in (self.state, self.failures, self.flags, self.attempt, self.holders)
+        )
         # The same columns for one row at a time, which is three times quicker than through NumPy.
         self.state_at = self.state.data
         self.attempt_at = self.attempt.data
         self.holder_at = self.holders.reshape(-1).data
         self._offset_at, self._input_at = tasks.offsets.data, tasks.inputs.data
         self.single = len(tasks.inputs) == tasks.count  # each task has one input
+
+    @property
+    def blob(self) -> str:
+        """Of its task list."""
+        return self.facts.grown_blob or self.facts.declared.blob
+
+    @property
+    def waiting_tasks(self) -> int:
+        cancelled = self.facts.phase == Phase.CANCELLED
+        return self.waiting.count - self.tasks.count if self.waiting and not cancelled else 0
+
+    @property
+    def ended(self) -> bool:
+        """No task of it may yet commit, and it will get no more."""
+        if self.facts.phase == Phase.CANCELLED:
+            return True
+        return not (self.unfinished or self.facts.growing or self.waiting)
 
     @property
     def revision(self) -> int:

@@ -7,7 +7,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from carousel.core.catalog.bulk import NO_CARTRIDGE, FileBatch, Places, TaskBatch, Texts
+from carousel.core.catalog.bulk import NO_CARTRIDGE, FileBatch, Places, TaskBatch, Texts, extended
 
 PART_ROWS = 2**16  # at a time: a thread gives up the interpreter lock in between
 TALLIED_SHARE = 1 / 4  # of the files: a list with fewer inputs is not worth a count for each file
@@ -20,15 +20,6 @@ def _parts(files: NDArray[np.int32]) -> Iterator[NDArray[np.int32]]:
 def count_into(counts: NDArray[np.int32], files: NDArray[np.int32]) -> None:
     for part in _parts(files):
         np.add.at(counts, part, np.int32(1))
-
-
-def _extended(column: NDArray[Any], count: int) -> NDArray[Any]:
-    """A longer view. Spare rows are zero, and take no memory, until they are written."""
-    store = column.base
-    if not isinstance(store, np.ndarray) or len(store) < count:
-        store = np.zeros(count + count // 4, column.dtype)
-        store[: len(column)] = column
-    return store[:count]
 
 
 class Files:
@@ -79,13 +70,13 @@ class Files:
         """
         grown, rows = copy(self), slice(len(self), len(self) + len(batch.size))
         grown.cartridge_names, grown.cartridge_ids = [*self.cartridge_names], {**self.cartridge_ids}
-        grown.size = _extended(self.size, rows.stop)
-        grown.adler32 = _extended(self.adler32, rows.stop)
-        grown.cartridge = _extended(self.cartridge, rows.stop)
-        grown.position = _extended(self.position, rows.stop)
-        grown._second_cartridge = _extended(self._second_cartridge, rows.stop)
-        grown._second_position = _extended(self._second_position, rows.stop)
-        grown.floor = _extended(self.floor, rows.stop)
+        grown.size = extended(self.size, rows.stop)
+        grown.adler32 = extended(self.adler32, rows.stop)
+        grown.cartridge = extended(self.cartridge, rows.stop)
+        grown.position = extended(self.position, rows.stop)
+        grown._second_cartridge = extended(self._second_cartridge, rows.stop)
+        grown._second_position = extended(self._second_position, rows.stop)
+        grown.floor = extended(self.floor, rows.stop)
         grown.size[rows] = batch.size
         grown.total_bytes += int(batch.size.sum())
         grown.largest_bytes = int(batch.size.max(initial=self.largest_bytes))
@@ -97,7 +88,7 @@ class Files:
         ready = self._prepared
         grown = ready[1] if ready and ready[0] is batch else self.prepare(batch)
         vars(self).update(vars(grown))
-        self.claims = _extended(self.claims, len(self))
+        self.claims = extended(self.claims, len(self))
         self.claims_at = self.claims.data
         self.names.extend(batch.names)
 

@@ -5,6 +5,7 @@ Records are stored, so a field is only ever added last and with a default.
 
 from collections import defaultdict
 from enum import IntEnum, IntFlag
+from typing import Literal
 
 import msgspec
 import numpy as np
@@ -73,6 +74,16 @@ class FilesCorrected(Record):
     floor: int
 
 
+class Patterns(msgspec.Struct, frozen=True):
+    """Which files an open campaign takes in, and how it makes tasks of them."""
+
+    of: Literal["datasets", "files"]
+    names: list[str]
+    files_per_task: int | None
+    bytes_per_task: int | None
+    shared: list[str]
+
+
 class Declared(Record):
     """A new campaign, QUEUED. Its id is the number of campaigns before it."""
 
@@ -84,6 +95,27 @@ class Declared(Record):
     first_revision: int | None = None  # for a redo: its command's number in the family
     redone_revision: int | None = None  # for a redo: the one that made the outputs it supersedes
     needs_output: bool = False  # an empty one fails; a record without this field allows it
+    patterns: Patterns | None = None  # it is open, and grows until it is Closed
+
+
+class TasksListed(Record):
+    """An open campaign has found more tasks. They wait, with no claims, to be let in."""
+
+    campaign: int
+    blob: str  # its task list so far, with these appended
+
+
+class TasksAdded(Record):
+    """A list that was waiting is now the campaign's own. The further tasks are OPEN."""
+
+    campaign: int
+    blob: str
+
+
+class Closed(Record):
+    """The campaign lists no more tasks."""
+
+    campaign: int
 
 
 class PhaseChanged(Record):
@@ -254,13 +286,13 @@ AnyRecord = (
     | Committed | Failed | NodeJoined | ShareChanged | WrittenOff | NodeDraining | OutputsMoved
     | OutputsFlagged | Limited | CartridgeHeld | HostDrained | Noted | RestoredFromBackup | Blamed
     | FilesCorrected | DestinationChanged | DeliveriesUndone
-    | RevisionWithdrawn | OutputsDeleted
+    | TasksListed | TasksAdded | Closed | RevisionWithdrawn | OutputsDeleted
 )  # fmt: skip
 
 
 def blobs_of(record: Record) -> list[str]:
     """The bulk files that a record names. The first must be attached before it is applied."""
-    if isinstance(record, FilesAdded | FilesMoved | FilesCorrected):
+    if isinstance(record, FilesAdded | FilesMoved | FilesCorrected | TasksListed | TasksAdded):
         return [record.blob]
     if isinstance(record, Declared):
         return [record.blob, record.skipped_blob] if record.skipped_blob else [record.blob]

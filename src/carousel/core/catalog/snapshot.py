@@ -57,17 +57,19 @@ class Snapshot:
             pages = campaign.used_pages if whole else campaign.changed_pages
             self.keys += [(campaign.id, page) for page in sorted(pages)]
             campaign.changed_pages.clear()
+        self._counts = [campaign.tasks.count for campaign in catalog.campaigns]
         self._earlier: dict[int, list[Columns]] = {campaign: [] for campaign, _ in self.keys}
         catalog.before_apply = self._put_by
 
     def page(self, key: PageKey) -> pa.Table:
         """Any thread may call this."""
         campaign, rows = self._catalog.campaigns[key[0]], _rows(key[1])
+        rows = slice(rows.start, min(rows.stop, self._counts[key[0]]))  # it may have grown since
         page = {name: column[rows].copy() for name, column in _columns(campaign).items()}
         # Listed after the copying, so that it has every change that the copy may have seen.
         if earlier := self._earlier[campaign.id].copy():
             tasks = np.concatenate([values["task"] for values in earlier])
-            here = np.flatnonzero(tasks >> PAGE_SHIFT == key[1])
+            here = np.flatnonzero((rows.start <= tasks) & (tasks < rows.stop))
             changed, first = np.unique(tasks[here] - rows.start, return_index=True)
             for name, column in page.items():
                 column[changed] = np.concatenate([values[name] for values in earlier])[here[first]]
@@ -93,7 +95,15 @@ def take(catalog: Catalog, *, whole: bool) -> tuple[bytes, dict[PageKey, pa.Tabl
 def blobs_of(catalog: Catalog) -> list[str]:
     """The inventories and task lists that `restore` will ask for, and the skipped inputs."""
     named = [*catalog.site.inventory, *(c.facts.declared for c in catalog.campaigns)]
-    return [blob for record in named for blob in records.blobs_of(record)]
+    later = [blob for c in catalog.campaigns for blob in (c.facts.grown_blob, c.facts.waiting_blob)]
+    return [*(blob for record in named for blob in records.blobs_of(record)), *filter(None, later)]
+
+
+def _task_list(blob: str, load: Callable[[str], Bulk]) -> TaskBatch:
+    tasks = load(blob)
+    if not isinstance(tasks, TaskBatch):
+        raise TypeError(f"blob {blob} is not a task list")
+    return tasks
 
 
 def restore(
@@ -107,15 +117,15 @@ def restore(
     catalog.site = small.site
     catalog.node_ids = {node.name: node.id for node in small.site.nodes}
     for campaign_facts in small.campaigns:
-        tasks = load(campaign_facts.declared.blob)
-        if not isinstance(tasks, TaskBatch):
-            raise TypeError(f"blob {campaign_facts.declared.blob} is not a task list")
-        catalog.add_campaign(campaign_facts, tasks)
+        blob = campaign_facts.grown_blob or campaign_facts.declared.blob
+        campaign = catalog.add_campaign(campaign_facts, _task_list(blob, load))
+        if campaign_facts.waiting_blob:
+            campaign.waiting = _task_list(campaign_facts.waiting_blob, load)
     for (campaign_id, page), table in pages:
         campaign = catalog.campaigns[campaign_id]
         campaign.used_pages.add(page)
         for name, column in _columns(campaign).items():
-            column[_rows(page)] = table[name].to_numpy()
+            column[_rows(page)][: len(table)] = table[name].to_numpy()  # it may have grown since
     for campaign in catalog.campaigns:  # a checkpoint may be from before this sum was kept
         if campaign.facts.counts[SUPERSEDED] and not campaign.facts.superseded_input_bytes:
             inputs = campaign.tasks.inputs_of(np.flatnonzero(campaign.state == SUPERSEDED))

@@ -74,6 +74,9 @@ class Catalog:
             r.FilesMoved: self._files_changed,
             r.FilesCorrected: self._files_corrected,
             r.Declared: self._declared,
+            r.TasksListed: self._tasks_listed,
+            r.TasksAdded: self._tasks_added,
+            r.Closed: self._closed,
             r.PhaseChanged: self._phase_changed,
             r.Settled: self._settled,
             r.Paused: self._paused,
@@ -153,10 +156,14 @@ class Catalog:
             campaign.facts.input_bytes += int((self.files.size[files] - before[files]).sum())
         self.site.inventory.append(record)
 
-    def _declared(self, record: r.Declared) -> None:
-        tasks = self._attached.pop(record.blob)
+    def _task_list(self, blob: str) -> TaskBatch:
+        tasks = self._attached.pop(blob)
         if not isinstance(tasks, TaskBatch):
-            raise TypeError(f"blob {record.blob} is not a task list")
+            raise TypeError(f"blob {blob} is not a task list")
+        return tasks
+
+    def _declared(self, record: r.Declared) -> None:
+        tasks = self._task_list(record.blob)
         facts = Facts(
             declared=record,
             priority=record.spec.priority,
@@ -164,9 +171,33 @@ class Catalog:
             revisions=[record.first_revision or 1],
             counts=[tasks.count] + [0] * (len(TaskState) - 1),
             input_bytes=tasks.input_bytes or self.files.bytes_of(tasks.inputs),
+            growing=record.patterns is not None,
         )
         facts.floor = self.site.restored_floor
         _decided(self.add_campaign(facts, tasks), record, "submitted")
+
+    def _tasks_listed(self, record: r.TasksListed) -> None:
+        campaign = self.campaigns[record.campaign]
+        campaign.waiting, campaign.facts.waiting_blob = self._task_list(record.blob), record.blob
+
+    def _tasks_added(self, record: r.TasksAdded) -> None:
+        campaign, tasks = self.campaigns[record.campaign], self._task_list(record.blob)
+        facts, added = campaign.facts, tasks.count - campaign.tasks.count
+        inputs = tasks.inputs[len(campaign.tasks.inputs) :]
+        campaign.tasks, facts.grown_blob = tasks, record.blob
+        campaign.fit_columns()
+        if facts.waiting_blob == record.blob:
+            campaign.waiting = facts.waiting_blob = None
+        facts.counts[TaskState.OPEN] += added
+        facts.input_bytes += self.files.bytes_of(inputs)
+        if campaign.active:
+            count_into(self.files.claims, inputs)
+        _decided(campaign, record, f"took in {units.count(added, 'more task')}")
+
+    def _closed(self, record: r.Closed) -> None:
+        campaign = self.campaigns[record.campaign]
+        campaign.facts.growing = False
+        _decided(campaign, record, "closed")
 
     def _claim(self, tasks: TaskBatch, inputs: NDArray[np.int32]) -> None:
         if inputs is tasks.inputs and tasks.readers is not None:
@@ -291,7 +322,7 @@ class Catalog:
         for number, results in by_campaign.items():
             campaign = self.campaigns[number]
             self._commit(campaign, results, unclaimed)
-            if not campaign.facts.counts[0] and not campaign.unfinished:
+            if not campaign.facts.counts[0] and campaign.ended:
                 campaign.facts.finished_at = record.at
         return unclaimed
 
@@ -423,7 +454,7 @@ def _decided(campaign: Campaign, record: r.Record, what: str) -> None:
     facts = campaign.facts
     facts.decisions.append(Decision(record.at, what, not r.tasks_of(record)))
     del facts.decisions[1:-MAX_DECISIONS]
-    facts.finished_at = None if campaign.unfinished else facts.finished_at or record.at
+    facts.finished_at = (facts.finished_at or record.at) if campaign.ended else None
 
 
 def _set_or_clear(reasons: dict[Any, str], key: Any, reason: str | None) -> None:

@@ -8,6 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from carousel.core.catalog import records as r
+from carousel.core.catalog.bulk import extended
 from carousel.core.catalog.campaign import NO_NODE, Campaign
 from carousel.core.catalog.state import COMMITTED, Catalog, Node
 from carousel.core.context import Context
@@ -163,6 +164,10 @@ class Needs:
             self.update(campaign, page)
         return True
 
+    def _column(self, campaign: Campaign) -> NDArray[np.uint8]:
+        self._columns[campaign.id] = extended(self._columns[campaign.id], campaign.tasks.count)
+        return self._columns[campaign.id]
+
     def update(self, campaign: Campaign, tasks: Tasks | slice) -> None:
         needs = self.of(campaign, tasks)
         if campaign.id not in self._columns:
@@ -170,7 +175,7 @@ class Needs:
                 return
             self._columns[campaign.id] = np.zeros(campaign.tasks.count, np.uint8)
             self._counts[campaign.id] = np.zeros(len(Need), np.int64)
-        column = self._columns[campaign.id]
+        column = self._column(campaign)
         old = column[tasks]
         self._counts[campaign.id] += _tally(needs) - _tally(old)
         arisen = needs * (needs != old)
@@ -181,7 +186,7 @@ class Needs:
     def lessen(self, campaign: Campaign, tasks: Tasks) -> None:
         """`update`, after a change that cannot give rise to a need."""
         if campaign.id in self._columns:
-            self.update(campaign, tasks[self._columns[campaign.id][tasks] != Need.NONE])
+            self.update(campaign, tasks[self._column(campaign)[tasks] != Need.NONE])
 
     def of(self, campaign: Campaign, tasks: Tasks | slice) -> NDArray[np.uint8]:
         worths = self.worth.take(campaign.holders[tasks])
@@ -199,7 +204,7 @@ class Needs:
         """The tasks with one of these needs."""
         if not self.count(campaign.id, *needs):
             return np.zeros(0, np.int64)
-        column = self._columns[campaign.id][page]
+        column = self._column(campaign)[page]
         tasks: Tasks = np.flatnonzero(np.any([column == int(n) for n in needs], axis=0))
         return tasks + int(page.start)
 

@@ -19,6 +19,7 @@ from carousel.core.plan.guard import Guard
 from carousel.core.plan.itinerary import Itinerary
 from carousel.core.plan.planner import Plan, Planner
 from carousel.core.plan.proposals import Proposal, propose, refusal
+from carousel.core.recall.additions import Additions
 from carousel.core.recall.admission import Admission, Lack
 from carousel.core.recall.media import Media
 from carousel.core.recall.visits import Visits
@@ -229,7 +230,7 @@ class Replanner:
         )
         self._retried = {c: tasks for c, tasks in self._retried.items() if c in queues.live}
         waiting = [queue for queue in queues.all if self._waits(queue)]
-        waiting = [queue for queue in waiting if queue.single or self._tape_known]
+        waiting = [queue for queue in waiting if _stays_single(queue) or self._tape_known]
         waiting.sort(key=lambda queue: -queue.campaign.facts.priority)
         cartridge, position = files.cartridge, files.position
         if detours := self._media.detours:
@@ -259,7 +260,10 @@ class Replanner:
         self.busy, self._stale, self._incomplete, self._retry_below = True, False, False, None
         full_shares = self._nominal_shares(draining=False)
         work = partial(propose, self._planner, demand, joiners, full_shares)
-        self._context.run(work, partial(self._planned, asked))
+        additions = Additions(self._context, queues, [queue.campaign for queue in waiting])
+        self._context.run(
+            partial(additions.index_after, work), partial(self._planned, asked, additions)
+        )
 
     def _cast(self) -> list[TaskQueue]:
         """The campaigns over which the fixed orders were last proven."""
@@ -272,7 +276,8 @@ class Replanner:
     def _waits(self, queue: TaskQueue) -> bool:
         phase = queue.campaign.facts.phase
         if phase == Phase.ACTIVE:
-            return queue.id in self.second_sweep or queue.id in self._retried
+            again = queue.id in self.second_sweep or queue.id in self._retried
+            return again or queue.campaign.waiting is not None
         if phase == Phase.QUEUED:
             return queue.id not in self.held_back
         return phase == Phase.ASIDE and queue.id in self.returning
@@ -282,17 +287,22 @@ class Replanner:
         is_open = campaign.state <= (TaskState.DEFERRED if swept else LAST_CLAIMING)
         if joining and (retried := self._retried.get(queue.id)) is not None:
             is_open[retried] |= campaign.state[retried] == TaskState.DEFERRED
+        tasks = (campaign.waiting if joining else None) or campaign.tasks
+        held = np.isin(campaign.state, HELD_STATES, kind="table") if queue.held else None
+        if more := tasks.count - len(is_open):
+            is_open = np.pad(is_open, (0, more), constant_values=True)
+            held = None if held is None else np.pad(held, (0, more))
         return Want(
             campaign=queue.id,
-            tasks=campaign.tasks,
+            tasks=tasks,
             open=is_open,
             priority=campaign.facts.priority,
-            held=np.isin(campaign.state, HELD_STATES, kind="table") if queue.held else None,
+            held=held,
             postponed=queue.id in self._admission.budgets.soft,
             stalled=queue.id in self._admission.budgets.standing,
         )
 
-    def _planned(self, asked: _Asked, proposal: Proposal) -> None:
+    def _planned(self, asked: _Asked, additions: Additions, proposal: Proposal) -> None:
         self.busy, self.crowded_out = False, [] if self._stale else proposal.crowded_out
         admission, queues, itinerary = self._admission, self._queues, proposal.itinerary
         plan, old = itinerary.plan, admission.itinerary
@@ -314,6 +324,8 @@ class Replanner:
             self._incomplete |= asked.incomplete
         if not overtaken:
             if proposal.joiners:
+                if additions.let_in(plan, self._buffer.files()):
+                    self.replan(incomplete=True)
                 self._let_in(proposal.joiners, plan)
             # Where no order can be found again, the one in force is still good.
             if guard or proposal.joiners or admission.unsure or not plan.joined.any():
@@ -345,10 +357,11 @@ class Replanner:
 
     def _covers(self, plan: Plan) -> bool:
         """Whether no task has been retried since: that takes no plan while its campaign waits."""
+        joined = [want for want in plan.demand.wants if want.joined]
+        states = [self._queues.all[want.campaign].campaign.state for want in joined]
         return not any(
-            ((self._queues.all[want.campaign].campaign.state <= LAST_CLAIMING) & ~want.open).any()
-            for want in plan.demand.wants
-            if want.joined
+            ((state <= LAST_CLAIMING) & ~want.open[: len(state)]).any()
+            for state, want in zip(states, joined, strict=True)
         )
 
     def _retry_after(self, share: float) -> None:
@@ -426,7 +439,13 @@ def _is_closer(new: Itinerary, old: Itinerary) -> bool:
 
 def _may_read(queue: TaskQueue) -> bool:
     facts = queue.campaign.facts
-    return facts.phase != Phase.CANCELLED and any(facts.counts[: TaskState.COMMITTED])
+    unread = any(facts.counts[: TaskState.COMMITTED]) or queue.campaign.waiting is not None
+    return facts.phase != Phase.CANCELLED and unread
+
+
+def _stays_single(queue: TaskQueue) -> bool:
+    tasks = queue.campaign.waiting or queue.campaign.tasks
+    return len(tasks.inputs) == tasks.count
 
 
 def _seniority(queue: TaskQueue) -> tuple[float, int]:

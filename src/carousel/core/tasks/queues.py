@@ -9,6 +9,7 @@ from typing import TYPE_CHECKING
 import numpy as np
 
 from carousel.core.buffer.copies import Buffer, Copy
+from carousel.core.catalog.bulk import extended
 from carousel.core.catalog.campaign import Campaign
 from carousel.core.catalog.records import TaskFlag, TaskState
 from carousel.core.context import Context
@@ -76,6 +77,14 @@ class TaskQueue:
         self.hosts = 0
         self.breaker = Breaker()
         self.times = RunTimes(spec.estimate_s)
+
+    def fit_columns(self) -> None:
+        """Call this when the campaign has grown."""
+        campaign = self.campaign
+        self.single, self.failures_at = campaign.single, campaign.failures.data
+        self.queued = extended(self.queued, campaign.tasks.count)
+        self.suspect = extended(self.suspect, campaign.tasks.count)
+        self.queued_at, self.suspect_at = self.queued.data, self.suspect.data
 
     @property
     def open_tasks(self) -> int:
