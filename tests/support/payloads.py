@@ -1,5 +1,6 @@
 """Attempts and payloads for tests of the worker, and a data plane that lives in memory."""
 
+import asyncio
 import hashlib
 from collections import Counter
 from pathlib import Path
@@ -7,6 +8,7 @@ from pathlib import Path
 from carousel.errors import NotFound
 from carousel.protocol.worker import Attempt, Input, OutputFile, Payload, Receipt, Resources
 from carousel.storage.client import Stored
+from carousel.storage.lookout import Lookout
 
 
 def payload(*command: str, campaign: int = 0, **fields) -> Payload:
@@ -29,6 +31,7 @@ class MemoryStorage:
     def __init__(self) -> None:
         self.copies: dict[int, bytes] = {}
         self.on_cramped: list = []
+        self.lookout = Lookout(lambda node: asyncio.sleep(0))
         self.fetches: Counter[int] = Counter()
         self.outputs: dict[int, dict[str, bytes]] = {}
 

@@ -2,9 +2,10 @@
 
 import asyncio
 import logging
+import math
 import time
 from collections.abc import Awaitable, Callable, Collection
-from typing import Any, TypeVar
+from typing import Any, NamedTuple, TypeVar
 
 import aiohttp
 import msgspec
@@ -12,7 +13,7 @@ import msgspec
 from carousel.config import Role, Site
 from carousel.errors import CarouselError, TooFast, Unavailable
 from carousel.net import http, wire
-from carousel.net.search import jittered
+from carousel.net.search import DETOUR_AFTER_S, jittered
 from carousel.protocol.status import CoordinatorStatus
 from carousel.waits import first
 
@@ -27,6 +28,13 @@ NO_TIMEOUT = aiohttp.ClientTimeout(sock_connect=http.CONNECT_TIMEOUT_S)
 WATCH_S = 1.0
 QUIET_S = 5  # a failover is over sooner, and not worth a word
 RETRY_S = 0.2
+DETOUR_KEPT_S = 10
+
+
+class _Answer(NamedTuple):
+    said: CoordinatorStatus | CarouselError
+    hint: str | None = None  # the URL that it gives for the leader
+    hears: bool = False  # it is a follower that hears the leader now
 
 
 class _Down(Unavailable):
@@ -43,6 +51,7 @@ class Transport:
         self._members = {node.name: site.url(node) for node in site.cluster.coordinator}
         self._patience_s = patience_s
         self._leader: str | None = None
+        self._leader_until = math.inf  # a detour is given up now and then, for the direct way
         self._has_answered = False
 
     async def close(self) -> None:
@@ -56,9 +65,12 @@ class Transport:
         """Try again through a failover, until there has been no leader for `patience_s`."""
         since, warned = None, False
         while True:
-            url = self._leader
+            url = self._leader if time.monotonic() < self._leader_until else None
             try:
-                url = self._leader = url or await self._find_leader()
+                if url is None:
+                    url = self._leader = await self._find_leader()
+                    kept_s = DETOUR_KEPT_S if url.endswith(wire.THROUGH) else math.inf
+                    self._leader_until = time.monotonic() + kept_s
                 return await self._watched(attempt, url)
             except (Unavailable, TooFast) as error:
                 self._leader = None
@@ -90,35 +102,43 @@ class Transport:
         data = await self.request(method, url, aiohttp.ClientResponse.read, **options)
         return _decode(url, data, kind)
 
-    async def _member(self, url: str) -> tuple[CoordinatorStatus | CarouselError, str | None]:
-        """With the URL that it gives for the leader."""
-
-        async def read(response: aiohttp.ClientResponse) -> tuple[CoordinatorStatus, str | None]:
+    async def _member(self, url: str) -> _Answer:
+        async def read(response: aiohttp.ClientResponse) -> _Answer:
             found = _decode(url, await response.read(), CoordinatorStatus)
             self._has_answered = True
-            return found, response.headers.get(wire.LEADER_HEADER)
+            headers = response.headers
+            return _Answer(found, headers.get(wire.LEADER_HEADER), wire.HEARS_HEADER in headers)
 
         try:
             return await self.request("GET", f"{url}/v1/member", read, timeout=MEMBER_TIMEOUT)
         except CarouselError as error:
-            return error, None
+            return _Answer(error)
 
     async def _find_leader(self) -> str:
-        """While one hangs, the others are asked again: they may be electing its successor."""
+        """While one hangs, the others are asked again: they may be electing its successor.
+
+        A follower that hears a leader which does not answer here is the way to that leader.
+        """
         answers: dict[str, CoordinatorStatus | CarouselError] = {}
+        hearing_since: dict[str, float] = {}
 
         async def poll(name: str) -> str:
             while True:
-                answer, hint = await self._member(self._members[name])
+                url = self._members[name]
+                answer, hint, hears = await self._member(url)
                 if isinstance(answer, CoordinatorStatus) and answer.role == "leader":
-                    return self._members[name]
+                    return url
                 if hint and hint not in self._members.values():  # moved since cluster.toml was read
-                    moved, _ = await self._member(hint)
+                    moved = (await self._member(hint)).said
                     if isinstance(moved, CoordinatorStatus) and moved.role == "leader":
                         self._members[moved.name] = hint
                         return hint
-                answers[name] = answer
-                if len(answers) == len(self._members):
+                answers[name], now = answer, time.monotonic()
+                if not hears:
+                    hearing_since.pop(name, None)
+                elif now - hearing_since.setdefault(name, now) >= DETOUR_AFTER_S:
+                    return url + wire.THROUGH
+                if len(answers) == len(self._members) and not hearing_since:
                     raise _no_leader(answers, self._members)
                 await asyncio.sleep(jittered(RETRY_S))
 
@@ -138,12 +158,23 @@ class Transport:
             watch.cancel()
             await asyncio.wait([work, watch])
 
+    async def _still_leads(self, url: str) -> str:
+        said = (await self._member(url)).said
+        if not (isinstance(said, CoordinatorStatus) and said.role == "leader"):
+            await asyncio.Future()
+        return url
+
+    async def _find_other(self, url: str) -> str:
+        """A request is not taken off a detour that works, only because the direct way does too."""
+        await asyncio.sleep(DETOUR_AFTER_S * url.endswith(wire.THROUGH))
+        return await self._find_leader()
+
     async def _until_deposed(self, url: str) -> CarouselError:
         seen_at = time.monotonic()
         while True:
             await asyncio.sleep(WATCH_S)
             try:
-                if await self._find_leader() != url:
+                if await first(self._still_leads(url), self._find_other(url)) != url:
                     return Unavailable(f"{url} no longer leads")
                 seen_at = time.monotonic()
             except CarouselError as error:

@@ -1,5 +1,6 @@
 """The HTTP API: routes, roles and bodies. docs/api.md describes it."""
 
+import time
 from collections.abc import Awaitable, Callable, Collection, Coroutine
 from pathlib import Path
 from typing import Any, Protocol
@@ -11,13 +12,14 @@ from aiohttp.abc import AbstractStreamWriter
 
 from carousel.config import Role, Site
 from carousel.consensus.interface import BACKUP_PATH, Log
-from carousel.coordinator import audit, changes, inquiries, inventory, tables
+from carousel.coordinator import audit, changes, detours, inquiries, inventory, tables
 from carousel.coordinator.callers import Caller
 from carousel.coordinator.context import LeaderContext
 from carousel.coordinator.watch import Watch
 from carousel.core.catalog.campaign import Campaign
 from carousel.errors import BadInput, Unavailable
 from carousel.net import http, hub, wire
+from carousel.net.forward import forward
 from carousel.net.relay import Relay
 from carousel.protocol.api import InventoryRequest, ManifestPart, Submission, Upload
 from carousel.protocol.commands import AnyCommand
@@ -53,6 +55,8 @@ def roles_for(request: web.Request) -> Collection[Role]:
     path = request.path
     if request.method == "OPTIONS" and path in page.READS:
         return http.PUBLIC
+    if path.startswith(f"{wire.THROUGH}/v1/"):
+        path = path.removeprefix(wire.THROUGH)
     if path == wire.PATH:
         return hub.LINK_ROLES
     if path == wire.RELAY_PATH:
@@ -97,6 +101,7 @@ class Api:
         return [
             web.get(wire.PATH, self._link),
             web.get(wire.RELAY_PATH, self._host.relay.handle),
+            web.route("*", wire.THROUGH + "/v1/{rest:.*}", self._through),
             web.get("/v1/member", self._member),
             web.get("/metrics", self._metrics),
             *(web.get(path, self._on_leader(handler)) for path, handler in reads.items()),
@@ -112,6 +117,8 @@ class Api:
                 return await Caller(request).awaits(self._elsewhere(request))
             if (me := self._host.member()).detail:  # every answer would wait for a commit
                 raise Unavailable(f"{me.name} waits for {me.detail}")
+            if wire.THROUGH_HEADER in request.headers:
+                self._host.watch.client_detoured_at = time.monotonic()
             if request.method == "POST":
                 self._changes.take()
             try:
@@ -130,22 +137,23 @@ class Api:
         leader = refusal.headers.get(wire.LEADER_HEADER)
         if not leader or request.method != "GET" or http.PROTOCOL_HEADER in request.headers:
             return refusal
-        token = {"Authorization": request.headers["Authorization"]}
-        try:
-            async with host.session.get(leader + request.path_qs, headers=token) as reply:
-                relay = web.StreamResponse(status=reply.status)
-                relay.content_type, relay.content_length = reply.content_type, reply.content_length
-                await relay.prepare(request)
-                async for chunk in reply.content.iter_any():
-                    await relay.write(chunk)
-                return relay
-        except http.UNREACHABLE as error:
-            raise http.explain(leader, error) from None
+        return await forward(host.session, request, leader, {})
+
+    async def _through(self, request: web.Request) -> web.StreamResponse:
+        host = self._host
+        leader = hub.leader_header(host.site, host.log.leader()).get(wire.LEADER_HEADER)
+        passing = detours.pass_on(host.session, request, host.member().name, leader, host.relay)
+        return await Caller(request).awaits(passing)
+
+    def _offer_detour(self, response: web.Response) -> web.Response:
+        if (epoch := self._host.relay.hears) is not None:
+            response.headers[wire.HEARS_HEADER] = str(epoch)
+        return response
 
     def _not_leader(self) -> web.Response:
         me = self._host.member()
         why = f"{me.name} waits for {me.detail}" if me.detail else None
-        return hub.not_leader(self._host.site, self._host.log.leader(), why)
+        return self._offer_detour(hub.not_leader(self._host.site, self._host.log.leader(), why))
 
     async def _link(self, request: web.Request) -> web.StreamResponse:
         if wire.WAIT in request.query:
@@ -156,7 +164,7 @@ class Api:
     async def _member(self, request: web.Request) -> web.Response:
         response = _json(self._host.member())
         response.headers.update(hub.leader_header(self._host.site, self._host.log.leader()))
-        return response
+        return self._offer_detour(response)
 
     async def _metrics(self, request: web.Request) -> web.Response:
         host = self._host

@@ -1,6 +1,7 @@
 """What a coordinator knows beyond its core: how the others are, and the history of the charts."""
 
 import asyncio
+import math
 from typing import NoReturn
 
 import aiohttp
@@ -8,6 +9,7 @@ import msgspec
 from msgspec.structs import replace
 
 from carousel.config import CoordinatorConfig, Site
+from carousel.coordinator import detours
 from carousel.coordinator.leader import Leader
 from carousel.core.catalog import account
 from carousel.errors import CarouselError
@@ -27,6 +29,7 @@ class Watch:
         self._others: dict[str, CoordinatorStatus] = {}
         self._counting = asyncio.Lock()
         self.history: list[Sample] = []
+        self.client_detoured_at = -math.inf  # on the monotonic clock
 
     async def status(self, leader: Leader) -> Status:
         await self._count_buffer(leader)
@@ -52,6 +55,8 @@ class Watch:
         ]
         status.coordinators = sorted([me, *others], key=lambda row: row.name)
         status.add_alarms(engine.outputs.alarms())
+        if alarm := detours.alarm(self._name, leader.hub.detoured(), self.client_detoured_at):
+            status.add_alarms([alarm])
         status.add_alarms(
             Alarm(
                 "coordinator_missing",

@@ -58,6 +58,7 @@ class Engine(Generic[S]):
             worker.WorkerHello: self._worker_hello,
             relay.Detour: self.scheduler.receive,
             storage.StorageHello: self._storage_hello,
+            storage.Complaints: lambda peer, complaints: None,
             storage.Staged: self.scheduler.receive,
             storage.Removed: self.scheduler.receive,
             storage.Silence: self._silence,

@@ -53,6 +53,8 @@ class _Connection:
     greeted: bool = False
     watched: str | None = None  # the name of a storage node that beats fast
     called_silent: bool = False
+    detoured: bool = False  # it comes through a follower
+    hello: Message | None = None  # kept if it does
     stay_ticks: float = 0  # for which it is not to be moved to a relay
 
 
@@ -87,6 +89,7 @@ class Hub:
         self._ticker = self._ticker or asyncio.create_task(self._tick())
         peer, connection = new_peer(), _Connection(request.transport, wire.Outbox(socket))
         connection.stay_ticks = _stay_s(request) / wire.TICK_S
+        connection.detoured = wire.THROUGH_HEADER in request.headers
         self._connections[peer] = connection
         try:
             opened = await self._carry(request, socket, peer, connection)
@@ -108,6 +111,10 @@ class Hub:
         if connection := self._connections.pop(peer, None):
             connection.outbox.close()
             connection.transport.abort()
+
+    def detoured(self) -> list[Message]:
+        """The hellos of those that reach this leader only through a follower."""
+        return [each.hello for each in self._connections.values() if each.hello]
 
     def end(self) -> None:
         self._closed = True
@@ -178,6 +185,7 @@ class Hub:
                 if refusal := _check_opening(role, messages):
                     return refusal
                 hello = messages[0]
+                connection.hello = hello if connection.detoured else None
                 decoder, connection.greeted = _AFTER_HELLO[type(hello)], True
                 if isinstance(hello, StorageHello) and hello.beats_fast:
                     connection.watched = hello.name

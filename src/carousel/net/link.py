@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import time
 from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
@@ -15,6 +16,7 @@ from carousel.errors import CarouselError, Corrupt, Forbidden
 from carousel.net import http, wire
 from carousel.net.search import Search, jittered, read_welcome
 from carousel.protocol.base import Message
+from carousel.protocol.storage import DELETE_LEASE_S
 
 log = logging.getLogger(__name__)
 
@@ -52,6 +54,8 @@ class LeaderLink:
         self._silent_ticks = 0
         self._relayed, self._stay_s = False, FIRST_STAY_S
         self.heartbeat_ticks = self.lease_ticks / HEARTBEATS_PER_LEASE
+        self.may_detour = True  # through a follower, if the leader is out of reach
+        self.heard_at = self.resumed_at = 0.0  # the last frame, and the first after a long silence
         self.epoch = 0
         self.connection = 0  # rises just before each call of `hello`
 
@@ -65,6 +69,15 @@ class LeaderLink:
             log.warning("leaving a leader that does not keep up")
             self._disconnect()
 
+    def reconnect(self) -> None:
+        """End this connection, so that the leader gets a new hello."""
+        self._disconnect()
+
+    @property
+    def hears(self) -> bool:
+        """Whether the leader's heartbeats are coming."""
+        return self.connected and self._silent_ticks < SUSPECT_TICKS
+
     async def flush(self) -> None:
         """Return once the socket has all that was sent, or the connection is gone."""
         if self._outbox:
@@ -74,7 +87,7 @@ class LeaderLink:
         """Until cancelled. Raises if the cluster refuses this node's token or release."""
         self.epoch = _read_epoch(self._epoch_file)
         async with http.session(self._site, self._role) as session:
-            search, url = Search(self._site, session), None
+            search, url = Search(self._site, session, self.may_detour), None
             while True:
                 url = url or await search.leader(self.epoch)
                 socket = await self._open(session, url)
@@ -124,17 +137,18 @@ class LeaderLink:
         return socket, None
 
     async def _carry(self, socket: Socket, search: Search, url: str) -> str | None:
-        """Until the connection ends. Returns the URL of a later leader, if that is why."""
+        """Until the connection ends. Returns the URL of a better way, if that is why."""
         log.info("connected", extra={"url": url, "epoch": self.epoch})
         self._outbox = outbox = wire.Outbox(socket)
         self._silent_ticks = 0
         self.connection += 1
+        self.heard_at, self.resumed_at = time.monotonic(), 0.0
         tasks: list[asyncio.Task[str | None]] = []
         successor = None
         try:
             outbox.put(self._hello(), first=True)
             watch = self._watch(outbox, search, url)
-            parts = (outbox.run(), self._read(socket), watch, search.keep_warm(besides=url))
+            parts = (outbox.run(), self._read(socket), watch, search.keep_warm(url))
             tasks = [asyncio.create_task(part) for part in parts]
             done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
             successor = max((task.result() for task in done), key=bool)
@@ -163,7 +177,9 @@ class LeaderLink:
                 log.error("the leader refused a message", extra={"cause": str(refusal)})
             if frame.type is not WSMsgType.BINARY:
                 return
-            self._silent_ticks = 0
+            self._silent_ticks, before, self.heard_at = 0, self.heard_at, time.monotonic()
+            if self.heard_at - before > DELETE_LEASE_S:
+                self.resumed_at = self.heard_at
             for message in _DECODER.decode(frame.data):
                 if not self.connected:
                     return
@@ -171,8 +187,8 @@ class LeaderLink:
 
     async def _watch(self, outbox: wire.Outbox, search: Search, url: str) -> str | None:
         """A silent leader keeps its connection until another shows a later epoch, so that one
-        which merely stalls is not met by every node's hello when it wakes. A silent relay is left
-        for any leader that answers.
+        which merely stalls is not met by every node's hello when it wakes; or until a follower says
+        that it hears that leader well. A silent relay is left for any leader that answers.
         """
         successor: asyncio.Task[str] | None = None
         try:
@@ -185,8 +201,8 @@ class LeaderLink:
                 self._silent_ticks += 1
                 suspect = self._silent_ticks > SUSPECT_TICKS
                 if suspect and successor is None:
-                    later = (self.epoch, None) if self._relayed else (self.epoch + 1, url)
-                    successor = asyncio.create_task(search.leader(*later))
+                    silent = None if self._relayed else url
+                    successor = asyncio.create_task(search.leader(self.epoch, silent))
                 elif successor and not suspect:
                     successor.cancel()
                     successor = None

@@ -40,7 +40,10 @@ class Relay:
     def __init__(self, site: Site, url: str) -> None:
         self._site, self._url = site, url
         self._link = LeaderLink(site, "node", self._hello, self._receive, lost=self._lost)
+        self._link.may_detour = False  # its link shows that this follower is a way to the leader
         self._hub: Hub | None = None
+        self._unlinked = asyncio.Event()
+        self._unlinked.set()
         self._unsent: FromWorkers | None = None
 
     async def run(self) -> NoReturn:
@@ -53,6 +56,14 @@ class Relay:
                 log.warning("cannot relay", extra={"cause": str(refusal)})
                 await asyncio.sleep(REFUSED_PAUSE_S)
 
+    @property
+    def hears(self) -> int | None:
+        """The epoch of the leader, if its heartbeats are coming."""
+        return self._link.epoch if self._link.hears else None
+
+    async def unlinked(self) -> None:
+        await self._unlinked.wait()
+
     async def handle(self, request: web.Request) -> web.StreamResponse:
         if self._hub is None:
             raise Unavailable("this coordinator has no link to a leader")
@@ -60,12 +71,14 @@ class Relay:
 
     def _hello(self) -> RelayHello:
         self._hub = Hub(self._site, self._link.epoch, self._heard, lambda p: self._heard(p, []))
+        self._unlinked.clear()
         return RelayHello(self._url)
 
     def _lost(self) -> None:
         if self._hub:
             self._hub.end()
         self._hub = self._unsent = None
+        self._unlinked.set()
 
     def _heard(self, peer: Peer, messages: list[Any]) -> None:
         if self._unsent is None:

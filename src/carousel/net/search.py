@@ -4,6 +4,7 @@ import asyncio
 import logging
 import random
 import time
+from typing import NamedTuple
 
 import aiohttp
 import msgspec
@@ -22,6 +23,10 @@ QUICK_PROBES = 30
 SLOW_PAUSE_S = 1.0
 WARM_PAUSE_S = http.KEEP_ALIVE_S / 3
 MAX_ADDRESSES = 16
+# For so long a follower must hear a leader that does not answer here, before it is the way there.
+DETOUR_AFTER_S = 1.0
+SILENT_DETOUR_AFTER_S = 0.2  # if a link to that leader has been silent for a while already
+HOMING_PAUSE_S, HOMING_PROBES = 1.0, 3  # a detour is left after so many answers in a row
 
 
 def jittered(seconds: float) -> float:
@@ -46,37 +51,53 @@ def read_welcome(site: Site, url: str, data: bytes | str, least_epoch: int) -> w
     return welcome
 
 
+class _Answer(NamedTuple):
+    error: CarouselError | None  # None from a leader
+    hint: str | None = None  # the leader's URL
+    hears: int = -1  # the epoch of the leader that this follower hears
+
+
 class Search:
     """Each coordinator is asked apart from the rest, so that one which hangs delays nothing.
 
     Probes are plain requests on kept connections: they cost a follower no TLS handshake.
     """
 
-    def __init__(self, site: Site, session: aiohttp.ClientSession) -> None:
-        self._site, self._session = site, session
+    def __init__(self, site: Site, session: aiohttp.ClientSession, may_detour: bool) -> None:
+        self._site, self._session, self._may_detour = site, session, may_detour
         self._urls = [site.url(node) for node in site.cluster.coordinator]
         self._said: dict[str, str] = {}
 
-    async def leader(self, least_epoch: int, besides: str | None = None) -> str:
-        """The URL of a leader. Raises only if most coordinators refuse this node for good."""
+    async def leader(self, least_epoch: int, silent: str | None = None) -> str:
+        """The URL of a leader, or of a detour to one. `silent` is a URL that has stopped working.
+
+        Raises only if most coordinators refuse this node for good.
+        """
         found: asyncio.Future[str] = asyncio.get_running_loop().create_future()
+        direct_epoch = least_epoch + bool(silent and not silent.endswith(wire.THROUGH))
         refusing: set[str] = set()
         pollers: dict[str, asyncio.Task[None]] = {}
 
         def ask(url: str | None) -> None:
-            if url and url != besides and url not in pollers and len(pollers) < MAX_ADDRESSES:
+            if url and url != silent and url not in pollers and len(pollers) < MAX_ADDRESSES:
                 pollers[url] = asyncio.create_task(poll(url))
 
         async def poll(url: str) -> None:
-            probes = 0
+            probes, heard_since = 0, None
             while not found.done():
                 began = time.monotonic()
                 # Not the first: there may be a leader, and giving up a probe closes its connection.
-                error, hint = await self._probe(url, least_epoch, wait=probes > 0)
+                wait = probes > 0 and heard_since is None
+                error, hint, hears = await self._probe(url, direct_epoch, wait)
                 if found.done():
                     return
                 if error is None:
                     return found.set_result(url)
+                offers = self._may_detour and hears >= least_epoch and url + wire.THROUGH != silent
+                heard_since = (heard_since or time.monotonic()) if offers else None
+                due_s = SILENT_DETOUR_AFTER_S if hint == silent else DETOUR_AFTER_S
+                if heard_since and time.monotonic() - heard_since >= due_s:
+                    return found.set_result(url + wire.THROUGH)
                 self._note(url, error)
                 lasting = isinstance(error, Forbidden | VersionMismatch)
                 (refusing.add if lasting else refusing.discard)(url)
@@ -95,30 +116,43 @@ class Search:
             for poller in pollers.values():
                 poller.cancel()
 
-    async def keep_warm(self, besides: str) -> None:
+    async def keep_warm(self, besides: str) -> str:
         """Keep a connection open to each follower. Otherwise the next leader would spend its
         first seconds on every node's TLS handshake.
+
+        If `besides`, the URL in use, is a detour, return the leader's own once that works again.
         """
+        while besides.endswith(wire.THROUGH):
+            await asyncio.sleep(jittered(HOMING_PAUSE_S))
+            leader = (await self._probe(besides.removesuffix(wire.THROUGH), 0)).hint
+            if leader and await self._answers_steadily(leader):
+                return leader
         while True:
             for url in self._urls:
                 await asyncio.sleep(jittered(WARM_PAUSE_S / len(self._urls)))
                 if url != besides:
                     await self._probe(url, 0)
 
-    async def _probe(
-        self, url: str, least_epoch: int, wait: bool = False
-    ) -> tuple[CarouselError | None, str | None]:
-        hint, path = None, f"{wire.PATH}?{wire.WAIT}" if wait else wire.PATH
+    async def _answers_steadily(self, url: str) -> bool:
+        for _ in range(HOMING_PROBES):
+            if (await self._probe(url, 0)).error:
+                return False
+            await asyncio.sleep(jittered(HOMING_PAUSE_S))
+        return True
+
+    async def _probe(self, url: str, least_epoch: int, wait: bool = False) -> _Answer:
+        hint, hears, path = None, -1, f"{wire.PATH}?{wire.WAIT}" if wait else wire.PATH
         try:
             async with self._session.get(url + path, timeout=PROBE_TIMEOUT) as response:
                 hint = response.headers.get(wire.LEADER_HEADER)
+                hears = int(response.headers.get(wire.HEARS_HEADER, -1))
                 await http.check(response)
                 read_welcome(self._site, url, await response.read(), least_epoch)
         except CarouselError as error:
-            return error, hint
+            return _Answer(error, hint, hears)
         except http.UNREACHABLE as error:
-            return http.explain(url, error), None
-        return None, None
+            return _Answer(http.explain(url, error))
+        return _Answer(None)
 
     def _note(self, url: str, error: CarouselError) -> None:
         if self._said.get(url) != str(error):

@@ -26,6 +26,10 @@ RELAY_PATH = "/v1/relay"  # the same, on a follower, for a worker that the leade
 DIRECT = "direct"  # in the query of a worker that could not use its relay: seconds to let it be
 WAIT = "wait"  # in the query of a probe that would rather be answered once there is news
 LEADER_HEADER = "Carousel-Leader"  # on a 503: the URL of the coordinator thought to lead
+# A follower's URL with this after it stands for the leader's: it passes each request on.
+THROUGH = "/through"
+HEARS_HEADER = "Carousel-Hears"  # from a follower that hears the leader now: that leader's epoch
+THROUGH_HEADER = "Carousel-Through"  # on a request that was passed on: the follower's name
 
 MAX_FRAME_BYTES = 64 * 2**20  # a storage node's hello takes about 25 bytes a copy
 FULL_FRAME_BYTES = 2**20  # no message is added to a frame of this size
@@ -36,9 +40,9 @@ TICK_S = 0.25
 
 # For each hello: the token it needs, and what may follow it.
 SPEAKERS: dict[type[Message], tuple[Role, tuple[type[Message], ...]]] = {
-    worker.WorkerHello: ("worker", (worker.Report,)),
+    worker.WorkerHello: ("worker", (worker.Report, storage.Complaints)),
     relay.RelayHello: ("node", (relay.FromWorkers,)),
-    tape.TapeHello: ("node", (tape.TapeReport,)),
+    tape.TapeHello: ("node", (tape.TapeReport, storage.Complaints)),
     storage.StorageHello: (
         "node",
         (

@@ -27,6 +27,8 @@ AlarmKind = Literal[
     "storage_away",
     "storage_slow",
     "coordinator_missing",
+    "leader_out_of_reach",
+    "node_out_of_reach",
     # These concern the whole site. The subject, if there is one, tells several causes apart.
     "buffer_too_small",
     "outputs_degraded",

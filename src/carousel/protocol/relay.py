@@ -3,6 +3,7 @@
 import msgspec
 
 from carousel.protocol.base import Message
+from carousel.protocol.storage import Complaints
 from carousel.protocol.worker import Report, WorkerHello
 
 
@@ -19,7 +20,8 @@ class Detour(Message):
 
 
 class FromWorkers(Message):
-    batches: list[tuple[int, list[WorkerHello | Report]]] = []  # an empty one: the worker has gone
+    # An empty one: the worker has gone.
+    batches: list[tuple[int, list[WorkerHello | Report | Complaints]]] = []
 
 
 class ToWorkers(Message):

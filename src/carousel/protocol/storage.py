@@ -9,6 +9,14 @@ from carousel.protocol.base import Message, Row
 from carousel.protocol.worker import OutputFile
 
 SILENT_S = 1.0  # a node that has sent not even a heartbeat for longer is silent
+OUTPUT_COPIES = 2
+# A node obeys a delete only while it has heard the leader within this time, without a break.
+DELETE_LEASE_S = 2.0
+
+
+def is_most(count: int, of: int) -> bool:
+    """Whoever finds fault with most of the peers of one kind is more likely at fault itself."""
+    return 2 * count > of
 
 
 class Copy(Row):
@@ -34,12 +42,19 @@ class Address(Row):
     writable: bool  # reachable, not draining, and with room for outputs
     accepting: bool = False  # reachable and not draining: if full, it has a reserve for results
     silent: bool = False  # not just restarting: a call to it is likely to hang
+    doubted: bool = False  # some caller complains of it, so all should look
 
 
 class Directory(Message):
     """Every storage node, sent to each peer of the leader when it connects and on any change."""
 
     nodes: list[Address]
+
+
+class Complaints(Message):
+    """From a worker or the tape service: all the storage nodes that do not do its work now."""
+
+    nodes: list[str]
 
 
 class StorageHello(Message):

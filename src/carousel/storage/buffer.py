@@ -53,6 +53,8 @@ class Entry:
     unlinked_at: float = 0
     batched: bool = False  # it is small, and is written and unlinked with others
     deadline: asyncio.Timeout | None = None  # ends the stream that writes it
+    # For a staged copy that a leader has ordered away: whether that order still holds.
+    order_holds: Callable[[], bool] | None = None
 
     @property
     def name(self) -> str:
@@ -69,6 +71,7 @@ class Buffer:
         self.most_bytes = most_bytes
         self.used_bytes = 0
         self.removals = Removals()
+        self.on_lapse: Callable[[], None] = lambda: None  # a delete was not carried out
         self._share_bytes: int | None = None  # none until the leader has spoken
         self._folder = folder
         self._prefix = f"{folder}{os.sep}"
@@ -264,8 +267,14 @@ class Buffer:
             raise self._condemn(self._find(copy), "fails its checksum")
 
     def delete(
-        self, copies: list[int], reason: str, sequence: int = 0, unless_whole: bool = False
+        self,
+        copies: list[int],
+        reason: str,
+        sequence: int = 0,
+        unless_whole: bool = False,
+        holds: Callable[[], bool] | None = None,
     ) -> None:
+        """`holds` is asked, on another thread, just before each unlink. If not, the copy stays."""
         for copy in copies:
             entry = self._entries.get(copy)
             if entry is None:
@@ -274,6 +283,7 @@ class Buffer:
                 continue  # a batched copy has been checked, and its write will end in news
             elif entry.state != "leaving":
                 entry.reason, entry.sequence = reason, sequence
+                entry.order_holds = holds if entry.state == "staged" else None
                 self._remove(entry)
 
     def _path(self, entry: Entry) -> str:
@@ -407,16 +417,21 @@ class Buffer:
         entry, data = job
         try:
             if data is None:
+                _confirm(entry, self._path(entry))
                 os.unlink(self._path(entry))
                 entry.unlinked_at = time.time()
             else:
                 streams.write_new(self._path(entry), data)
         except OSError as error:
             return disk.failure(error)
+        except _Lapsed as lapse:
+            return lapse
         return None
 
     def _unlinked(self, entry: Entry, error: CarouselError | None) -> None:
-        if error:
+        if isinstance(error, _Lapsed):
+            self._keep(entry)
+        elif error:
             self._chore(self._unlink(entry))
         else:
             self._gone(entry, entry.unlinked_at)
@@ -424,12 +439,25 @@ class Buffer:
     async def _unlink(self, entry: Entry) -> None:
         while True:
             try:
-                at = await self._loop.run_in_executor(self._unlinkers, _free, self._path(entry))
+                at = await self._loop.run_in_executor(
+                    self._unlinkers, self._confirm_and_free, entry
+                )
+            except _Lapsed:
+                return self._keep(entry)
             except OSError as error:
                 log.error("copy %d cannot be unlinked, and keeps its space: %s", entry.copy, error)
                 await asyncio.sleep(UNLINK_RETRY_S)
             else:
                 return self._gone(entry, at)
+
+    def _confirm_and_free(self, entry: Entry) -> float:
+        _confirm(entry, self._path(entry))
+        return _free(self._path(entry))
+
+    def _keep(self, entry: Entry) -> None:
+        entry.state, entry.reason, entry.order_holds = "staged", "broken", None
+        self.on_lapse()
+        self.removals.end(entry.copy)
 
     def _gone(self, entry: Entry, at: float) -> None:
         del self._entries[entry.copy]
@@ -446,6 +474,19 @@ class Buffer:
             self._tombstones.popitem(last=False)
         self._flush_soon()
         self._removed.append(copy)
+
+
+class _Lapsed(Conflict):
+    """The order to delete a copy no longer holds."""
+
+
+def _confirm(entry: Entry, path: str) -> None:
+    """A disk that hangs must do so here, and not in the unlink, which nothing could call back."""
+    if entry.order_holds:
+        with contextlib.suppress(OSError):
+            os.utime(path)
+        if not entry.order_holds():
+            raise _Lapsed(f"the delete of copy {entry.copy} came too late")
 
 
 def _free(path: str) -> float:

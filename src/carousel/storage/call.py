@@ -21,6 +21,7 @@ GATHER_BYTES = 1 << 20  # a source's small chunks go to the thread together
 class Call:
     def __init__(self, pipe: Pipe) -> None:
         self._pipe = pipe
+        self.closed = False
 
     @classmethod
     async def open(
@@ -50,6 +51,7 @@ class Call:
         return call, reply
 
     def close(self) -> None:
+        self.closed = True
         self._pipe.close()
 
     async def download(self, size_bytes: int, sink: streams.Sink) -> None:

@@ -39,9 +39,10 @@ from carousel.net import http, security
 from carousel.protocol.storage import Address, Directory, OutputKey
 from carousel.protocol.tape import Read
 from carousel.protocol.worker import Input, OutputFile, Receipt
-from carousel.storage import wire
+from carousel.storage import probe, wire
 from carousel.storage.call import Call
 from carousel.storage.channel import Channel
+from carousel.storage.lookout import Lookout
 from carousel.storage.patience import Patience
 from carousel.storage.wire import SMALL_BYTES
 
@@ -82,6 +83,7 @@ class StorageClient:
         self._shunned_until: dict[str, float] = {}
         self._storing: dict[int, tuple[float, list[str], list[asyncio.Future[wire.Reply]]]] = {}
         self._patience = Patience()
+        self.lookout = Lookout(lambda node: probe.send(self._session, self._url(node)))
         self._quiet_until = 0.0
         # Each is called with an output and its size, again and again while it waits for room.
         self.on_cramped: list[Callable[[OutputKey, int], None]] = []
@@ -104,6 +106,7 @@ class StorageClient:
                 channel.close("has moved")
 
     async def close(self) -> None:
+        self.lookout.close()
         for channel in self._channels.values():
             channel.close("is no longer wanted")
         if self._channels:
@@ -263,12 +266,26 @@ class StorageClient:
     def _ask(self, node: str, request: wire.Request) -> asyncio.Future[wire.Reply]:
         channel = self._channels.get(node)
         if channel is None or channel.closed:
+            if channel:
+                self.lookout.worry(node)
             channel = self._channels[node] = Channel(self._session, node, self._url(node))
-        return channel.ask(request)
+        reply = channel.ask(request)
+        self.lookout.watch(node, reply.done)
+        return reply
 
     async def _call(self, node: str, request: wire.StreamRequest) -> tuple[Call, wire.Reply]:
         tls = self._huge_tls if getattr(request, "size", 0) >= wire.HUGE_BYTES else self._tls
-        return await Call.open(node, self._url(node), tls, self._token, request, self._proxy)
+        call, opening = None, True
+        self.lookout.watch(node, lambda: call.closed if call else not opening)
+        try:
+            url = self._url(node)
+            call, reply = await Call.open(node, url, tls, self._token, request, self._proxy)
+        except Unavailable:
+            self.lookout.worry(node)
+            raise
+        finally:
+            opening = False
+        return call, reply
 
     async def _check(self, node: str, request: wire.CheckCopy | wire.CheckOutput) -> wire.Reply:
         call, reply = await self._call(node, request)

@@ -19,10 +19,11 @@ from carousel.net import http
 from carousel.net.link import LeaderLink
 from carousel.protocol import storage as m
 from carousel.protocol.base import Message
-from carousel.storage import port_demux, server
+from carousel.storage import port_demux, probe, server
 from carousel.storage.buffer import Buffer
 from carousel.storage.client import StorageClient
 from carousel.storage.export import Exporter
+from carousel.storage.lease import DeleteLease
 from carousel.storage.outputs import Damaged, Outputs
 from carousel.storage.wire import SMALL_BYTES
 
@@ -69,6 +70,8 @@ class StorageNode:
         self._link = LeaderLink(site, "node", self._hello, self._receive, data / "epoch")
         self._link.heartbeat_ticks = 1
         self.buffer = Buffer(data / "buffer", self._config.buffer_bytes, events, self._link.send)
+        self._lease = DeleteLease(name, self._link)
+        self.buffer.on_lapse = self._lease.lapsed
         self.outputs = Outputs(data / "outputs", self._config.output_bytes, self._link.send)
         self._exporter = Exporter(name, self.outputs, data / "deliveries")
         self._client = StorageClient(site, "node")
@@ -81,6 +84,9 @@ class StorageNode:
         app = http.application(self._site, server.roles_for)
         app.add_routes([*plane.routes(), *witness.routes(self._site, self._data)])
         async with contextlib.AsyncExitStack() as stack:
+            answerer = probe.Answerer(self._data / "probe")
+            stack.callback(answerer.close)
+            app.add_routes([answerer.route()])
             stack.push_async_callback(self._client.close)
             stack.push_async_callback(self.outputs.close)
             stack.push_async_callback(self.buffer.close)
@@ -139,13 +145,14 @@ class StorageNode:
     def _receive(self, message: Message) -> None:
         match message:
             case m.Delete(copies, reason, sequence, unless_whole):
-                self.buffer.delete(copies, reason, sequence, unless_whole)
+                self.buffer.delete(copies, reason, sequence, unless_whole, self._lease.grant())
             case m.Barrier(token):
                 self._barrier(token)
             case m.SetShare(share_bytes):
                 self.buffer.set_share(share_bytes)
             case m.Directory():
                 self._client.update(message)
+                self._lease.hear(message)
             case m.CollectOutputs(keys):
                 self._spawn(_logged(self.outputs.collect(keys)))
             case m.ListCopies(token):

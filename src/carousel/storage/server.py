@@ -25,7 +25,7 @@ from carousel.errors import (
 )
 from carousel.net import http, security
 from carousel.protocol.storage import OutputKey
-from carousel.storage import disk, wire
+from carousel.storage import disk, probe, wire
 from carousel.storage.buffer import Buffer
 from carousel.storage.channel import Outbox
 from carousel.storage.outputs import Outputs
@@ -51,7 +51,7 @@ _WITNESS_ROLES: tuple[Role, ...] = ("node",)
 
 
 def roles_for(request: web.Request) -> Collection[Role]:
-    return _MAY_ASK.keys() if request.path == wire.BATCH_PATH else _WITNESS_ROLES
+    return _MAY_ASK.keys() if request.path in (wire.BATCH_PATH, probe.PATH) else _WITNESS_ROLES
 
 
 class Server:

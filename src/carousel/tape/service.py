@@ -55,6 +55,8 @@ class _Service:
         stack.push_async_callback(client.close)
         self._courier = Courier(client)
         self._link = LeaderLink(site, "node", self._hello, self._receive, data / "epoch")
+        self._lookout = client.lookout
+        self._lookout.watchers.append(self._complain)
         self._stopping = False
         tape = site.cluster.tape
         name = LIBRARY_LOG if isinstance(tape, LibraryConfig) else GATEWAY_LOG
@@ -84,12 +86,19 @@ class _Service:
                     await asyncio.wait_for(self._link.flush(), FLUSH_S)
 
     def _hello(self) -> Message:
+        if self._lookout.complaints.nodes:
+            self._link.send(self._lookout.complaints)
         return self._backend.hello()
+
+    def _complain(self) -> None:
+        self._link.send(self._lookout.complaints)
+        self._courier.update(self._lookout.view())
 
     def _receive(self, message: Message) -> None:
         match message:
             case Directory():
-                self._courier.update(message)
+                self._lookout.hear(message)
+                self._courier.update(self._lookout.view())
             case Recall() if not self._stopping:
                 self._backend.recall(message)
             case TakeBack(copies):

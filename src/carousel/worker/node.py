@@ -100,6 +100,7 @@ class Worker:
         self._running: dict[int, _Running] = {}
         self._kept: dict[int, _Kept] = {}
         self._patience = Patience()
+        self._silent: set[str] = set()  # storage nodes
         self._untold: list[Ended] = []  # ended while there was no leader
         self._told_cramped: set[int] = set()  # on this connection
         self._used = (0, 0, 0)  # as in Resources
@@ -119,11 +120,13 @@ class Worker:
         """Until cancelled. Then whatever still runs is lost, with no word to the leader."""
         link = self._spawn(self._link.run())
         self._storage.on_cramped.append(self._cramped)
+        self._storage.lookout.watchers.append(self._complain)
         try:
             await self._bug
         finally:
             self._closed = True
             self._storage.on_cramped.remove(self._cramped)
+            self._storage.lookout.watchers.remove(self._complain)
             link.cancel()
             for attempt in self._running:
                 self._events.add("end", time.time(), attempt, "lost")
@@ -182,6 +185,8 @@ class Worker:
         attempts += (Held(*astuple(ended)[:5]) for ended in untold)
         results = [_result(kept) for kept in self._kept.values() if not kept.storing]
         self._link.send(Report([], results, untold, self.draining))
+        if (complaints := self._storage.lookout.complaints).nodes:
+            self._link.send(complaints)
         offer = self.offer
         left_s = None if offer.deadline is None else offer.deadline - now
         place = (offer.host, offer.pool, offer.slots, offer.resources)
@@ -207,9 +212,19 @@ class Worker:
             case Payload():
                 self._payloads[message.campaign, message.revision] = message
             case Directory():
-                self._storage.update(message)
-                self._leave({node.name for node in message.nodes if node.silent})
+                self._storage.lookout.hear(message)
+                self._avoid_silent_nodes()
         self._fill()
+
+    def _complain(self) -> None:
+        self._link.send(self._storage.lookout.complaints)
+        self._avoid_silent_nodes()
+        self._fill()
+
+    def _avoid_silent_nodes(self) -> None:
+        self._storage.update(directory := self._storage.lookout.view())
+        self._silent = {node.name for node in directory.nodes if node.silent}
+        self._leave(self._silent)
 
     def _leave(self, silent: set[str]) -> None:
         """Hand back the attempts that would hold their slots waiting for these storage nodes."""
@@ -235,6 +250,8 @@ class Worker:
             self._end(attempt, 0, NoResult("returned"))
         elif payload is None:
             self._end(attempt, 0, NoResult("returned", "the leader sent no command"))
+        elif self._silent and (away := self._silent & {i.node for i in attempt.inputs}):
+            self._end(attempt, 0, NoResult("returned", f"storage node {min(away)} is out of reach"))
         elif not _within(payload.resources, self.offer.resources):
             self._end(attempt, 0, NoResult("worker", "the task needs more than the worker has"))
         else:

@@ -1,0 +1,46 @@
+"""For how long a delete holds on a storage node.
+
+A leader that has stopped counting on a node waits a few seconds, and then lets new campaigns claim
+the files whose deletes that node has not answered. So the node must not carry those out later,
+when it wakes, or the network heals, or its disk thaws.
+"""
+
+import time
+from collections.abc import Callable
+
+from carousel.net.link import LeaderLink
+from carousel.protocol.storage import DELETE_LEASE_S, Directory
+
+BACKLOG_S = 1.0  # what comes this soon after a silence may have been sent before it
+
+
+class DeleteLease:
+    def __init__(self, name: str, link: LeaderLink) -> None:
+        self._name, self._link = name, link
+        self._trusted = True  # the leader counts on this node, and so waits for its answers
+        self._spell = 0  # rises whenever it stops doing so
+
+    def hear(self, directory: Directory) -> None:
+        silent = any(node.name == self._name and node.silent for node in directory.nodes)
+        self._spell += silent and self._trusted
+        self._trusted = not silent
+
+    def grant(self) -> Callable[[], bool]:
+        """For a delete that has just come: whether it still holds. Any thread may ask."""
+        link, came_at, spell = self._link, time.monotonic(), self._spell
+        connection, resumed_at = link.connection, link.resumed_at
+        trusted = self._trusted
+
+        def holds() -> bool:
+            now = time.monotonic()
+            if (link.connection, link.resumed_at) != (connection, resumed_at):
+                return False
+            if came_at < resumed_at + BACKLOG_S or now > link.heard_at + DELETE_LEASE_S:
+                return False
+            return (trusted and spell == self._spell) or now < came_at + DELETE_LEASE_S
+
+        return holds
+
+    def lapsed(self) -> None:
+        """A copy has stayed. Only a hello can tell the leader, which then judges it again."""
+        self._link.reconnect()

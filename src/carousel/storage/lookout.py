@@ -1,0 +1,159 @@
+"""What one caller sees of the storage nodes: which of them do not do its work.
+
+A late call proves nothing, since it may only be large. So it starts probes, which are all alike,
+and a node is faulted once several in a row fail or take far longer than other nodes' do.
+"""
+
+import asyncio
+import random
+import statistics
+from collections.abc import Awaitable, Callable
+from dataclasses import dataclass, field
+
+from msgspec.structs import replace
+
+from carousel.errors import CarouselError
+from carousel.protocol.storage import OUTPUT_COPIES, Complaints, Directory, is_most
+
+# Time is counted in ticks, so that a caller which is itself paused or swamped blames nobody.
+TICK_S = 0.25
+LATE_CALL_TICKS = 2
+LEAST_PATIENCE_TICKS, MOST_PATIENCE_TICKS = 3, 16  # for a probe
+SLOWER_FACTOR = 4  # than the other nodes' probes
+MISSES_TO_FAULT, PASSES_TO_CLEAR = 4, 3
+FAULTED_GAP_TICKS, SOUND_GAP_TICKS = 2, 6  # between probes; while in doubt, one goes at each tick
+CONTROLS = 2  # other nodes that are probed beside one that has missed
+
+
+@dataclass(slots=True)
+class _Node:
+    call_is_done: Callable[[], bool] | None = None  # of one call, as a sample of them all
+    call_began: int = 0
+    worrying: bool = False
+    probes: dict[asyncio.Task[None], int] = field(default_factory=dict)  # with when each began
+    probed_at: int = -SOUND_GAP_TICKS
+    took_ticks: int | None = None  # its last probe that was answered
+    misses: int = 0  # in a row
+    passes: int = 0
+    faulted: bool = False
+
+
+class Lookout:
+    """It works only while it has `watchers`. They are called when `complaints` changes."""
+
+    def __init__(self, probe: Callable[[str], Awaitable[None]]) -> None:
+        self.watchers: list[Callable[[], None]] = []
+        self.complaints = Complaints([])
+        self._probe = probe
+        self._directory = Directory([])
+        self._nodes: dict[str, _Node] = {}
+        self._ticks = 0
+        self._timer: asyncio.TimerHandle | None = None
+
+    def close(self) -> None:
+        if self._timer:
+            self._timer.cancel()
+        for node in self._nodes.values():
+            for probe in node.probes:
+                probe.cancel()
+
+    def hear(self, directory: Directory) -> None:
+        self._directory = directory
+        for name in self._nodes.keys() - {address.name for address in directory.nodes}:
+            for probe in self._nodes.pop(name).probes:
+                probe.cancel()
+        for address in directory.nodes:
+            self._nodes.setdefault(address.name, _Node())
+        self._keep_ticking()
+
+    def view(self) -> Directory:
+        """The leader's directory, in which the nodes that are faulted here count as silent too.
+
+        Not if they are most of the nodes, or would leave too few: slow work is better than none.
+        """
+        nodes, faulted = self._directory.nodes, self.complaints.nodes
+        left = [node for node in nodes if node.accepting and node.name not in faulted]
+        if not faulted or is_most(len(faulted), len(nodes)) or len(left) < OUTPUT_COPIES:
+            return self._directory
+        unusable = {"writable": False, "accepting": False, "silent": True}
+        return Directory([replace(n, **unusable) if n.name in faulted else n for n in nodes])
+
+    def watch(self, name: str, is_done: Callable[[], bool]) -> None:
+        """A call to the node has begun."""
+        node = self._nodes.get(name)
+        if node and (node.call_is_done is None or node.call_is_done()):
+            node.call_is_done, node.call_began = is_done, self._ticks
+
+    def worry(self, name: str) -> None:
+        """A call to the node has failed, or is late."""
+        if node := self._nodes.get(name):
+            node.worrying = True
+
+    def _keep_ticking(self) -> None:
+        if self.watchers and self._timer is None:
+            self._timer = asyncio.get_running_loop().call_later(TICK_S, self._tick)
+
+    def _tick(self) -> None:
+        self._ticks, self._timer = self._ticks + 1, None
+        if not self.watchers:
+            return
+        self._keep_ticking()
+        for address in self._directory.nodes:
+            self._review(address.name, self._nodes[address.name], address.doubted)
+        faulted = [name for name, node in self._nodes.items() if node.faulted]
+        if faulted != self.complaints.nodes:
+            self.complaints = Complaints(faulted)
+            for tell in list(self.watchers):
+                tell()
+
+    def _review(self, name: str, node: _Node, doubted: bool) -> None:
+        if node.call_is_done and node.call_is_done():
+            node.call_is_done = None
+        late = node.call_is_done and self._ticks - node.call_began >= LATE_CALL_TICKS
+        if node.probes:
+            self._judge_probes(name, node)
+        if node.faulted:
+            gap_ticks = 1 if node.passes else FAULTED_GAP_TICKS
+        elif node.misses or node.probes:
+            gap_ticks = 1
+        elif late or doubted or node.worrying:
+            gap_ticks = SOUND_GAP_TICKS
+        else:
+            return
+        if self._ticks - node.probed_at >= gap_ticks:
+            node.probed_at, node.worrying = self._ticks, False
+            node.probes[asyncio.create_task(self._run_probe(name, node))] = self._ticks
+
+    def _judge_probes(self, name: str, node: _Node) -> None:
+        others = [n.took_ticks for n in self._nodes.values() if n is not node]
+        usual_ticks = statistics.median([t for t in others if t is not None] or [0])
+        patience_ticks = min(
+            max(SLOWER_FACTOR * usual_ticks, LEAST_PATIENCE_TICKS), MOST_PATIENCE_TICKS
+        )
+        for probe, began in list(node.probes.items()):
+            if self._ticks - began >= patience_ticks:
+                node.took_ticks = self._ticks - began
+                del node.probes[probe]
+                probe.cancel()
+                self._missed(name, node)
+
+    async def _run_probe(self, name: str, node: _Node) -> None:
+        began, task = self._ticks, asyncio.current_task()
+        try:
+            await self._probe(name)
+        except CarouselError:
+            self._missed(name, node)
+        else:
+            node.took_ticks = self._ticks - began
+            node.misses, node.passes = 0, node.passes + 1
+            node.faulted &= node.passes < PASSES_TO_CLEAR
+        if task:
+            node.probes.pop(task, None)
+
+    def _missed(self, name: str, node: _Node) -> None:
+        node.misses, node.passes = node.misses + 1, 0
+        node.faulted |= node.misses >= MISSES_TO_FAULT
+        if node.misses == 1:
+            others = [other for other in self._nodes if other != name]
+            for other in random.sample(others, min(CONTROLS, len(others))):
+                self.worry(other)
