@@ -15,14 +15,19 @@ Ids = NDArray[np.int32]
 Offsets = NDArray[np.int64]
 
 
-def by_rules(rules: Rules, ids: Ids, inventory: pa.Table, room: int) -> Offsets:
-    """Where each task begins. Tasks made from datasets never mix two of them."""
+def by_rules(
+    rules: Rules, ids: Ids, inventory: pa.Table, room: int, breaks: NDArray[np.bool_] | None
+) -> Offsets:
+    """Where each task begins, as one does at each of `breaks`. Tasks never mix two datasets."""
     most = rules.files_per_task or (room if rules.bytes_per_task else 1)
     if most == 1 or not len(ids):
         return np.arange(len(ids) + 1)
     stops = np.minimum(np.arange(len(ids)) + most, len(ids))  # of a task that began at each file
     if rules.kind == "datasets":
         runs = values.look(pl.Series(inventory["dataset"]).gather(ids)).rle_id().to_numpy()
+        np.minimum(stops, np.cumsum(np.bincount(runs))[runs], out=stops)
+    if breaks is not None:
+        runs = np.cumsum(breaks)
         np.minimum(stops, np.cumsum(np.bincount(runs))[runs], out=stops)
     if rules.bytes_per_task:
         sizes = inventory["size"].take(ids).to_numpy()

@@ -10,8 +10,10 @@ import polars as pl
 import pyarrow as pa
 from numpy.typing import NDArray
 
+from carousel.core.catalog.records import Patterns
 from carousel.errors import BadInput
-from carousel.inputs import grouping, matching, values
+from carousel.inputs import companions, grouping, matching, values
+from carousel.inputs.companions import Companions
 from carousel.inputs.grouping import Ids
 from carousel.inputs.inventory import listed
 from carousel.inputs.lookup import ABSENT, Index
@@ -46,62 +48,150 @@ def resolve_parts(parts: Iterator[pa.Table], inventory: pa.Table, skip_unknown: 
     """Of a list of whole names, only one part at a time is in memory."""
     rules, source, rows = unpack(next(parts))
     frames = chain([rows], (unpack(part)[2] for part in parts))
-    shared = _shared_ids(rules, inventory)
+    draft = _Draft(rules, source, inventory)
     if rules.kind in ("patterns", "datasets"):
         rows = pl.concat(frames)
         ids, known = _expand(rules, source, rows, inventory)
         missing = rows.filter(~known)
     else:
         ids, rows, missing = _look_up(source, _matched(rules, source, frames, inventory), inventory)
-    lacking, missing = missing, missing.unique("name", keep="first", maintain_order=True)
-    unknown = missing.select("name", source=pl.lit(source.name), line="line").to_arrow()
-    unknown = unknown.cast(UNKNOWN_SCHEMA)
-    if missing.height and not skip_unknown:
-        return Resolved(TASKS_SCHEMA.empty_table(), unknown)
     if rules.kind == "tasks":
-        skipped = _skipped(rules, _inputs_of_skipped(rows, ids, lacking, inventory))
-        heads, offsets, ids = grouping.by_table(source, rows, ids, shared)
-        names = rows["task"].gather(heads)
+        draft.from_table(rows, ids, missing)
     else:
-        alone = missing.with_columns(task="skipped:" + pl.col("name"), known=False)
-        skipped = _skipped(rules, alone)
-        ids = _first_mentions(ids[(ids != ABSENT) & ~np.isin(ids, shared)])
-        offsets = grouping.by_rules(rules, ids, inventory, room=MAX_INPUTS_PER_TASK - len(shared))
-        names = pl.int_range(len(offsets) - 1, eager=True)
-    if not len(names):
-        cause = describe_unknown(unknown, advise=False) if missing.height else source.name
+        draft.from_files(ids[ids != ABSENT], missing)
+    del rows, ids
+    unknown = draft.unknown()
+    if len(unknown) and not skip_unknown:
+        return Resolved(TASKS_SCHEMA.empty_table(), unknown)
+    if not len(draft.names):
+        cause = describe_unknown(unknown, advise=False) if len(unknown) else source.name
         raise BadInput(f"{cause}; no task is left to run")
-    if len(shared):
-        ids = np.insert(ids, np.repeat(offsets[1:], len(shared)), np.tile(shared, len(names)))
-        offsets = offsets + np.arange(len(offsets)) * len(shared)
-    del rows
-    columns = [
-        names.to_arrow().cast(pa.large_string()),
-        pa.LargeListArray.from_arrays(offsets, ids),
-    ]
-    return Resolved(pa.table(columns, schema=TASKS_SCHEMA), unknown, skipped)
+    if rules.open:  # what it lacks now is not given up, but awaited
+        return Resolved(draft.tasks(), unknown)
+    return Resolved(draft.tasks(), unknown, draft.skipped())
 
 
-def _inputs_of_skipped(
-    rows: pl.DataFrame, ids: Ids, lacking: pl.DataFrame, inventory: pa.Table
-) -> pl.DataFrame:
-    beside = rows["task"].is_in(lacking["task"].implode()).to_numpy() & (ids != ABSENT)
-    names = pl.Series(inventory["file"].take(ids[beside]), dtype=pl.String)
-    parts = (
-        rows.filter(beside).with_columns(name=names, known=True),
-        lacking.with_columns(known=False),
+def further(patterns: Patterns, inventory: pa.Table, tasks: pa.Table) -> pa.Table:
+    """The tasks that an open campaign has yet to list. A file waits for its shared inputs."""
+    rules = Rules(
+        kind="datasets" if patterns.of == "datasets" else "patterns",
+        source="[inputs]",
+        shared_place="[inputs]",
+        files_per_task=patterns.files_per_task,
+        bytes_per_task=patterns.bytes_per_task,
+        shared=patterns.shared,
     )
-    return pl.concat([part.select("line", "task", "name", "known") for part in parts]).sort("line")
+    source, rows = Source(rules.source), pl.DataFrame({"name": patterns.names, "line": 1})
+    untaken = np.ones(len(inventory), np.bool_)
+    for chunk in tasks["files"].chunks:
+        untaken[chunk.flatten().to_numpy()] = False
+    ids = _expand(rules, source, rows, inventory, untaken)[0]
+    if not len(ids):
+        return TASKS_SCHEMA.empty_table()
+    draft = _Draft(rules, source, inventory)
+    draft.from_files(ids, rows.clear())
+    draft.names += len(tasks)
+    return draft.tasks()
 
 
-def _skipped(rules: Rules, rows: pl.DataFrame) -> pa.Table:
-    unknown = pl.col("name", "line").filter(~pl.col("known")).first()
-    tasks = rows.group_by("task", maintain_order=True).agg(unknown, inputs="name")
-    inputs = pl.concat_list("inputs", *map(pl.lit, rules.shared)).list.unique(maintain_order=True)
-    tasks = tasks.with_columns(
-        pl.col("task").cast(pl.String), source=pl.lit(rules.source), inputs=inputs
-    )
-    return tasks.select(SKIPPED_SCHEMA.names).to_arrow().cast(SKIPPED_SCHEMA)
+class _Draft:
+    """Tasks with their own inputs, and the inputs of those that must be left out."""
+
+    def __init__(self, rules: Rules, source: Source, inventory: pa.Table) -> None:
+        self._rules, self._source, self._inventory = rules, source, inventory
+        self._fixed = _shared_ids(rules, inventory)
+        self._companions: Companions | None = None
+        self._left_out: list[pl.DataFrame] = []
+
+    def from_files(self, ids: Ids, missing: pl.DataFrame) -> None:
+        rules, breaks = self._rules, None
+        self._leave_out(missing.with_columns(task="skipped:" + pl.col("name")), known=False)
+        ids = _first_mentions(ids[~np.isin(ids, self._fixed)])
+        if found := self._find_companions(ids):
+            ids = ids[~found.are_companions(ids)]
+            lacking = found.lacking(ids)
+            rows = lacking["row"].to_numpy()
+            own = self._names(ids[rows]).to_frame("name")
+            own = own.with_columns(task="skipped:" + pl.col("name"), line=0)
+            self._leave_out(own, known=True)
+            self._leave_out_for(own.with_columns(lacking["name"]))
+            ids = np.delete(ids, rows)
+            breaks = found.changes(ids)
+        each = sum(map(companions.of_each_file, rules.shared))
+        room = (MAX_INPUTS_PER_TASK - len(rules.shared) + each) // (1 + each)
+        self._ids, self._offsets = ids, grouping.by_rules(rules, ids, self._inventory, room, breaks)
+        self.names = pl.int_range(len(self._offsets) - 1, eager=True)
+
+    def from_table(self, rows: pl.DataFrame, ids: Ids, missing: pl.DataFrame) -> None:
+        known, whole = ids != ABSENT, ids
+        self._leave_out(missing, known=False)
+        own = np.flatnonzero(known & ~np.isin(ids, self._fixed))
+        if found := self._find_companions(ids[own]):
+            lacking, whole = found.lacking(ids[own]), ids.copy()
+            places = own[lacking["row"].to_numpy()]
+            self._leave_out_for(rows[places].with_columns(lacking["name"]))
+            whole[places] = ABSENT
+        beside = rows["task"].is_in(rows["task"].filter(whole == ABSENT).implode()).to_numpy()
+        beside = beside & known
+        self._leave_out(rows.filter(beside).with_columns(name=self._names(ids[beside])), known=True)
+        heads, self._offsets, self._ids = grouping.by_table(self._source, rows, whole, self._fixed)
+        self.names = rows["task"].gather(heads)
+
+    def tasks(self) -> pa.Table:
+        offsets, ids, fixed, count = self._offsets, self._ids, self._fixed, len(self.names)
+        if self._companions and count:
+            self._refuse(np.diff(offsets) == 0, "has no input of its own")
+            offsets, ids = self._companions.append(offsets, ids)
+            crowded = np.diff(offsets) > MAX_INPUTS_PER_TASK
+            self._refuse(crowded, f"would have over {MAX_INPUTS_PER_TASK:,} inputs")
+        elif len(fixed):
+            ids = np.insert(ids, np.repeat(offsets[1:], len(fixed)), np.tile(fixed, count))
+            offsets = offsets + np.arange(len(offsets)) * len(fixed)
+        names = self.names.to_arrow().cast(pa.large_string())
+        return pa.table([names, pa.LargeListArray.from_arrays(offsets, ids)], schema=TASKS_SCHEMA)
+
+    def unknown(self) -> pa.Table:
+        rows = pl.concat(self._left_out).filter(~pl.col("known"))
+        rows = rows.unique("name", keep="first", maintain_order=True)
+        return rows.select(UNKNOWN_SCHEMA.names).to_arrow().cast(UNKNOWN_SCHEMA)
+
+    def skipped(self) -> pa.Table:
+        rows = pl.concat(self._left_out).sort("listed_at", maintain_order=True)
+        unknown = pl.col("name", "source", "line").filter(~pl.col("known")).first()
+        own = pl.col("name").filter("own")
+        tasks = rows.group_by("task", maintain_order=True).agg(unknown, inputs=own)
+        inputs = pl.col("inputs")
+        shared = [inputs.list.eval(companions.name(x, pl.element())) for x in self._rules.shared]
+        inputs = pl.concat_list(inputs, *shared).list.unique(maintain_order=True)
+        tasks = tasks.with_columns(inputs).select(SKIPPED_SCHEMA.names)
+        return tasks.to_arrow().cast(SKIPPED_SCHEMA)
+
+    def _find_companions(self, own: Ids) -> Companions | None:
+        if any(map(companions.depends, self._rules.shared)):
+            files = _strings(self._inventory, "file")
+            self._companions = Companions(self._rules.shared, own, files)
+        return self._companions
+
+    def _names(self, ids: Ids) -> pl.Series:
+        return pl.Series(self._inventory["file"].take(ids) if len(ids) else [], dtype=pl.String)
+
+    def _leave_out(self, rows: pl.DataFrame, known: bool) -> None:
+        line, source = pl.col("line").cast(pl.Int64), pl.lit(self._source.name)
+        texts = pl.col("task", "name").cast(pl.String)
+        rows = rows.select(texts, line, listed_at=line)
+        self._left_out.append(rows.with_columns(source=source, known=known, own=True))
+
+    def _leave_out_for(self, shared: pl.DataFrame) -> None:
+        """These unknown inputs were named by the campaign's key `shared`."""
+        self._leave_out(shared, known=False)
+        source, _, line = self._rules.shared_place.rpartition(", line ")
+        line_number = pl.lit(int(line) if line.isdecimal() else 1, pl.Int64)
+        place = {"source": pl.lit(source), "line": line_number}
+        self._left_out[-1] = self._left_out[-1].with_columns(own=False, **place)
+
+    def _refuse(self, tasks: NDArray[np.bool_], cause: str) -> None:
+        for task in np.flatnonzero(tasks)[:1].tolist():
+            raise BadInput(f"{self._rules.shared_place}: task {shown(self.names[task])} {cause}")
 
 
 def describe_unknown(unknown: pa.Table, advise: bool = True) -> str:
@@ -132,16 +222,20 @@ def _strings(inventory: pa.Table, column: str) -> pl.Series:
 
 
 def _shared_ids(rules: Rules, inventory: pa.Table) -> Ids:
-    """These are never skipped, since every task needs them."""
-    if not rules.shared:
-        return np.empty(0, dtype=np.int32)
-    if len(rules.shared) + (rules.files_per_task or 1) > MAX_INPUTS_PER_TASK:
+    """Those that are the same for all. They are never skipped, since every task needs them."""
+    each = sum(map(companions.of_each_file, rules.shared))
+    if len(rules.shared) - each + (rules.files_per_task or 1) * (1 + each) > MAX_INPUTS_PER_TASK:
         cause = f"with the shared files, a task would have over {MAX_INPUTS_PER_TASK:,} inputs"
         raise BadInput(f"{rules.shared_place}: {cause}")
-    ids = matching.by_path(pl.Series(rules.shared), Index(_strings(inventory, "file")))
+    fixed = [entry for entry in rules.shared if not companions.depends(entry)]
+    if not fixed:
+        return np.empty(0, dtype=np.int32)
+    ids = matching.by_path(pl.Series(fixed), Index(_strings(inventory, "file")))
     if ABSENT in ids:
-        name = rules.shared[int(ids.argmin())]
-        raise BadInput(f"{rules.shared_place}: shared file {shown(name)} is not in the inventory")
+        name = fixed[int(ids.argmin())]
+        cause = f"shared file {shown(name)} is not in the inventory"
+        hint = "; the placeholders are {input_dir}, {input_name} and {input_stem}" * ("{" in name)
+        raise BadInput(f"{rules.shared_place}: {cause}{hint}")
     return _first_mentions(ids)
 
 
@@ -197,7 +291,11 @@ def _verify(source: Source, rows: pl.DataFrame, column: str) -> None:
 
 
 def _expand(
-    rules: Rules, source: Source, rows: pl.DataFrame, inventory: pa.Table
+    rules: Rules,
+    source: Source,
+    rows: pl.DataFrame,
+    inventory: pa.Table,
+    among: NDArray[np.bool_] | bool = True,
 ) -> tuple[Ids, NDArray[np.bool_]]:
     """The files that patterns match, and which patterns match any."""
     if rules.kind == "datasets":
@@ -208,7 +306,7 @@ def _expand(
         chosen = datasets.is_in(distinct.filter(matched).implode()).to_numpy()
     else:
         chosen, used = matching.by_pattern(source, rows, _strings(inventory, "file"))
-    chosen = chosen & listed(inventory)
+    chosen = chosen & listed(inventory) & among
     ids = np.flatnonzero(chosen).astype(np.int32)
     if rules.bytes_per_task or (rules.files_per_task or 1) > 1:
         # By name rather than by place, so that a repack does not regroup a repeated submission.

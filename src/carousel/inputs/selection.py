@@ -11,6 +11,7 @@ import msgspec
 import polars as pl
 import pyarrow as pa
 
+from carousel.core.catalog.records import Patterns
 from carousel.errors import BadInput, VersionMismatch
 from carousel.inputs import values
 from carousel.inputs.source import Source, shown
@@ -49,6 +50,7 @@ class Rules(Strict, frozen=True, kw_only=True):
     bytes_per_task: BytesPerTask | None = None
     shared: list[str] = []  # inputs of every task
     shared_place: str = ""  # where the campaign names them
+    open: bool = False  # the patterns also take files that are added later
     others: list[Cell] = []  # from the columns of a task table that are not read
 
 
@@ -70,6 +72,8 @@ def unpack(selection: pa.Table) -> tuple[Rules, Source, pl.DataFrame]:
         rules = msgspec.json.decode(metadata[_RULES_KEY], type=Rules)
     except msgspec.DecodeError as error:
         raise BadInput(f"the rules of the selection are wrong: {error}") from error
+    if rules.open and rules.kind not in ("patterns", "datasets"):
+        raise BadInput("only a campaign of `datasets` or `files` can be open")
     needed = {"name", "line", "task"} if rules.kind == "tasks" else {"name", "line"}
     names = selection.column_names
     if not needed <= set(names) <= needed | _OPTIONAL or len(set(names)) < len(names):
@@ -87,6 +91,16 @@ def unpack(selection: pa.Table) -> tuple[Rules, Source, pl.DataFrame]:
     if "adler32" in names:
         rows = rows.with_columns(values.adler32(source, rows))
     return rules, source, rows
+
+
+def patterns_of(selection: pa.Table) -> Patterns | None:
+    """What the catalog keeps of the selection of an open campaign."""
+    rules, _, rows = unpack(selection)
+    if not rules.open:
+        return None
+    of: Literal["datasets", "files"] = "datasets" if rules.kind == "datasets" else "files"
+    names = rows["name"].to_list()
+    return Patterns(of, names, rules.files_per_task, rules.bytes_per_task, rules.shared)
 
 
 def read_task_table(path: Path) -> tuple[Source, pl.DataFrame, list[Cell]]:

@@ -1,0 +1,99 @@
+"""Shared inputs that depend on a task's own, such as `{input_dir}/calib.fits`."""
+
+import re
+from collections.abc import Sequence
+
+import numpy as np
+import polars as pl
+from numpy.typing import NDArray
+
+from carousel.inputs import matching
+from carousel.inputs.lookup import ABSENT, Index
+
+Ids = NDArray[np.int32]
+Offsets = NDArray[np.int64]
+
+PLACEHOLDER = re.compile(r"\{(input_dir|input_name|input_stem)\}")
+_PARENT = r"(^|/)[^/]+/\.\./"
+
+
+def depends(entry: str) -> bool:
+    return bool(PLACEHOLDER.search(entry))
+
+
+def of_each_file(entry: str) -> bool:
+    """Or else all the files of a folder have the same one."""
+    return bool(set(PLACEHOLDER.findall(entry)) - {"input_dir"})
+
+
+def name(entry: str, own: pl.Expr) -> pl.Expr:
+    last = own.str.extract(r"([^/]*)$")
+    parts = {
+        "input_dir": own.str.extract(r"^(.*)/").fill_null("."),
+        "input_name": last,
+        "input_stem": last.str.replace(r"(.)\.[^.]+$", "$1"),
+    }
+    pieces = PLACEHOLDER.split(entry)
+    filled = pl.concat_str(parts[x] if place % 2 else pl.lit(x) for place, x in enumerate(pieces))
+    if not depends(entry):
+        return pl.when(own.is_not_null()).then(filled)
+    filled = filled.str.strip_prefix("./")
+    for _ in range(entry.count("../")):
+        filled = filled.str.replace(_PARENT, "$1")
+    return filled
+
+
+class Companions:
+    """For each of the `own` files, the file that each entry of `shared` stands for."""
+
+    def __init__(self, shared: Sequence[str], own: Ids, files: pl.Series) -> None:
+        self._shared, self._files = shared, files
+        index, names = Index(files), files.gather(own).to_frame("own")
+        self._found = np.zeros((len(shared), len(files)), np.int32)
+        for found, entry in zip(self._found, shared, strict=True):
+            its = names if depends(entry) else names.head(1)
+            found[own] = matching.by_path(its.select(name(entry, pl.col("own")))[:, 0], index)
+
+    def are_companions(self, own: Ids) -> NDArray[np.bool_]:
+        """Which of these files are themselves a shared input of any."""
+        marks = np.zeros(len(self._files) + 1, np.bool_)  # the last is for ABSENT
+        for found in self._found:
+            marks[found[own]] = True
+        return marks[own]
+
+    def lacking(self, own: Ids) -> pl.DataFrame:
+        """`row` in `own` and `name`, for each companion that the inventory lacks."""
+        parts = []
+        for found, entry in zip(self._found, self._shared, strict=True):
+            rows = np.flatnonzero(found[own] == ABSENT)
+            frame = pl.DataFrame({"row": rows, "own": self._files.gather(own[rows])})
+            parts.append(frame.select("row", name=name(entry, pl.col("own"))))
+        return pl.concat(parts).sort("row", maintain_order=True)
+
+    def changes(self, own: Ids) -> NDArray[np.bool_]:
+        """Where a file's folder has other companions than that of the file before it."""
+        changed = np.zeros(len(own), np.bool_)
+        for found, entry in zip(self._found, self._shared, strict=True):
+            if not of_each_file(entry):
+                changed[1:] |= found[own[1:]] != found[own[:-1]]
+        return changed
+
+    def append(self, offsets: Offsets, own: Ids) -> tuple[Offsets, Ids]:
+        """Give each task its companions after its own files, entry by entry, and each only once."""
+        tasks = len(offsets) - 1
+        if tasks == len(own):
+            rows = np.column_stack([own, *(found[own] for found in self._found)])
+            first = np.ones(rows.shape, np.bool_)
+            for column in range(1, rows.shape[1]):
+                first[:, column] = (rows[:, :column] != rows[:, column, None]).all(axis=1)
+            return np.r_[0, np.cumsum(first.sum(axis=1))], rows[first]
+        task = np.repeat(np.arange(tasks, dtype=np.int32), np.diff(offsets))
+        parts = [pl.DataFrame({"task": task, "file": own})]
+        for found in self._found:
+            file = found[own]
+            new = np.r_[True, (file[1:] != file[:-1]) | (task[1:] != task[:-1])]
+            parts.append(pl.DataFrame({"task": task[new], "file": file[new]}))
+        pair = pl.col("task").cast(pl.Int64) * 2**32 + pl.col("file")
+        pairs = pl.concat(parts).sort("task", maintain_order=True).filter(pair.is_first_distinct())
+        starts = np.searchsorted(pairs["task"].to_numpy(), np.arange(tasks + 1, dtype=np.int32))
+        return starts, pairs["file"].to_numpy()
