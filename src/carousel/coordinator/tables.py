@@ -39,9 +39,9 @@ class MappedTasks(bulk.TaskBatch):
 
 
 def load_files(path: Path) -> bulk.FileBatch:
-    """The catalog keeps only the names. With a mapping of their own, the rest can go."""
+    """The catalog keeps only names and datasets. With a mapping of their own, the rest can go."""
     batch = bulk.FileBatch(read(path))
-    batch.names = read(path)["file"]
+    batch.names, batch.datasets = read(path).select(["file", "dataset"]).columns
     return batch
 
 

@@ -55,6 +55,7 @@ class Lookup:
     campaign: int
     tasks: NDArray[Any]  # ascending
     then: Callable[[list[Commit] | str], None]
+    superseded: bool = True  # find their earlier outputs too
 
 
 @dataclass(slots=True)

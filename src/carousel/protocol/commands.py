@@ -12,6 +12,9 @@ Name = Annotated[str, Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9_.-]{0,63}\Z")]
 Count = Annotated[int, Meta(ge=0, le=2**62)]
 Seconds = Annotated[float, Meta(gt=0, le=1e12)]
 Priority = Annotated[int, Meta(ge=-1_000, le=1_000)]
+Retries = Annotated[int, Meta(ge=0, le=100)]
+ExitCodes = list[Annotated[int, Meta(ge=1, le=255)]]
+Growth = Annotated[float, Meta(ge=1, le=100)]
 Argv = Annotated[list[str], Meta(min_length=1, max_length=1_000)]
 
 
@@ -42,6 +45,16 @@ class DestinationChange(Strict, frozen=True, kw_only=True):
     remove: bool = False  # deliver no more
 
 
+class Reading(Strict, frozen=True, kw_only=True):
+    """What makes a campaign a step: its inputs are the outputs of another."""
+
+    campaign: Name
+    files: list[str] = []  # patterns of names within an output; none: all
+    files_per_task: Annotated[int, Meta(ge=1, le=MAX_INPUTS_PER_TASK)] | None = None
+    bytes_per_task: Annotated[int, Meta(ge=1, le=2**62)] | None = None
+    sample: Annotated[int, Meta(ge=1)] | None = None  # it is a trial, of about so many tasks
+
+
 class CampaignSpec(Strict, frozen=True, kw_only=True):
     """All of a campaign but its tasks."""
 
@@ -53,7 +66,7 @@ class CampaignSpec(Strict, frozen=True, kw_only=True):
     trace_processes: bool = True  # off for a command that is a tracer itself
     pools: list[str] = []  # none: every pool
     priority: Priority = 0
-    retries: Annotated[int, Meta(ge=0, le=100)] = 3
+    retries: Retries = 3
     out_of_retries: Literal["hold", "defer"] = "hold"
     time_limit_s: Seconds | None = None
     may_step_aside: bool = False
@@ -63,6 +76,32 @@ class CampaignSpec(Strict, frozen=True, kw_only=True):
     memory_bytes: Count = 0
     scratch_bytes: Count = 0
     destination: Destination | None = None
+    outputs_of: Reading | None = None
+    intermediate: bool = (
+        False  # its outputs are removed once the steps that read them have committed
+    )
+    final_exit_codes: ExitCodes = []  # the task is held at once
+    temporary_exit_codes: ExitCodes = []  # the task is tried again later, and uses no retry
+    # After an attempt that ran out of memory or of time, the next gets this many times as much.
+    memory_growth: Growth = 1
+    time_growth: Growth = 1
+
+
+class SettingsChange(Strict, frozen=True, kw_only=True):
+    """None leaves a setting of the `CampaignSpec` as it is."""
+
+    time_limit_s: Annotated[float, Meta(ge=0, le=1e12)] | None = None  # 0: no limit
+    cores: Count | None = None
+    memory_bytes: Count | None = None
+    scratch_bytes: Count | None = None
+    env: dict[str, str | None] = {}  # the other variables stay, and None removes one
+    pools: list[str] | None = None
+    retries: Retries | None = None
+    intermediate: bool | None = None
+    final_exit_codes: ExitCodes | None = None
+    temporary_exit_codes: ExitCodes | None = None
+    memory_growth: Growth | None = None
+    time_growth: Growth | None = None
 
 
 class Command(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, tag=True):
@@ -85,6 +124,7 @@ class Amend(Command, frozen=True, kw_only=True):
     priority: Priority | None = None
     command: Argv | None = None  # a new revision
     destination: DestinationChange | None = None  # of its redos too
+    settings: SettingsChange | None = None  # likewise
 
 
 class Limit(Command, frozen=True, kw_only=True):
@@ -118,7 +158,8 @@ class Redo(Command, frozen=True, kw_only=True):
     campaign: str
     name: Name
     revision: int | None = None  # those that this revision made,
-    tasks: list[str] | None = None  # or these
+    tasks: list[str] | None = None  # or these,
+    missing_inputs: bool = False  # or, for a step, whatever makes again the inputs that are gone
     command: Argv | None = None  # none: the campaign's current command
     replace_superseded: bool = False  # at the destination
 

@@ -44,6 +44,9 @@ class Texts:
             self._chunks.append(chunk)
             self._firsts.append(self._firsts[-1] + len(chunk))
 
+    def column(self) -> pa.ChunkedArray:
+        return pa.chunked_array(self._chunks)
+
     def __getitem__(self, row: int) -> str:
         chunk = bisect_right(self._firsts, row) - 1
         name: str = self._chunks[chunk][row - self._firsts[chunk]].as_py()
@@ -77,6 +80,8 @@ class FileBatch:
 
     def __init__(self, table: pa.Table) -> None:
         self.names = table["file"]
+        known = "dataset" in table.column_names
+        self.datasets = table["dataset"] if known else pa.chunked_array([pa.repeat("", len(table))])
         self.ids = _numbers(table["id"]) if "id" in table.column_names else None
         # One batch retires all its files or none.
         self.retired = "retired" in table.column_names and bool(table["retired"][0].as_py())
@@ -96,6 +101,8 @@ class TaskBatch:
         offsets: NDArray[np.int64] = files.offsets.to_numpy()
         self.count = len(table)
         self.names = Texts(table["task"])
+        # For a redo: each task's row in its root.
+        self.origins = _numbers(table["origin"]) if "origin" in table.column_names else None
         self.offsets = offsets - offsets[0] if offsets[0] else offsets
         self.inputs: NDArray[np.int32] = files.flatten().to_numpy()
         # Known only after `Files.tally`. The readers of each file are kept until they are claims.

@@ -8,8 +8,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from carousel.core.catalog.bulk import TaskBatch, extended
-from carousel.core.catalog.records import Declared, Failure, Phase, TaskState
-from carousel.protocol.commands import Destination
+from carousel.core.catalog.records import Declared, Failure, Phase, StepRedone, TaskState
+from carousel.core.catalog.steps import Step, Versions
+from carousel.protocol.commands import CampaignSpec, Destination
 
 NO_NODE = -1
 PAGE_SHIFT = 20  # a checkpoint writes only those pages of 2**20 tasks that have changed
@@ -66,6 +67,8 @@ class Facts(msgspec.Struct):
     unreadable: str = ""  # why tasks were last held for an input
     later_destinations: list[Destination | None] = []  # after the one that was declared
     destination_untried: bool = False  # it has another URL, to which nothing has been delivered
+    spec: CampaignSpec | None = None  # if its settings have been changed
+    redone_as: list[StepRedone] = []
     growing: bool = False  # it may get more tasks, until it is closed
     grown_blob: str | None = None  # its task list, if that is longer than the declared one
     waiting_blob: str | None = None  # a longer list still, whose further tasks wait to be let in
@@ -76,12 +79,15 @@ class Campaign:
 
     def __init__(self, id: int, facts: Facts, tasks: TaskBatch) -> None:
         self.id, self.facts, self.tasks = id, facts, tasks
-        self.spec = facts.declared.spec
+        self.spec = facts.spec or facts.declared.spec
         self.name = self.spec.name
         facts.revisions = facts.revisions or list(range(1, len(facts.commands) + 1))
         self.revisions = facts.revisions
         self.root = self  # the campaign that it redoes, however many redos lie between
         self.family = [self]  # its root and all redos of that, in order; they share this list
+        self.versions = Versions(self)  # this and the next are for a root
+        self.readers: list[Campaign] = []  # the steps that read its outputs
+        self.step = tasks if isinstance(tasks, Step) else None
         self.state: NDArray[np.uint8] = np.zeros(tasks.count, np.uint8)  # a TaskState
         self.failures: NDArray[np.uint8] = np.zeros(tasks.count, np.uint8)  # that count
         self.flags: NDArray[np.uint8] = np.zeros(tasks.count, np.uint8)  # TaskFlags
@@ -106,7 +112,7 @@ class Campaign:
         self.attempt_at = self.attempt.data
         self.holder_at = self.holders.reshape(-1).data
         self._offset_at, self._input_at = tasks.offsets.data, tasks.inputs.data
-        self.single = len(tasks.inputs) == tasks.count  # each task has one input
+        self.single = len(tasks.inputs) == tasks.count and not self.step  # each task has one input
 
     @property
     def blob(self) -> str:

@@ -26,7 +26,7 @@ class Files:
     """Adding files replaces every array here, so take views of them anew after a FilesAdded."""
 
     def __init__(self) -> None:
-        self.names = Texts()
+        self.names, self.datasets = Texts(), Texts()
         self.size: NDArray[np.int64] = np.zeros(0, np.int64)
         self.adler32: NDArray[np.int64] = np.zeros(0, np.int64)
         self.cartridge: NDArray[np.int32] = np.zeros(0, np.int32)
@@ -91,6 +91,7 @@ class Files:
         self.claims = extended(self.claims, len(self))
         self.claims_at = self.claims.data
         self.names.extend(batch.names)
+        self.datasets.extend(batch.datasets)
 
     def move(self, batch: FileBatch) -> None:
         if batch.ids is None:

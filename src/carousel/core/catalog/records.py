@@ -118,6 +118,47 @@ class Closed(Record):
     campaign: int
 
 
+class TasksFormed(Record):
+    """A step has further tasks, which are OPEN. These are the arguments of `Step.form`."""
+
+    campaign: int
+    counts: bytes
+    sources: bytes
+    pieces: bytes
+    sizes: bytes  # eight bytes each
+
+
+class TasksRepeated(Record):
+    """Each of these superseded tasks of a step gets a new row, which is OPEN."""
+
+    campaign: int
+    tasks: bytes  # no repeats, and their keys rise
+
+
+class Growing(Record):
+    """Whether a step's parent may yet give it more to read."""
+
+    campaign: int
+    growing: bool
+
+
+class StepRedone(Record):
+    """A step is redone in place. Its redo's name is kept, so that a repeat is known."""
+
+    campaign: int
+    name: str
+    revision: int | None
+    tasks: int
+
+
+class Reconfigured(Record):
+    """Other settings, for attempts from now on. Command, priority and destination are not these."""
+
+    campaign: int
+    spec: CampaignSpec
+    what: str  # for the campaign's history
+
+
 class PhaseChanged(Record):
     """On entering or leaving ACTIVE, attempts numbered below `floor` can no longer win."""
 
@@ -251,6 +292,7 @@ class OutputsDeleted(Record):
 
     campaign: int
     tasks: bytes  # no repeats
+    intermediate: bool = False  # by that standing order, and not by a command
 
 
 class Limited(Record):
@@ -287,6 +329,7 @@ AnyRecord = (
     | OutputsFlagged | Limited | CartridgeHeld | HostDrained | Noted | RestoredFromBackup | Blamed
     | FilesCorrected | DestinationChanged | DeliveriesUndone
     | TasksListed | TasksAdded | Closed | RevisionWithdrawn | OutputsDeleted
+    | TasksFormed | TasksRepeated | Growing | StepRedone | Reconfigured
 )  # fmt: skip
 
 

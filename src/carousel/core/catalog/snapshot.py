@@ -73,7 +73,7 @@ class Snapshot:
             changed, first = np.unique(tasks[here] - rows.start, return_index=True)
             for name, column in page.items():
                 column[changed] = np.concatenate([values[name] for values in earlier])[here[first]]
-        return pa.table(page)
+        return pa.table(page | (campaign.step.stored(rows) if campaign.step else {}))
 
     def close(self) -> None:
         self._catalog.before_apply = None
@@ -124,6 +124,9 @@ def restore(
     for (campaign_id, page), table in pages:
         campaign = catalog.campaigns[campaign_id]
         campaign.used_pages.add(page)
+        if campaign.step:  # its pages come in order
+            campaign.step.restore(table)
+            campaign.fit_columns()
         for name, column in _columns(campaign).items():
             column[_rows(page)][: len(table)] = table[name].to_numpy()  # it may have grown since
     for campaign in catalog.campaigns:  # a checkpoint may be from before this sum was kept

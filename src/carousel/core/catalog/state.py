@@ -21,6 +21,7 @@ from carousel.core.catalog.campaign import (
 )
 from carousel.core.catalog.files import Files, count_into
 from carousel.core.catalog.records import TaskFlag, TaskState
+from carousel.core.catalog.steps import Step
 from carousel.errors import NotFound
 from carousel.protocol.worker import Result
 
@@ -77,6 +78,11 @@ class Catalog:
             r.TasksListed: self._tasks_listed,
             r.TasksAdded: self._tasks_added,
             r.Closed: self._closed,
+            r.TasksFormed: self._tasks_formed,
+            r.TasksRepeated: self._tasks_repeated,
+            r.Growing: self._growing,
+            r.StepRedone: self._step_redone,
+            r.Reconfigured: self._reconfigured,
             r.PhaseChanged: self._phase_changed,
             r.Settled: self._settled,
             r.Paused: self._paused,
@@ -127,7 +133,11 @@ class Catalog:
         return claims
 
     def add_campaign(self, facts: Facts, tasks: TaskBatch) -> Campaign:
+        if reading := facts.declared.spec.outputs_of:
+            tasks = Step(tasks, self.campaign(reading.campaign))
         campaign = Campaign(len(self.campaigns), facts, tasks)
+        if campaign.step:
+            campaign.step.parent.readers.append(campaign)
         if (parent := facts.declared.parent) is not None:
             campaign.root = self.campaigns[parent].root
             campaign.family = campaign.root.family
@@ -171,7 +181,7 @@ class Catalog:
             revisions=[record.first_revision or 1],
             counts=[tasks.count] + [0] * (len(TaskState) - 1),
             input_bytes=tasks.input_bytes or self.files.bytes_of(tasks.inputs),
-            growing=record.patterns is not None,
+            growing=record.patterns is not None or record.spec.outputs_of is not None,
         )
         facts.floor = self.site.restored_floor
         _decided(self.add_campaign(facts, tasks), record, "submitted")
@@ -198,6 +208,36 @@ class Catalog:
         campaign = self.campaigns[record.campaign]
         campaign.facts.growing = False
         _decided(campaign, record, "closed")
+
+    def _step(self, number: int) -> tuple[Campaign, Step]:
+        campaign = self.campaigns[number]
+        if campaign.step is None:
+            raise TypeError(f"{campaign.name} is not a step")
+        return campaign, campaign.step
+
+    def _tasks_formed(self, record: r.TasksFormed) -> None:
+        (campaign, step), sizes = self._step(record.campaign), np.frombuffer(record.sizes, "<i8")
+        step.form(r.unpack(record.counts), r.unpack(record.sources), r.unpack(record.pieces), sizes)
+        campaign.facts.input_bytes += int(sizes.sum())
+        _opened(campaign, len(sizes))
+
+    def _tasks_repeated(self, record: r.TasksRepeated) -> None:
+        (campaign, step), tasks = self._step(record.campaign), r.unpack(record.tasks)
+        step.repeat(step.key.values[tasks])
+        _opened(campaign, len(tasks))
+
+    def _growing(self, record: r.Growing) -> None:
+        campaign = self.campaigns[record.campaign]
+        campaign.facts.growing = record.growing
+        campaign.facts.finished_at = record.at if campaign.ended else None
+
+    def _step_redone(self, record: r.StepRedone) -> None:
+        self.campaigns[record.campaign].facts.redone_as.append(record)
+
+    def _reconfigured(self, record: r.Reconfigured) -> None:
+        campaign = self.campaigns[record.campaign]
+        campaign.spec = campaign.facts.spec = record.spec
+        _decided(campaign, record, record.what)
 
     def _claim(self, tasks: TaskBatch, inputs: NDArray[np.int32]) -> None:
         if inputs is tasks.inputs and tasks.readers is not None:
@@ -261,6 +301,8 @@ class Catalog:
     def _superseded(self, campaign: Campaign, tasks: NDArray[np.int32], output_bytes: int) -> None:
         facts = campaign.facts
         facts.superseded_input_bytes += self.files.bytes_of(campaign.tasks.inputs_of(tasks))
+        if step := campaign.step:
+            facts.superseded_input_bytes += int(step.size.values[step.key.values[tasks]].sum())
         facts.superseded_output_bytes += output_bytes
         facts.half_redone = {
             n: at for n, at in facts.half_redone.items() if campaign.made_by(n).any()
@@ -272,7 +314,8 @@ class Catalog:
         campaign.flags[tasks] |= np.uint8(TaskFlag.DROPPED | TaskFlag.DELETED)
         campaign.facts.deleted += int(np.count_nonzero(campaign.state[tasks] == COMMITTED))
         campaign.touch(tasks)
-        _decided(campaign, record, f"{units.count(len(tasks), 'output')} deleted by the owner")
+        if not record.intermediate:
+            _decided(campaign, record, f"{units.count(len(tasks), 'output')} deleted by the owner")
 
     def _tasks_changed(self, record: r.TasksChanged) -> Unclaimed | None:
         campaign, tasks, state = (
@@ -352,6 +395,10 @@ class Catalog:
                 claims[file] = left = claims[file] - 1
                 if not left:
                     unclaimed.append(file)
+        if step := campaign.step:
+            rows = [result.task for result in results]
+            step.output_bytes.values[rows] = [result.size for result in results]
+            input_bytes = int(step.size.values[step.key.values[rows]].sum())
         facts.counts[0] -= opened
         facts.counts[COMMITTED] += len(results)
         facts.committed_seconds = seconds
@@ -362,8 +409,9 @@ class Catalog:
         for failure in record.failures:
             campaign, task = self.campaigns[failure.campaign], failure.task
             campaign.facts.failures += 1
-            cartridge = self.files.cartridge_names[self.files.cartridge[campaign.inputs(task)[0]]]
-            keys = {"cause": failure.cause, "host": failure.host, "cartridge": cartridge}
+            keys = {"cause": failure.cause, "host": failure.host}
+            for file in campaign.inputs(task)[:1]:
+                keys["cartridge"] = self.files.cartridge_names[self.files.cartridge[file]]
             for kind, key in keys.items():
                 _group(campaign, kind, key, FailureGroup(1, failure, record.at))
 
@@ -440,6 +488,15 @@ class Catalog:
             campaign.facts.floor = record.floor
         for node in self.site.nodes:  # the file ids of their copies may now mean other files
             node.copy_floor = record.floor
+
+
+def _opened(campaign: Campaign, count: int) -> None:
+    """A step has so many further rows."""
+    campaign.fit_columns()
+    campaign.facts.counts[TaskState.OPEN] += count
+    campaign.facts.finished_at = None
+    first, last = campaign.tasks.count - count, campaign.tasks.count - 1
+    campaign.changed_pages.update(range(first >> PAGE_SHIFT, (last >> PAGE_SHIFT) + 1))
 
 
 def _group(campaign: Campaign, kind: str, key: str, more: FailureGroup) -> None:
