@@ -5,7 +5,9 @@ from typing import Annotated, Literal
 from msgspec import Meta
 
 from carousel.protocol.commands import CampaignSpec, Destination, Outcome, Strict
+from carousel.protocol.people import TaskLog
 from carousel.protocol.status import View
+from carousel.protocol.storage import OutputKey
 
 MAX_UPLOAD_BYTES = 8 * 2**30
 MAX_ROWS = 100_000_000  # in one upload
@@ -46,6 +48,8 @@ class Submitted(View, kw_only=True):
 class Moment(View, kw_only=True):
     at: float
     what: str
+    who: str = ""  # these two are for what somebody asked for
+    reason: str = ""
 
 
 class CampaignDetail(View, kw_only=True):
@@ -87,3 +91,17 @@ class Audit(View, kw_only=True):
     staged_files: int
     buffer_bytes: int
     outputs: int
+
+
+class KeptLog(View, kw_only=True):
+    """The first `size` bytes of an output."""
+
+    key: OutputKey
+    nodes: dict[str, str]  # the URL of each that holds it
+    size: int
+    sha256: str
+
+
+class LogAnswer(View, kw_only=True):
+    log: TaskLog
+    kept: KeptLog | None = None  # the text is then for the caller to fetch

@@ -63,6 +63,7 @@ class CampaignSpec(Strict, frozen=True, kw_only=True):
     env: dict[str, str] = {}
     required_outputs: list[str] = []
     allow_empty_output: bool = False
+    keep_logs: bool = False  # of tasks that succeed, each as a file of its output
     trace_processes: bool = True  # off for a command that is a tracer itself
     pools: list[str] = []  # none: every pool
     priority: Priority = 0
@@ -171,6 +172,50 @@ class DeleteOutputs(Command, frozen=True, kw_only=True):
     superseded: bool = False  # only those
     # Only those that had committed by this entry of the log. A dry run gives the latest.
     through: Count | None = None
+
+
+PersonRole = Literal["reader", "owner", "operator"]
+HookEvent = Literal["alarms", "ends"]
+
+
+class IssueToken(Command, frozen=True, kw_only=True):
+    """The cluster learns only the token's digest."""
+
+    name: Name
+    role: PersonRole
+    sha256: Annotated[str, Meta(pattern=r"^[0-9a-f]{64}\Z")]
+
+
+class RevokeToken(Command, frozen=True, kw_only=True):
+    name: str
+
+
+class SetOwner(Command, frozen=True, kw_only=True):
+    campaign: str
+    owner: str | None  # None leaves it to the operators
+
+
+class SetHook(Command, frozen=True, kw_only=True):
+    """Give notices to the webhook at `url`, or to a run of `program` on the leader."""
+
+    name: Name
+    url: Annotated[str, Meta(max_length=2_000)] | None = None
+    program: (
+        Annotated[list[Annotated[str, Meta(max_length=2_000)]], Meta(min_length=1, max_length=50)]
+        | None
+    ) = None
+    campaign: str | None = None  # only about it and its redos
+    on: Annotated[list[HookEvent], Meta(min_length=1)] = msgspec.field(
+        default_factory=lambda: ["alarms", "ends"]
+    )
+
+
+class RemoveHook(Command, frozen=True, kw_only=True):
+    name: str
+
+
+class TestHook(Command, frozen=True, kw_only=True):
+    name: str
 
 
 AnyCommand = (

@@ -59,6 +59,7 @@ class CampaignStatus(View, kw_only=True):
     running: int
     failures: int
     delivered: int
+    owner: str | None = None  # the name of a token; None leaves it to the operators
     undelivered: int = 0  # committed, and still owed to the destination
     outputs_lost: int  # committed, with no good copy left
     outputs_degraded: int  # not known to have two copies, nor to be lost

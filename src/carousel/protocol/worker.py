@@ -32,6 +32,7 @@ class Payload(Message):
     resources: Resources
     allow_empty_output: bool = False
     trace_processes: bool = True
+    keep_logs: bool = False
 
 
 class Input(Row):
@@ -147,6 +148,17 @@ class Cramped(Row):
     size: int
 
 
+class AskLog(Message):
+    """Answered by a LogTail in a Report."""
+
+    attempt: int
+
+
+class LogTail(Row):
+    attempt: int
+    text: str | None  # None if its command is not running
+
+
 class Report(Message):
     """`started` is read first, so one attempt may start and end in one report."""
 
@@ -155,6 +167,7 @@ class Report(Message):
     ended: list[Ended] = []
     draining: bool = False  # send no more work
     cramped: list[Cramped] = []  # each once on a connection
+    logs: list[LogTail] = []
 
 
 class Verdicts(Message):
@@ -171,3 +184,8 @@ def report_gap_s(run_s: float) -> float:
     A frame costs the leader more than the commit in it, so those of a busy worker carry several.
     """
     return min(run_s / 50, 0.08)
+
+
+def log_name(attempt: int) -> str:
+    """Of a kept log, which is its output's first file. No two have the same at a destination."""
+    return f"carousel-{attempt}.log"

@@ -1,0 +1,61 @@
+"""Who may do what, who did what, and what they are told."""
+
+from typing import Literal
+
+from carousel.protocol.alarms import Alarm
+from carousel.protocol.commands import HookEvent, PersonRole
+from carousel.protocol.status import CampaignState, View
+
+MAX_REASON_CHARACTERS = 500
+REASON_HEADER = "Carousel-Reason"  # percent-encoded UTF-8
+
+
+class Person(View, kw_only=True):
+    """The holder of a named token."""
+
+    name: str
+    role: PersonRole
+    issued_at: float
+    revoked_at: float | None = None
+    campaigns: list[str] = []  # that they own
+
+
+class Decision(View, kw_only=True):
+    """A request that changed the catalog."""
+
+    at: float
+    who: str  # a token's name, or "operator" for the cluster's own token
+    what: str
+    reason: str = ""
+    campaign: str | None = None
+
+
+class Notice(View, kw_only=True):
+    """What a hook is given."""
+
+    id: str  # the same if it is sent again
+    event: Literal["alarm_raised", "alarm_cleared", "campaign_ended", "test"]
+    at: float
+    text: str
+    alarm: Alarm | None = None
+    campaign: str | None = None  # these three are for a campaign that has ended
+    state: CampaignState | None = None
+    complete: bool | None = None  # every task has its output
+    maybe_repeat: bool = False  # an earlier try may have arrived
+
+
+class HookStatus(View, kw_only=True):
+    name: str
+    target: str  # a webhook's host, or a command's first word: the rest may be secret
+    campaign: str | None
+    on: list[HookEvent]
+    waiting: int  # notices that it has yet to take
+    trouble: str = ""
+
+
+class TaskLog(View, kw_only=True):
+    """The standard output and error of a task's latest attempt."""
+
+    source: Literal["running", "failed", "kept", "none"]
+    note: str  # whose log it is, or why there is none
+    text: str = ""
