@@ -5,6 +5,7 @@ from datetime import UTC, datetime
 from pathlib import Path
 from typing import Annotated, Any
 
+import msgspec
 import typer
 
 from carousel.cli import common
@@ -45,6 +46,10 @@ def plan(
         int | None, _offline("How many drives.", "N", "4", min=1, max=MAX_DRIVES)
     ] = None,
     drive_speed: Annotated[str | None, _offline("Bytes a second.", "SIZE", "292MB")] = None,
+    serpentine: Annotated[
+        tuple[int, str] | None,
+        _offline("Such as `112 6TB`: a cartridge's wraps and size.", "WRAPS SIZE", "linear tape"),
+    ] = None,
     buffer: Annotated[
         str | None, _offline("The buffer's cap.", "SIZE", "the archive's size")
     ] = None,
@@ -61,11 +66,17 @@ def plan(
     if inventory:
         usual = LibraryConfig()
         speed = _positive(drive_speed) if drive_speed else usual.drive_bytes_per_s
-        library = LibraryConfig(drives=drives or usual.drives, drive_bytes_per_s=speed)
+        keys = {"drives": drives or usual.drives, "drive_bytes_per_s": speed}
+        if serpentine:
+            keys |= {"wraps": serpentine[0], "cartridge_bytes": _positive(serpentine[1])}
+        try:
+            library = msgspec.convert(keys, LibraryConfig)
+        except msgspec.ValidationError:
+            raise BadInput("--serpentine takes a multiple of 4 wraps, such as 112 or 208") from None
         buffer_bytes = _positive(buffer) if buffer else None
         paths = [*(beside or []), campaign]
         answer = _from_files(inventory, paths, skip_unknown, library, buffer_bytes, slots or 0)
-    elif beside or drives or drive_speed or buffer or slots:
+    elif beside or drives or drive_speed or serpentine or buffer or slots:
         raise BadInput(
             "a cluster knows its own drives, buffer, slots and campaigns: add --inventory"
         )

@@ -21,6 +21,7 @@ from carousel.core.plan.planner import Plan
 from carousel.core.recall.admission import FEW_READS, FILLER_SHARE, START_SHARE
 from carousel.protocol.status import Limiter
 from carousel.protocol.tape import Timing
+from carousel.protocol.travel import travel_s
 
 Floats = NDArray[np.float64]
 
@@ -138,7 +139,11 @@ def _staged_s(plan: Plan, timing: Timing) -> Floats:
         visit_bytes[visits] = np.add.reduceat(demand.size[part], first[visits] - begin)
         ordered, into_visit_s, lengths_s[visits] = _visits_s(demand, timing, part, sizes)
         staged_s[ordered] = into_visit_s
-    free_s = [0.0] * demand.drives
+    waits_s = []
+    if rule := timing.mount_rule:  # later visits are queued ahead, but the first wait for their age
+        small = (visit_bytes < rule.bytes) & (counts < rule.files)
+        waits_s = (small[: demand.drives] * rule.age_s).tolist()
+    free_s = sorted(waits_s + [0.0] * (demand.drives - len(waits_s)))
     start_s, ahead = np.zeros(len(first)), int(np.searchsorted(first, fixed))
     for turn in chain(range(ahead), _last_rounds(visit_bytes, ahead, len(free_s))):
         start_s[turn] = heapreplace(free_s, free_s[0] + float(lengths_s[turn]))
@@ -156,13 +161,13 @@ def _visits_s(
     reads = pl.DataFrame({"visit": visit, "position": demand.position[files], "file": files})
     files = reads.sort("visit", "position")["file"].to_numpy()
     position, size = demand.position[files], demand.size[files]
-    gap = position - np.roll(position + size, 1)
-    gap[first] = position[first]
-    own_s = _travel_s(timing, gap) + size / timing.drive_bytes_per_s
+    head = np.roll(position + size, 1)
+    head[first] = 0
+    own_s = travel_s(timing, head, position, np.minimum) + size / timing.drive_bytes_per_s
     own_s[first] += timing.mount_s
     elapsed_s = np.cumsum(own_s)
     elapsed_s -= (elapsed_s[first] - own_s[first])[visit]
-    leave_s = _travel_s(timing, -position[last] - size[last]) + timing.unmount_s
+    leave_s = travel_s(timing, position[last] + size[last], 0, np.minimum) + timing.unmount_s
     return files, elapsed_s, elapsed_s[last] + leave_s
 
 
@@ -196,12 +201,6 @@ def _last_rounds(visit_bytes: Ints, first: int, drives: int) -> Iterator[int]:
         visit = by_length[0] if near_end else in_order[0]
         left_bytes -= left.pop(visit)
         yield visit
-
-
-def _travel_s(timing: Timing, gap: NDArray[np.int64]) -> Floats:
-    """`tape.drives.travel_s`, for millions of gaps at once."""
-    locate_s = timing.locate_s + np.abs(gap) / timing.locate_bytes_per_s
-    return np.where(gap >= 0, np.minimum(locate_s, gap / timing.drive_bytes_per_s), locate_s)
 
 
 def _slot_s(loads: list[Load], work_s: list[Floats], slots: Mapping[str, int]) -> Floats:
