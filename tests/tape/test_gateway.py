@@ -37,7 +37,9 @@ every_dialect = pytest.mark.parametrize("dialect", DIALECTS)
 
 
 @contextlib.asynccontextmanager
-async def connected(tmp_path, dialect, sizes=SIZES, cache_bytes=10**8, quirks=None, **keys):
+async def connected(
+    tmp_path, dialect, sizes=SIZES, cache_bytes=10**8, quirks=None, library=LIBRARY, **keys
+):
     """A rig whose `remote` is the site. The gateway is for the test to start."""
     port, token = free_port(), tmp_path / "token"
     token.write_text("first\n")
@@ -48,7 +50,7 @@ async def connected(tmp_path, dialect, sizes=SIZES, cache_bytes=10**8, quirks=No
     async with rigged(site, files) as rig:
         with contextlib.closing(eventlog.EventLog(rig.journal, logs.SITE_LOG)) as events:
             spoken = msgspec.structs.replace(DIALECTS[dialect], **quirks or {})
-            rig.remote = TapeSite(LIBRARY, tmp_path / "tape", events, spoken, cache_bytes)
+            rig.remote = TapeSite(library, tmp_path / "tape", events, spoken, cache_bytes)
             async with server.serve(rig.remote, port, tmp_path / "expected"):
                 yield rig
 
@@ -101,6 +103,22 @@ async def test_staged_bytes_stay_within_their_limit(tmp_path, dialect):
     async with site as rig, rig.tape():
         await rig.check_bytes(rig.recall(1, "T0") + rig.recall(2, "T1"))
     assert rehearsal.leftovers(rig.journal)["reads_never_copied"] == 0
+    assert_clean(rig)
+
+
+@pytest.mark.parametrize("age_s", [3_600, 0])
+async def test_small_visits_grow_old_together_unless_the_site_forbids_it(tmp_path, age_s):
+    """The site's one drive needs a request of an hour, or 0.7 s here, for each mount."""
+    library = LibraryConfig(**COSTS | {"drives": 1}, mount_age_s=3_600)
+    site = connected(tmp_path, "eos", [SMALL], library=library, drives=1, mount_age_s=age_s)
+    async with site as rig, rig.tape():
+        status, open_at_once = rig.remote.status, set()
+        rig.remote.status = lambda name: (
+            open_at_once.add(len(rig.remote.drives.visits())) or status(name)
+        )
+        await rig.check_bytes([read for n in range(3) for read in rig.recall(n + 1, f"T{n}")])
+        await until(lambda: sorted(rig.ended()) == [1, 2, 3])
+    assert max(open_at_once) == (3 if age_s else 1)
     assert_clean(rig)
 
 

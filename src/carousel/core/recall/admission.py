@@ -12,6 +12,7 @@ from carousel.core.context import Context
 from carousel.core.plan.demand import JOINED, Ints, meets
 from carousel.core.plan.guard import Guard
 from carousel.core.plan.itinerary import Itinerary
+from carousel.core.recall import mount_rule
 from carousel.core.recall.budgets import Budgets
 from carousel.core.recall.media import Media
 from carousel.core.recall.visits import Visit, Visits
@@ -29,7 +30,7 @@ PACKING_SHARE = 1 / 16  # of the buffer: if gaps on the nodes could waste more, 
 SEQUEL_SHARE = 3 / 4  # of the plan's spare room: a cartridge stays in for a step that near
 FEW_READS = 3
 FEW_MOUNTS = 2
-MAX_READS_AHEAD = 4_096  # of one visit
+MAX_READS_AHEAD = 10_000  # of one visit: as many as CTA wants for a mount
 MAX_STEPS_EXAMINED = 500  # in one step of the core
 MAX_READS_ORDERED = 256  # likewise: a burst of orders, and then of arrivals, would hold up commits
 # When slots set the pace, files of a higher priority bring their other readers with them and would
@@ -265,7 +266,8 @@ class Admission:
         self._ahead_bytes = AHEAD_SHARE * self._buffer.free_bytes / drives
         if timing := visits.timing:
             mount_bytes = (timing.mount_s + timing.unmount_s) * timing.drive_bytes_per_s
-            self._few_bytes = min(FEW_MOUNTS * mount_bytes, self._start_bytes)
+            few_bytes = max(FEW_MOUNTS * mount_bytes, mount_rule.least_order_bytes(timing))
+            self._few_bytes = min(few_bytes, self._start_bytes)
         self._ahead_bytes = max(self._ahead_bytes, self._few_bytes)
         visits.low_bytes = max(self._ahead_bytes * 2 / 3, self._few_bytes)
         visits.low_reads = FEW_READS
@@ -383,11 +385,13 @@ class Admission:
         visits, drives = self._visits, self.drives
         limit = self._context.catalog.site.drive_limit
         # The library chooses the drives, so only the number of visits can keep it to a limit.
-        most = 2 * drives if limit is None or limit >= len(visits.drives) else drives
+        unlimited = limit is None or limit >= len(visits.drives)
         self.lack, self._examined = Lack.NOTHING, 0
-        while (
-            self.lack is Lack.NOTHING and len(visits.feeding) < drives and len(visits.open) < most
-        ):
+        while self.lack is Lack.NOTHING and len(visits.feeding) < drives:
+            if len(visits.open) >= (1 + unlimited) * drives and not (
+                unlimited and mount_rule.queue_is_short(visits.timing, visits.open.values(), drives)
+            ):
+                break
             if not self._allowance:
                 return
             self.lack = self._open_visit(itinerary)

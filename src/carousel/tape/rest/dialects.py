@@ -2,6 +2,7 @@
 
 import msgspec
 
+from carousel.config import SITE_MOUNT_AGE_S
 from carousel.errors import BadInput
 
 NO_LIMIT = 2**62
@@ -20,6 +21,9 @@ class Dialect(msgspec.Struct, frozen=True):
     counts_holds: bool = False  # a release ignores its id, and takes away anybody's hold
     checks_release: bool = False  # its id and its paths
     stops_recalls: bool = True  # when they are cancelled
+    # CTA is behind it. Unless the library has a `mount_age_s`, it has these rules and other users.
+    mount_age_s: float | None = None
+    others_mount_s: float = 0
     # No real server does this. A trace has no row for a copy that needed no tape, so in rehearsals
     # a file that has been downloaded and is then staged again is read again, even if still pinned.
     rereads: bool = False
@@ -34,7 +38,9 @@ DIALECTS = {
         strict_keys=True,
         firm_pins=True,
     ),
-    "eos": Dialect(has_states=False, counts_holds=True),
+    "eos": Dialect(
+        has_states=False, counts_holds=True, mount_age_s=SITE_MOUNT_AGE_S, others_mount_s=1_800
+    ),
     "storm": Dialect(explains=False, checks_release=True, stops_recalls=False),
 }
 

@@ -1,8 +1,7 @@
 """A site's tape system as the leader's tape service: stage, poll, copy, verify, release.
 
-A visit takes one of the drives that we may use, and one task then makes all its calls in turn, so
-that a poll never races with a cancel. Which real drive serves it is the site's affair. A visit
-that gets nothing for long is overdue: it gives up its drive, and its requests are still watched.
+One task makes all the calls of a visit in turn, so that a poll never races with a cancel. A visit
+that gets nothing for long is overdue: it ends, and its requests are still watched.
 """
 
 import asyncio
@@ -15,16 +14,12 @@ from collections import deque
 from collections.abc import Iterable
 from typing import Literal
 
-import msgspec
-
 from carousel.config import RestConfig
 from carousel.errors import TooLarge
 from carousel.eventlog import EventLog
 from carousel.protocol.tape import (
     MAX_NAMED,
-    Drive,
     Obstacle,
-    Read,
     ReadFailure,
     Recall,
     TapeHello,
@@ -39,6 +34,7 @@ from carousel.tape.rest.health import Finding, Health
 from carousel.tape.rest.holds import Hold, Holds, by_request
 from carousel.tape.rest.movers import Movers
 from carousel.tape.rest.record import Record
+from carousel.tape.rest.turns import Job, Turns, Visit
 
 log = logging.getLogger(__name__)
 
@@ -47,39 +43,10 @@ MAX_UNLISTED_POLLS = 10  # a site may take a moment to list a new request; then 
 COPIES_PER_DRIVE = 4
 FULL_POLL_EVERY = 10  # the polls between stop at the oldest request that is still unfinished
 TOP_UP_SHARE = 0.25  # a short request waits until it would add this much to the site's queue
-EARLY_SHARE = 0.9  # of the estimated time to a file, after which polling for it starts
 INHERIT_S = 10.0  # from the first leader, until holds from before a restart are given up
-# Beyond twice what the next file should take, a visit is overdue after so many polls: more for its
-# first file, which may wait for a drive at the site.
-PATIENCE_POLLS, FIRST_PATIENCE_POLLS = 10, 60
-MAX_PATIENCE_DOUBLINGS = 4  # one each time that as many visits as drives were overdue in a row
 OVERDUE_SHARE = 1 / 2  # of `staged_bytes`: overdue requests past this are cancelled
 
 _Cause = Literal["taken_back", "node", "drive", "media", "cartridge", "missing"]
-
-
-class _Job(msgspec.Struct, eq=False):
-    read: Read
-    path: str
-    visit: "_Visit"
-    stages: int = 0
-    unlisted_polls: int = 0
-    unwanted: bool = False
-    started: bool = False  # the site says that its read has begun
-    overdue: bool = False
-    crowded_out: bool = False  # overdue, and its request is to be cancelled for lack of room
-
-
-class _Visit:
-    def __init__(self, number: int, cartridge: str) -> None:
-        self.id, self.cartridge = number, cartridge
-        self.last, self.linger_s = False, 0.0
-        self.waiting: deque[_Job] = deque()
-        self.requested: dict[Hold, _Job] = {}  # and not yet seen on the site's disk
-        self.wake = asyncio.Event()
-        self.since_s = self.progress_s = self.polled_s = time.monotonic()
-        self.patient_from_s = self.since_s
-        self.polls = self.files = self.bytes = 0
 
 
 class Gateway:
@@ -98,20 +65,16 @@ class Gateway:
         self._timing = timing_of(config, config.time_scale, config.size_scale)
         self._poll_s = config.poll_s / config.time_scale
         self._request_files = config.request_files
-        self._holds = Holds(client, record, config.staged_bytes, self._wake_starved)
+        self._turns = Turns(config, self._timing, send, self._begin)
+        self._holds = Holds(client, record, config.staged_bytes, self._turns.wake_starved)
         self._health = Health(client, self._poll_s, self._health_changed)
-        self._overdue: dict[_Visit, None] = {}
-        self._overdue_in_a_row = 0
-        self._blocked: dict[_Job, str] = {}  # staged, and their download has failed: why
+        self._overdue: dict[Visit, None] = {}
+        self._blocked: dict[Job, str] = {}  # staged, and their download has failed: why
         self._reported: list[Obstacle] = []
         self._inherited: dict[str, list[Hold]] = {}
         for hold in self._holds.inherited:
             self._inherited.setdefault(hold.path, []).append(hold)
-        self._jobs: dict[int, _Job] = {}
-        self._visits: dict[int, _Visit] = {}
-        self._queue: dict[int, _Visit] = {}
-        self._drives: list[_Visit | None] = [None] * config.drives
-        self._idle_since_s = [time.monotonic()] * config.drives
+        self._jobs: dict[int, Job] = {}
         self._copy_slots = asyncio.Semaphore(COPIES_PER_DRIVE * config.drives)
         self._discovered, self._greeted = asyncio.Event(), asyncio.Event()
         self._busy = 0  # stage calls and copies under way, which a stop waits for
@@ -121,8 +84,8 @@ class Gateway:
         self._greeted.set()
         hello = hello_of(
             self._timing,
-            self._describe_all(),
-            {visit.id: visit.cartridge for visit in self._visits.values()},
+            self._turns.describe(),
+            {visit.id: visit.cartridge for visit in self._turns.visits.values()},
             ((job.visit.id, job.visit.cartridge, job.read) for job in self._jobs.values()),
             self._send,
         )
@@ -130,14 +93,14 @@ class Gateway:
         return hello
 
     def recall(self, order: Recall) -> None:
-        if order.last and not order.reads and order.visit not in self._visits:
+        if order.last and not order.reads and order.visit not in self._turns.visits:
             return
-        visit = self._visit(order.visit, order.cartridge)
+        visit = self._turns.visit(order.visit, order.cartridge)
         visit.last, visit.linger_s = order.last, order.linger_s
         for read in order.reads:
             if read.copy in self._jobs:
                 continue
-            job = self._jobs[read.copy] = _Job(read, self._client.path_of(read.path), visit)
+            job = self._jobs[read.copy] = Job(read, self._client.path_of(read.path), visit)
             if read.size > self._config.staged_bytes:
                 self._fail(job, "missing", f"{read.size} bytes are more than [tape] staged_bytes")
             elif read.size:
@@ -145,7 +108,7 @@ class Gateway:
             else:  # sites refuse to stage an empty file
                 self._start_copy(job, None, named=False)
         visit.wake.set()
-        self._assign()
+        self._turns.assign()
         if self._client.troubles or self._health.failing:
             self._client.changed.set()
 
@@ -156,9 +119,8 @@ class Gateway:
         for visit in {job.visit for job in jobs}:
             self._drop_unwanted(visit)
             visit.wake.set()
-            if self._queue.get(visit.id) is visit and not visit.waiting:
-                del self._queue[visit.id], self._visits[visit.id]
-                self._send(TapeReport(ended=[visit.id]))
+            if self._turns.visits.get(visit.id) is visit and not (visit.begun or visit.waiting):
+                self._turns.end(visit)
 
     async def run(self) -> None:
         self._tasks.create_task(self._report_outages())
@@ -172,61 +134,24 @@ class Gateway:
         self._stopping.set()
         await wait_until(lambda: not (self._busy or self._inherited) and self._holds.settled)
 
-    def _visit(self, number: int, cartridge: str) -> _Visit:
-        if number not in self._visits:
-            self._visits[number] = self._queue[number] = _Visit(number, cartridge)
-        return self._visits[number]
-
-    def _assign(self) -> None:
-        for visit in list(self._queue.values()):
-            if None not in self._drives:
-                return
-            if all(other is None or other.cartridge != visit.cartridge for other in self._drives):
-                drive = self._drives.index(None)
-                self._drives[drive] = self._queue.pop(visit.id)
-                visit.since_s = visit.progress_s = visit.patient_from_s = time.monotonic()
-                self._send(TapeReport(mounted=[visit.id], drives=[self._describe(drive)]))
-                self._tasks.create_task(self._serve(visit, drive))
-
-    def _describe(self, drive: int) -> Drive:
-        visit, now = self._drives[drive], time.monotonic()
-        row = Drive(drive, "idle", 0, "", now - self._idle_since_s[drive], 0, 0)
-        if visit:
-            since_s = now - visit.since_s
-            row = Drive(drive, "mounting", visit.id, visit.cartridge, since_s, 0, 0)
-            if visit.files:
-                row.state = "reading" if visit.requested else "waiting"
-                row.files, row.bytes = visit.files, visit.bytes
-        if self._client.down:
-            row.state = "down"
-        return row
-
-    def _describe_all(self) -> list[Drive]:
-        return [self._describe(drive) for drive in range(len(self._drives))]
-
     async def _report_outages(self) -> None:
-        down = False
         while await self._client.changed.wait():
             self._client.changed.clear()
-            if down != self._client.down:
-                down = self._client.down
-                if down:  # a 403 that shrank the requests was not about their size
+            if self._turns.down != self._client.down:
+                self._turns.down = self._client.down
+                if self._turns.down:  # a 403 that shrank the requests was not about their size
                     self._request_files = self._config.request_files
-                self._renew_patience()
-                self._send(TapeReport(drives=self._describe_all()))
+                self._turns.renew_patience()
+                self._send(TapeReport(drives=self._turns.describe()))
             self._report_obstacles()
             await asyncio.sleep(self._poll_s / 4)
 
     def _health_changed(self) -> None:
         if self._health.failing:
             log.warning("the site fails every file: %s", self._health.detail)
-        self._renew_patience()
-        self._wake_starved()
+        self._turns.renew_patience()
+        self._turns.wake_starved()
         self._client.changed.set()
-
-    def _renew_patience(self) -> None:
-        for visit in filter(None, self._drives):
-            visit.patient_from_s = time.monotonic()
 
     def _report_obstacles(self) -> None:
         if (obstacles := self._obstacles()) != self._reported:
@@ -250,7 +175,10 @@ class Gateway:
             found.append(Obstacle("download", detail, _names(blocked), copies))
         return found
 
-    async def _serve(self, visit: _Visit, drive: int) -> None:
+    def _begin(self, visit: Visit) -> None:
+        self._tasks.create_task(self._serve(visit))
+
+    async def _serve(self, visit: Visit) -> None:
         await self._discovered.wait()
         while True:
             visit.wake.clear()
@@ -261,21 +189,18 @@ class Gateway:
                 continue
             if not visit.requested and not visit.waiting:
                 break
-            progress = visit.patient_from_s
-            late = time.monotonic() > progress + self._patience_s(visit)
+            late = self._turns.is_overdue(visit)
             if visit.requested and time.monotonic() >= self._poll_due_s(visit):
                 await self._poll(visit, whole=late)
+                self._turns.polled(visit)
             elif visit.requested or not self._health.failing:
                 continue
-            if late and visit.patient_from_s == progress:
+            if late and self._turns.is_overdue(visit):
                 self._set_aside(visit)
                 break
-        del self._visits[visit.id]
-        self._drives[drive], self._idle_since_s[drive] = None, time.monotonic()
-        self._send(TapeReport(ended=[visit.id], drives=[self._describe(drive)]))
-        self._assign()
+        self._turns.end(visit)
 
-    def _due_s(self, visit: _Visit) -> float:
+    def _due_s(self, visit: Visit) -> float:
         if self._stopping.is_set():
             return math.inf
         if visit.requested:
@@ -286,18 +211,11 @@ class Gateway:
             return math.inf
         return -math.inf if visit.last else visit.progress_s + visit.linger_s
 
-    def _patience_s(self, visit: _Visit) -> float:
-        size = max((hold.size for hold in visit.requested), default=0)
-        work_s = self._timing.mount_s + size / self._timing.drive_bytes_per_s
-        polls = PATIENCE_POLLS if visit.files else FIRST_PATIENCE_POLLS
-        doublings = min(self._overdue_in_a_row // len(self._drives), MAX_PATIENCE_DOUBLINGS)
-        return (2 * work_s + polls * self._poll_s) * (1 << doublings)
-
-    def _set_aside(self, visit: _Visit) -> None:
+    def _set_aside(self, visit: Visit) -> None:
         """The requests keep their place in the site's queue, as far as there is room for them."""
-        self._overdue_in_a_row += 1
+        self._turns.overdue_in_a_row += 1
         room_bytes = OVERDUE_SHARE * self._config.staged_bytes
-        room_bytes -= sum(hold.size for other in self._overdue for hold in other.requested)
+        room_bytes -= sum(other.requested_bytes for other in self._overdue)
         for hold, job in visit.requested.items():
             log.warning("the site is overdue with %s, in request %s", hold.path, hold.request)
             room_bytes -= hold.size
@@ -308,7 +226,7 @@ class Gateway:
             self._fail(visit.waiting.popleft(), "taken_back")
         self._tasks.create_task(self._watch(visit))
 
-    async def _watch(self, visit: _Visit) -> None:
+    async def _watch(self, visit: Visit) -> None:
         polls = 1
         while visit.requested and not self._stopping.is_set():
             visit.wake.clear()
@@ -321,49 +239,43 @@ class Gateway:
             self._client.changed.set()
         del self._overdue[visit]
 
-    def _wake_starved(self) -> None:
-        for visit in self._drives:
-            if visit and visit.waiting:
-                visit.wake.set()
-
-    def _next_batch(self, visit: _Visit) -> list[_Job]:
-        """The next files in order that fit the limit, of which each busy drive has a share."""
+    def _next_batch(self, visit: Visit) -> list[Job]:
+        """The next files in order that fit the limit, of which each visit has a share."""
         self._adopt(visit)
+        if not visit.waiting or self._stopping.is_set():
+            return []
         most_files, probing = self._request_files, self._health.failing
         if probing:
             most_files = int(time.monotonic() >= self._health.probe_at_s)
-        enough = min(most_files, TOP_UP_SHARE * len(visit.requested))
-        too_few = len(visit.waiting) < enough and not visit.last
-        if too_few or not visit.waiting or self._stopping.is_set():
-            return []
-        share_bytes = self._config.staged_bytes // sum(map(bool, self._drives))
-        room_bytes = max(
-            share_bytes - sum(hold.size for hold in visit.requested),
-            0 if visit.requested else visit.waiting[0].read.size,
-        )
-        room_bytes = min(room_bytes, self._holds.free_bytes)
-        batch: dict[str, _Job] = {}
+        least_bytes, share_bytes, most_bytes = self._turns.room(visit, self._holds.free_bytes)
+        batch: dict[str, Job] = {}
+        size_bytes = 0
         for job in itertools.islice(visit.waiting, most_files):
-            room_bytes -= job.read.size
-            if room_bytes < 0 or job.path in batch or job.path in self._inherited:
+            if size_bytes >= least_bytes and size_bytes + job.read.size > share_bytes:
                 break
-            batch[job.path] = job
-        if len(batch) < min(enough, len(visit.waiting)):
+            if size_bytes + job.read.size > most_bytes:
+                break
+            if job.path in batch or job.path in self._inherited:
+                break
+            batch[job.path], size_bytes = job, size_bytes + job.read.size
+        enough = min(most_files, TOP_UP_SHARE * len(visit.requested))
+        completes = 0 < least_bytes <= size_bytes or (
+            visit.last and len(batch) == len(visit.waiting)
+        )
+        if len(batch) < enough and not completes:
             return []
         if batch and probing:
             self._health.probed()
-        elif batch and not visit.requested:
-            visit.patient_from_s = time.monotonic()
         return [visit.waiting.popleft() for _ in batch]
 
-    def _adopt(self, visit: _Visit) -> None:
+    def _adopt(self, visit: Visit) -> None:
         """A file requested before a restart keeps its place in the site's queue."""
         while visit.waiting and (holds := self._inherited.get(visit.waiting[0].path)):
             job = visit.requested[holds.pop()] = visit.waiting.popleft()
             if not holds:
                 del self._inherited[job.path]
 
-    async def _stage(self, visit: _Visit, batch: list[_Job]) -> None:
+    async def _stage(self, visit: Visit, batch: list[Job]) -> None:
         self._busy += 1
         try:
             holds = await self._holds.stage([(job.path, job.read.size) for job in batch])
@@ -378,12 +290,14 @@ class Gateway:
             for job in reversed(batch):
                 await self._stage_again(job, str(error))
         else:
+            if not visit.requested and not self._health.failing:
+                visit.patient_from_s = time.monotonic()
             visit.requested.update(zip(holds, batch, strict=True))
         finally:
             self._busy -= 1
         self._drop_unwanted(visit)
 
-    async def _stage_again(self, job: _Job, why: str) -> None:
+    async def _stage_again(self, job: Job, why: str) -> None:
         job.stages += not self._health.failing
         job.started = job.overdue = job.crowded_out = False
         job.unlisted_polls = 0
@@ -392,26 +306,21 @@ class Gateway:
         elif job.stages >= MAX_TRIES:
             await self._diagnose(job, "drive", f"gave up after {job.stages} tries: {why}")
         else:
-            ended = job.visit.id not in self._visits
-            visit = job.visit = self._visit(job.visit.id, job.visit.cartridge)
+            ended = job.visit.id not in self._turns.visits
+            visit = job.visit = self._turns.visit(job.visit.id, job.visit.cartridge)
             visit.last |= ended
             if self._health.failing:  # the next probe tries another file
                 visit.waiting.append(job)
             else:
                 visit.waiting.appendleft(job)
             visit.wake.set()
-            self._assign()
+            self._turns.assign()
 
-    def _poll_due_s(self, visit: _Visit) -> float:
-        """No poll is spent while the next file cannot be there yet."""
-        expected_s = next(iter(visit.requested)).size / self._timing.drive_bytes_per_s
-        if not visit.files:
-            expected_s += self._timing.mount_s
-        early_s = visit.progress_s + EARLY_SHARE * expected_s - self._poll_s
-        polls = MAX_TRIES if self._health.failing else 1
-        return max(early_s, visit.polled_s + polls * self._poll_s)
+    def _poll_due_s(self, visit: Visit) -> float:
+        slowed_s = visit.polled_s + MAX_TRIES * self._poll_s if self._health.failing else 0
+        return max(self._turns.poll_due_s(visit), slowed_s)
 
-    async def _poll(self, visit: _Visit, whole: bool) -> None:
+    async def _poll(self, visit: Visit, whole: bool) -> None:
         visit.polls, visit.polled_s = visit.polls + 1, time.monotonic()
         whole = whole or not visit.polls % FULL_POLL_EVERY
         for request, holds in by_request(visit.requested).items():
@@ -433,7 +342,7 @@ class Gateway:
             return await self._client.poll(request)  # the token may have been renewed since
         return files
 
-    async def _cancel_unwanted(self, visit: _Visit) -> None:
+    async def _cancel_unwanted(self, visit: Visit) -> None:
         unwanted = [
             hold
             for hold, job in visit.requested.items()
@@ -464,14 +373,14 @@ class Gateway:
                 return
             await asyncio.sleep(self._health.pause_s(tries))
 
-    def _give_back(self, job: _Job) -> None:
+    def _give_back(self, job: Job) -> None:
         if job.unwanted:
             self._fail(job, "taken_back")
         else:
             self._fail(job, "drive", f"the site is long overdue with {job.path}")
 
     async def _learn(
-        self, visit: _Visit, hold: Hold, file: schema.FileStatus | None, cancelled: bool
+        self, visit: Visit, hold: Hold, file: schema.FileStatus | None, cancelled: bool
     ) -> None:
         job, news = visit.requested[hold], schema.news(file)
         job.started = news == "started"
@@ -481,9 +390,7 @@ class Gateway:
             return
         del visit.requested[hold]
         if news == "on_disk":
-            visit.files, visit.bytes = visit.files + 1, visit.bytes + hold.size
-            visit.progress_s = visit.patient_from_s = time.monotonic()
-            self._overdue_in_a_row = 0
+            self._turns.served(visit, hold.size)
             self._health.seen(job.path)
             self._start_copy(job, hold, named=bool(file and file.state))
             return
@@ -503,11 +410,11 @@ class Gateway:
         else:
             self._holds.drop([hold])
 
-    def _start_copy(self, job: _Job, hold: Hold | None, named: bool) -> None:
+    def _start_copy(self, job: Job, hold: Hold | None, named: bool) -> None:
         self._busy += 1
         self._tasks.create_task(self._copy(job, hold, named))
 
-    async def _copy(self, job: _Job, hold: Hold | None, named: bool) -> None:
+    async def _copy(self, job: Job, hold: Hold | None, named: bool) -> None:
         """A hold that is not `named` after our request is a count, which eviction has wiped."""
         await self._discovered.wait()
         evicted = not await self._try_copying(job)
@@ -522,7 +429,7 @@ class Gateway:
             await self._stage_again(job, why)
         self._busy -= 1
 
-    async def _try_copying(self, job: _Job) -> bool:
+    async def _try_copying(self, job: Job) -> bool:
         """False if the file has left the site's disk; otherwise the job is over, well or not.
 
         While every download fails, the file keeps its pin, unless a probe needs the room.
@@ -556,7 +463,7 @@ class Gateway:
             break
         return True
 
-    def _copied(self, job: _Job, failure: ReadFailure | None) -> None:
+    def _copied(self, job: Job, failure: ReadFailure | None) -> None:
         if failure and failure.cause == "drive":
             self._health.failed(failure.detail)
         else:
@@ -566,7 +473,7 @@ class Gateway:
     async def _inquire(self, path: str) -> Finding:
         return await self._health.inquire(path, (job.path for job in self._jobs.values()))
 
-    async def _diagnose(self, job: _Job, cause: _Cause, detail: str) -> None:
+    async def _diagnose(self, job: Job, cause: _Cause, detail: str) -> None:
         """The site has not staged the file. Nothing is blamed while it fails every file."""
         found = await self._inquire(job.path)
         if found.verdict == "missing":
@@ -584,17 +491,17 @@ class Gateway:
         else:
             self._fail(job, cause, f"{job.path}: {detail}")
 
-    def _drop_unwanted(self, visit: _Visit) -> None:
+    def _drop_unwanted(self, visit: Visit) -> None:
         unwanted = [job for job in visit.waiting if job.unwanted]
         if unwanted:
             visit.waiting = deque(job for job in visit.waiting if not job.unwanted)
             for job in unwanted:
                 self._fail(job, "taken_back")
 
-    def _fail(self, job: _Job, cause: _Cause, detail: str = "") -> None:
+    def _fail(self, job: Job, cause: _Cause, detail: str = "") -> None:
         self._finish(job, ReadFailure(job.read.copy, cause, detail))
 
-    def _finish(self, job: _Job, failure: ReadFailure | None) -> None:
+    def _finish(self, job: Job, failure: ReadFailure | None) -> None:
         """The site has made its own retries on other mounts, so a failure ends no visit here."""
         del self._jobs[job.read.copy]
         if self._reported:
@@ -614,14 +521,14 @@ class Gateway:
         spare, self._inherited = self._inherited, {}
         for request, holds in by_request(itertools.chain(*spare.values())).items():
             self._tasks.create_task(self._abandon(request, holds))
-        self._wake_starved()
+        self._turns.wake_starved()
 
 
-def _names(jobs: Iterable[_Job]) -> list[str]:
+def _names(jobs: Iterable[Job]) -> list[str]:
     return [job.read.path for job in itertools.islice(jobs, MAX_NAMED)]
 
 
-async def _woken_before(visit: _Visit, due_s: float) -> bool:
+async def _woken_before(visit: Visit, due_s: float) -> bool:
     if (wait_s := due_s - time.monotonic()) <= 0:
         return False
     with contextlib.suppress(TimeoutError):

@@ -17,7 +17,7 @@ from carousel.tape.rest import dialects, record
 from carousel.tape.rest.server import HOST
 
 TOKEN_FILE, LIBRARY_FILE = "site.token", "site.toml"
-STAGED_PER_DRIVE_S = 3_600  # of its streaming, at full scale
+STAGED_PER_DRIVE_S = 5_400  # of its streaming, at full scale
 STAGED_FILES_PER_DRIVE = 8  # of the largest size
 PIN_WALL_S = 600  # outlasts a gateway that is killed or paused
 CACHE_FACTOR = 4  # room for the pins of lost replies
@@ -31,8 +31,8 @@ def prepare(
     folder = (cluster_folder / library.path).resolve()
     shelf = OutputIndex(folder)
     largest_bytes = max(max(shelf.open(label).index.lengths) for label in shelf.labels())
-    hour_bytes = int(STAGED_PER_DRIVE_S * library.drive_bytes_per_s / library.size_scale)
-    staged_bytes = library.drives * max(hour_bytes, STAGED_FILES_PER_DRIVE * largest_bytes)
+    drive_bytes = int(STAGED_PER_DRIVE_S * library.drive_bytes_per_s / library.size_scale)
+    staged_bytes = library.drives * max(drive_bytes, STAGED_FILES_PER_DRIVE * largest_bytes)
     files.write_atomic(folder / TOKEN_FILE, secrets.token_hex().encode(), files.OWNER_ONLY)
     given = {key: value for key, value in msgspec.to_builtins(library).items() if value is not None}
     files.write_atomic(folder / LIBRARY_FILE, msgspec.toml.encode(given | {"path": "."}))

@@ -56,6 +56,11 @@ async def run(
     journal: Path | None,
 ) -> None:
     read_token(token_file)
+    if config.mount_age_s is None:
+        others_s = config.others_mount_s or dialect.others_mount_s
+        config = msgspec.structs.replace(
+            config, mount_age_s=dialect.mount_age_s, others_mount_s=others_s
+        )
     with contextlib.closing(EventLog(journal, SITE_LOG)) as events:
         site = TapeSite(config, folder, events, dialect, cache_bytes)
         async with serve(site, port, token_file):

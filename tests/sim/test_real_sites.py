@@ -1,0 +1,48 @@
+"""The scheduler and `plan` under a site's mount rules, and on serpentine tape."""
+
+import dataclasses
+
+import msgspec
+import numpy as np
+import polars as pl
+import pytest
+
+from carousel.core.scheduler import Scheduler
+from carousel.sim import scenario, world
+from tests.support.clusters import Shell
+from tests.support.workloads import workload
+
+
+def simulated_s(folder, **library):
+    plain = scenario.load(folder)
+    site = dataclasses.replace(plain, library=msgspec.structs.replace(plain.library, **library))
+    return world.simulate(site, Scheduler).summary.end_s
+
+
+@pytest.mark.parametrize("name", ["helix", "sparse"])
+def test_ctas_rules_cost_no_more_than_the_first_wait(tmp_path, name):
+    files, cartridges = (3_000, 60) if name == "helix" else (40_000, 400)
+    folder = workload(tmp_path, name, cap_tb=400, files=files, cartridges=cartridges)
+    free_s = simulated_s(folder, drives=8)
+    ruled_s = simulated_s(folder, drives=8, mount_age_s=3_600, others_mount_s=1_800)
+    assert ruled_s < 1.02 * free_s + 3_600 + 1_800
+
+
+def test_plan_and_the_simulator_agree_that_sparse_reads_of_serpentine_tape_are_slow(tmp_path):
+    folder = workload(tmp_path, "sparse", cap_tb=400, files=44_000, cartridges=20)
+    files = pl.read_parquet(folder / "inventory.parquet")
+    files.write_csv(tmp_path / "tape.csv")
+    picked = files["file"].filter(np.random.default_rng(1).random(len(files)) < 0.1)
+    (tmp_path / "picked.txt").write_text("\n".join(picked))
+    for name in ("pick", "check", "skim"):
+        tasks = pl.DataFrame({"task": range(len(picked)), "file": picked, "seconds": 300.0})
+        tasks.write_parquet(folder / f"{name}.parquet")
+    shell = Shell(tmp_path)
+    toml = shell.campaign("pick", ["true"], {"list": "picked.txt"}, estimate="300 s")
+    plan = ("plan", toml, "--inventory", "tape.csv", "--drives", 2)
+    linear_s = shell.json(*plan)["finish_s"]
+    planned_s = shell.json(*plan, "--serpentine", 112, "6.7TB")["finish_s"]
+    played_s = simulated_s(folder, drives=2, wraps=112, cartridge_bytes=6_700 * 10**9)
+    assert planned_s == pytest.approx(played_s, rel=0.03)
+    assert planned_s / linear_s == pytest.approx(3, rel=0.15)
+    assert "multiple of 4" in shell(*plan, "--serpentine", 7, "6TB", status=2)
