@@ -108,6 +108,12 @@ async def read_files(paths: Sequence[Path]) -> AsyncIterator[bytes]:
         yield piece
 
 
+async def read_with(read_into: ReadInto) -> AsyncIterator[bytes]:
+    space = memoryview(bytearray(CHUNK_BYTES // 4))
+    while count := await asyncio.to_thread(read_into, space):
+        yield bytes(space[:count])
+
+
 def adler32_of(source: Path | str | int) -> int:
     checksum = Adler32()
     for piece in pieces_of(source):

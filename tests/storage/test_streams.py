@@ -1,14 +1,13 @@
-"""Large transfers over TLS, decrypted in a node's thread or in a process of their own."""
+"""Large transfers over TLS."""
 
 import asyncio
 import contextlib
 import io
 import os
 import random
-import signal
 import threading
 from collections.abc import AsyncIterator, Callable
-from pathlib import Path
+from unittest.mock import AsyncMock
 
 import msgspec
 import pytest
@@ -16,7 +15,7 @@ import pytest
 from carousel import streams
 from carousel.errors import Conflict, Corrupt, NoRoom, Unavailable
 from carousel.protocol import storage as m
-from carousel.storage import pipe, port_demux, wire
+from carousel.storage import pipe, wire
 from tests.storage.rig import input_of, read_of, rig_of
 from tests.support.sites import make_site, until
 
@@ -24,10 +23,8 @@ DATA = random.Random(3).randbytes(5_000_001)
 Meddler = Callable[[int, bytes], bytes]  # given where in its stream a stretch of bytes begins
 
 
-@pytest.fixture(params=["thread", "process"])
-async def rig(tmp_path, monkeypatch, request):
-    if request.param == "process":
-        monkeypatch.setattr(wire, "HUGE_BYTES", 1)
+@pytest.fixture
+async def rig(tmp_path):
     async with rig_of(make_site(tmp_path / "cluster", storage=2, tls=True)) as rig:
         yield rig
 
@@ -89,17 +86,6 @@ async def test_a_byte_altered_on_the_way_breaks_the_transfer_and_costs_no_copy(r
     assert (rig.staged(), rig.removed()) == ([1], [2])
 
 
-def decrypters() -> list[int]:
-    children = Path(f"/proc/self/task/{os.getpid()}/children").read_text().split()
-    return [int(pid) for pid in children if b"decrypter" in _command_of(pid)]
-
-
-def _command_of(pid: str) -> bytes:
-    with contextlib.suppress(OSError):
-        return Path(f"/proc/{pid}/cmdline").read_bytes()
-    return b""
-
-
 async def begin(rig, copy: int, go: asyncio.Event) -> asyncio.Task:
     async def halves() -> AsyncIterator[bytes]:
         yield DATA[: len(DATA) // 2]
@@ -123,31 +109,31 @@ async def test_the_sender_hears_why_its_upload_was_ended(rig):
         await rig.tape.deliver(read_of(2, DATA[:100_000]), DATA)
     with pytest.raises(NoRoom):
         await rig.tape.deliver(msgspec.structs.replace(read_of(3, DATA), size=10**10), DATA)
-    await until(lambda: not decrypters() and not rig.buffer_files())
+    await until(lambda: not rig.buffer_files())
 
 
-@pytest.mark.parametrize("rig", ["process"], indirect=True)
-async def test_decrypters_are_few_and_one_that_dies_costs_only_its_upload(rig, monkeypatch):
-    monkeypatch.setattr(port_demux, "MAX_DECRYPTERS", 1)
-    go = asyncio.Event()
-    first, second = await begin(rig, 1, go), await begin(rig, 2, go)
-    (decrypter,) = decrypters()
-    os.kill(decrypter, signal.SIGKILL)
-    await until(rig.removed)
-    go.set()
-    with pytest.raises(Unavailable):
-        await first
-    await second
-    assert (await rig.barrier()).buffer_bytes == len(DATA)
+async def test_a_connection_is_used_again_unless_its_node_has_restarted(rig, monkeypatch):
+    await rig.tape.deliver(read_of(1, DATA), DATA)
+    monkeypatch.setattr(pipe.Pipe, "dial", dial := AsyncMock(wraps=pipe.Pipe.dial))
+    for _ in range(3):
+        assert await rig.worker.fetch(input_of(1, DATA)) == DATA
+    assert dial.call_count == 1
+    await rig.stop("s1")
+    await rig.start("s1")
+    assert await rig.worker.fetch(input_of(1, DATA)) == DATA
+    assert dial.call_count == 2
 
 
-@pytest.mark.parametrize("rig", ["process"], indirect=True)
-async def test_a_silent_sender_is_dropped_with_its_decrypter(rig, monkeypatch):
-    silent, _ = await rig.tape._call("s1", wire.PutCopy(2, 102, len(DATA), 1))
-    assert decrypters()
-    monkeypatch.setattr(pipe, "STALL_TICKS", 0)
-    await until(lambda: rig.removed() and not decrypters())
-    silent.close()
+async def test_a_fetch_that_was_given_up_leaves_no_bytes_for_the_next(rig):
+    def full(_):
+        raise OSError("the disk is full")
+
+    other = DATA[::-1]
+    for copy, data in enumerate((DATA, other)):
+        await rig.tape.deliver(read_of(copy, data), data)
+    with pytest.raises(OSError, match="full"):
+        await rig.worker.fetch_into(input_of(0, DATA), full)
+    assert await rig.worker.fetch(input_of(1, other)) == other
 
 
 async def test_a_source_that_blocks_is_waited_for_and_its_size_is_judged(rig, monkeypatch):

@@ -1,61 +1,109 @@
-"""The client's end of one stream."""
+"""The client's end of streams, and the connections that it keeps between them."""
 
 import asyncio
 import contextlib
+import os
 import socket
-import ssl
-from collections.abc import AsyncIterable
+from collections import defaultdict
+from collections.abc import AsyncIterable, Callable, Iterator, Sequence
 from functools import partial
+from io import FileIO
+from pathlib import Path
 from urllib.parse import urlsplit
 
 import msgspec
 
 from carousel import protocol, streams
-from carousel.errors import Unavailable, from_code
+from carousel.config import Role, Site
+from carousel.errors import Corrupt, Unavailable, from_code
+from carousel.net import security
+from carousel.net.line import Tls
 from carousel.storage import wire
-from carousel.storage.pipe import PIECE_BYTES, Pipe
+from carousel.storage.pipe import Pipe
 
 GATHER_BYTES = 1 << 20  # a source's small chunks go to the thread together
+KEEP_S = 5.0  # an idle connection is closed after one or two of these
 
 
-class Call:
-    def __init__(self, pipe: Pipe) -> None:
-        self._pipe = pipe
-        self.closed = False
+class Caller:
+    def __init__(self, site: Site, role: Role) -> None:
+        self._token, self._proxy = security.token(site, role), site.proxy
+        authority = security.authority_files(site, security.AUTHORITY).certificate
+        self._tls = Tls.client(authority) if site.cluster.tls else None
+        # By address. Those in `_stale` have been idle since before the last sweep.
+        self._fresh: defaultdict[str, list[Pipe]] = defaultdict(list)
+        self._stale: defaultdict[str, list[Pipe]] = defaultdict(list)
+        self._sweeping: asyncio.TimerHandle | None = None
 
-    @classmethod
-    async def open(
-        cls,
-        node: str,
-        url: str,
-        tls: ssl.SSLContext | None,
-        token: str,
-        ask: wire.StreamRequest,
-        proxy: str | None,
-    ) -> tuple["Call", wire.Reply]:
+    async def open(self, node: str, url: str, ask: wire.StreamRequest) -> tuple["Call", wire.Reply]:
         """The call, for the caller to close, and the node's first reply. Raises its refusal."""
-        address = urlsplit(url)
-        pipe = await Pipe.dial(
-            str(address.hostname), address.port or 0, tls, f"storage node {node}", proxy
-        )
-        call = cls(pipe)
-
-        def begin() -> wire.Reply:
-            pipe.send(wire.Opening(protocol.VERSION, token, msgspec.Raw(wire.encode(ask))))
-            return call._reply()
-
+        pipe = self._take(url) or await self._dial(node, url)
+        call = Call(pipe, partial(self._keep, url))
+        opening = wire.Opening(protocol.VERSION, self._token, msgspec.Raw(wire.encode(ask)))
         with contextlib.ExitStack() as on_failure:
             on_failure.callback(call.close)
-            reply = await pipe.run(begin)
+            reply = await call.begin(opening)
             on_failure.pop_all()
         return call, reply
 
     def close(self) -> None:
+        if self._sweeping:
+            self._sweeping.cancel()
+        while self._fresh or self._stale:
+            self._age()
+
+    async def _dial(self, node: str, url: str) -> Pipe:
+        address, peer = urlsplit(url), f"storage node {node}"
+        host, port = str(address.hostname), address.port or 0
+        return await Pipe.dial(host, port, self._tls, peer, self._proxy)
+
+    def _take(self, url: str) -> Pipe | None:
+        while idle := self._fresh.get(url) or self._stale.get(url):
+            if (pipe := idle.pop()).line.is_quiet():
+                return pipe
+            pipe.close()
+        return None
+
+    def _keep(self, url: str, pipe: Pipe) -> None:
+        self._fresh[url].append(pipe)
+        if not self._sweeping:
+            self._sweeping = asyncio.get_running_loop().call_later(KEEP_S, self._sweep)
+
+    def _sweep(self) -> None:
+        self._age()
+        later = asyncio.get_running_loop().call_later
+        self._sweeping = later(KEEP_S, self._sweep) if self._stale else None
+
+    def _age(self) -> None:
+        for pipes in self._stale.values():
+            for pipe in pipes:
+                pipe.close()
+        self._stale, self._fresh = self._fresh, defaultdict(list)
+
+
+class Call:
+    def __init__(self, pipe: Pipe, keep: Callable[[Pipe], None]) -> None:
+        self._pipe, self._keep = pipe, keep
+        self._ended_well = self.closed = False
+
+    def close(self) -> None:
         self.closed = True
-        self._pipe.close()
+        if self._ended_well:
+            self._keep(self._pipe)
+        else:
+            self._pipe.close()
+
+    async def begin(self, opening: wire.Opening) -> wire.Reply:
+        def begin() -> wire.Reply:
+            self._pipe.send(opening)
+            return self._reply()
+
+        return await self._pipe.run(begin)
 
     async def download(self, size_bytes: int, sink: streams.Sink) -> None:
+        """All that the reply announced."""
         await self._pipe.run(lambda: self._pipe.receive_file(size_bytes, sink))
+        self._ended_well = True
 
     async def read(self, size_bytes: int, digest: streams.Sink) -> bytes:
         def read() -> bytes:
@@ -70,61 +118,76 @@ class Call:
         sending = asyncio.create_task(asyncio.sleep(0))
         gathered: list[bytes] = []
         total_bytes = sent_bytes = 0
-        pipe.uploading = True
         try:
-            async for chunk in chunks:
-                gathered.append(chunk)
-                total_bytes += len(chunk)
-                if total_bytes > size_bytes:
-                    break
-                if total_bytes - sent_bytes >= GATHER_BYTES:
-                    await sending
-                    sending = asyncio.create_task(pipe.run(partial(self._send, gathered)))
-                    gathered, sent_bytes = [], total_bytes
-            await sending
+            with pipe.showing_life():
+                async for chunk in chunks:
+                    gathered.append(chunk)
+                    total_bytes += len(chunk)
+                    if total_bytes > size_bytes:
+                        break
+                    if total_bytes - sent_bytes >= GATHER_BYTES:
+                        await sending
+                        sending = asyncio.create_task(pipe.run(partial(self._send, gathered)))
+                        gathered, sent_bytes = [], total_bytes
+                await sending
         finally:
-            pipe.uploading = False
             sending.cancel()
             await asyncio.gather(sending, return_exceptions=True)
-        await pipe.run(partial(self._send, gathered))
-        if total_bytes <= size_bytes:
-            await pipe.run(lambda: self._send_piece(b""))
-        return await pipe.run(self._last_reply)
 
-    async def upload_from(self, read_into: streams.ReadInto, size_bytes: int) -> wire.Reply:
+        def end() -> wire.Reply:
+            self._send(gathered)
+            return self._end_upload(total_bytes <= size_bytes)
+
+        return await self._finish(end)
+
+    async def upload_files(self, paths: Sequence[Path], size_bytes: int) -> wire.Reply:
         """As `upload`, with one thread that reads and sends."""
 
         def pour() -> wire.Reply:
-            space, total_bytes = memoryview(bytearray(PIECE_BYTES)), 0
-            self._pipe.uploading = True
-            try:
-                while total_bytes <= size_bytes and (count := read_into(space)):
-                    self._send_piece(space[:count])
-                    total_bytes += count
-            finally:
-                self._pipe.uploading = False
-            if total_bytes <= size_bytes:
-                self._send_piece(b"")
-            return self._last_reply()
+            total_bytes = 0
+            for path in paths:
+                with FileIO(path) as file, self._speaking():
+                    total_bytes += (length := os.fstat(file.fileno()).st_size)
+                    if length:
+                        self._pipe.announce_piece(length)
+                    if not self._pipe.send_file(file, length):
+                        raise Corrupt(f"{path} has shrunk")
+                if total_bytes > size_bytes:
+                    break
+            return self._end_upload(total_bytes <= size_bytes)
 
-        return await self._pipe.run(pour)
+        return await self._finish(pour)
+
+    async def _finish(self, work: Callable[[], wire.Reply]) -> wire.Reply:
+        reply = await self._pipe.run(work)
+        self._ended_well = True
+        return reply
 
     def _send(self, chunks: list[bytes]) -> None:
         if data := b"".join(chunks):
-            self._send_piece(data)
-
-    def _send_piece(self, data: bytes | memoryview) -> None:
-        with self._pipe.speaking:
-            try:
+            with self._speaking():
                 self._pipe.send_piece(data)
-            except Unavailable:
-                self._pipe.shut(socket.SHUT_RD)
-                self._reply()  # raises the node's reason for hanging up, if it gave one
-                raise
 
-    def _last_reply(self) -> wire.Reply:
+    def _end_upload(self, fits: bool) -> wire.Reply:
+        """The node has stopped listening to one that does not fit."""
+        if fits:
+            with self._speaking():
+                self._pipe.announce_piece(0)
         with self._pipe.speaking:  # the last sign of life may still be on its way out
             return self._reply()
+
+    @contextlib.contextmanager
+    def _speaking(self) -> Iterator[None]:
+        with self._pipe.speaking:
+            self._pipe.line.interruptible = True
+            try:
+                yield
+            except Unavailable:
+                self._pipe.line.shut(socket.SHUT_RD)
+                self._reply()  # raises the node's reason for hanging up, if it gave one
+                raise
+            finally:
+                self._pipe.line.interruptible = False
 
     def _reply(self) -> wire.Reply:
         while (reply := self._pipe.receive(wire.Reply)).busy:

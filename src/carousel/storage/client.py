@@ -9,7 +9,6 @@ import contextlib
 import hashlib
 import logging
 import random
-import ssl
 import time
 import zlib
 from collections.abc import (
@@ -19,6 +18,8 @@ from collections.abc import (
     Callable,
     Sequence,
 )
+from functools import partial
+from io import FileIO
 from pathlib import Path
 from typing import Self, TypeVar
 
@@ -35,12 +36,12 @@ from carousel.errors import (
     TooLarge,
     Unavailable,
 )
-from carousel.net import http, security
+from carousel.net import http
 from carousel.protocol.storage import Address, Directory, OutputKey
 from carousel.protocol.tape import Read
 from carousel.protocol.worker import Input, OutputFile, Receipt
 from carousel.storage import probe, wire
-from carousel.storage.call import Call
+from carousel.storage.call import Call, Caller
 from carousel.storage.channel import Channel
 from carousel.storage.lookout import Lookout
 from carousel.storage.patience import Patience
@@ -74,8 +75,7 @@ class StorageClient:
 
     def __init__(self, site: Site, role: Role) -> None:
         self._session = http.session(site, role)
-        self._token, self._proxy = security.token(site, role), site.proxy
-        self._tls, self._huge_tls = _tls(site), _tls(site, wire.HUGE_UPLOAD)
+        self._caller = Caller(site, role)
         self._urls = {node.name: site.url(node) for node in site.cluster.storage}
         self._channels: dict[str, Channel] = {}
         self._nodes: dict[str, Address] = {}
@@ -137,11 +137,8 @@ class StorageClient:
             if reply.held:
                 return
             if callable(data):
-                await call.upload_from(data, read.size)
-            else:
-                await call.upload(
-                    streams.once(data) if isinstance(data, bytes) else data, read.size
-                )
+                data = streams.read_with(data)
+            await call.upload(streams.once(data) if isinstance(data, bytes) else data, read.size)
 
     async def fetch(self, source: Input, patience_s: float = 0) -> bytes:
         """A staged copy, checked. Raises NotFound if it is gone, and Corrupt if it is bad."""
@@ -167,8 +164,8 @@ class StorageClient:
             return
 
         async def download() -> None:
-            with path.open("wb") as file:
-                await self.fetch_into(source, file.write)
+            with FileIO(path, "w") as file:
+                await self.fetch_into(source, partial(streams.write_all, file))
 
         await _patiently(download, patience_s)
 
@@ -274,12 +271,10 @@ class StorageClient:
         return reply
 
     async def _call(self, node: str, request: wire.StreamRequest) -> tuple[Call, wire.Reply]:
-        tls = self._huge_tls if getattr(request, "size", 0) >= wire.HUGE_BYTES else self._tls
         call, opening = None, True
         self.lookout.watch(node, lambda: call.closed if call else not opening)
         try:
-            url = self._url(node)
-            call, reply = await Call.open(node, url, tls, self._token, request, self._proxy)
+            call, reply = await self._caller.open(node, self._url(node), request)
         except Unavailable:
             self.lookout.worry(node)
             raise
@@ -384,18 +379,11 @@ class StorageClient:
                     return await self._check(node, wire.CheckOutput(key, sha256))
             call, _ = await self._call(node, wire.PutOutput(key, size, sha256))
             with contextlib.closing(call):
-                data = streams.once(body) if isinstance(body, bytes) else streams.read_files(body)
-                return await call.upload(data, size)
+                if isinstance(body, bytes):
+                    return await call.upload(streams.once(body), size)
+                return await call.upload_files(body, size)
 
         return asyncio.create_task(upload())
-
-
-def _tls(site: Site, *protocols: str) -> ssl.SSLContext | None:
-    context = security.client_ssl(site)
-    if isinstance(context, bool):
-        return None
-    context.set_alpn_protocols(protocols)
-    return context
 
 
 async def _patiently(call: Callable[[], Awaitable[T]], patience_s: float) -> T:

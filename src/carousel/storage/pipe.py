@@ -1,39 +1,37 @@
-"""One large transfer: a blocking socket, and a thread of its own that moves the bytes.
-
-Copying, encrypting, hashing and writing all release the interpreter lock, so transfers spread over
-the cores, and the event loop sees only their beginnings and ends.
+"""A connection for large transfers, one after another. Threads move the bytes, and the event loop
+sees only beginnings and ends.
 """
 
 import asyncio
 import contextlib
-import os
 import socket
-import ssl
 import struct
 import threading
 from collections.abc import Callable, Iterator
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor
 from io import FileIO
 from typing import TypeVar
 
 import msgspec
 
 from carousel.errors import BadInput, Corrupt, Unavailable
-from carousel.net import proxy
-from carousel.storage import disk, wire
+from carousel.net.line import PIECE_BYTES, Broken, Line, Tls, piece
+from carousel.storage import wire
 from carousel.streams import Sink
 
 T = TypeVar("T")
 
-PIECE_BYTES = 1 << 20  # few hand-overs of the interpreter lock, and still within a core's cache
 MAX_MESSAGE_BYTES = 16 * 1024
 CONNECT_S = 5.0
 TICK_S = 1.0
 STALL_TICKS = 30  # a transfer that moves nothing for this long has failed
-SEND_FILE_BYTES = 2 << 20
+LINGER_S, LINGER_STEPS = 0.5, 25
+MAX_THREADS = 4_096
 
 _LENGTH = struct.Struct("<q")
 _PAUSE = -1  # in place of a length: the sender is alive, and waits for its source
+# Not the loop's own few threads, which calls to one silent node could all take up.
+_threads = ThreadPoolExecutor(MAX_THREADS, "pipe")
 
 
 class Pipe:
@@ -42,78 +40,58 @@ class Pipe:
     Whatever goes wrong with the connection is Unavailable, so an OSError is a file's.
     """
 
-    def __init__(self, connection: socket.socket, peer: str) -> None:
-        self._socket, self._peer = connection, peer
-        self._thread = ThreadPoolExecutor(1, "pipe")
+    def __init__(self, line: Line, peer: str) -> None:
+        self.line, self._peer = line, peer
+        self.speaking = threading.Lock()  # held by an upload's calls, against its signs of life
+        self._turn = asyncio.Lock()
         self._cancelled = False
-        self.uploading = False  # while so, a slow source is not taken for a dead sender
-        self.speaking = threading.Lock()  # held by an upload's calls, against those signs of life
         self._loop = asyncio.get_running_loop()
-        self._waiting = False  # the thread is in a call on the socket
-        self._still_ticks = 0
-        self._timer = self._loop.call_later(TICK_S, self._tick)
-        # With a time limit on the socket, each TLS record would cost a poll as well.
-        connection.setblocking(True)
+        line.settimeout(TICK_S * STALL_TICKS)
 
     @classmethod
     async def dial(
-        cls, host: str, port: int, context: ssl.SSLContext | None, peer: str, via: str | None = None
+        cls, host: str, port: int, tls: Tls | None, peer: str, via: str | None = None
     ) -> "Pipe":
-        def connect() -> socket.socket:
-            connection = proxy.connect(host, port, CONNECT_S, via)
-            try:
-                connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-                connection.sendall(wire.STREAM_MARK)
-                return (
-                    context.wrap_socket(connection, server_hostname=host) if context else connection
-                )
-            except OSError:
-                connection.close()
-                raise
-
-        # Not the loop's own few threads, which calls to one silent node could all take up.
-        thread = ThreadPoolExecutor(1, "dial")
+        dialling = _threads.submit(Line.dial, host, port, tls, CONNECT_S, via, wire.STREAM_MARK)
         try:
-            return cls(await asyncio.wrap_future(thread.submit(connect)), peer)
+            return cls(await asyncio.wrap_future(dialling), peer)
         except OSError as error:
             raise _broken(peer, error) from None
-        finally:
-            thread.shutdown(wait=False)
+        except asyncio.CancelledError:
+            dialling.add_done_callback(_hang_up)
+            raise
 
     async def run(self, work: Callable[[], T], sever: int = socket.SHUT_RDWR) -> T:
         """If cancelled, it severs the connection and outlasts the thread, which may be writing."""
-        future = self._loop.run_in_executor(self._thread, work)
-        try:
-            return await asyncio.shield(future)
-        except asyncio.CancelledError:
-            self._cancelled = True
-            self.shut(sever)
-            while not future.done():
-                with contextlib.suppress(asyncio.CancelledError):
-                    await asyncio.wait([future])
-            future.exception()
-            raise
+        async with self._turn:
+            future = self._loop.run_in_executor(_threads, work)
+            try:
+                return await asyncio.shield(future)
+            except asyncio.CancelledError:
+                self._cancelled = True
+                self.line.shut(sever)
+                while not future.done():
+                    with contextlib.suppress(asyncio.CancelledError):
+                        await asyncio.wait([future])
+                future.exception()
+                raise
 
-    def shut(self, how: int) -> None:
-        """Safe from any thread, as a TLS socket's own `shutdown` is not."""
-        with contextlib.suppress(OSError):
-            socket.socket.shutdown(self._socket, how)
+    async def linger(self) -> None:
+        """After refusing an upload half-way. A sender that is cut off would not hear why."""
+        for _ in range(LINGER_STEPS):
+            self.line.discard()
+            await asyncio.sleep(LINGER_S / LINGER_STEPS)
 
     def close(self) -> None:
-        self._timer.cancel()
-        self._thread.submit(self._close)
-        self._thread.shutdown(wait=False)
-
-    def _close(self) -> None:
+        self.line.shut(socket.SHUT_WR)  # which ends a sign of life that is stuck
         with self.speaking:
-            self._socket.close()
+            self.line.close()
 
     def send(self, message: wire.Opening | wire.Reply) -> None:
         data = wire.encode(message)
         self._send(_LENGTH.pack(len(data)) + data)
 
     def receive(self, kind: type[T]) -> T:
-        """The first call on the listening side also makes the TLS handshake."""
         length = self._length()
         if not 0 <= length <= MAX_MESSAGE_BYTES:
             raise BadInput(f"a message of {length} bytes is past the limit of {MAX_MESSAGE_BYTES}")
@@ -129,103 +107,88 @@ class Pipe:
 
     def send_piece(self, data: bytes | memoryview) -> None:
         """An upload is pieces, each after its length, and an empty one is its end."""
-        with self._corked():
-            self._send(_LENGTH.pack(len(data)))
-            self._send(data)
+        self.announce_piece(len(data))
+        self._send(data)
+
+    def announce_piece(self, size_bytes: int) -> None:
+        self._send(_LENGTH.pack(size_bytes))
 
     def receive_pieces(self, most_bytes: int, sink: Sink) -> int:
         """No byte past the space that was set aside gets through. Returns the size."""
-        space, size_bytes = memoryview(bytearray(PIECE_BYTES)), 0
+        size_bytes = 0
         while length := self._length():
             if length <= _PAUSE:
                 continue
             size_bytes += length
             if size_bytes > most_bytes:
-                self._pour(length, space, len)  # closing on unread bytes could lose our answer
+                self.receive_file(length, len)  # closing on unread bytes could lose our answer
                 raise Corrupt(f"the stream is longer than the {most_bytes} bytes declared")
-            self._pour(length, space, sink)
+            self.receive_file(length, sink)
         return size_bytes
 
     def receive_file(self, size_bytes: int, sink: Sink) -> None:
-        self._pour(size_bytes, memoryview(bytearray(PIECE_BYTES)), sink)
+        self.line.expect(size_bytes)
+        with piece() as space:
+            for start in range(0, size_bytes, PIECE_BYTES):
+                part = space[: size_bytes - start]
+                self._fill(part)
+                sink(part)
 
-    def send_file(self, file: FileIO) -> None:
-        if isinstance(self._socket, ssl.SSLSocket):
-            space = memoryview(bytearray(PIECE_BYTES))
-            with self._corked():
-                while count := file.readinto(space):
-                    self._send(space[:count])
-            return
-        try:
-            self._waiting = True
-            while os.sendfile(self._socket.fileno(), file.fileno(), None, SEND_FILE_BYTES):
-                self._still_ticks = 0
-        except OSError as error:
-            raise error if disk.is_damage(error) else _broken(self._peer, error) from None
-        finally:
-            self._waiting = False
-
-    def _tick(self) -> None:
-        self._still_ticks += self._waiting
-        if self._still_ticks > STALL_TICKS:
-            self.shut(socket.SHUT_RDWR)
-        if self.uploading and not self._waiting:
-            self._loop.run_in_executor(None, self._pause)  # our thread may wait for the source
-        self._timer = self._loop.call_later(TICK_S, self._tick)
-
-    def _pause(self) -> None:
-        if self.speaking.acquire(blocking=False):
-            with contextlib.suppress(Unavailable):  # the upload will find out by itself
-                if self.uploading:
-                    self._send(_LENGTH.pack(_PAUSE))
-            self.speaking.release()
+    def send_file(self, file: FileIO, size_bytes: int) -> bool:
+        """False if the file was short. The connection is then of no more use."""
+        with self._on_line():
+            return self.line.send_file(file.fileno(), 0, size_bytes) == size_bytes
 
     @contextlib.contextmanager
-    def _on_socket(self) -> Iterator[None]:
-        self._waiting = True
+    def showing_life(self) -> Iterator[None]:
+        """During an upload, so that a slow source is not taken for a dead sender."""
+        uploading = True
+        timer: asyncio.TimerHandle
+
+        def pause() -> None:
+            if self.speaking.acquire(blocking=False):
+                with contextlib.suppress(Unavailable):  # the upload will find out by itself
+                    if uploading:
+                        self._send(_LENGTH.pack(_PAUSE))
+                self.speaking.release()
+
+        def tick() -> None:
+            nonlocal timer
+            _threads.submit(pause)
+            timer = self._loop.call_later(TICK_S, tick)
+
+        timer = self._loop.call_later(TICK_S, tick)
         try:
             yield
-        except OSError as error:
-            stalled = self._still_ticks > STALL_TICKS
-            raise _broken(self._peer, "nothing moved for too long" if stalled else error) from None
         finally:
-            self._waiting = False
-
-    def _send(self, data: bytes | memoryview) -> None:
-        view, send = memoryview(data), self._socket.send
-        with self._on_socket():
-            while view:
-                view = view[send(view[:PIECE_BYTES]) :]
-                self._still_ticks = 0
+            uploading = False
+            timer.cancel()
 
     @contextlib.contextmanager
-    def _corked(self) -> Iterator[None]:
-        """TLS writes each record by itself, and each would be a packet that wakes the other end."""
-        self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, True)
-        yield
-        self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, False)
+    def _on_line(self) -> Iterator[None]:
+        try:
+            yield
+        except Broken as error:
+            raise _broken(self._peer, error) from None
+
+    def _send(self, data: bytes | memoryview) -> None:
+        with self._on_line():
+            self.line.sendall(data)
 
     def _length(self) -> int:
         return int(_LENGTH.unpack(self.read(_LENGTH.size))[0])
 
-    def _pour(self, size_bytes: int, space: memoryview, sink: Sink) -> None:
-        for start in range(0, size_bytes, len(space)):
-            piece = space[: size_bytes - start]
-            self._fill(piece)
-            sink(piece)
-
     def _fill(self, space: memoryview) -> None:
-        receive = self._socket.recv_into
-        # Each return needs the interpreter lock. A TLS socket takes no flags.
-        flags = 0 if isinstance(self._socket, ssl.SSLSocket) else socket.MSG_WAITALL
-        with self._on_socket():
-            while space:
-                count = receive(space, len(space), flags)
-                if not count or self._cancelled:
-                    raise ConnectionError("the other end hung up")
-                space = space[count:]
-                self._still_ticks = 0
+        with self._on_line():
+            self.line.fill(space)
+            if self._cancelled:  # bytes still arrive on a socket that is shut for reading
+                raise Broken("it was cancelled")
 
 
-def _broken(peer: str, error: OSError | str) -> Unavailable:
+def _hang_up(dialling: Future[Line]) -> None:
+    if not dialling.cancelled() and not dialling.exception():
+        dialling.result().close()
+
+
+def _broken(peer: str, error: OSError) -> Unavailable:
     return Unavailable(f"the transfer with {peer} broke: {error}")

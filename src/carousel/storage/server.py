@@ -151,21 +151,26 @@ class Server:
     def _stored(self, number: int, outbox: Outbox, error: CarouselError | None) -> None:
         outbox.add(number, _refusal(error) if error else self._receipt)
 
-    async def carry(self, pipe: Pipe) -> None:
-        """One stream, from its opening to its last reply."""
+    async def carry(self, pipe: Pipe) -> bool:
+        """One stream, from its opening to its last reply. True if it ended well."""
         with suppress(Unavailable, TimeoutError):
             try:
                 async with asyncio.timeout(OPENING_S):
-                    request = self._opened(await pipe.run(lambda: pipe.receive(wire.Opening)))
+                    opening = await pipe.run(lambda: pipe.receive(wire.Opening))
+                request = self._opened(opening)
             except CarouselError as error:
-                return await _reply(pipe, _refusal(error))
+                await _reply(pipe, _refusal(error))
+                return False
             self._streams += 1
             try:
                 await self._stream(pipe, request)
+                return True
             except CarouselError as error:
                 await _reply(pipe, _refusal(error))
             finally:
                 self._streams -= 1
+            await pipe.linger()
+        return False
 
     def _opened(self, opening: wire.Opening) -> wire.StreamRequest:
         role = self._roles.get(security.digest(opening.token))
@@ -206,6 +211,9 @@ class Server:
                     self._downloads.release()
 
     async def _turn(self, pipe: Pipe) -> None:
+        if not self._downloads.locked():
+            await self._downloads.acquire()
+            return
         turn = asyncio.create_task(self._downloads.acquire())
         try:
             await _busy(pipe, turn)
@@ -220,20 +228,28 @@ class Server:
             head = wire.Reply(size=entry.size, adler32=entry.adler32)
         else:
             file, head = await self._open_output(request.key)
-        with file:
-            try:
-                await _reply(pipe, head)
-                await pipe.run(lambda: pipe.send_file(file))
-                return
-            except OSError:
-                pass
-            finally:
-                pipe.shut(SHUT_WR)  # or a reply could pass for the rest of a short file
+
+        def send() -> bool:
+            with file:
+                pipe.send(head)
+                return pipe.send_file(file, head.size)
+
+        try:
+            with suppress(OSError):
+                if await pipe.run(send):
+                    return
+        except Unavailable:
+            pipe.line.shut()
+            raise
+        finally:
+            file.close()
+        pipe.line.shut(SHUT_WR)  # or a reply could pass for the rest of a short file
         # The disk failed half-way. If it does so again, the leader hears that the copy is gone.
         if isinstance(request, wire.GetCopy):
             await self._buffer.recheck(request.copy)
         else:
             await self._outputs.verify(request.key)
+        raise Unavailable("the storage node could not read the file to its end")
 
     async def _open_output(self, key: OutputKey) -> tuple[FileIO, wire.Reply]:
         output = await self._outputs.get(key)

@@ -1,7 +1,8 @@
 """The data plane. Small transfers share a WebSocket, and each large one has a connection.
 
-A stream is STREAM_MARK, then TLS if the cluster uses it, an Opening and a Reply. If that is no
-error, the bytes follow, and after an upload another Reply.
+Such a connection begins with STREAM_MARK, then TLS if the cluster uses it. A stream is an Opening
+and a Reply. If that is no error, the bytes follow, and after an upload another Reply. After a
+stream that ended well, the connection may carry the next.
 """
 
 from typing import Annotated
@@ -17,9 +18,6 @@ ITEM_BYTES = 256  # what a request or a reply weighs in a batch, beside its data
 
 BATCH_PATH = "/v1/transfers"
 STREAM_MARK = b"\0"  # neither HTTP nor TLS begins with it
-# Offered as the TLS application protocol of an upload that is worth a process to decrypt it.
-HUGE_UPLOAD = "carousel-huge-upload"
-HUGE_BYTES = 64 << 20
 
 Number = Annotated[int, msgspec.Meta(ge=0, le=2**63 - 1)]
 

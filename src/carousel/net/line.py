@@ -1,0 +1,348 @@
+"""A blocking connection for bulk bytes, with or without TLS. One thread uses it at a time.
+
+It moves a megabyte a call without the interpreter lock, so the threads of one process spread over
+the cores. The TLS is OpenSSL's, through pyOpenSSL, whose build uses the processor's vector AES.
+"""
+
+import contextlib
+import functools
+import io
+import ipaddress
+import logging
+import mmap
+import os
+import select
+import socket
+import struct
+from collections import deque
+from collections.abc import Callable, Iterator
+from pathlib import Path
+from typing import Any, Self, TypeVar
+
+from cryptography.hazmat.bindings._rust import _openssl
+from cryptography.hazmat.primitives.serialization import load_pem_private_key
+from OpenSSL import SSL
+
+from carousel.net import proxy as proxies
+
+log = logging.getLogger(__name__)
+
+T = TypeVar("T")
+
+PIECE_BYTES = 1 << 20
+RECORD_BYTES = 1 << 14  # of TLS
+WAKE_BYTES = 1 << 18  # a receiver of a long stream sleeps until this much has come
+TIMEOUT_S = 30.0
+LONGEST_TICK_S = 1.0
+LEAST_TICKS = 10
+SPARE_PIECES = 64
+
+_ffi: Any = _openssl.ffi
+_lib: Any = _openssl.lib
+_spare: deque[memoryview] = deque(maxlen=SPARE_PIECES)
+_NOWHERE = mmap.mmap(-1, 16 * PIECE_BYTES)  # never written, so it takes no memory
+
+
+class Broken(ConnectionError):
+    """Whatever goes wrong with a line. Any other OSError is a file's."""
+
+
+@contextlib.contextmanager
+def piece() -> Iterator[memoryview]:
+    """Lends a buffer of PIECE_BYTES."""
+    try:
+        space = _spare.pop()
+    except IndexError:
+        space = memoryview(mmap.mmap(-1, PIECE_BYTES, mmap.MAP_PRIVATE))
+    yield space
+    _spare.append(space)
+
+
+def _address(pointer: Any) -> int:
+    return int(_ffi.cast("uintptr_t", pointer))
+
+
+@functools.cache
+def _record_loop() -> Callable[[int, memoryview], int]:
+    try:
+        from carousel.net._records import read_all
+    except ImportError:
+        log.warning("TLS is received 10 times too slowly: install again, with a C compiler")
+        return lambda *_: 0
+    return functools.partial(read_all, _address(_ffi.addressof(_lib, "SSL_read")))
+
+
+class Tls:
+    """What one end trusts and shows. Making one raises OSError for a file that is of no use."""
+
+    def __init__(self, certificate: Path | None, key: Path | None) -> None:
+        self.context = context = SSL.Context(SSL.TLS_METHOD)
+        context.set_min_proto_version(SSL.TLS1_2_VERSION)
+        # Every body has its length or its checksum, so a cut one is noticed anyway.
+        context.set_options(SSL.OP_IGNORE_UNEXPECTED_EOF | SSL.OP_NO_RENEGOTIATION)
+        context.clear_mode(_lib.SSL_MODE_ENABLE_PARTIAL_WRITE)
+        if certificate:
+            with _loading(certificate):
+                context.use_certificate_chain_file(certificate)
+                # Given a key under a password, OpenSSL itself would ask on the terminal.
+                private: Any = load_pem_private_key((key or certificate).read_bytes(), None)
+                context.use_privatekey(private)
+                context.check_privatekey()
+
+    @classmethod
+    def server(cls, certificate: Path, key: Path) -> Self:
+        return cls(certificate, key)
+
+    @classmethod
+    def client(
+        cls, authorities: Path | None, certificate: Path | None = None, key: Path | None = None
+    ) -> Self:
+        """`authorities` is a file or a hashed folder. With none, the machine's are trusted."""
+        tls = cls(certificate, key)
+        tls.context.set_verify(SSL.VERIFY_PEER)
+        with _loading(authorities):
+            if authorities is None:
+                tls.context.set_default_verify_paths()
+            elif authorities.is_dir():
+                tls.context.load_verify_locations(None, authorities)
+            else:
+                tls.context.load_verify_locations(authorities)
+        return tls
+
+
+@contextlib.contextmanager
+def _loading(path: Path | None) -> Iterator[None]:
+    try:
+        yield
+    except (SSL.Error, TypeError, ValueError) as error:
+        raise OSError(f"cannot load {path}: {error}") from None
+
+
+class Line:
+    """`http.client` and `http.server` can use it as their socket."""
+
+    def __init__(self, connection: socket.socket, tls: Tls | None) -> None:
+        self.moved_bytes = 0
+        # Stop sending when the other end speaks. Once a write has failed, TLS reads no more.
+        self.interruptible = False
+        self._socket = connection
+        self._tls = SSL.Connection(tls.context, connection) if tls else None
+        self._expected_bytes = 0
+        self._dozing = False
+        connection.setblocking(True)
+        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, True)
+        self.settimeout(TIMEOUT_S)
+
+    @classmethod
+    def accept(cls, connection: socket.socket, tls: Tls | None) -> Self:
+        """The first read makes the handshake."""
+        line = cls(connection, tls)
+        if line._tls:
+            line._tls.set_accept_state()
+        return line
+
+    @classmethod
+    def dial(
+        cls,
+        host: str,
+        port: int,
+        tls: Tls | None,
+        timeout_s: float,
+        proxy: str | None = None,
+        preface: bytes = b"",
+    ) -> Self:
+        """`preface` goes ahead of the handshake, in the clear."""
+        with contextlib.ExitStack() as on_failure:
+            connection = on_failure.enter_context(proxies.connect(host, port, timeout_s, proxy))
+            connection.sendall(preface)
+            line = cls(connection, tls)
+            if line._tls:
+                _insist_on(host, line._tls)
+                line._tls.set_connect_state()
+                line.settimeout(timeout_s)
+                line._patiently(line._tls.do_handshake)
+                line.settimeout(TIMEOUT_S)
+            on_failure.pop_all()
+        return line
+
+    def settimeout(self, timeout_s: float) -> None:
+        """How long nothing may move. It is counted in the kernel's ticks and not timed, so that a
+        process that was itself paused does not blame the other end.
+        """
+        tick_s = min(timeout_s / LEAST_TICKS, LONGEST_TICK_S)
+        self._ticks = round(timeout_s / tick_s)
+        tick = struct.pack("ll", *divmod(round(tick_s * 1e6), 10**6))
+        for option in (socket.SO_RCVTIMEO, socket.SO_SNDTIMEO):
+            self._socket.setsockopt(socket.SOL_SOCKET, option, tick)
+
+    def fileno(self) -> int:
+        return self._socket.fileno()
+
+    def is_quiet(self) -> bool:
+        """False for an idle line whose other end has hung up."""
+        waiting = select.poll()
+        waiting.register(self._socket, select.POLLIN)
+        return not waiting.poll(0)
+
+    def shut(self, how: int = socket.SHUT_RDWR) -> None:
+        """Safe from any thread. It ends the call that blocks."""
+        with contextlib.suppress(OSError):
+            self._socket.shutdown(how)
+
+    def discard(self) -> None:
+        """Drop what has come, unread. Only closing may follow."""
+        with contextlib.suppress(OSError):
+            self._socket.recv_into(_NOWHERE, 0, socket.MSG_DONTWAIT | socket.MSG_TRUNC)
+
+    def close(self) -> None:
+        self._socket.close()
+
+    def expect(self, size_bytes: int) -> None:
+        """At least this much is on its way, so the reader need not be woken for each packet."""
+        self._expected_bytes = self.moved_bytes + size_bytes
+
+    def recv_into(self, space: memoryview) -> int:
+        """Some bytes, or none at the end."""
+        self._doze(len(space))
+        try:
+            if self._tls:
+                count = self._patiently(self._tls.recv_into, space)
+            else:
+                count = self._patiently(self._socket.recv_into, space)
+        except _Ended:
+            return 0
+        self.moved_bytes += count
+        return count
+
+    def read_into(self, space: memoryview) -> int:
+        """As many bytes as there is space for, or fewer at the end."""
+        rest = space
+        while rest:
+            count = self._read_much(rest) if len(rest) > RECORD_BYTES else 0
+            if not (count := count or self.recv_into(rest)):
+                break
+            rest = rest[count:]
+        return len(space) - len(rest)
+
+    def fill(self, space: memoryview) -> None:
+        if self.read_into(space) < len(space):
+            raise Broken("the other end hung up")
+
+    def sendall(self, data: bytes | bytearray | memoryview) -> None:
+        with self._corked(len(data)):
+            self._send(memoryview(data))
+
+    def send_file(self, descriptor: int, offset: int, size_bytes: int) -> int:
+        """Returns how much was sent, which is less if the file is short."""
+        at, end = offset, offset + size_bytes
+        with self._corked(size_bytes), piece() as space:
+            while at < end:
+                if not (count := self._send_part(descriptor, at, space[: end - at])):
+                    break
+                at += count
+        return at - offset
+
+    def makefile(self, mode: str = "rb", buffering: int = -1) -> io.BufferedReader:
+        """For reading. Closing it leaves the line open."""
+        return io.BufferedReader(_Reader(self), RECORD_BYTES)
+
+    def _read_much(self, space: memoryview) -> int:
+        """It stops at any trouble, which the next `recv_into` then meets and names."""
+        self._doze(len(space))
+        count = 0
+        if self._tls:
+            count = _record_loop()(_address(self._tls._ssl), space)
+        else:
+            try:
+                count = self._socket.recv_into(space, 0, socket.MSG_WAITALL)
+            except OSError:
+                return 0
+        self.moved_bytes += count
+        return count
+
+    def _doze(self, wanted_bytes: int) -> None:
+        after_bytes = self._expected_bytes - self.moved_bytes - wanted_bytes
+        if (dozing := after_bytes > WAKE_BYTES + RECORD_BYTES) != self._dozing:
+            self._dozing = dozing
+            least_bytes = WAKE_BYTES if dozing else 1
+            self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, least_bytes)
+
+    def _send_part(self, descriptor: int, offset: int, space: memoryview) -> int:
+        if not self._tls and (not self.interruptible or self.is_quiet()):
+            # An error may be the file's or the line's. The way below then tells which.
+            with contextlib.suppress(OSError):
+                count = os.sendfile(self._socket.fileno(), descriptor, offset, len(space))
+                self.moved_bytes += count
+                return count
+        count = os.preadv(descriptor, [space], offset)
+        self._send(space[:count])
+        return count
+
+    def _send(self, data: memoryview) -> None:
+        send: Callable[[Any], int] = (self._tls or self._socket).send
+        while data:
+            if self.interruptible and not self.is_quiet():
+                raise Broken("the other end has interrupted")
+            count = self._patiently(send, data[:PIECE_BYTES])
+            self.moved_bytes += count
+            data = data[count:]
+
+    def _patiently(self, call: Callable[..., T], *arguments: object) -> T:
+        for _ in range(self._ticks):
+            try:
+                return call(*arguments)
+            except (BlockingIOError, SSL.WantReadError, SSL.WantWriteError):
+                continue
+            except SSL.ZeroReturnError:
+                raise _Ended("the other end hung up") from None
+            except (OSError, SSL.Error) as error:
+                raise Broken(_reason(error)) from None
+        raise Broken("nothing moved for too long")
+
+    @contextlib.contextmanager
+    def _corked(self, size_bytes: int) -> Iterator[None]:
+        """TLS writes each record by itself, and each would be a packet that wakes the other end."""
+        if not self._tls or size_bytes <= RECORD_BYTES:
+            yield
+            return
+        self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, True)
+        yield
+        self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, False)
+
+
+class _Ended(Broken):
+    """The other end has closed."""
+
+
+class _Reader(io.RawIOBase):
+    def __init__(self, line: Line) -> None:
+        self._line = line
+
+    def readable(self) -> bool:
+        return True
+
+    def readinto(self, space: Any) -> int:
+        """A buffered reader asks for more than its buffer only when it must have it all."""
+        read = self._line.read_into if len(space) > RECORD_BYTES else self._line.recv_into
+        return read(memoryview(space))
+
+
+def _insist_on(host: str, connection: SSL.Connection) -> None:
+    """Have OpenSSL check that the certificate is this host's. pyOpenSSL has no call for it."""
+    rules = _lib.SSL_get0_param(connection._ssl)
+    try:
+        address = ipaddress.ip_address(host).packed
+        done = _lib.X509_VERIFY_PARAM_set1_ip(rules, address, len(address))
+    except ValueError:
+        name = host.encode("idna")
+        connection.set_tlsext_host_name(name)
+        _lib.X509_VERIFY_PARAM_set_hostflags(rules, _lib.X509_CHECK_FLAG_NO_PARTIAL_WILDCARDS)
+        done = _lib.X509_VERIFY_PARAM_set1_host(rules, name, len(name))
+    if not done:
+        raise Broken(f"no certificate can name the host {host!r}")
+
+
+def _reason(error: OSError | SSL.Error) -> str:
+    if type(error) is SSL.Error and error.args and error.args[0]:
+        return f"TLS: {error.args[0][0][-1] or 'the connection failed'}"
+    return str(error.args[-1]) if error.args else type(error).__name__

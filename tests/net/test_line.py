@@ -1,0 +1,96 @@
+"""Bulk connections: whole bytes, the right peer, and an end to waiting."""
+
+import http.client
+import random
+import socket
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing, contextmanager, suppress
+
+import pytest
+
+from carousel.net import line as lines
+from carousel.net import security
+from carousel.net.line import Broken, Line, Tls
+from tests.support.sites import make_site
+
+DATA = random.Random(5).randbytes(3_300_001)
+
+
+@pytest.fixture
+def files(tmp_path):
+    return security.node_files(make_site(tmp_path / "cluster", tls=True), "s1")
+
+
+@pytest.fixture(params=["native", "without the native loop", "plain"])
+def ends(files, request, monkeypatch):
+    if request.param == "plain":
+        return None, None
+    if request.param != "native":
+        monkeypatch.setattr(lines, "_record_loop", lambda: lambda *_: 0)
+    return Tls.server(files.certificate, files.key), Tls.client(files.authority)
+
+
+@contextmanager
+def talking(ends, answer, host="127.0.0.1"):
+    """The server hears one byte, and answers."""
+
+    def serve():
+        with closing(Line.accept(door.accept()[0], ends[0])) as line, suppress(Broken):
+            line.fill(memoryview(bytearray(1)))
+            answer(line)
+
+    with socket.create_server((host, 0)) as door, ThreadPoolExecutor(1) as thread:
+        served = thread.submit(serve)
+        with closing(Line.dial(host, door.getsockname()[1], ends[1], 30)) as line:
+            line.sendall(b"?")
+            yield line
+        served.result()
+
+
+def test_part_of_a_file_arrives_whole_and_a_short_one_is_noticed(ends, tmp_path):
+    (tmp_path / "file").write_bytes(DATA)
+
+    def answer(line):
+        with (tmp_path / "file").open("rb") as file:
+            assert line.send_file(file.fileno(), 7, len(DATA)) == len(DATA) - 7
+
+    space = memoryview(bytearray(len(DATA)))
+    with talking(ends, answer) as line:
+        line.expect(len(DATA))
+        line.fill(space[:1_000_000])
+        with pytest.raises(Broken, match="hung up"):
+            line.fill(space[1_000_000:])
+    assert space[:-7] == DATA[7:]
+
+
+def test_the_standard_http_client_reads_from_it(ends):
+    def answer(line):
+        line.sendall(b"HTTP/1.1 200 OK\r\nContent-Length: %d\r\n\r\n" % len(DATA) + DATA)
+        line.recv_into(memoryview(bytearray(1)))
+
+    with talking(ends, answer) as line:
+        response = http.client.HTTPResponse(line)
+        response.begin()
+        assert response.read() == DATA
+
+
+def test_silence_ends_a_read(ends):
+    with talking(ends, lambda line: line.recv_into(memoryview(bytearray(1)))) as line:
+        line.settimeout(0.05)
+        with pytest.raises(Broken, match="nothing moved"):
+            line.fill(memoryview(bytearray(10**6)))
+
+
+def test_a_certificate_of_another_host_or_authority_is_refused(files, tmp_path):
+    serving = Tls.server(files.certificate, files.key)
+    other = security.node_files(make_site(tmp_path / "other", tls=True), "s1")
+    for host, authority in (("127.0.0.2", files.authority), ("127.0.0.1", other.authority)):
+        ends = serving, Tls.client(authority)
+        with pytest.raises(Broken, match="verify failed"), talking(ends, print, host):
+            pass
+
+
+def test_a_key_of_another_certificate_is_named(files, tmp_path):
+    other = security.node_files(make_site(tmp_path / "other", tls=True), "s1")
+    with pytest.raises(OSError, match=r"tls\.pem"):
+        Tls.server(files.certificate, other.key)
