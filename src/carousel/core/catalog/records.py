@@ -12,7 +12,8 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from carousel.protocol.base import Row
-from carousel.protocol.commands import CampaignSpec, Destination
+from carousel.protocol.commands import CampaignSpec, Destination, PersonRole, SetHook
+from carousel.protocol.people import Notice
 from carousel.protocol.worker import Result
 
 
@@ -323,6 +324,52 @@ class RestoredFromBackup(Record):
     floor: int
 
 
+class TokenIssued(Record):
+    name: str
+    role: PersonRole
+    sha256: str
+
+
+class TokenRevoked(Record):
+    sha256: str
+
+
+class OwnerChanged(Record):
+    campaign: int
+    owner: str | None
+
+
+class Signed(Record):
+    """Somebody asked for the records before this that have the same `at`."""
+
+    who: str
+    what: str
+    reason: str
+    campaign: str | None
+    continued: bool  # a later step of a request that is on record already
+
+
+class HookSet(Record):
+    spec: SetHook
+    ended: list[str]  # campaigns of whose end it need not be told
+
+
+class HookRemoved(Record):
+    hook: str
+
+
+class NoticesQueued(Record):
+    hook: str
+    notices: list[Notice]
+    reopened: list[str] = []  # campaigns that had ended, and whose next end is news again
+
+
+class NoticeSent(Record):
+    """The first in the hook's queue has arrived."""
+
+    hook: str
+
+
 AnyRecord = (
     FilesAdded | FilesMoved | Declared | PhaseChanged | Settled | Paused | Amended | TasksChanged
     | Committed | Failed | NodeJoined | ShareChanged | WrittenOff | NodeDraining | OutputsMoved
@@ -330,6 +377,8 @@ AnyRecord = (
     | FilesCorrected | DestinationChanged | DeliveriesUndone
     | TasksListed | TasksAdded | Closed | RevisionWithdrawn | OutputsDeleted
     | TasksFormed | TasksRepeated | Growing | StepRedone | Reconfigured
+    | TokenIssued | TokenRevoked | OwnerChanged | Signed | HookSet | HookRemoved | NoticesQueued
+    | NoticeSent
 )  # fmt: skip
 
 

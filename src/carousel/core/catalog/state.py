@@ -2,7 +2,7 @@
 
 from collections import defaultdict
 from collections.abc import Callable, Sequence
-from typing import Any, Literal
+from typing import Any, Literal, get_args
 
 import msgspec
 import numpy as np
@@ -20,6 +20,8 @@ from carousel.core.catalog.campaign import (
     FailureGroup,
 )
 from carousel.core.catalog.files import Files, count_into
+from carousel.core.catalog.hooks import HookRecord, Hooks
+from carousel.core.catalog.people import People, PeopleRecord
 from carousel.core.catalog.records import TaskFlag, TaskState
 from carousel.core.catalog.steps import Step
 from carousel.errors import NotFound
@@ -58,6 +60,8 @@ class SiteFacts(msgspec.Struct):
     held_cartridges: dict[int, str] = {}
     drained_hosts: dict[str, str] = {}
     notes: dict[str, bytes] = {}
+    people: People = msgspec.field(default_factory=People)
+    hooks: Hooks = msgspec.field(default_factory=Hooks)
     restored_floor: int = 0  # outputs of attempts below this are never collected
 
 
@@ -106,6 +110,8 @@ class Catalog:
             r.HostDrained: self._host_drained,
             r.Noted: self._noted,
             r.RestoredFromBackup: self._restored,
+            **dict.fromkeys(get_args(PeopleRecord), lambda record: self.site.people.apply(record)),
+            **dict.fromkeys(get_args(HookRecord), lambda record: self.site.hooks.apply(record)),
         }
 
     def attach(self, blob: str, bulk: Bulk) -> None:
@@ -484,6 +490,7 @@ class Catalog:
 
     def _restored(self, record: r.RestoredFromBackup) -> None:
         self.site.restored_floor = record.floor
+        self.site.people.restored()
         for campaign in self.campaigns:
             campaign.facts.floor = record.floor
         for node in self.site.nodes:  # the file ids of their copies may now mean other files

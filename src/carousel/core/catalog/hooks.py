@@ -1,0 +1,48 @@
+"""What is durable about hooks: what each has been told, and the notices that it has yet to take."""
+
+import msgspec
+
+from carousel.core.catalog import records as r
+from carousel.protocol.alarms import Alarm
+from carousel.protocol.commands import SetHook
+from carousel.protocol.people import Notice
+
+HookRecord = r.HookSet | r.HookRemoved | r.NoticesQueued | r.NoticeSent
+
+
+class Hook(msgspec.Struct):
+    spec: SetHook
+    ended: list[str] = []  # campaigns whose present end is no news
+    alarms: list[Alarm] = []  # that were raised, and have not been cleared
+    queue: list[Notice] = []
+
+
+class Hooks(msgspec.Struct):
+    by_name: dict[str, Hook] = {}
+
+    def apply(self, record: HookRecord) -> None:
+        match record:
+            case r.HookSet(spec=spec):
+                hook = self.by_name.get(spec.name)
+                if hook and (hook.spec.campaign, hook.spec.on) == (spec.campaign, spec.on):
+                    hook.spec = spec  # a mended address gets what the wrong one missed
+                else:
+                    self.by_name[spec.name] = Hook(spec, record.ended.copy())
+            case r.HookRemoved():
+                del self.by_name[record.hook]
+            case r.NoticesQueued():
+                _queue(self.by_name[record.hook], record)
+            case r.NoticeSent():
+                del self.by_name[record.hook].queue[0]
+
+
+def _queue(hook: Hook, record: r.NoticesQueued) -> None:
+    hook.queue += record.notices
+    hook.ended = [name for name in hook.ended if name not in record.reopened]
+    for notice in record.notices:
+        if notice.campaign is not None:
+            hook.ended.append(notice.campaign)
+        elif notice.alarm and notice.event == "alarm_raised":
+            hook.alarms.append(notice.alarm)
+        elif notice.alarm:
+            hook.alarms = [alarm for alarm in hook.alarms if alarm.key != notice.alarm.key]

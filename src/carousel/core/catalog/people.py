@@ -1,0 +1,47 @@
+"""What is durable about people: their tokens, their campaigns and their decisions."""
+
+import msgspec
+
+from carousel.core.catalog import records as r
+from carousel.protocol.commands import PersonRole
+
+MAX_DECISIONS = 20_000
+
+PeopleRecord = r.TokenIssued | r.TokenRevoked | r.OwnerChanged | r.Signed
+
+
+class Token(msgspec.Struct):
+    name: str
+    role: PersonRole
+    issued_at: float
+    revoked_at: float | None = None
+
+
+class People(msgspec.Struct):
+    # By SHA-256. A revoked one stays, so that a late repeat of its issue cannot bring it back.
+    tokens: dict[str, Token] = {}
+    owners: dict[int, str] = {}  # by campaign; a redo is its root's owner's
+    decisions: list[r.Signed] = []
+
+    def valid(self) -> dict[str, Token]:
+        return {key: token for key, token in self.tokens.items() if token.revoked_at is None}
+
+    def apply(self, record: PeopleRecord) -> None:
+        match record:
+            case r.TokenIssued():
+                self.tokens[record.sha256] = Token(record.name, record.role, record.at)
+            case r.TokenRevoked():
+                self.tokens[record.sha256].revoked_at = record.at
+            case r.OwnerChanged(owner=None):
+                self.owners.pop(record.campaign, None)
+            case r.OwnerChanged(owner=str(owner)):
+                self.owners[record.campaign] = owner
+            case r.Signed():
+                self.decisions.append(record)
+                del self.decisions[:-MAX_DECISIONS]
+
+    def restored(self) -> None:
+        """Any token may have been revoked in the part of the log that a backup lacks."""
+        latest_at = self.decisions[-1].at if self.decisions else 0
+        for token in self.valid().values():
+            token.revoked_at = max(latest_at, token.issued_at)
