@@ -16,6 +16,7 @@ from carousel import errors, protocol
 from carousel.config import ROLES, Listener, Role, Site
 from carousel.errors import BadInput, CarouselError, Forbidden, TooFast, VersionMismatch
 from carousel.net import accept_queue, security
+from carousel.net.security import Access, Credential, Identity
 
 PROTOCOL_HEADER = "Carousel-Protocol"
 MAX_BODY_BYTES = 64 * 2**20  # for a body that is read whole; streams have limits of their own
@@ -28,6 +29,7 @@ SHUTDOWN_TIMEOUT_S = 1
 READ_BUFFER_BYTES = 2**18
 
 ROLE: web.RequestKey[Role] = web.RequestKey("role")
+IDENTITY: web.RequestKey[Identity] = web.RequestKey("identity")
 # For `roles_for` to return, this very object, when a request needs no token: the page's own code.
 PUBLIC: Collection[Role] = frozenset(ROLES)
 # What a request raises when the other end is down, slow or cut off.
@@ -56,7 +58,7 @@ class RateLimit:
         self._left -= 1
 
 
-def session(site: Site, role: Role) -> aiohttp.ClientSession:
+def session(site: Site, role: Credential) -> aiohttp.ClientSession:
     """Callers bound their own concurrency. There is no total time limit, since files stream."""
     bearer = f"Bearer {security.token(site, role)}"
 
@@ -125,9 +127,13 @@ def _from_status(status: int, message: str) -> CarouselError:
 
 
 def application(
-    site: Site, roles_for: Callable[[web.Request], Collection[Role]]
+    site: Site,
+    roles_for: Callable[[web.Request], Collection[Access]],
+    person: Callable[[web.Request, str], Identity] | None = None,
 ) -> web.Application:
-    """Handlers find the caller's role in `request[ROLE]`."""
+    """Handlers find the caller's role in `request[ROLE]`, where an owner or a reader is a viewer,
+    and the caller in `request[IDENTITY]`. `person` says who holds a named token, or raises.
+    """
     known = security.roles_by_digest(site)
     viewers = RateLimit("viewers' requests", VIEWER_REQUESTS_PER_S)
     version = str(protocol.VERSION)
@@ -137,18 +143,23 @@ def application(
         if allowed is PUBLIC:
             return
         offered = request.headers.get("Authorization", "").removeprefix("Bearer ")
-        role = known.get(security.digest(offered))
-        if role is None:
+        if role := known.get(security.digest(offered)):
+            identity = Identity(role)
+        elif person and offered.startswith(security.PERSONAL_PREFIX):
+            identity = person(request, offered)
+        else:
             raise Forbidden("the token is missing, or is not one of this cluster's")
-        if role not in allowed:
-            raise Forbidden(f"the {role} token may not {request.method} {request.path}")
+        if identity.role not in allowed:
+            whose = f"the {identity.role} {identity.person or 'token'}"
+            raise Forbidden(f"{whose} may not {request.method} {request.path}")
+        role = "viewer" if identity.role in ("owner", "reader") else identity.role
         if (theirs := request.headers.get(PROTOCOL_HEADER, version)) != version:
             raise VersionMismatch(
                 f"the server speaks protocol {version} and the caller {theirs}: upgrade the older"
             )
         if role == "viewer":
             viewers.take()
-        request[ROLE] = role
+        request[ROLE], request[IDENTITY] = role, identity
 
     @web.middleware
     async def guard(request: web.Request, handler: Handler) -> web.StreamResponse:

@@ -5,14 +5,27 @@ import os
 import ssl
 from dataclasses import dataclass
 from pathlib import Path
+from typing import Literal
 
 from carousel.config import ROLES, Role, Site
 from carousel.errors import BadInput, Forbidden, NotFound
+from carousel.protocol.commands import PersonRole
 
 AUTHORITY = "ca"
 # etcd has an authority of its own, which signs for coordinators alone. A storage node's
 # certificate, or any other from a site's authority, is then of no use against it.
 ETCD_AUTHORITY = "etcd-ca"
+# Named tokens begin so. A server that cannot judge one can then say that, rather than refuse it.
+PERSONAL_PREFIX = "person"
+
+Credential = Role | Literal["personal"]  # which token of a folder to show
+Access = Role | PersonRole
+
+
+@dataclass(frozen=True, slots=True)
+class Identity:
+    role: Access
+    person: str | None = None  # the name of a named token
 
 
 @dataclass(frozen=True, slots=True)
@@ -22,7 +35,7 @@ class TlsFiles:
     key: Path
 
 
-def token_path(site: Site, role: Role) -> Path:
+def token_path(site: Site, role: Credential) -> Path:
     return site.secrets / f"{role}.token"
 
 
@@ -50,7 +63,7 @@ def etcd_files(site: Site, name: str) -> TlsFiles:
     return TlsFiles(authority, folder / "etcd.pem", folder / "etcd.key")
 
 
-def token(site: Site, role: Role) -> str:
+def token(site: Site, role: Credential) -> str:
     path = _private(token_path(site, role))
     text = path.read_bytes().strip()
     if not text.isalnum():
