@@ -5,11 +5,13 @@ import hashlib
 import random
 import threading
 
+import msgspec
 import pytest
 
 from carousel.errors import Conflict, Corrupt, Forbidden, NotFound, TooLarge, Unavailable
 from carousel.protocol import storage as m
 from carousel.protocol.storage import OutputKey
+from carousel.protocol.worker import Input, OutputPart
 from carousel.storage import channel, node, outputs, pipe
 from carousel.storage.output_index import ROW_BYTES, Layout, OutputIndex
 from carousel.storage.wire import SMALL_BYTES
@@ -283,3 +285,27 @@ async def test_an_area_that_fills_and_empties_between_two_reports_is_not_left_ha
         assert any(space.full for space in told)
         await until(lambda: told[-1] == area.space())
     await area.close()
+
+
+@pytest.mark.parametrize("sizes", [(10, 0, 20), (10, 3_000_000, 20)], ids=["small", "large"])
+async def test_each_file_of_an_output_is_an_input_from_any_good_copy(rig, tmp_path, sizes):
+    contents = {f"f{n}": random.Random(n).randbytes(size) for n, size in enumerate(sizes)}
+    for name, data in contents.items():
+        (tmp_path / name).write_bytes(data)
+    stored = await rig.worker.store_files(KEY, tmp_path, list(contents))
+    nodes, offset = [receipt.node for receipt in stored.receipts], 0
+    spoil_output(rig.site, nodes[0], KEY.attempt)
+    for file in stored.files:
+        part = OutputPart(*msgspec.structs.astuple(KEY), offset, file.sha256, nodes, stored.sha256)
+        source = Input(-1, -1, nodes[0], file.size, part=part)
+        await rig.worker.fetch_to(source, tmp_path / "got")
+        assert (tmp_path / "got").read_bytes() == contents[file.name]
+        offset += file.size
+    assert await rig.listing(nodes[0]) == []
+    part.sha256 = bytes(32)
+    with pytest.raises(Corrupt):
+        await rig.worker.fetch(source)
+    assert await rig.listing(nodes[1]) == [KEY.attempt]
+    part.output_sha256 = bytes(32)
+    with pytest.raises(NotFound):
+        await rig.worker.fetch(source)

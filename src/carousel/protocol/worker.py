@@ -9,6 +9,8 @@ from carousel.protocol.base import Message, Row
 # These go into the log as they come, where one that no column can hold would stay for good.
 _Number = Annotated[int, msgspec.Meta(ge=0, le=2**63 - 1)]
 _Seconds = Annotated[float, msgspec.Meta(ge=0, le=1e12)]
+# `memory`: a process got a KILL that the command did not send, as from the kernel when it runs out.
+Exceeded = Literal["", "time", "memory"]
 
 
 class Resources(msgspec.Struct, array_like=True, frozen=True):
@@ -35,6 +37,18 @@ class Payload(Message):
     keep_logs: bool = False
 
 
+class OutputPart(Row):
+    """One file of a committed output."""
+
+    campaign: int
+    task: int
+    attempt: int
+    offset: int
+    sha256: bytes  # of this file
+    nodes: list[str]  # that hold the output, the best first
+    output_sha256: bytes  # of the whole, without which a worker may not read it
+
+
 class Input(Row):
     file: int
     copy: int
@@ -42,7 +56,13 @@ class Input(Row):
     size: int
     shared: bool = False  # many tasks read it, so it is worth caching
     path: str = ""  # the file's name in the inventory; the core leaves it to the coordinator
+
     edition: int = 0  # changes when the inventory's entry is corrected
+    part: OutputPart | None = None  # in place of a staged copy: `file` and `copy` are then -1
+
+    @property
+    def holders(self) -> list[str]:
+        return self.part.nodes if self.part else [self.node]
 
 
 class Attempt(Row):
@@ -53,6 +73,8 @@ class Attempt(Row):
     number: int  # earlier attempts of the task that are known to have started; never too high
     inputs: list[Input]
     name: str = ""  # the task's name; the core leaves it to the coordinator
+    resources: Resources | None = None  # these two override the Payload's
+    time_limit_s: float | None = None
 
 
 class Assign(Message):
@@ -114,6 +136,8 @@ class Ended(Row):
     outcome: Literal["failed", "cancelled", "input", "worker", "returned"]
     cause: str = ""  # short, and alike for like failures: "exit 3", "time limit"
     log_tail: str = ""
+    exit_code: int | None = None  # the command's own
+    exceeded: Exceeded = ""
 
 
 class Held(Row):

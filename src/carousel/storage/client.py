@@ -39,7 +39,7 @@ from carousel.errors import (
 from carousel.net import http
 from carousel.protocol.storage import Address, Directory, OutputKey
 from carousel.protocol.tape import Read
-from carousel.protocol.worker import Input, OutputFile, Receipt
+from carousel.protocol.worker import Input, OutputFile, OutputPart, Receipt
 from carousel.storage import probe, wire
 from carousel.storage.call import Call, Caller
 from carousel.storage.channel import Channel
@@ -141,15 +141,15 @@ class StorageClient:
             await call.upload(streams.once(data) if isinstance(data, bytes) else data, read.size)
 
     async def fetch(self, source: Input, patience_s: float = 0) -> bytes:
-        """A staged copy, checked. Raises NotFound if it is gone, and Corrupt if it is bad."""
-        if source.size > SMALL_BYTES:
+        """An input, checked. Raises NotFound if it is gone, and Corrupt if it is bad."""
+        if source.size > SMALL_BYTES or source.part:
             data = bytearray()
 
-            def start() -> Awaitable[None]:
+            def start(node: str) -> Awaitable[None]:
                 data.clear()
-                return self.fetch_into(source, data.extend)
+                return self.fetch_into(source, data.extend, node)
 
-            await _patiently(start, patience_s)
+            await _patiently(lambda: self._from_any(source.holders, start), patience_s)
             return bytes(data)
         get = wire.GetCopy(source.copy)
         reply = await _patiently(lambda: self._ask(source.node, get), patience_s)
@@ -163,14 +163,16 @@ class StorageClient:
             path.write_bytes(await self.fetch(source, patience_s))
             return
 
-        async def download() -> None:
+        async def download(node: str) -> None:
             with FileIO(path, "w") as file:
-                await self.fetch_into(source, partial(streams.write_all, file))
+                await self.fetch_into(source, partial(streams.write_all, file), node)
 
-        await _patiently(download, patience_s)
+        await _patiently(lambda: self._from_any(source.holders, download), patience_s)
 
-    async def fetch_into(self, source: Input, sink: streams.Sink) -> None:
-        """Stream a copy to `sink`, which runs in a thread. The bytes are good if this returns."""
+    async def fetch_into(self, source: Input, sink: streams.Sink, node: str = "") -> None:
+        """Stream an input to `sink`, which runs in a thread. The bytes are good if this returns."""
+        if source.part:
+            return await self._fetch_part(source.part, source.size, sink, node or source.node)
         checksum = streams.Adler32()
 
         def check_and_keep(data: bytes | memoryview) -> None:
@@ -232,17 +234,41 @@ class StorageClient:
 
         No path is touched unless the whole output is good. Raises the last node's error.
         """
-        error: CarouselError = NotFound(f"the output of attempt {key.attempt} has no copy left")
-        for node in nodes:
-            try:
-                return await streams.split(self.read_output(key, node, sha256), files)
-            except (Unavailable, NotFound, Corrupt) as failure:
-                error = failure
-        raise error
+        if not nodes:
+            raise NotFound(f"the output of attempt {key.attempt} has no copy left")
+        await self._from_any(
+            nodes, lambda n: streams.split(self.read_output(key, n, sha256), files)
+        )
 
     def peek_output(self, key: OutputKey, node: str) -> Awaitable[wire.Reply]:
         """An output's size and checksum as the node has them, and its data if it is small."""
         return self._ask(node, wire.GetOutput(key))
+
+    async def _from_any(self, nodes: Sequence[str], read: Callable[[str], Awaitable[None]]) -> None:
+        """Silent nodes are tried last. Raises the last one's error."""
+        *others, last = sorted(nodes, key=lambda n: n in self._nodes and self._nodes[n].silent)
+        for node in others:
+            with contextlib.suppress(Unavailable, NotFound, Corrupt):
+                return await read(node)
+        await read(last)
+
+    async def _fetch_part(self, part: OutputPart, size: int, sink: streams.Sink, node: str) -> None:
+        key, digest = OutputKey(part.campaign, part.task, part.attempt), hashlib.sha256()
+
+        def check_and_keep(data: bytes | memoryview) -> None:
+            digest.update(data)
+            sink(data)
+
+        get, end = wire.GetOutput(key, part.output_sha256, part.offset, size), part.offset + size
+        if end <= SMALL_BYTES and (head := await self._ask(node, get)).size <= SMALL_BYTES:
+            check_and_keep(head.data[part.offset : end])
+        else:
+            call, head = await self._call(node, get)
+            with contextlib.closing(call):
+                await call.download(head.size, check_and_keep)
+        if digest.digest() != part.sha256:
+            await self._check(node, wire.CheckOutput(key, head.sha256))  # raises if its copy is bad
+            raise Corrupt(f"a file of attempt {key.attempt}'s output on {node} fails its checksum")
 
     def _leave_silent_nodes(self) -> None:
         """Outputs on their way to one go elsewhere, if there is anywhere."""

@@ -134,10 +134,10 @@ class Pipe:
                 self._fill(part)
                 sink(part)
 
-    def send_file(self, file: FileIO, size_bytes: int) -> bool:
+    def send_file(self, file: FileIO, size_bytes: int, offset: int = 0) -> bool:
         """False if the file was short. The connection is then of no more use."""
         with self._on_line():
-            return self.line.send_file(file.fileno(), 0, size_bytes) == size_bytes
+            return self.line.send_file(file.fileno(), offset, size_bytes) == size_bytes
 
     @contextlib.contextmanager
     def showing_life(self) -> Iterator[None]:

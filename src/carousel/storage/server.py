@@ -1,6 +1,7 @@
 """The node's end of the data plane."""
 
 import asyncio
+import hmac
 import time
 from collections.abc import Collection, Coroutine
 from contextlib import suppress
@@ -28,6 +29,7 @@ from carousel.protocol.storage import OutputKey
 from carousel.storage import disk, probe, wire
 from carousel.storage.buffer import Buffer
 from carousel.storage.channel import Outbox
+from carousel.storage.output_index import Output
 from carousel.storage.outputs import Outputs
 from carousel.storage.pipe import Pipe
 
@@ -44,7 +46,7 @@ MAX_ID = 2**63 - 1
 # The tape service and other storage nodes share the role `node`.
 _MAY_ASK: dict[Role, tuple[type, ...]] = {
     "node": (wire.PutCopy, wire.GetOutput, wire.CheckOutput),
-    "worker": (wire.GetCopy, wire.CheckCopy, wire.PutOutput, wire.CheckOutput),
+    "worker": (wire.GetCopy, wire.CheckCopy, wire.PutOutput, wire.GetOutput, wire.CheckOutput),
     "operator": (wire.GetOutput, wire.CheckOutput),
 }
 _WITNESS_ROLES: tuple[Role, ...] = ("node",)
@@ -84,6 +86,8 @@ class Server:
             raise Unavailable("the storage node is stopping")
         if not isinstance(request, _MAY_ASK.get(role, ())):
             raise Forbidden(f"the {role} token may not ask for {type(request).__name__}")
+        if isinstance(request, wire.GetOutput) and role == "worker" and not request.sha256:
+            raise Forbidden("the worker token reads only the outputs that are its tasks' inputs")
         key: OutputKey | None = getattr(request, "key", None)
         if key and not 0 <= key.campaign | key.task | key.attempt <= MAX_ID:
             raise BadInput(f"{key} is out of range")
@@ -120,7 +124,7 @@ class Server:
             try:
                 self._vet(request, role)
                 if isinstance(request, wire.GetOutput):
-                    lookups.append((number, request.key))
+                    lookups.append((number, request))
                 else:
                     self._answer(number, request, outbox)
             except CarouselError as error:
@@ -128,8 +132,10 @@ class Server:
             if outbox.full:
                 await outbox.emptied()
         for start in range(0, len(lookups), MAX_LOOKUPS):
-            numbers, keys = zip(*lookups[start : start + MAX_LOOKUPS], strict=True)
-            for number, found in zip(numbers, await self._outputs.get_many(keys), strict=True):
+            some = lookups[start : start + MAX_LOOKUPS]
+            outputs = await self._outputs.get_many([request.key for _, request in some])
+            for (number, request), output in zip(some, outputs, strict=True):
+                found = output if isinstance(output, CarouselError) else _asked(request, output)
                 if isinstance(found, CarouselError):
                     outbox.add(number, _refusal(found))
                 else:
@@ -225,14 +231,16 @@ class Server:
     async def _download(self, pipe: Pipe, request: wire.GetCopy | wire.GetOutput) -> None:
         if isinstance(request, wire.GetCopy):
             file, entry = self._buffer.reading(request.copy)
-            head = wire.Reply(size=entry.size, adler32=entry.adler32)
+            head, offset = wire.Reply(size=entry.size, adler32=entry.adler32), 0
         else:
-            file, head = await self._open_output(request.key)
+            file, head = await self._open_output(request)
+            offset = min(request.offset, head.size)
+            head.size = min(head.size - offset, MAX_ID if request.size is None else request.size)
 
         def send() -> bool:
             with file:
                 pipe.send(head)
-                return pipe.send_file(file, head.size)
+                return pipe.send_file(file, head.size, offset)
 
         try:
             with suppress(OSError):
@@ -251,8 +259,10 @@ class Server:
             await self._outputs.verify(request.key)
         raise Unavailable("the storage node could not read the file to its end")
 
-    async def _open_output(self, key: OutputKey) -> tuple[FileIO, wire.Reply]:
-        output = await self._outputs.get(key)
+    async def _open_output(self, request: wire.GetOutput) -> tuple[FileIO, wire.Reply]:
+        output = _asked(request, await self._outputs.get(key := request.key))
+        if isinstance(output, CarouselError):
+            raise output
         try:
             file = FileIO(self._outputs.layout.file(output.attempt))
         except FileNotFoundError:
@@ -292,6 +302,12 @@ async def _busy(pipe: Pipe, work: Coroutine[Any, Any, T] | asyncio.Task[T]) -> T
     finally:
         if task.cancel():
             await asyncio.wait([task])
+
+
+def _asked(request: wire.GetOutput, output: Output) -> Output | CarouselError:
+    if request.sha256 and not hmac.compare_digest(request.sha256, output.sha256):
+        return NotFound(f"this node has no such output of attempt {request.key.attempt}")
+    return output
 
 
 def _refusal(error: CarouselError) -> wire.Reply:

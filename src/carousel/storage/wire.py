@@ -47,6 +47,9 @@ class PutOutput(_Request):
 
 class GetOutput(_Request):
     key: OutputKey
+    sha256: bytes = b""  # a worker must know it
+    offset: Number = 0  # a stream gives only this range, cut at the output's end
+    size: Number | None = None
 
 
 class CheckCopy(_Request):

@@ -33,7 +33,10 @@ async def judge(answer: Answer, attempt: Attempt) -> None:
     terminated = not answer.traced and answer.status in (-signal.SIGTERM, 128 + signal.SIGTERM)
     if answer.signalled or killed or terminated:
         await asyncio.sleep(PREEMPTION_NOTICE_S)
-    raise NoResult("failed", cause, tail)
+    if answer.status is None:
+        raise NoResult("failed", cause, tail, exceeded="time")
+    exit_code = answer.status if answer.status > 0 else None
+    raise NoResult("failed", cause, tail, exit_code, "memory" if killed else "")
 
 
 def _fault(answer: Answer) -> tuple[str, str] | None:

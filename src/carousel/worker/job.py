@@ -5,7 +5,7 @@ from dataclasses import dataclass
 from typing import Literal, Protocol
 
 from carousel.protocol.storage import OutputKey
-from carousel.protocol.worker import Attempt, Payload, Receipt
+from carousel.protocol.worker import Attempt, Exceeded, Payload, Receipt
 from carousel.storage.client import StorageClient, Stored
 
 # Long enough for a storage node to restart. After it the leader finds the task another copy.
@@ -17,9 +17,17 @@ Ending = Literal["failed", "cancelled", "input", "worker", "returned"]
 class NoResult(Exception):
     """An attempt has ended without an output. The fields are those of `Ended`."""
 
-    def __init__(self, outcome: Ending, cause: str = "", log_tail: str = "") -> None:
+    def __init__(
+        self,
+        outcome: Ending,
+        cause: str = "",
+        log_tail: str = "",
+        exit_code: int | None = None,
+        exceeded: Exceeded = "",
+    ) -> None:
         super().__init__(outcome, cause)
         self.outcome, self.cause, self.log_tail = outcome, cause, log_tail
+        self.exit_code, self.exceeded = exit_code, exceeded
 
 
 @dataclass(slots=True)

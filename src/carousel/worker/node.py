@@ -17,7 +17,7 @@ from dataclasses import dataclass, field
 from functools import partial
 from typing import Any
 
-from msgspec.structs import astuple
+from msgspec.structs import astuple, replace
 
 from carousel.config import Site
 from carousel.errors import CarouselError, TooLarge
@@ -230,7 +230,7 @@ class Worker:
         """Hand back the attempts that would hold their slots waiting for these storage nodes."""
 
         def stuck(job: Job) -> bool:
-            return not job.fetched and any(wanted.node in silent for wanted in job.attempt.inputs)
+            return not job.fetched and bool(_out_of_reach(job.attempt, silent))
 
         def give_up(job: Job) -> None:
             if stuck(job):
@@ -246,11 +246,15 @@ class Worker:
         if number in self._waiting or number in self._running or number in self._kept:
             return
         payload = self._payloads.get((attempt.campaign, attempt.revision))
+        if payload and attempt.resources:
+            payload = replace(payload, resources=attempt.resources)
+        if payload and attempt.time_limit_s:
+            payload = replace(payload, time_limit_s=attempt.time_limit_s)
         if self.draining:
             self._end(attempt, 0, NoResult("returned"))
         elif payload is None:
             self._end(attempt, 0, NoResult("returned", "the leader sent no command"))
-        elif self._silent and (away := self._silent & {i.node for i in attempt.inputs}):
+        elif self._silent and (away := _out_of_reach(attempt, self._silent)):
             self._end(attempt, 0, NoResult("returned", f"storage node {min(away)} is out of reach"))
         elif not _within(payload.resources, self.offer.resources):
             self._end(attempt, 0, NoResult("worker", "the task needs more than the worker has"))
@@ -326,6 +330,7 @@ class Worker:
         if why.outcome in ("input", "worker"):
             log.warning("attempt %d: %s: %s", attempt.attempt, why.cause, why.log_tail)
         ended = Ended(*_names(attempt), seconds, why.outcome, why.cause, why.log_tail)
+        ended.exit_code, ended.exceeded = why.exit_code, why.exceeded
         self._next_report().ended.append(ended)
 
     def _hear(self, verdicts: Verdicts) -> None:
@@ -393,6 +398,11 @@ class Worker:
 
 def _names(attempt: Attempt) -> tuple[int, int, int, int]:
     return attempt.attempt, attempt.campaign, attempt.task, attempt.revision
+
+
+def _out_of_reach(attempt: Attempt, silent: set[str]) -> set[str]:
+    """The nodes of the inputs that only silent ones hold."""
+    return {wanted.node for wanted in attempt.inputs if silent.issuperset(wanted.holders)}
 
 
 def _result(kept: _Kept) -> Result:
