@@ -128,7 +128,7 @@ async def test_a_killed_keeper_leaves_nothing_and_spares_other_attempts(bench, t
 async def test_commands_run_where_an_attempt_to_hide_is_fatal(bench, tmp_path, monkeypatch, caplog):
     with monkeypatch.context() as patch:
         killed = AsyncMock(return_value=b"")
-        patch.setattr(processes, "_read_line", killed)
+        patch.setattr(processes._Lines, "answer", killed)
         await bench.runner.hide(tmp_path)
     assert "commands can read the cluster's secrets" in caplog.text
     assert await bench.run("cat", "{input}", ">", "x") == {"x": b"data"}

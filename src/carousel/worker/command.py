@@ -11,7 +11,7 @@ import msgspec
 
 from carousel.errors import BadInput
 from carousel.protocol.template import Invocation, Template, Values
-from carousel.protocol.worker import Input
+from carousel.protocol.worker import Input, log_name
 from carousel.storage.client import StorageClient
 from carousel.waits import in_thread
 from carousel.worker.cache import Cache
@@ -19,6 +19,7 @@ from carousel.worker.collect import collect, empty_output
 from carousel.worker.endings import judge
 from carousel.worker.inputs import fetch_each
 from carousel.worker.job import INPUT_PATIENCE_S, Job, NoResult, Output
+from carousel.worker.live_log import LiveLog
 from carousel.worker.machine import using_scratch
 from carousel.worker.processes import Order, Processes
 from carousel.worker.warden import remove_tree
@@ -109,19 +110,26 @@ class CommandRunner:
         await fetch_each(
             job, lambda place: self._fetch(inputs[place], values.inputs[place], storage)
         )
-        answer = await self._processes.run(self._order(job, call, values))
+        job.log, kept = LiveLog(), [log_name(values.attempt)] * job.payload.keep_logs
+        answer = await self._processes.run(self._order(job, call, values), job.log)
         await judge(answer, job.attempt)
 
         def clear_up() -> list[str]:
             sizes = collect(values.output, call.required, answer.tail)
+            for name in kept:  # it is no result
+                del sizes[name]
             # An empty file is a fair result of empty inputs.
             fair = bool(sizes) and not any(wanted.size for wanted in inputs)
             if not (any(sizes.values()) or fair or job.payload.allow_empty_output):
-                ours = {*values.inputs, values.inputs_file}
+                ours = {
+                    *values.inputs,
+                    values.inputs_file,
+                    *(values.output / name for name in kept),
+                }
                 raise empty_output(folder, ours, answer.tail)
             remove_tree(folder / "in")
             remove_tree(folder / "work")
-            return sorted(sizes)
+            return kept + sorted(sizes)
 
         return await in_thread(clear_up)
 
@@ -161,6 +169,9 @@ class CommandRunner:
             stdout=None if stdout is None else str(stdout),
             time_limit_s=job.payload.time_limit_s,
             trace=job.payload.trace_processes,
+            keep_log=str(values.output / log_name(values.attempt))
+            if job.payload.keep_logs
+            else None,
         )
 
     def _threads(self, job: Job) -> dict[str, str]:

@@ -7,6 +7,7 @@ from typing import Literal, Protocol
 from carousel.protocol.storage import OutputKey
 from carousel.protocol.worker import Attempt, Exceeded, Payload, Receipt
 from carousel.storage.client import StorageClient, Stored
+from carousel.worker.live_log import LiveLog
 
 # Long enough for a storage node to restart. After it the leader finds the task another copy.
 INPUT_PATIENCE_S = 5.0
@@ -36,6 +37,7 @@ class Job:
     payload: Payload
     started: float | None = None  # on the monotonic clock
     fetched: bool = False  # it has all its inputs
+    log: LiveLog | None = None  # once its command is about to run
 
     @property
     def key(self) -> OutputKey:

@@ -26,12 +26,14 @@ from carousel.net.link import LeaderLink
 from carousel.protocol.base import Message
 from carousel.protocol.storage import Directory, OutputKey
 from carousel.protocol.worker import (
+    AskLog,
     Assign,
     Attempt,
     Cancel,
     Cramped,
     Ended,
     Held,
+    LogTail,
     Payload,
     Report,
     Resources,
@@ -209,6 +211,8 @@ class Worker:
                 named = message.attempts
                 wanted = self._waiting.keys() & named if message.only_waiting else named
                 self._stop(wanted, NoResult("cancelled"))
+            case AskLog(attempt=number):
+                self._spawn(self._show_log(number))
             case Payload():
                 self._payloads[message.campaign, message.revision] = message
             case Directory():
@@ -240,6 +244,11 @@ class Worker:
             give_up(job)
         jobs = [running.job for running in self._running.values() if stuck(running.job)]
         self._patience.watch((job.started or 0, partial(give_up, job)) for job in jobs)
+
+    async def _show_log(self, attempt: int) -> None:
+        running = self._running.get(attempt)
+        text = await running.job.log.end() if running and running.job.log else None
+        self._next_report().logs.append(LogTail(attempt, text))
 
     def _accept(self, attempt: Attempt) -> None:
         number = attempt.attempt

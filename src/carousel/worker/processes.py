@@ -15,6 +15,7 @@ from msgspec.structs import replace
 
 from carousel.waits import finish
 from carousel.worker import strays, warden
+from carousel.worker.live_log import LiveLog
 
 log = logging.getLogger(__name__)
 
@@ -35,6 +36,7 @@ class Order(msgspec.Struct):
     stdout: str | None
     time_limit_s: float | None
     trace: bool = True
+    keep_log: str | None = None  # a file for the log, if the command succeeds
     linger_s: float = LINGER_S  # for the command's other processes to end by themselves after it
 
 
@@ -99,7 +101,7 @@ class Processes:
                 start_new_session=True,
             )
 
-    async def run(self, order: Order) -> Answer:
+    async def run(self, order: Order, live: LiveLog | None = None) -> Answer:
         """Raises OSError if the warden or the keeper dies."""
         if self._warden.poll() is not None:
             self._control.close()
@@ -109,12 +111,14 @@ class Processes:
             with theirs:
                 socket.send_fds(self._control, [b"."], [theirs.fileno()])
             ours.setblocking(False)
+            lines = _Lines(ours, live := live or LiveLog())
             try:
                 await asyncio.get_running_loop().sock_sendall(ours, self._line(order))
-                line = await _read_line(ours)
+                with live.attached(ours):
+                    line = await lines.answer()
             except asyncio.CancelledError:
                 ours.shutdown(socket.SHUT_WR)
-                await finish(asyncio.ensure_future(_read_line(ours)))
+                await finish(asyncio.ensure_future(lines.answer()))
                 raise
         if not line:
             raise ChildProcessError("the command's keeper was killed")
@@ -131,12 +135,23 @@ class Processes:
         return json.dumps(fields).encode() + b"\n"
 
 
-async def _read_line(channel: socket.socket) -> bytes:
-    """Empty if the channel closes first. Either way the attempt's processes are gone."""
-    line = b""
-    while not line.endswith(b"\n"):
-        chunk = await asyncio.get_running_loop().sock_recv(channel, ANSWER_LIMIT_BYTES)
-        if not chunk:
-            return b""
-        line += chunk
-    return line
+class _Lines:
+    def __init__(self, channel: socket.socket, live: LiveLog) -> None:
+        self._channel, self._live, self._unread = channel, live, b""
+
+    async def answer(self) -> bytes:
+        """Empty if the channel closes first. Either way the attempt's processes are gone."""
+        while True:
+            line, whole, rest = self._unread.partition(b"\n")
+            if not whole:
+                chunk = await asyncio.get_running_loop().sock_recv(
+                    self._channel, ANSWER_LIMIT_BYTES
+                )
+                if not chunk:
+                    return b""
+                self._unread += chunk
+            elif line.startswith(b'"'):
+                self._unread = rest
+                self._live.heard(json.loads(line))
+            else:
+                return line

@@ -22,8 +22,10 @@ import time
 from typing import Any, NoReturn
 
 from carousel.worker import tracer
+from carousel.worker.log import Log
 
 LOG_TAIL_BYTES = 4_096
+LIVE_TAIL_BYTES = 16_384  # as JSON it fits a socket's buffer, so a keeper never waits to send it
 READ_BYTES = 1 << 16
 LONGEST_POLL_S = 3_600
 EVENTS_AT_ONCE = 100  # then the clock, the log and the worker get their turn
@@ -215,6 +217,15 @@ class _Attempt:
         return {}
 
 
+def _show(printed: Log, channel: socket.socket) -> bool:
+    """Answer a byte on the channel with the log so far. False if the worker has hung up instead."""
+    with contextlib.suppress(ConnectionError):
+        if channel.recv(READ_BYTES):
+            channel.sendall(json.dumps(printed.end(LIVE_TAIL_BYTES)).encode() + b"\n")
+            return True
+    return False
+
+
 def _watch(order: dict[str, Any], channel: socket.socket) -> dict[str, Any]:
     """Run the command. Returns the fields of an Answer."""
     woken = _adopt_orphans()
@@ -231,7 +242,7 @@ def _watch(order: dict[str, Any], channel: socket.socket) -> dict[str, Any]:
     except OSError as error:
         return {"errno": error.errno, "tail": str(error)}
     deadline = time.monotonic() + (order["time_limit_s"] or float("inf"))
-    tail, signals, lingering = b"", set[int](), False
+    printed, signals, lingering = Log(keep=bool(order["keep_log"])), set[int](), False
     while (runs := attempt.runs(after_command=lingering)) and not attempt.status:
         if attempt.status == 0 and not lingering:
             lingering, deadline = True, min(deadline, time.monotonic() + order["linger_s"])
@@ -239,24 +250,29 @@ def _watch(order: dict[str, Any], channel: socket.socket) -> dict[str, Any]:
             break
         wait_s = min(left_s, LONGEST_POLL_S)
         ready = select.select([woken, log, channel.fileno()], [], [], wait_s)[0]
-        if channel.fileno() in ready:
+        if channel.fileno() in ready and not _show(printed, channel):
             break
         if woken in ready:
             signals.update(os.read(woken, READ_BYTES))
         if log in ready:
-            tail = (tail + os.read(log, READ_BYTES))[-LOG_TAIL_BYTES:]
+            printed.add(os.read(log, READ_BYTES))
     left = [tracer.name_of(pid) for pid in children_of(os.getpid())] if runs else []
     attempt.kill()
     with contextlib.suppress(BlockingIOError):
         while True:
-            tail = (tail + os.read(log, READ_BYTES))[-LOG_TAIL_BYTES:]
+            printed.add(os.read(log, READ_BYTES))
     with contextlib.suppress(BlockingIOError):
         signals.update(os.read(woken, READ_BYTES))
     # What reaches a keeper was sent to the whole job. A trace shows if USR1, a drain, did harm.
     signals -= {signal.SIGCHLD, signal.SIGUSR1} if attempt.traced else {signal.SIGCHLD}
+    try:
+        if order["keep_log"] and attempt.status == 0:
+            printed.save(order["keep_log"])
+    except OSError as error:
+        return {"errno": error.errno, "tail": f"the log cannot be kept: {error}"}
     return {
         "status": attempt.status,
-        "tail": tail.decode(errors="replace"),
+        "tail": printed.end(LOG_TAIL_BYTES),
         "traced": attempt.traced,
         "signalled": attempt.tracer.signalled or ((min(signals), "the job") if signals else None),
         "killed": attempt.tracer.killed,
@@ -266,7 +282,9 @@ def _watch(order: dict[str, Any], channel: socket.socket) -> dict[str, Any]:
 
 
 def _keep(channel: socket.socket) -> None:
-    """A keeper's life: one order in, one answer out, each a line of JSON."""
+    """A keeper's life: one order in, one answer out, each a line of JSON. Before the answer
+    come any ends of the log that were asked for, as strings.
+    """
     line = channel.makefile("rb").readline()
     if line.endswith(b"\n"):
         answer = _watch(json.loads(line), channel)
