@@ -90,9 +90,9 @@ def test_in_whatever_order_files_arrive_each_is_taken_in_once(names, cuts, per_t
     patterns = Patterns("files", ["/n*.fits"], per_task, None, ["{input_dir}/calib.fits"])
     tasks = further(
         patterns, inventory([]), pa.table({"files": pa.array([], pa.list_(pa.int32()))})
-    )
+    ).tasks
     for cut in sorted([*cuts, len(names)]):
-        tasks = pa.concat_tables([tasks, further(patterns, inventory(names[:cut]), tasks)])
+        tasks = pa.concat_tables([tasks, further(patterns, inventory(names[:cut]), tasks).tasks])
     assert tasks["task"].to_pylist() == [str(number) for number in range(len(tasks))]
     own = []
     for *files, calib in map(str.split, inputs(tasks, names)):

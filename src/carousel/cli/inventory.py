@@ -3,7 +3,7 @@
 from collections.abc import Callable
 from functools import partial
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated
+from typing import TYPE_CHECKING, Annotated, Any, Literal
 
 import typer
 
@@ -16,6 +16,8 @@ if TYPE_CHECKING:
     from carousel.protocol.commands import Outcome
 
 SHOWN_ROWS = 20
+UNSHOWN = ("position", "adler32", "second_cartridge", "second_position")  # --json has them
+SPREAD = ("cartridges", "datasets")  # two rows may count the same one
 
 ListingArgument = Annotated[
     Path, typer.Argument(help="CSV, Parquet, CTA's JSON listing, or a folder of them.")
@@ -76,6 +78,72 @@ def retire(
         _after_asking(partial(client.retire_files, names), dry_run, yes, as_json)
 
 
+def list_(
+    datasets: Annotated[
+        list[str] | None, typer.Argument(help="Names or patterns of datasets.", show_default="all")
+    ] = None,
+    file: Annotated[
+        list[str] | None, typer.Option(metavar="PATTERN", help="Only these files; repeatable.")
+    ] = None,
+    cartridge: Annotated[
+        list[str] | None, typer.Option(metavar="PATTERN", help="Only those on these; repeatable.")
+    ] = None,
+    by: Annotated[
+        Literal["dataset", "cartridge", "file"], typer.Option(help="What each row is.")
+    ] = "dataset",
+    campaign: Annotated[
+        str | None, typer.Option(metavar="NAME", help="Show how far it has covered them.")
+    ] = None,
+    uncovered: Annotated[
+        bool, typer.Option("--uncovered", help="Only files that it lacks, or has given up.")
+    ] = False,
+    retired: Annotated[bool, typer.Option("--retired", help="The retired files instead.")] = False,
+    limit: Annotated[int, typer.Option(min=1, help="The most rows to print.")] = 100,
+    to: Annotated[
+        Path | None,
+        typer.Option(
+            metavar="FILE", help="Write every row: .csv, .parquet, or .txt for the files' names."
+        ),
+    ] = None,
+    cluster: ClusterOption = DEFAULT_CLUSTER,
+    as_json: JsonOption = False,
+) -> None:
+    """Show what is on tape, and what a campaign has not covered."""
+    from carousel.protocol.api import InventoryQuery
+
+    query = InventoryQuery(
+        by="file" if to and to.suffix.lower() == ".txt" else by,
+        datasets=datasets or [],
+        files=file or [],
+        cartridges=cartridge or [],
+        campaign=campaign,
+        uncovered=uncovered,
+        retired=retired,
+        limit=None if to else limit + 1,
+    )
+    with common.connect(cluster) as client:
+        if to:
+            count = client.save_inventory(to, query)
+            text = f"{to} has {units.count(count, query.by)}."
+            common.emit({"file": to, "rows": count}, as_json, text)
+            return
+        rows = client.inventory(query).to_pylist()
+    if len(rows) > limit:
+        common.warn(f"Only the first {limit:,} rows are shown; --to FILE writes them all.")
+    common.emit(rows[:limit], as_json, _rows(rows[:limit]) if rows else "There is no such file.")
+
+
+def _rows(rows: list[dict[str, Any]]) -> str:
+    columns = [name for name in rows[0] if name not in UNSHOWN]
+    numeric = [name for name in columns if isinstance(rows[0][name], int)]
+    header = [">" * (name in numeric) + name.upper().replace("_", " ") for name in columns]
+    if "files" in columns and len(rows) > 1:
+        sums = {name: sum(row[name] for row in rows) for name in numeric if name not in SPREAD}
+        rows = [*rows, dict.fromkeys(columns, "") | sums | {columns[0]: "(these together)"}]
+    cells = (row | {"size": units.size(row["size"])} for row in rows)
+    return common.table(header, ([row[name] for name in columns] for row in cells))
+
+
 def _after_asking(call: "Callable[..., Outcome]", dry_run: bool, yes: bool, as_json: bool) -> None:
     outcome = call(dry_run=dry_run or not yes)
     if outcome.changed and not dry_run and not yes:
@@ -124,6 +192,7 @@ def outdated(
 
 def register(app: typer.Typer) -> None:
     group = typer.Typer(no_args_is_help=True, help="The list of the files on tape.")
+    group.command("list")(list_)
     for command in (add, correct, retire, outdated):
         group.command()(command)
     app.add_typer(group, name="inventory", rich_help_panel=common.CAMPAIGNS)

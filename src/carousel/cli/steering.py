@@ -118,6 +118,22 @@ def _task_verb(verb: Literal["retry", "abandon", "defer"]) -> Callable[..., None
     return run
 
 
+def close(
+    campaign: CampaignArgument,
+    leave_out: Annotated[
+        bool, typer.Option("--leave-out", help="Even if some matching files cannot be taken in.")
+    ] = False,
+    dry_run: DryRunOption = False,
+    cluster: ClusterOption = DEFAULT_CLUSTER,
+    as_json: JsonOption = False,
+) -> None:
+    """Let an open campaign end: it takes in the files that were added so far, and no more."""
+    command = commands.ChangeCampaign(
+        campaign=campaign, verb="close", leave_out=leave_out, dry_run=dry_run
+    )
+    _send(cluster, command, as_json)
+
+
 def amend(
     campaign: CampaignArgument,
     command: Argv = None,
@@ -322,7 +338,7 @@ def register(app: typer.Typer) -> None:
         app.command(verb, help=text, rich_help_panel=common.STEER)(_campaign_verb(verb))
     for task_verb, text in TASK_VERBS.items():
         app.command(task_verb, help=text, rich_help_panel=common.STEER)(_task_verb(task_verb))
-    for command in (amend, redo, limit, hold, drain):
+    for command in (close, amend, redo, limit, hold, drain):
         app.command(rich_help_panel=common.STEER)(command)
     node = typer.Typer(no_args_is_help=True, help="Add, drain or write off a storage node.")
     node.command("add")(node_add)

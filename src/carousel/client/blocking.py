@@ -83,6 +83,8 @@ class Client:
     add_inventory = _blocking(AsyncClient.add_inventory)
     correct_inventory = _blocking(AsyncClient.correct_inventory)
     retire_files = _blocking(AsyncClient.retire_files)
+    inventory = _blocking(AsyncClient.inventory)
+    save_inventory = _blocking(AsyncClient.save_inventory)
     outdated = _blocking(AsyncClient.outdated)
     submit = _blocking(AsyncClient.submit)
     upload = _blocking(AsyncClient.upload)

@@ -10,7 +10,7 @@ from contextlib import asynccontextmanager, suppress
 from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, NoReturn, Self, TypeVar
-from urllib.parse import quote
+from urllib.parse import quote, urlencode
 
 import aiohttp
 import msgspec
@@ -148,6 +148,20 @@ class AsyncClient:
             Outcome,
             lambda upload: api.InventoryRequest(upload=upload, verb="retire", dry_run=dry_run),
         )
+
+    async def inventory(self, query: api.InventoryQuery | None = None) -> "pa.Table":
+        """What is on tape, by default a row a dataset. `save_inventory` needs less memory."""
+        return await self._table(_inventory_path(query))
+
+    async def save_inventory(
+        self, path: Path | str, query: api.InventoryQuery | None = None
+    ) -> int:
+        """As Parquet, CSV, or (`.txt`) the first column alone. Return the number of rows."""
+        from carousel.client import exports
+
+        exports.require_known_format(path := Path(path), exports.LIST_FORMATS)
+        async with self._downloaded(_inventory_path(query)) as rows:
+            return await asyncio.to_thread(exports.write_inventory, rows, path)
 
     async def outdated(self, campaign: str) -> "pa.Table":
         """`task` and `file`, for each output that was made before an input's entry changed."""
@@ -420,6 +434,12 @@ def _as_path(value: T | str) -> T | Path:
 
 def _campaign_path(name: str) -> str:
     return f"/v1/campaigns/{quote(name, safe='')}"
+
+
+def _inventory_path(query: api.InventoryQuery | None) -> str:
+    keys = msgspec.structs.asdict(query or api.InventoryQuery())
+    given = {key: int(x) if x is True else x for key, x in keys.items() if x}
+    return f"/v1/inventory?{urlencode(given, doseq=True)}"
 
 
 def _manifest_path(name: str, inputs: bool, part: api.ManifestPart = "all") -> str:

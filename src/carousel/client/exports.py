@@ -13,13 +13,14 @@ from carousel.errors import BadInput
 
 BATCH_ROWS = 100_000
 FORMATS = (".csv", ".parquet")
+LIST_FORMATS = (*FORMATS, ".txt")
 _REMAINDER = pl.Schema({"task": pl.String, "file": pl.String})
 _FORMULA = r"^([=+\-@\t\r])"  # what a spreadsheet would run
 
 
-def require_known_format(path: Path) -> None:
-    if path.suffix.lower() not in FORMATS:
-        raise BadInput(f"{path}: the name must end in {' or '.join(FORMATS)}")
+def require_known_format(path: Path, formats: tuple[str, ...] = FORMATS) -> None:
+    if path.suffix.lower() not in formats:
+        raise BadInput(f"{path}: the name must end in {' or '.join(formats)}")
     if not path.parent.is_dir():
         raise BadInput(f"{path}: there is no folder {path.parent}")
 
@@ -30,6 +31,26 @@ def write_manifest(manifest: Path, path: Path) -> None:
         return
     with manifest.open("rb") as source, files.replacing(path) as file:
         shutil.copyfileobj(source, file)
+
+
+def write_inventory(rows: Path, path: Path) -> int:
+    """A checksum is written in hex, so that `inventory correct` can take the table back."""
+    with files.replacing(path) as file:
+        table = pl.scan_parquet(rows, glob=False)
+        if path.suffix.lower() == ".txt":
+            table.select(pl.first()).sink_csv(file, include_header=False, quote_style="never")
+        elif _is_csv(path):
+            table = table.with_columns(pl.col(pl.String).str.replace(_FORMULA, "'$1"))
+            checksum = pl.col("^adler32$")
+            nibbles = (checksum // 16**place % 16 for place in reversed(range(8)))
+            digits = (x.replace_strict(dict(enumerate("0123456789abcdef"))) for x in nibbles)
+            if "adler32" in table.collect_schema():
+                table = table.with_columns(pl.when(checksum >= 0).then(pl.concat_str(digits)))
+            table.sink_csv(file)
+        else:
+            with rows.open("rb") as source:
+                shutil.copyfileobj(source, file)
+    return int(pq.read_metadata(rows).num_rows)
 
 
 def write_remainder(manifest: Path, skipped: pa.Table | None, path: Path) -> int:

@@ -12,7 +12,7 @@ from aiohttp.abc import AbstractStreamWriter
 
 from carousel.config import Role, Site
 from carousel.consensus.interface import BACKUP_PATH, Log
-from carousel.coordinator import audit, changes, detours, inquiries, inventory, tables
+from carousel.coordinator import audit, changes, detours, holdings, inquiries, inventory, tables
 from carousel.coordinator.callers import Caller
 from carousel.coordinator.context import LeaderContext
 from carousel.coordinator.watch import Watch
@@ -21,7 +21,7 @@ from carousel.errors import BadInput, Unavailable
 from carousel.net import http, hub, wire
 from carousel.net.forward import forward
 from carousel.net.relay import Relay
-from carousel.protocol.api import InventoryRequest, ManifestPart, Submission, Upload
+from carousel.protocol.api import InventoryQuery, InventoryRequest, ManifestPart, Submission, Upload
 from carousel.protocol.commands import AnyCommand
 from carousel.protocol.status import CoordinatorStatus
 from carousel.web import metrics, page
@@ -82,6 +82,7 @@ class Api:
             "/v1/status": self._status,
             "/v1/history": self._history,
             "/v1/cartridges": _cartridges,
+            "/v1/inventory": _droppable(_holdings),
             "/v1/story": _droppable(_story),
             "/v1/campaigns/{name}": _detail,
             "/v1/campaigns/{name}/failures": _droppable(_failures),
@@ -259,6 +260,19 @@ async def _manifest(leading: LeaderContext, request: web.Request) -> object:
     except BaseException:
         path.unlink(missing_ok=True)
         raise
+    return _SentOnce(path)
+
+
+async def _holdings(leading: LeaderContext, request: web.Request) -> object:
+    lists = ("datasets", "files", "cartridges")
+    keys = {k: request.query.getall(k) if k in lists else request.query[k] for k in request.query}
+    try:
+        query = msgspec.convert(keys, InventoryQuery, strict=False)
+    except msgspec.ValidationError as error:
+        raise BadInput(f"the query is wrong: {error}") from None
+    if query.uncovered and query.campaign is None:
+        raise BadInput("name the campaign that has not covered them")
+    await holdings.write(leading, query, path := leading.uploads.fresh())
     return _SentOnce(path)
 
 

@@ -19,6 +19,7 @@ from carousel.protocol import destination, template
 from carousel.protocol.api import Submission, Submitted
 from carousel.protocol.commands import (
     Amend,
+    ChangeCampaign,
     ChangeTasks,
     Command,
     DeleteOutputs,
@@ -56,12 +57,13 @@ async def submit(leading: LeaderContext, submission: Submission, caller: Caller)
         blob, batch = await leading.publish_tasks(tasks)
         skipped = tables.upload_rows(left) if left.exists() else 0
         skipped_blob = await leading.blobs.publish(left) if skipped else None
-    news = answer.outcome.message
+    news, upload = answer.outcome.message, leading.uploads.path(submission.upload)
+    patterns = None if submission.sample else await asyncio.to_thread(preparation.patterns, upload)
     answer.outcome = await leading.leader.ask(
-        leading.engine.submit, submission.spec, blob, batch, skipped, skipped_blob
+        leading.engine.submit, submission.spec, blob, batch, skipped, skipped_blob, patterns
     )
     if news:
-        answer.outcome.message += f". Skipped: {news}"
+        answer.outcome.message += f". {'Awaited' if patterns else 'Skipped'}: {news}"
     return answer
 
 
@@ -89,6 +91,8 @@ async def command(leading: LeaderContext, command: Command, caller: Caller) -> O
             destination.check_url(change.url)
         if change.path is not None:
             destination.check_template(change.path)
+    if isinstance(command, ChangeCampaign) and command.verb == "close":
+        return await leading.growth.close(command)
     if isinstance(command, Redo):
         return await superseding.redo(leading, command, caller)
     if isinstance(command, DeleteOutputs):

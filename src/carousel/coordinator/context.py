@@ -11,6 +11,7 @@ from numpy.typing import NDArray
 
 from carousel.config import Site
 from carousel.coordinator import preparation, tables
+from carousel.coordinator.growth import Growth
 from carousel.coordinator.leader import Leader
 from carousel.coordinator.offload import Offload
 from carousel.coordinator.uploads import Uploads
@@ -26,6 +27,7 @@ class LeaderContext:
         self.catalog, self.engine = leader.catalog, leader.engine
         self.blobs, self.ledger = leader.replica.blobs, leader.replica.ledger
         self.inventory_lock, self.redo_lock = asyncio.Lock(), asyncio.Lock()
+        self.growth = Growth(self)
 
     @contextmanager
     def scratch(self) -> Iterator[Path]:
@@ -50,7 +52,7 @@ class LeaderContext:
         return [self.blobs.path(x.blob) for x in records if moves or isinstance(x, FilesAdded)]
 
     async def task_ids(self, campaign: Campaign, names: list[str]) -> NDArray[np.int32]:
-        paths = [self.blobs.path(campaign.facts.declared.blob)]
+        paths = [self.blobs.path(campaign.blob)]
         return await self._find(paths, campaign.tasks.count, "task", names, campaign.name)
 
     async def file_id(self, name: str) -> int:

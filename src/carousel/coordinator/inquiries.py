@@ -105,9 +105,9 @@ async def write_manifest(
     books = manifest.Books.of(
         leading.catalog, campaign, leading.engine.outputs.doubted(), leading.blobs.path
     )
-    members = deletion.scope(campaign).copy()
+    members, tasks = deletion.scope(campaign).copy(), leading.blobs.path(campaign.blob)
     await leading.leader.confirm()
-    pages, tasks = leading.ledger.pages(members), leading.blobs.path(campaign.facts.declared.blob)
+    pages = leading.ledger.pages(members)
     inventory = leading.inventory_paths(moves=False) if with_inputs else []
     rows = pages.rows + campaign.tasks.count + len(campaign.tasks.inputs) * with_inputs
     await leading.offload.run(rows, manifest.write, books, part, pages, tasks, inventory, path)

@@ -40,6 +40,7 @@ async def change(leading: LeaderContext, request: InventoryRequest, caller: Call
         outcome = await leading.leader.ask(leading.engine.add_files, added, moved, corrected)
     if request.verb == "retire" and not outcome.changed:
         outcome.message = "nothing to change: these files are retired already"
+    outcome.message = "; ".join([outcome.message, *await leading.growth.catch_up()])
     return outcome
 
 

@@ -40,7 +40,7 @@ async def commits(replica: Replica, offload: Offload, wanted: Lookup) -> list[Co
     members = [
         _Member(
             member.id,
-            replica.blobs.path(member.facts.declared.blob),
+            replica.blobs.path(member.blob),
             member.state == COMMITTED if sharing else None,
         )
         for member in family

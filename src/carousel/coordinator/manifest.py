@@ -53,7 +53,7 @@ class Books:
             campaign.name,
             is_redo,
             [
-                (cls.of(catalog, redo, doubted, path), path(redo.facts.declared.blob))
+                (cls.of(catalog, redo, doubted, path), path(redo.blob))
                 for redo in ([] if is_redo else campaign.family[1:])
             ],
         )

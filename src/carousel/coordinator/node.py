@@ -78,7 +78,8 @@ class Coordinator:
             leader = Leader(self.site, self._replica, term, self._offload)
             self.leading = LeaderContext(self.site, leader, self._offload, self._uploads)
             self._leading.set()
-            await first(leader.run(), self.watch.record_history(leader), memory.keep_pages_huge())
+            chores = self.watch.record_history(leader), self.leading.growth.follow()
+            await first(leader.run(), *chores, memory.keep_pages_huge())
         finally:
             self.leading = None
             self._leading.clear()

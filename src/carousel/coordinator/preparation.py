@@ -10,8 +10,9 @@ import pyarrow.parquet as pq
 from numpy.typing import NDArray
 
 from carousel.coordinator import tables
+from carousel.core.catalog.records import Patterns
 from carousel.errors import NotFound
-from carousel.inputs import inventory, lookup, resolve, sample
+from carousel.inputs import inventory, lookup, resolve, sample, selection
 from carousel.protocol.api import Submission
 from carousel.units import count as count_of
 
@@ -49,6 +50,13 @@ def resolve_tasks(
         pq.write_table(resolved.skipped, left)
         news += f"; this leaves out {count_of(len(resolved.skipped), 'task')}"
     return len(resolved.unknown), news
+
+
+def patterns(upload: Path) -> Patterns | None:
+    """If the upload is the selection of an open campaign, whose patterns are few."""
+    if tables.upload_rows(upload) > tables.UPLOAD_PART_ROWS:
+        return None
+    return selection.patterns_of(tables.read_upload(upload))
 
 
 def rows_named(paths: list[Path], column: str, names: list[str]) -> NDArray[np.int32]:

@@ -53,7 +53,7 @@ async def _find(leading: LeaderContext, parent: Campaign, names: list[str]) -> N
         rows = await leading.offload.run(
             member.tasks.count * (len(names) > preparation.MAX_SCANNED_NAMES),
             preparation.rows_named,
-            [leading.blobs.path(member.facts.declared.blob)],
+            [leading.blobs.path(member.blob)],
             "task",
             names,
         )
@@ -65,7 +65,7 @@ async def _declare(leading: LeaderContext, command: Redo, parts: list[Part]) -> 
     members = [leading.catalog.campaigns[part.campaign] for part in parts]
     await leading.leader.confirm()  # the ledger has only durable commits
     pages = leading.ledger.pages(members)
-    sources = [leading.blobs.path(member.facts.declared.blob) for member in members]
+    sources = [leading.blobs.path(member.blob) for member in members]
     with leading.scratch() as path:
         rows = pages.rows + sum(len(part.tasks) for part in parts)
         sizes = await leading.offload.run(rows, _copy_tasks, pages, parts, sources, path)

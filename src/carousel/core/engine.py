@@ -6,10 +6,12 @@ from typing import Any, Generic, Self, TypeVar
 
 from carousel.core.campaigns.controls import Controls, Tasks
 from carousel.core.campaigns.corrections import Corrections
+from carousel.core.campaigns.growth import Growth
 from carousel.core.campaigns.intake import Intake
 from carousel.core.campaigns.redo import Part, Redos
 from carousel.core.catalog import records as r
 from carousel.core.catalog.bulk import FileBatch, TaskBatch
+from carousel.core.catalog.campaign import Campaign
 from carousel.core.catalog.state import Catalog
 from carousel.core.context import Context, Scheduling
 from carousel.core.interface import Job, Lookup, Peer, Ready, Settings
@@ -48,6 +50,7 @@ class Engine(Generic[S]):
         self._intake = Intake(context, self.scheduler)
         self._controls = Controls(context, self.scheduler, self._intake, self.outputs.deliveries)
         self.corrections = Corrections(context, self.scheduler, self._intake)
+        self._growth = Growth(context, self.scheduler, self._intake)
         self.redos = Redos(context, self._intake)
         context.observers += [self.scheduler.applied, self.outputs.applied]
         context.observers.append(lambda record, _: self._intake.applied(record))
@@ -130,9 +133,24 @@ class Engine(Generic[S]):
         tasks: TaskBatch,
         skipped: int = 0,
         skipped_blob: str | None = None,
+        patterns: r.Patterns | None = None,
     ) -> None:
+        record = r.Declared(now, spec, blob, skipped, skipped_blob, patterns=patterns)
         with self._answering(now, request):
-            self._intake.declare(request, r.Declared(now, spec, blob, skipped, skipped_blob), tasks)
+            self._intake.declare(request, record, tasks)
+
+    def extend(
+        self,
+        now: float,
+        request: int,
+        campaign: Campaign,
+        blob: str,
+        tasks: TaskBatch,
+        further: TaskBatch,
+    ) -> None:
+        """`tasks` is the open campaign's longest list so far, with `further` appended."""
+        with self._answering(now, request):
+            self._growth.extend(request, campaign, blob, tasks, further)
 
     def command(
         self, now: float, request: int, command: Command, tasks: Tasks | None = None
@@ -172,6 +190,7 @@ class Engine(Generic[S]):
             context.ready.eager.extend((peer, self._roster.directory) for peer in self._peers)
         self.scheduler.advance()
         self.outputs.advance()
+        self._growth.answer()
         self._roster.send_barriers()
         self._intake.answer()
         return context.take_ready()

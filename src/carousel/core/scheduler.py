@@ -269,6 +269,10 @@ class Scheduler:
                 self.queues.add_new()
                 self.workforce.changed = True
                 self.replanner.replan()
+            case r.TasksListed():
+                self.replanner.replan()
+            case r.TasksAdded():
+                self.workforce.changed = self.media.recheck = True
             case r.Settled():
                 self._review_stranded()
             case r.PhaseChanged():

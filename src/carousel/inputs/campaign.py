@@ -50,6 +50,7 @@ class _Inputs(Strict, frozen=True, kw_only=True):
     dirac: str | None = None
     tasks: str | None = None
     path: str | None = None
+    open: bool = False
     files_per_task: FilesPerTask | None = None
     bytes_per_task: BytesPerTask | None = None
 
@@ -200,6 +201,9 @@ def _read_inputs(document: Document) -> _Inputs:
         keys = ("inputs", "bytes_per_task")
         table["bytes_per_task"] = _parsed(document, keys, size, units.parse_size)
     inputs = document.convert(("inputs",), table, _Inputs)
+    if inputs.open and inputs.datasets is None and inputs.files is None:
+        cause = "an open campaign needs `datasets` or `files`, for new files to match"
+        raise document.error(("inputs", "open"), cause)
     allowed = {"name", "scope", "hash"} if inputs.rucio else {"name"}
     if inputs.path is not None:
         used = set(listings.PLACEHOLDER.findall(inputs.path))
@@ -246,6 +250,7 @@ def _select(document: Document, inputs: _Inputs) -> pa.Table:
         bytes_per_task=inputs.bytes_per_task,
         shared=inputs.shared or [],
         others=others,
+        open=inputs.open,
         shared_place=document.place(("inputs", "shared")) if inputs.shared else "",
     )
     return selection.pack(rules, rows)

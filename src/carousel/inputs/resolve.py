@@ -71,7 +71,7 @@ def resolve_parts(parts: Iterator[pa.Table], inventory: pa.Table, skip_unknown: 
     return Resolved(draft.tasks(), unknown, draft.skipped())
 
 
-def further(patterns: Patterns, inventory: pa.Table, tasks: pa.Table) -> pa.Table:
+def further(patterns: Patterns, inventory: pa.Table, tasks: pa.Table) -> Resolved:
     """The tasks that an open campaign has yet to list. A file waits for its shared inputs."""
     rules = Rules(
         kind="datasets" if patterns.of == "datasets" else "patterns",
@@ -87,11 +87,11 @@ def further(patterns: Patterns, inventory: pa.Table, tasks: pa.Table) -> pa.Tabl
         untaken[chunk.flatten().to_numpy()] = False
     ids = _expand(rules, source, rows, inventory, untaken)[0]
     if not len(ids):
-        return TASKS_SCHEMA.empty_table()
+        return Resolved(TASKS_SCHEMA.empty_table(), UNKNOWN_SCHEMA.empty_table())
     draft = _Draft(rules, source, inventory)
     draft.from_files(ids, rows.clear())
     draft.names += len(tasks)
-    return draft.tasks()
+    return Resolved(draft.tasks(), draft.unknown())
 
 
 class _Draft:

@@ -12,6 +12,7 @@ CampaignAlarmKind = Literal[
     "tasks_outlast_workers",
     "tasks_restarting",
     "redo_unfinished",
+    "files_not_taken_in",
     "outputs_cramped",
     "outputs_lost",
     "outputs_stranded",

@@ -14,6 +14,8 @@ MAX_ROWS = 100_000_000  # in one upload
 
 FailureKind = Literal["input", "cause", "host", "cartridge"]  # input: it could not be read
 # left: the tasks with no valid output. superseded: a row for each such output, and not each task.
+# Of a file in a campaign: no task reads it; none will get an output; one has; one is unfinished.
+Coverage = Literal["absent", "given_up", "done", "to_do"]
 ManifestPart = Literal["all", "committed", "left", "superseded"]
 
 
@@ -27,6 +29,19 @@ class InventoryRequest(Strict, frozen=True, kw_only=True):
     upload: str  # of a normalized inventory; to retire, of the one column `file`
     verb: Literal["add", "correct", "retire"] = "add"
     dry_run: bool = False
+
+
+class InventoryQuery(Strict, frozen=True, kw_only=True):
+    """A file must match one pattern of each list that is given."""
+
+    by: Literal["dataset", "cartridge", "file"] = "dataset"
+    datasets: list[str] = []
+    files: list[str] = []
+    cartridges: list[str] = []
+    campaign: str | None = None  # adds each file's Coverage, or their counts
+    uncovered: bool = False  # only those that are `absent` or `given_up`
+    retired: bool = False
+    limit: Annotated[int, Meta(ge=1, le=MAX_ROWS)] | None = None
 
 
 class Submission(Strict, frozen=True, kw_only=True):

@@ -8,8 +8,9 @@ import msgspec
 from carousel.protocol.alarms import Alarm, CampaignAlarmKind
 
 CampaignState = Literal[
-    "queued", "running", "paused", "suspended", "aside", "held", "delivering", "done", "cancelled"
-]
+    "queued", "running", "paused", "suspended", "aside", "held", "delivering", "idle", "done",
+    "cancelled",
+]  # fmt: skip
 Limiter = Literal[
     "none", "drives", "slots", "buffer", "campaign", "held", "cartridge", "breaker", "outputs",
     "owner", "delivery", "task",
@@ -40,6 +41,7 @@ class CampaignStatus(View, kw_only=True):
 
     The state `held` says that only tasks or deliveries which wait for their owner are left.
     `delivering` says that every task has ended, and that the destination lacks some outputs.
+    `idle` says that an open campaign has run all that it has, and waits for new files.
     """
 
     name: str
@@ -78,6 +80,8 @@ class CampaignStatus(View, kw_only=True):
     redone: int = 0  # tasks that were handed to a redo, whatever has become of them there
     redos: list[str] = []
     redoes: str | None = None  # the campaign whose figures include this one's
+    takes_in: bool = False  # it is open: files that are added to the inventory become tasks
+    waiting: int = 0  # such tasks that wait for room, and are not among `tasks` yet
     no_forecast: str = ""  # why an unfinished campaign has no `forecast_at`
     stalled_s: float | None = None  # if it has stopped advancing: for at least how long
     attention: Literal["none", "warning", "alarm"] = "none"

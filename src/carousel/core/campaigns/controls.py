@@ -145,6 +145,11 @@ class Controls:
         def move(phase: Phase, needed: bool) -> list[r.Record]:
             return [r.PhaseChanged(now, campaign.id, phase, self._context.next_id)] * needed
 
+        if verb == "close":
+            if facts.declared.patterns is None:
+                raise Conflict(f"{name} was not submitted as open, so there is nothing to close")
+            closed: list[r.Record] = [r.Closed(now, campaign.id)] * facts.growing
+            return _Change(f"{name} is closed, and takes in no more files", closed)
         if verb in ("pause", "resume"):
             pause = verb == "pause"
             records: list[r.Record] = [r.Paused(now, campaign.id, pause)] * (facts.paused != pause)
@@ -153,7 +158,7 @@ class Controls:
             records += move(Phase.QUEUED, facts.phase == Phase.SUSPENDED)
             return _Change(f"{name} may run", records)
         phase = Phase.SUSPENDED if verb == "suspend" else Phase.CANCELLED
-        if facts.phase != phase and not campaign.unfinished:
+        if facts.phase != phase and campaign.ended:
             return _Change(f"{name} has finished", [])
         withdrawn = campaign.claimed_inputs() if campaign.active else np.zeros(0, np.int32)
         what = f"{name} is {phase.name.lower()}"

@@ -122,8 +122,12 @@ class Intake:
             return False
         campaign = catalog.campaign(name)
         known = campaign.facts.declared
-        if known.spec != record.spec or known.blob != record.blob:
-            what = "settings" if known.blob == record.blob else "tasks"
+        # The patterns of an open campaign may match more files by now.
+        same_tasks = known.patterns == record.patterns and (
+            known.patterns or known.blob == record.blob
+        )
+        if known.spec != record.spec or not same_tasks:
+            what = "settings" if same_tasks else "tasks"
             raise Conflict(f"a campaign named {name!r} exists with other {what}: use a new name")
         if campaign.facts.phase == r.Phase.CANCELLED:
             raise Conflict(f"{name} was submitted before and cancelled: use a new name")
@@ -142,5 +146,5 @@ class Intake:
         self.require_room()
 
     def require_room(self) -> None:
-        if sum(bool(c.unfinished) for c in self._context.catalog.campaigns) >= MAX_OPEN_CAMPAIGNS:
+        if sum(not c.ended for c in self._context.catalog.campaigns) >= MAX_OPEN_CAMPAIGNS:
             raise TooLarge(f"{MAX_OPEN_CAMPAIGNS} campaigns are unfinished, which is the limit")

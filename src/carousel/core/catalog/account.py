@@ -3,6 +3,7 @@
 from msgspec.structs import replace
 
 from carousel.core.catalog.campaign import Campaign
+from carousel.core.catalog.records import Phase
 from carousel.core.catalog.state import Catalog
 from carousel.protocol.alarms import Alarm
 from carousel.protocol.status import CampaignStatus, Status, Why
@@ -29,6 +30,8 @@ def fold(catalog: Catalog, status: Status) -> None:
         row.output_bytes -= facts.superseded_output_bytes
         row.committed_input_bytes -= facts.superseded_input_bytes
         row.outputs_deleted = facts.deleted
+        if facts.declared.patterns and not campaign.ended:
+            _show_growth(campaign, row)
         for revision, since in facts.half_redone.items():
             if status.at > since + REDO_PATIENCE_S:
                 status.add_alarms([_hold_for_redo(campaign, row, revision)])
@@ -37,6 +40,21 @@ def fold(catalog: Catalog, status: Status) -> None:
     for campaign in catalog.campaigns:
         if campaign is campaign.root and len(campaign.family) > 1:
             _fold_family(campaign, rows[campaign.id], [rows[m.id] for m in campaign.family[1:]])
+
+
+def _show_growth(campaign: Campaign, row: CampaignStatus) -> None:
+    row.takes_in, row.waiting = campaign.facts.growing, campaign.waiting_tasks
+    more = f"{count(row.waiting, 'task')} for new files must wait for room in the buffer"
+    if row.state != "done":
+        row.why = replace(row.why, message=row.why.message + f"; {more}" * bool(row.waiting))
+    elif campaign.facts.phase == Phase.SUSPENDED:
+        commands = [f"carousel resume {row.name}"]
+        row.state, row.why = "suspended", Why(limit="owner", message="suspended", commands=commands)
+    elif row.waiting:
+        row.state, row.why = "queued", Why(limit="buffer", message=more)
+    else:
+        message, commands = "it is open, and waits for new files", [f"carousel close {row.name}"]
+        row.state, row.why = "idle", Why(limit="none", message=message, commands=commands)
 
 
 def _hold_for_redo(campaign: Campaign, row: CampaignStatus, revision: int) -> Alarm:
@@ -76,7 +94,7 @@ def _follow(row: CampaignStatus, going: list[CampaignStatus]) -> None:
     known = [at for at in forecasts if at is not None]
     row.forecast_at = max(known) if len(known) == len(forecasts) else None
     row.finished_at = None
-    lead = min(going, key=lambda member: member.state == "held")
+    lead = min(going, key=lambda member: (member.state == "idle", member.state == "held"))
     if lead is not row:
         why = lead.why
         message = f"in its redo {lead.name}, {why.message}"

@@ -14,6 +14,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from carousel.core.catalog import records as r
+from carousel.core.catalog.bulk import extended
 from carousel.core.catalog.campaign import NO_NODE, Campaign
 from carousel.core.catalog.state import COMMITTED
 from carousel.core.context import Context
@@ -87,12 +88,17 @@ class Route:
         self._unread: list[int] = []  # their files have to be looked up in the ledger
         self._reading = self._closed = False
         self._ledger_trouble = ""
-        self._refused = np.zeros(campaign.tasks.count, np.bool_)
+        self._refusals = np.zeros(campaign.tasks.count, np.bool_)
         self._counts: list[int] | None = None  # owed and refused; None until counted again
         self._cursor: int | None = None  # the next task of the sweep that is under way
         self._sweep_at: float | None = None
         self._vain_sweeps = 0
         self._sweep_in(0)
+
+    @property
+    def _refused(self) -> NDArray[np.bool_]:
+        self._refusals = extended(self._refusals, self.campaign.tasks.count)  # it may have grown
+        return self._refusals
 
     @property
     def owed(self) -> int:

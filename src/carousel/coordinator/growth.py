@@ -1,0 +1,143 @@
+"""Finds the files that open campaigns have yet to take in.
+
+What is due follows from the inventory and the task list alone, so a new leader only looks again.
+"""
+
+import asyncio
+import logging
+from dataclasses import dataclass
+from pathlib import Path
+from typing import TYPE_CHECKING, NoReturn
+
+import pyarrow as pa
+
+from carousel.coordinator import tables
+from carousel.core.campaigns.growth import is_open
+from carousel.core.catalog.bulk import TaskBatch
+from carousel.core.catalog.campaign import Campaign
+from carousel.core.catalog.records import Patterns
+from carousel.errors import BadInput, Conflict, TooLarge, Unavailable
+from carousel.inputs import inventory, resolve
+from carousel.protocol.alarms import Alarm
+from carousel.protocol.commands import ChangeCampaign, Outcome
+from carousel.units import count, duration
+
+if TYPE_CHECKING:
+    from carousel.coordinator.context import LeaderContext
+
+log = logging.getLogger(__name__)
+
+LOOK_EVERY_S = 1
+# Growing rewrites the task list and makes a new plan, so a long list rests longer in between: half
+# an hour at 20 million tasks.
+REST_S_PER_TASK = 1_800 / 20_000_000
+LEAST_REST_S = 2  # a shorter one is not worth keeping
+
+
+@dataclass(slots=True)
+class _Look:
+    """The latest for one campaign."""
+
+    version: int = -1  # of the inventory
+    rests_until: float = 0
+    left_out: str = ""  # which matching files it could not take in, and why
+
+
+class Growth:
+    def __init__(self, leading: "LeaderContext") -> None:
+        self._leading, self._lock = leading, asyncio.Lock()
+        self._looks: dict[int, _Look] = {}
+
+    async def follow(self) -> NoReturn:
+        while True:
+            await asyncio.sleep(LOOK_EVERY_S)
+            await self.catch_up()
+
+    async def catch_up(self) -> list[str]:
+        """Return the news, for whoever has just changed the inventory."""
+        leading, news = self._leading, []
+        for campaign in leading.catalog.campaigns.copy():
+            if not is_open(campaign):
+                leading.engine.context.clear_alarm("files_not_taken_in", campaign.name)
+                continue
+            look = self._looks.setdefault(campaign.id, _Look())
+            if (rest_s := look.rests_until - leading.leader.now()) > 0:
+                news.append(f"{campaign.name} looks for new files in {duration(rest_s)}")
+                continue
+            try:
+                news += [await self._look(campaign), look.left_out]
+            except (Unavailable, OSError) as error:
+                look.rests_until = leading.leader.now() + 10 * LOOK_EVERY_S
+                log.warning("cannot take in new files", extra={"cause": str(error)})
+                self._alarm(campaign, f"{campaign.name} cannot take in new files now: {error}")
+        return list(filter(None, news))
+
+    async def close(self, command: ChangeCampaign) -> Outcome:
+        """Every file that was added before is taken in first."""
+        leading = self._leading
+        campaign = leading.catalog.campaign(command.campaign)
+        async with leading.inventory_lock:
+            news = await self._look(campaign) if is_open(campaign) and not command.dry_run else ""
+            left_out = self._looks.get(campaign.id, _Look()).left_out if is_open(campaign) else ""
+            if left_out and not command.leave_out:
+                raise Conflict(f"{left_out}. Mend that, or close it with --leave-out")
+            outcome = await leading.leader.ask(leading.engine.command, command, None)
+        outcome.message = "; ".join(filter(None, [news, outcome.message, left_out]))
+        return outcome
+
+    async def _look(self, campaign: Campaign) -> str:
+        leading, look = self._leading, self._looks.setdefault(campaign.id, _Look())
+        async with self._lock:
+            version, news = len(leading.catalog.site.inventory), ""
+            if look.version == version:
+                return news
+            leading.engine.context.clear_alarm("files_not_taken_in", campaign.name)
+            try:
+                news, look.left_out = await self._extend(campaign)
+            except (BadInput, TooLarge) as refusal:
+                look.left_out = f"{campaign.name} cannot take in its new files: {refusal}"
+                self._alarm(campaign, look.left_out)
+            look.version, rest_s = version, REST_S_PER_TASK * campaign.tasks.count
+            look.rests_until = leading.leader.now() + rest_s if rest_s > LEAST_REST_S else 0
+            return news
+
+    async def _extend(self, campaign: Campaign) -> tuple[str, str]:
+        leading, patterns = self._leading, campaign.facts.declared.patterns
+        listed = (campaign.waiting or campaign.tasks).count
+        source = leading.blobs.path(campaign.facts.waiting_blob or campaign.blob)
+        with leading.scratch() as path:
+            work = leading.inventory_paths(), patterns, source, path
+            awaited = await leading.offload.run_large(len(leading.catalog.files), _append, *work)
+            left_out = f"{campaign.name} has files that wait for a shared input: {awaited}"
+            if not path.exists():
+                return "", left_out * bool(awaited)
+            blob, tasks = await leading.publish(path, tables.MappedTasks)
+        further = await asyncio.to_thread(_tail, leading.blobs.path(blob), listed)
+        outcome = await leading.leader.ask(leading.engine.extend, campaign, blob, tasks, further)
+        return outcome.message, left_out * bool(awaited)
+
+    def _alarm(self, campaign: Campaign, message: str) -> None:
+        cures = (
+            f"carousel inventory list --campaign {campaign.name} --uncovered",
+            f"carousel close {campaign.name} --leave-out",
+        )
+        alarm = Alarm("files_not_taken_in", campaign.name, message, cures)
+        self._leading.engine.context.raise_alarm(alarm)
+
+
+def _append(known: list[Path], patterns: Patterns | None, source: Path, target: Path) -> str:
+    """Write the longer list, if there are further tasks. Name what others wait for."""
+    if patterns is None:
+        raise ValueError("only an open campaign has patterns")
+    tasks = tables.read(source)
+    further = resolve.further(patterns, tables.inventory(known, inventory.SCHEMA), tasks)
+    if len(further.tasks):
+        tables.write(pa.concat_tables([tasks, further.tasks]), target)
+    if not (lacking := len(further.unknown)):
+        return ""
+    first = further.unknown["name"][0].as_py()
+    return f"the inventory lacks {first!r}" + f" and {count(lacking - 1, 'other')}" * (lacking > 1)
+
+
+def _tail(path: Path, start: int) -> TaskBatch:
+    return TaskBatch(tables.read(path).slice(start))

@@ -1,0 +1,113 @@
+"""An open campaign grows while it and others run, through failovers and in a tight buffer."""
+
+import random
+
+import numpy as np
+import pytest
+
+from carousel.core.catalog import records as r
+from carousel.core.catalog import snapshot
+from carousel.core.catalog.bulk import FileBatch, TaskBatch
+from carousel.core.catalog.records import TaskState
+from carousel.errors import TooLarge
+from carousel.protocol.commands import ChangeCampaign
+from tests.scheduler.rig import FILE_BYTES, Site, each, groups, inventory, task_table, tidy
+
+PATTERNS = r.Patterns("files", ["*"], None, None, [])
+
+
+class Growing:
+    """The stand-in payload knows all of `tasks`, and the core only those listed so far."""
+
+    def __init__(self, site, tasks, first, **options):
+        self.site, self.tasks, self.lists = site, tasks, {}
+        submit = site.engine.submit
+        site.engine.submit = lambda now, request, spec, *_: submit(
+            now, request, spec, *self._list(first), patterns=PATTERNS
+        )
+        site.submit("open", tasks, **options)
+        del site.engine.submit
+        self.campaign = site.catalog.campaign("open")
+
+    def _list(self, count):
+        blob = f"{count} tasks"
+        return blob, self.lists.setdefault(blob, TaskBatch(task_table(self.tasks[:count])))
+
+    def extend(self, count):
+        listed = (self.campaign.waiting or self.campaign.tasks).count
+        further = TaskBatch(task_table(self.tasks[listed:count]))
+        return self.site._ask(self.site.engine.extend, self.campaign, *self._list(count), further)
+
+    def finish(self):
+        self.site.tell("open", "close")
+        self.site.until(lambda: self.campaign.ended)
+        self.site.finish()
+
+
+@pytest.mark.parametrize("seed", range(60))
+def test_every_added_task_commits(seed):
+    draw, files = random.Random(seed), 120
+    table = inventory([draw.randrange(6) for _ in range(files)])
+    site = Site(table, shares=(draw.choice([6, 9, 20]),) * 3, planning_s=draw.choice([0, 40]))
+    shapes = [each(range(files)), groups(range(files), 3), [[f, f + 1, 0] for f in range(1, 119)]]
+    tasks = [[files - 1]] * (seed % 2) + draw.choice(shapes)
+    growing = Growing(site, tasks, 1, seconds=draw.choice([5, 100]))
+    site.submit("other", draw.choice([each(range(files)), groups(range(files), 2)]))
+    calm = seed % 3 == 0
+    for count in sorted({*draw.sample(range(2, len(tasks)), 5), len(tasks)}):
+        while (growing.campaign.waiting or growing.campaign.tasks).count < count:
+            growing.extend(count)
+            site.wait(draw.choice([1, 50, 400]))
+            if not calm and draw.random() < 0.3:
+                site.fail_over()
+            if not calm and draw.random() < 0.2:
+                site.tell("open", "suspend")
+                site.wait(draw.choice([1, 100]))
+                site._ask(site.engine.command, ChangeCampaign(campaign="open", verb="resume"))
+            site.wait(site.planning_s + 1)
+        assert np.array_equal(site.catalog.files.claims, site.catalog.derive_claims())
+    growing.finish()
+    for campaign in site.catalog.campaigns:
+        assert (campaign.state == TaskState.COMMITTED).all()
+        assert campaign.facts.input_bytes == campaign.facts.committed_input_bytes
+    assert growing.campaign.tasks.count == len(tasks)
+
+
+def test_the_files_of_added_tasks_are_kept_for_them():
+    site = Site(tidy(20))
+    growing = Growing(site, each(range(20)), 1)
+    site.tell("open", "pause")
+    assert site._answer(growing.extend(20)).message == "open takes in 19 more tasks"
+    site.submit("other", each(range(20)))
+    site.finish("other")
+    assert site.used_bytes == 20 * FILE_BYTES
+    site.tell("open", "resume")
+    growing.finish()
+    assert set(site.reads.values()) == {1}
+
+
+def test_a_task_that_can_never_fit_is_refused_and_changes_nothing():
+    site = Site(tidy(80))
+    growing = Growing(site, [[0], list(range(1, 80))], 1)
+    assert isinstance(site._answer(growing.extend(2)), TooLarge)
+    growing.finish()
+    assert growing.campaign.tasks.count == 1
+
+
+def test_a_checkpoint_holds_the_list_as_it_was_and_the_tasks_that_wait():
+    site = Site(table := tidy(30))
+    growing = Growing(site, groups(range(30), 2), 5)
+    site.until(lambda: not growing.campaign.unfinished)
+    _, early_pages = snapshot.take(site.catalog, whole=True)
+    site._answer(growing.extend(10))
+    site.tell("open", "suspend")
+    assert site._answer(growing.extend(12)).message.endswith("once it runs")
+    taken = snapshot.Snapshot(site.catalog, whole=True)
+    before = growing.campaign.state.tolist()
+    site.tell("open", "resume")
+    growing.finish()
+    load = (growing.lists | {"inventory": FileBatch(table)}).__getitem__
+    for pages in ({key: taken.page(key) for key in taken.keys}, early_pages):
+        (restored,) = snapshot.restore(taken.facts, pages.items(), load).campaigns
+        assert (restored.state.tolist(), restored.waiting_tasks) == (before, 2)
+        assert restored.facts.growing
