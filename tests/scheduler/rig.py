@@ -12,6 +12,7 @@ from carousel.core.catalog.state import Catalog
 from carousel.core.engine import Engine
 from carousel.core.outbox import Outbox
 from carousel.core.scheduler import Scheduler
+from carousel.core.validate import validate
 from carousel.inputs.resolve import TASKS_SCHEMA
 from carousel.protocol.commands import CampaignSpec, ChangeCampaign, ChangeTasks
 from carousel.sim.nodes import Nodes
@@ -199,6 +200,7 @@ class Site(Observer):
         for _ in range(MAX_TURNS):
             self._step()
             if not nodes.wire.sent and (done() or self.now >= until_s):
+                validate(self.engine)
                 return
             job_s = self._jobs[0][0] if self._jobs else math.inf
             if not nodes.wire.sent:

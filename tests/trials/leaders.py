@@ -16,6 +16,7 @@ from carousel.core.engine import Engine
 from carousel.core.interface import Job, Lookup, Peer, Settings
 from carousel.core.outbox import Answer, Outbox, Sends
 from carousel.core.scheduler import Scheduler
+from carousel.core.validate import validate
 from carousel.protocol.base import Message
 from carousel.protocol.storage import DeliverOutputs, StorageHello
 from carousel.sim.clock import Clock
@@ -23,6 +24,7 @@ from tests.trials.checks import Checker
 from tests.trials.destinations import Destinations
 from tests.trials.network import Network
 
+STEPS_PER_VALIDATION = 16
 _DECODER: msgspec.msgpack.Decoder[r.Record] = msgspec.msgpack.Decoder(r.AnyRecord)
 
 
@@ -75,6 +77,7 @@ class Term:
         )
         self._gathered: list[bytes] = []
         self._in_flight: list[bytes] | None = None
+        self._steps = 0
         self._closed: set[Peer] = set()
         self._storage: dict[str, Peer] = {}  # the latest connection of each storage node
 
@@ -97,6 +100,9 @@ class Term:
     def step(self) -> None:
         council = self._council
         ready = self.engine.step(self._clock.now)
+        self._steps += 1
+        if self._steps % STEPS_PER_VALIDATION == 0:
+            validate(self.engine)
         linked = {name for name, peer in self._storage.items() if peer not in self._closed}
         council.checker.decided(self.epoch, ready, self.deposed, linked)
         self.wake_s = ready.wake_at

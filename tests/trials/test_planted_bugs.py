@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from carousel.core.buffer.copies import STAGED, Buffer, Verdict
+from carousel.core.buffer.copies import DELETING, STAGED, Buffer, Verdict
 from carousel.core.campaigns import redo
 from carousel.core.catalog import records as r
 from carousel.core.catalog.campaign import Campaign
@@ -18,6 +18,7 @@ from carousel.core.recall.replanning import Replanner
 from carousel.core.scheduler import Scheduler
 from carousel.errors import TooLarge
 from carousel.protocol.storage import CollectOutputs, Delete, OutputKey, OutputsLost
+from tests.trials import leaders
 from tests.trials.checks import HOT_READERS, Violation
 from tests.trials.trial import Trial
 
@@ -123,11 +124,11 @@ def every_node_gets_all_it_can_hold(patch):
 
 
 def space_is_credited_twice(patch):
-    def delete(real, buffer, copy):
-        copy.store.used_bytes -= copy.size
-        real(copy)
+    def move(real, buffer, copy, to):
+        copy.store.used_bytes -= copy.size * (to is DELETING)
+        real(copy, to)
 
-    wrap(patch, Buffer, "_mark", delete)
+    wrap(patch, Buffer, "_move", move)
 
 
 def a_failed_recall_leaks_its_space(patch):
@@ -140,9 +141,9 @@ def a_failed_recall_leaks_its_space(patch):
 
 
 def a_lost_delete_is_never_sent_again(patch):
-    def hello(real, buffer, store, message):
+    def hello(real, buffer, store, message, expected):
         sent = [number for number in buffer.deleting if number not in store.marked]
-        staged = real(store, message)
+        staged = real(store, message, expected)
         store.marked = {number: c for number, c in store.marked.items() if number not in sent}
         return staged
 
@@ -150,16 +151,16 @@ def a_lost_delete_is_never_sent_again(patch):
 
 
 def a_new_leader_ignores_the_disks(patch):
-    def hello(real, buffer, store, message):
-        return real(store, replace(message, staged=[]))
+    def hello(real, buffer, store, message, expected):
+        return real(store, replace(message, staged=[]), expected)
 
     wrap(patch, Buffer, "hello", hello)
 
 
 def the_only_copy_is_taken_for_a_spare_after_a_rollback(patch):
-    def hello(real, buffer, store, message):
+    def hello(real, buffer, store, message, expected):
         back = {row.copy for row in message.staged} - store.copies.keys()
-        staged = real(store, message)
+        staged = real(store, message, expected)
         for copy in staged:
             if copy.id in back:
                 buffer.evict(copy)
@@ -323,6 +324,7 @@ BUGS = [
 )
 def test_a_planted_bug_is_caught(monkeypatch, plant, traits, faults, rule):
     with monkeypatch.context() as patch:
+        patch.setattr(leaders, "validate", lambda _: None)  # it would often be first
         plant(patch)
         seed = next((s for s in range(MAX_SEEDS) if broken_rule(s, traits, faults) == rule), None)
     assert seed is not None

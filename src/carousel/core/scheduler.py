@@ -7,25 +7,18 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from carousel.core.buffer.copies import Buffer, Copy, Store
-from carousel.core.campaigns.preemption import Preemption
+from carousel.core.buffer.copies import Copy, Store
 from carousel.core.catalog import records as r
 from carousel.core.catalog.bulk import TaskBatch
-from carousel.core.catalog.campaign import LAST_CLAIMING, Campaign
+from carousel.core.catalog.campaign import Campaign
 from carousel.core.catalog.records import Phase, TaskState
 from carousel.core.catalog.state import Unclaimed
 from carousel.core.context import Context
 from carousel.core.interface import Peer
-from carousel.core.plan.planner import Planner, make_plan
-from carousel.core.recall.admission import Admission
-from carousel.core.recall.media import Media
-from carousel.core.recall.replanning import BY_THE_OWNER, LATER_SWEEP, Replanner
-from carousel.core.recall.visits import Visits
+from carousel.core.recall.replanning import BY_THE_OWNER, LATER_SWEEP
 from carousel.core.tasks import silence, stranded
-from carousel.core.tasks.blame import Blame
-from carousel.core.tasks.dispatch import Dispatcher
-from carousel.core.tasks.queues import TaskQueues
 from carousel.core.views.figures import Figures
+from carousel.core.views.observed import Observed
 from carousel.errors import CarouselError
 from carousel.protocol import relay, storage, tape, worker
 from carousel.protocol.base import Message
@@ -36,27 +29,15 @@ ROUNDS_PER_RUN = 4  # looks for stragglers, probes and the like, in the shortest
 MAX_TASKS_BY_NAME = 10_000  # a change to more is quicker to follow by going through the window
 
 
-class Scheduler:
-    def __init__(
-        self, context: Context, planner: Planner = make_plan, admitter: type[Admission] = Admission
-    ) -> None:
-        """`planner` and `admitter` are where bench/alternatives puts the designs that lost."""
+class Scheduler(Observed):
+    figures: Figures
+
+    def __init__(self, context: Context) -> None:
+        super().__init__(context)
         self._context = context
-        self.buffer = buffer = Buffer(context)
-        self.queues = queues = TaskQueues(context, buffer)
-        self.media = media = Media(context, queues)
-        self.visits = visits = Visits(context, buffer, media)
-        self.admission = admission = admitter(context, buffer, queues, visits, media)
-        self.replanner = Replanner(context, (buffer, queues, visits, media, admission), planner)
-        self.preemption = Preemption(context, (buffer, queues, visits, admission), self.replanner)
-        self.blame = Blame(context, queues)
-        self.workforce = self.blame.workforce
-        self.dispatcher = Dispatcher(context, buffer, queues, self.workforce)
         self.figures = Figures(context, self)
-        # Until the workers are back, a task whose inputs an earlier leader staged may be running.
-        self._inherited = any(c.active and c.unfinished for c in context.catalog.campaigns)
         self._round_at = math.inf
-        self._turns_due = False
+        self._preemption_due = False
         self._receivers: dict[type, Callable[[Peer, Any], None]] = {
             worker.Report: self.workforce.report,
             worker.WorkerHello: self.workforce.hello,
@@ -65,25 +46,9 @@ class Scheduler:
             storage.Removed: self._removed,
             storage.Silence: self._silence,
             storage.StorageHello: self._storage_hello,
-            tape.TapeReport: visits.report,
+            tape.TapeReport: self.visits.report,
             tape.TapeHello: self._tape_hello,
         }
-
-    @property
-    def timing(self) -> tape.Timing | None:
-        return self.visits.timing
-
-    @property
-    def drives(self) -> int:
-        return self.admission.drives
-
-    @property
-    def awaits_workers(self) -> bool:
-        return self._inherited
-
-    @property
-    def slots(self) -> dict[str, int]:
-        return {name: pool.slots for name, pool in self.workforce.pools.items()}
 
     def receive(self, peer: Peer, message: Message) -> None:
         self._receivers[type(message)](peer, message)
@@ -113,34 +78,17 @@ class Scheduler:
             self._decided(record)
 
     def advance(self) -> None:
-        context, buffer, admission = self._context, self.buffer, self.admission
-        shares = buffer.shares
-        self.workforce.offers.clear()
-        if buffer.measure():
-            admission.reconsider()
-            self._review_stranded()
-            if buffer.shares != shares:
-                self.replanner.replan()
-        if self._inherited:
-            self._await_workers()
-        self.blame.advance()
-        self.media.hold_tasks(buffer.by_file)
-        if self.workforce.changed:
-            self.workforce.count_slots()
-            self._turns_due = True
+        """Each phase comes after those whose changes it must see within the step."""
+        context = self._context
+        self.workforce.forget_offers()  # they have been judged
+        self._follow_the_nodes()
+        self._settle_failures()  # before dispatch, so that no hopeless task gets a slot
         if context.now >= self._round_at:
             self._round()
-        self.dispatcher.advance()
-        lack = admission.lack
-        admission.advance()
-        if (self._turns_due or admission.lack is not lack) and not self._inherited:
-            self._turns_due = False
-            self.preemption.review()
-        self.replanner.advance()
-        if buffer.unwanted:
-            admission.advance()
+        self.dispatcher.advance()  # before admission, whose budgets count what is still waiting
+        self._recall()
         self.visits.send_take_backs()
-        if kept := buffer.send_deletes():
+        if kept := self.buffer.send_deletes():  # last, so that each is judged on this step's claims
             self._returned(kept)
             context.wake(context.now)
         if self._round_at == math.inf and self._in_motion():
@@ -161,10 +109,9 @@ class Scheduler:
 
         def decided() -> None:
             if (campaign.state[tasks] == TaskState.DEFERRED).any():
-                self.preemption.deferred(
-                    queue, by_owner=True
-                )  # so that the next leader runs them too
-                self._turns_due = True
+                # so that the next leader runs them too
+                self.preemption.deferred(queue, by_owner=True)
+                self._preemption_due = True
             then()
 
         self.replanner.retry(queue, tasks, decided)
@@ -205,8 +152,41 @@ class Scheduler:
         """Those that have a worker connected."""
         return list(self.workforce.hosts)
 
+    def _follow_the_nodes(self) -> None:
+        shares = self.buffer.shares
+        if self.buffer.measure():
+            self.admission.reconsider()
+            self._review_stranded()
+            if self.buffer.shares != shares:
+                self.replanner.replan()
+        if self.awaits_workers:
+            self._await_workers()
+
+    def _settle_failures(self) -> None:
+        self.blame.advance()
+        self.media.hold_tasks(self.buffer.by_file)
+        if self.workforce.changed:
+            self.workforce.count_slots()
+            self._preemption_due = True
+
+    def _recall(self) -> None:
+        admission, lack = self.admission, self.admission.lack
+        admission.advance()
+        if (self._preemption_due or admission.lack is not lack) and not self.awaits_workers:
+            self._preemption_due = False
+            self.preemption.review()  # after admission, which finds who keeps the drives idle
+        self.replanner.advance()
+        if self.buffer.unwanted:  # a campaign has just stood aside, and its reads are taken back
+            admission.advance()
+
     def _review_stranded(self) -> None:
-        stranded.review(self._context, self.buffer, self.queues, self.admission.budgets.soft)
+        stranded.review(
+            self._context,
+            self.buffer,
+            self.queues,
+            self.admission.budgets.soft,
+            self.visits.being_read,
+        )
 
     def _review_stranded_later(self, peer: Peer) -> None:
         context = self._context
@@ -228,7 +208,7 @@ class Scheduler:
         self.buffer.removed(self._store(peer), message.copies)
 
     def _storage_hello(self, peer: Peer, hello: storage.StorageHello) -> None:
-        self._returned(self.buffer.hello(self._store(peer), hello))
+        self._returned(self.buffer.hello(self._store(peer), hello, self.visits.visit_of))
 
     def _silence(self, peer: Peer, silence: storage.Silence) -> None:
         store = self._store(peer)
@@ -242,7 +222,7 @@ class Scheduler:
 
     def _returned(self, copies: list[Copy]) -> None:
         self.visits.arrived(copies)
-        if not self._inherited:
+        if not self.awaits_workers:
             self.queues.staged(copies)
 
     def _tape_hello(self, peer: Peer, hello: tape.TapeHello) -> None:
@@ -259,20 +239,21 @@ class Scheduler:
         if context.now < until:
             context.wake(until)
         elif self.queues.readers:
-            self._inherited, self._turns_due = False, True
+            self.awaits_workers, self._preemption_due = False, True
             self.queues.scan(list(self.queues.live.values()))
 
     def _decided(self, record: r.Record) -> None:
-        self._turns_due = True
+        self._preemption_due = True
         match record:
             case r.Declared():
                 self.queues.add_new()
-                self.workforce.changed = True
+                self.workforce.recount()
                 self.replanner.replan()
             case r.TasksListed():
                 self.replanner.replan()
             case r.TasksAdded():
-                self.workforce.changed = self.media.recheck = True
+                self.workforce.recount()
+                self.media.check_again()
             case r.Settled():
                 self._review_stranded()
             case r.PhaseChanged():
@@ -307,31 +288,25 @@ class Scheduler:
             self.queues.start(queue)
             self.queues.scan([queue])
             self.preemption.activated(queue)
-            queue.breaker.probe_at, self.media.recheck = record.at, True
+            queue.probe_at(record.at)
+            self.media.check_again()
         else:
             self.queues.stop(queue)
             self.blame.forget(queue, None)
             self.workforce.cancel_hopeless(queue, queue.runs)
-            self.replanner.second_sweep.discard(queue.id)
-            self.replanner.replan()
+            self.replanner.stopped(queue)
 
     def _tasks_changed(self, record: r.TasksChanged) -> None:
         if record.state == TaskState.SUPERSEDED:
             return
         queue, tasks = self.queues.all[record.campaign], r.unpack(record.tasks)
-        if record.state != TaskState.OPEN and record.state <= LAST_CLAIMING:
-            queue.held.update(tasks.tolist())
-        elif queue.held:
-            queue.held.difference_update(tasks.tolist())
-        self.queues.weigh_held(queue)
+        self.queues.states_changed(queue, tasks, record.state)
         if record.state == TaskState.OPEN:
             self._reopened(record)
             return
         few = tasks.tolist() if len(tasks) <= MAX_TASKS_BY_NAME else None
-        parked = self.blame.forget(queue, few)
-        if np.count_nonzero(queue.queued[tasks]) > parked or few is None:
-            self.queues.purge(queue)
-        queue.queued[tasks] = False
+        self.blame.forget(queue, few)
+        self.queues.close(queue, tasks)
         self.workforce.cancel_hopeless(queue, few or queue.runs)
         self.replanner.tasks_withdrawn()
         if record.state == TaskState.DEFERRED:
@@ -347,12 +322,10 @@ class Scheduler:
 
     def _reopened(self, record: r.TasksChanged) -> None:
         queue, tasks = self.queues.all[record.campaign], r.unpack(record.tasks)
-        queue.missing.clear()
         self.blame.reset(queue)
-        queue.suspect[tasks] = True
         self.media.forget()
-        self.workforce.changed = True
-        self.queues.offer(queue, tasks)
+        self.workforce.recount()
+        self.queues.reopen(queue, tasks)
         if record.reason == LATER_SWEEP:
             self.preemption.sweep_begun(queue)
         elif not self.buffer.servable[queue.campaign.tasks.inputs_of(tasks)].all():
@@ -360,11 +333,11 @@ class Scheduler:
 
     def _amended(self, record: r.Paused | r.Amended) -> None:
         queue = self.queues.all[record.campaign]
-        self.queues.churn_bytes = math.inf
+        self.queues.upset()
         if isinstance(record, r.Paused):
             if record.paused:
                 self.workforce.cancel_waiting(queue)
-            queue.breaker.probe_at = record.at
+            queue.probe_at(record.at)
             return
         if record.command is not None:
             self.workforce.cancel_waiting(queue)
@@ -390,16 +363,17 @@ class Scheduler:
 
     def _round(self) -> None:
         """The work that no single event calls for."""
-        self._round_at, self._turns_due = math.inf, True
+        self._round_at, self._preemption_due = math.inf, True
         least_s = self._context.durations.late_answer_s
-        self.workforce.changed |= self.workforce.has_deadlines
-        if not self._inherited:
+        if self.workforce.has_deadlines:
+            self.workforce.recount()
+        if not self.awaits_workers:
             silence.review(self._context, self.queues, self.workforce, least_s)
         self.dispatcher.rebalance()
         self.blame.review(tape_idle=not self.visits.reading)
         for queue in list(self.queues.live.values()):
             queue.times.observe(self._context.now, len(queue.runs))
-            if (queue.runs or queue.times.unseen) and not self._inherited:
+            if (queue.runs or queue.times.unseen) and not self.awaits_workers:
                 self.dispatcher.duplicate_stragglers(queue, least_s)
             if queue.held:
                 self.queues.weigh_held(queue)

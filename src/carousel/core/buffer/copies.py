@@ -3,9 +3,8 @@ given back only when its node says that the bytes are gone.
 """
 
 from collections import defaultdict
-from collections.abc import Iterable
-from enum import Enum, IntEnum, auto
-from typing import TYPE_CHECKING
+from collections.abc import Container, Iterable
+from enum import IntEnum, auto
 
 import numpy as np
 
@@ -15,19 +14,23 @@ from carousel.core.peers.node import LiveNode
 from carousel.core.plan.demand import Ints
 from carousel.protocol import storage
 
-if TYPE_CHECKING:
-    from carousel.core.recall.visits import Visit
-
 MAX_DELETES_PER_MESSAGE = 20_000
 
 
-class State(Enum):
+class State(IntEnum):
     ORDERED = auto()
     STAGED = auto()
-    DELETING = auto()
+    DELETING = auto()  # marked for deletion, whether or not the delete has been sent
+    GONE = auto()
 
 
-ORDERED, STAGED, DELETING = State.ORDERED, State.STAGED, State.DELETING
+ORDERED, STAGED, DELETING, GONE = State
+MOVES = {
+    ORDERED: (STAGED, DELETING, GONE),
+    STAGED: (DELETING, GONE),
+    DELETING: (STAGED, GONE),  # the verdict may be to keep it after all
+    GONE: (),
+}
 
 
 class Verdict(IntEnum):
@@ -40,7 +43,7 @@ class Verdict(IntEnum):
 
 
 class Copy:
-    __slots__ = ("file", "id", "since", "size", "staged_at", "state", "store", "visit", "whole")
+    __slots__ = ("file", "id", "since", "size", "staged_at", "state", "store", "whole")
 
     def __init__(self, number: int, file: int, size: int, store: "Store", now: float) -> None:
         self.id, self.file, self.size, self.store = number, file, size, store
@@ -48,7 +51,10 @@ class Copy:
         self.whole = False  # as its node last told
         self.since = now  # when it was ordered, found or marked for deletion
         self.staged_at: float | None = None  # unknown for a copy that was found whole
-        self.visit: Visit | None = None  # until its read is accounted for
+
+    @property
+    def in_use(self) -> bool:
+        return self.state is ORDERED or self.state is STAGED
 
 
 class Store:
@@ -78,7 +84,6 @@ class Buffer:
         self.deleting: dict[int, Copy] = {}
         self.lost: list[Copy] = []  # this and the next wait for the visits to take them
         self.unwanted: list[Copy] = []  # ordered, and no longer claimed
-        # Put each copy on the fullest node that has room, which keeps the largest gaps whole.
         self.packing = False
         self._open: list[Store] = []
         self._turn = 0
@@ -130,6 +135,14 @@ class Buffer:
         self.room_bytes = sum(store.room_bytes for store in self._open)
         return True
 
+    def pack(self, packing: bool) -> None:
+        """Put each copy on the fullest node that has room, which keeps the largest gaps whole."""
+        self.packing = packing
+
+    def forget_losses(self) -> None:
+        """`lost` and `unwanted` have been accounted for."""
+        self.lost, self.unwanted = [], []
+
     def shun(self, store: Store) -> None:
         """Place nothing on a node that refuses copies, until `forgive`."""
         if store in self._open:
@@ -178,7 +191,7 @@ class Buffer:
         if valid and file not in self.by_file:
             self.by_file[file] = copy
         else:
-            self._mark(copy)
+            self._move(copy, DELETING)
         return copy
 
     def staged(self, store: Store, rows: list[storage.Copy]) -> list[Copy]:
@@ -193,28 +206,25 @@ class Buffer:
                 copy = self.adopt(store, row.copy, row.file, row.size, whole=True)
             elif copy.state is ORDERED:
                 copy.whole, copy.staged_at = True, self._context.now
-            if copy.state is not DELETING:
-                copy.state = STAGED
+            if copy.state is ORDERED:
+                self._move(copy, STAGED)
+            if copy.state is STAGED:
                 arrived.append(copy)
                 if claims[copy.file]:
                     self.servable_at[copy.file] = True
                 else:
-                    self._mark(copy)
+                    self._move(copy, DELETING)
         return arrived
 
     def removed(self, store: Store, numbers: Iterable[int]) -> None:
-        freed_bytes, copies, deleting = 0, store.copies, self.deleting
+        freed_bytes, copies = 0, store.copies
         for number in numbers:
             copy = copies.pop(number, None)
             if copy:
                 freed_bytes += copy.size
-                if copy.state is DELETING:
-                    del deleting[number]
-                    if store.marked:
-                        store.marked.pop(number, None)
-                else:
-                    self._disown(copy)
+                if copy.state is not DELETING:
                     self.lost.append(copy)
+                self._move(copy, GONE)
         store.used_bytes -= freed_bytes
         self.used_bytes -= freed_bytes
 
@@ -232,14 +242,14 @@ class Buffer:
             copy = by_file.get(file)
             if copy is not None:
                 if servable[file]:
-                    self._mark(copy)
+                    self._move(copy, DELETING)
                 elif copy.state is ORDERED:
                     self.unwanted.append(copy)
 
     def give_up(self, copy: Copy) -> None:
         """Stop counting on a copy. Its room comes back when its node has answered."""
-        if copy.state is not DELETING:
-            self._mark(copy)
+        if copy.in_use:
+            self._move(copy, DELETING)
             self.lost.append(copy)
 
     def evict(self, copy: Copy) -> None:
@@ -261,8 +271,12 @@ class Buffer:
             copy for copy in sent if copy.whole and 0 <= copy.file < known and claims[copy.file]
         ]
 
-    def hello(self, store: Store, hello: storage.StorageHello) -> list[Copy]:
-        """Square the books with a node's listing, and return the copies that it has staged."""
+    def hello(
+        self, store: Store, hello: storage.StorageHello, expected: Container[Copy]
+    ) -> list[Copy]:
+        """Square the books with a node's listing, and return the copies that it has staged.
+        `expected` are those whose reads are not yet accounted for.
+        """
         whole = {row.copy for row in hello.staged}
         listed = whole | {row.copy for row in hello.arriving}
         store.unbooked.clear()
@@ -270,7 +284,7 @@ class Buffer:
             copy.whole &= copy.id in whole
             if copy.state is DELETING:  # a delete was valid only on the old connection
                 store.marked[copy.id] = copy
-            elif copy.id not in listed and (copy.state is STAGED or copy.visit is None):
+            elif copy.id not in listed and (copy.state is STAGED or copy not in expected):
                 self.give_up(copy)
         for row in hello.arriving:
             if row.copy not in store.copies:
@@ -350,22 +364,26 @@ class Buffer:
     def _reprieve(self, copy: Copy) -> Copy:
         if rival := self.by_file.get(copy.file):
             self.give_up(rival)  # it is only ordered, or its node is away
-        del self.deleting[copy.id]
-        copy.store.marked.pop(copy.id, None)
-        copy.state, self.by_file[copy.file], self.servable_at[copy.file] = STAGED, copy, True
+        self._move(copy, STAGED)
+        self.by_file[copy.file], self.servable_at[copy.file] = copy, True
         return copy
 
-    def _mark(self, copy: Copy) -> None:
-        self._disown(copy)
-        copy.since = self._context.now
-        self.deleting[copy.id] = copy.store.marked[copy.id] = copy
-        self._deletes_due = True
-
-    def _disown(self, copy: Copy) -> None:
-        copy.state = DELETING
-        if self.by_file.get(copy.file) is copy:
+    def _move(self, copy: Copy, to: State) -> None:
+        """The only place where a copy changes its state."""
+        was, copy.state = copy.state, to
+        if to not in MOVES[was]:
+            raise ValueError(f"copy {copy.id} is {was.name}, and cannot become {to.name}")
+        if was is DELETING:
+            del self.deleting[copy.id]
+            if copy.store.marked:
+                copy.store.marked.pop(copy.id, None)
+        elif to is not STAGED and self.by_file.get(copy.file) is copy:
             del self.by_file[copy.file]
             self.servable_at[copy.file] = False
+        if to is DELETING:
+            copy.since = self._context.now
+            self.deleting[copy.id] = copy.store.marked[copy.id] = copy
+            self._deletes_due = True
 
 
 def under_limit(shares: list[int], limit_bytes: int | None) -> tuple[int, ...]:

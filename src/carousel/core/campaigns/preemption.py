@@ -9,7 +9,8 @@ from carousel.core.context import Context
 from carousel.core.recall.admission import Admission, Lack
 from carousel.core.recall.replanning import Replanner
 from carousel.core.recall.visits import Visits
-from carousel.core.tasks.queues import TaskQueue, TaskQueues
+from carousel.core.tasks.attempts import TaskQueue
+from carousel.core.tasks.queues import TaskQueues
 
 # A campaign that is only slow stands aside if it keeps more than this share of the drives idle
 # for as long as they would take to fill the buffer. Less is cheaper than reading its files again.
@@ -91,14 +92,12 @@ class Preemption:
         if queue.id not in self._admission.budgets.soft:
             self.activated(queue)
             return
-        self._replanner.held_back.add(queue.id)
+        self._replanner.hold_back(queue)
         context.set_phase(queue.id, Phase.QUEUED)
         late = [node.facts.id for node in context.nodes if node.waits]
-        context.barrier(partial(self._let_go, queue), f"the campaign {queue.campaign.name}", late)
-
-    def _let_go(self, queue: TaskQueue) -> None:
-        self._replanner.held_back.discard(queue.id)
-        self._replanner.replan()
+        context.barrier(
+            partial(self._replanner.let_go, queue), f"the campaign {queue.campaign.name}", late
+        )
 
     def _consider_stepping_aside(self, queue: TaskQueue, elapsed_s: float) -> None:
         admission, itinerary = self._admission, self._admission.itinerary
@@ -133,11 +132,8 @@ class Preemption:
             for other in self._queues.all
             if other.live or other.campaign.facts.phase == Phase.QUEUED
         )
-        if not (due and queue.slots and not queue.campaign.facts.paused):
-            self._replanner.returning.discard(queue.id)
-        elif queue.id not in self._replanner.returning:
-            self._replanner.returning.add(queue.id)
-            self._replanner.replan()
+        able = bool(queue.slots) and not queue.campaign.facts.paused
+        self._replanner.set_returning(queue, due and able)
 
     def _consider_later_sweep(self, queue: TaskQueue) -> None:
         """The sweep is over once the campaigns that were in it have run all that they can."""
@@ -151,9 +147,8 @@ class Preemption:
             for other in self._queues.live.values()
             if other.id not in self._admission.budgets.hard or other.runs
         )
-        if not sweeping and queue.id not in self._replanner.second_sweep:
-            self._replanner.second_sweep.add(queue.id)
-            self._replanner.replan()
+        if not sweeping:
+            self._replanner.sweep_again(queue)
 
     def _fill_s(self) -> float:
         timing = self._visits.timing

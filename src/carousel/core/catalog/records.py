@@ -39,6 +39,19 @@ class TaskState(IntEnum):
     SUPERSEDED = 6  # committed, then handed to a linked campaign by `redo`
 
 
+# The states that a task may take next. Only a Committed record makes it COMMITTED.
+_UNFINISHED = frozenset(state for state in TaskState if state < TaskState.COMMITTED)
+TASK_MOVES: dict[int, frozenset[TaskState]] = {
+    TaskState.OPEN: _UNFINISHED | {TaskState.COMMITTED},
+    TaskState.HELD: _UNFINISHED | {TaskState.COMMITTED},  # an attempt from before may still win
+    TaskState.UNREADABLE: _UNFINISHED | {TaskState.COMMITTED},
+    TaskState.DEFERRED: _UNFINISHED,
+    TaskState.ABANDONED: _UNFINISHED,
+    TaskState.COMMITTED: frozenset({TaskState.SUPERSEDED}),
+    TaskState.SUPERSEDED: frozenset({TaskState.SUPERSEDED}),
+}
+
+
 class TaskFlag(IntFlag):
     WAS_DEFERRED = 1
     DELIVERED = 2

@@ -330,7 +330,10 @@ class Catalog:
             record.state,
         )
         before = campaign.state[tasks]
-        if np.any((before >= COMMITTED) != (state == TaskState.SUPERSEDED)) or state == COMMITTED:
+        allowed = (
+            state in r.TASK_MOVES[old] for old in np.flatnonzero(np.bincount(before)).tolist()
+        )
+        if state == COMMITTED or not all(allowed):
             raise ValueError(f"tasks of {campaign.name} cannot become {state.name}")
         for old, count in enumerate(np.bincount(before).tolist()):
             campaign.facts.counts[old] -= count
@@ -384,7 +387,7 @@ class Catalog:
         for result in results:
             task = result.task
             if before := states[task]:
-                if before > LAST_CLAIMING:
+                if TaskState.COMMITTED not in r.TASK_MOVES[before]:
                     raise ValueError(f"task {task} of {campaign.name} cannot commit")
                 facts.counts[before] -= 1
                 opened -= 1

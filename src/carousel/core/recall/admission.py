@@ -98,8 +98,8 @@ class Admission:
 
     def follow(self, itinerary: Itinerary) -> None:
         self.itinerary, self._bound, self.obstructed = itinerary, False, False
-        self._queues.churn_bytes = np.inf
-        self._buffer.packing = itinerary.plan.gap_bytes > PACKING_SHARE * self._buffer.room_bytes
+        self._queues.upset()
+        self._buffer.pack(itinerary.plan.gap_bytes > PACKING_SHARE * self._buffer.room_bytes)
 
     def obey(self, guard: Guard | None) -> None:
         self.guard, self.unsure = guard, False
@@ -190,16 +190,16 @@ class Admission:
             if copy.state is ORDERED and not self._files.claims[copy.file]:
                 visits.take_back(copy)
         for copy in buffer.lost:
-            if copy.visit:
-                media.note(copy.id, copy.file, copy.visit.cartridge, copy.visit.id)
+            if visit := visits.visit_of.get(copy):
+                media.note(copy.id, copy.file, visit.cartridge, visit.id)
                 visits.take_back(copy)
-                visits.settle(copy, copy.visit)
+                visits.settle(copy, visit)
             if self.itinerary and self._files.claims[copy.file]:
                 self.itinerary.give_back(copy.file, copy.size, media.cartridge(copy.file))
         if not media.unreadable.keys().isdisjoint(media.cartridge(c.file) for c in buffer.lost):
             media.recheck = True
             self._context.wake(self._context.now)
-        buffer.lost, buffer.unwanted = [], []
+        buffer.forget_losses()
         self.reconsider()
 
     def _resting(self, itinerary: Itinerary) -> bool:
@@ -352,8 +352,7 @@ class Admission:
                     slack_bytes -= size
                 room_bytes -= size
                 self._allowance -= 1
-                copy.visit, pending[copy.id] = visit, copy
-                visit.pending_bytes += size
+                self._visits.expect(copy, visit)
                 visit.last_file = file
                 reads.append(Read(copy.id, file, size, adler32[file], copy.store.name))
             if place >= 0:

@@ -38,7 +38,8 @@ class Budgets:
             and self._draining <= queues.waiting.keys()
         ):
             return False
-        queues.churn_bytes, self._pool_bytes = 0, pool_bytes
+        queues.reset_churn()
+        self._pool_bytes = pool_bytes
         live = queues.live.values()
         pinned_bytes = sum([queue.pinned_bytes for queue in live])
         left_bytes = pool_bytes - pinned_bytes

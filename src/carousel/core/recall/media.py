@@ -62,6 +62,10 @@ class Media:
     def worked(self, cartridge: int) -> None:
         self._cartridge_faults.pop(cartridge, None)
 
+    def check_again(self) -> None:
+        """A campaign has started, and may need files that cannot be read."""
+        self.recheck = True
+
     def forget(self) -> None:
         """Something may have been mended, so every first copy gets another chance."""
         self.rerouted |= bool(self.detours or self.unreadable)

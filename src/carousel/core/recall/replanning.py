@@ -17,13 +17,14 @@ from carousel.core.peers.shares import targets
 from carousel.core.plan.demand import Demand, Ints, Want
 from carousel.core.plan.guard import Guard
 from carousel.core.plan.itinerary import Itinerary
-from carousel.core.plan.planner import Plan, Planner
+from carousel.core.plan.planner import Plan, make_plan
 from carousel.core.plan.proposals import Proposal, propose, refusal
 from carousel.core.recall.additions import Additions
 from carousel.core.recall.admission import Admission, Lack
 from carousel.core.recall.media import Media
 from carousel.core.recall.visits import Visits
-from carousel.core.tasks.queues import HELD_STATES, TaskQueue, TaskQueues
+from carousel.core.tasks.attempts import TaskQueue
+from carousel.core.tasks.queues import HELD_STATES, TaskQueues
 from carousel.core.tasks.readers import Readers
 from carousel.errors import CarouselError, Conflict
 from carousel.protocol.commands import CampaignSpec
@@ -51,9 +52,8 @@ class Replanner:
         self,
         context: Context,
         parts: tuple[Buffer, TaskQueues, Visits, Media, Admission],
-        planner: Planner,
     ) -> None:
-        self._context, self._catalog, self._planner = context, context.catalog, planner
+        self._context, self._catalog = context, context.catalog
         self._buffer, self._queues, self._visits, self._media, self._admission = parts
         self.returning: set[int] = set()  # campaigns that stand aside, and may come back
         self.held_back: set[int] = set()  # queued until a storage node has passed a barrier
@@ -131,6 +131,32 @@ class Replanner:
             self._answers.append(then)
         else:
             then()
+
+    def hold_back(self, queue: TaskQueue) -> None:
+        """Keep a queued campaign out of the plans, until `let_go`."""
+        self.held_back.add(queue.id)
+
+    def let_go(self, queue: TaskQueue) -> None:
+        self.held_back.discard(queue.id)
+        self.replan()
+
+    def set_returning(self, queue: TaskQueue, returning: bool) -> None:
+        """Whether a campaign that stands aside should come back, if there is room."""
+        if not returning:
+            self.returning.discard(queue.id)
+        elif queue.id not in self.returning:
+            self.returning.add(queue.id)
+            self.replan()
+
+    def sweep_again(self, queue: TaskQueue) -> None:
+        """Let a campaign's deferred tasks in, once there is room."""
+        if queue.id not in self.second_sweep:
+            self.second_sweep.add(queue.id)
+            self.replan()
+
+    def stopped(self, queue: TaskQueue) -> None:
+        self.second_sweep.discard(queue.id)
+        self.replan()
 
     def tasks_withdrawn(self) -> None:
         self._stale |= self._retry_below is not None
@@ -259,7 +285,7 @@ class Replanner:
         asked = _Asked(self._incomplete, admission.quiet, self._at_a_stop(), len(self._answers))
         self.busy, self._stale, self._incomplete, self._retry_below = True, False, False, None
         full_shares = self._nominal_shares(draining=False)
-        work = partial(propose, self._planner, demand, joiners, full_shares)
+        work = partial(propose, make_plan, demand, joiners, full_shares)
         additions = Additions(self._context, queues, [queue.campaign for queue in waiting])
         self._context.run(
             partial(additions.index_after, work), partial(self._planned, asked, additions)

@@ -4,7 +4,7 @@ from collections.abc import Callable, Iterator
 from functools import partial
 from itertools import chain
 
-from carousel.core.buffer.copies import DELETING, ORDERED, Buffer, Copy, Store
+from carousel.core.buffer.copies import ORDERED, Buffer, Copy, Store
 from carousel.core.context import Context
 from carousel.core.interface import Peer
 from carousel.core.recall.media import Media
@@ -51,6 +51,7 @@ class Visits:
         self.drives: dict[int, tuple[float, Drive]] = {}  # with when it was described
         self.drives_up = 0
         self.open: dict[int, Visit] = {}
+        self.visit_of: dict[Copy, Visit] = {}  # until each read is accounted for
         self.feeding: dict[int, Visit] = {}  # of the open ones, those that may get more reads
         self.hungry: dict[int, Visit] = {}  # of those, the ones to look at
         self.changed = False  # so that a new visit might be possible
@@ -117,7 +118,7 @@ class Visits:
         if self.obstacles.setbacks:
             self.obstacles.arrived(copy.file for copy in copies)
         for copy in copies:
-            visit = copy.visit
+            visit = self.visit_of.get(copy)
             if visit is not None:
                 self.read_bytes += copy.size
                 self.read_files += 1
@@ -128,9 +129,16 @@ class Visits:
                 visit.read_files += 1
                 self.settle(copy, visit)
 
+    def expect(self, copy: Copy, visit: Visit) -> None:
+        self.visit_of[copy], visit.pending[copy.id] = visit, copy
+        visit.pending_bytes += copy.size
+
+    def being_read(self, copy: Copy) -> bool:
+        return copy in self.visit_of and not self.visit_of[copy].ended
+
     def settle(self, copy: Copy, visit: Visit) -> None:
         """The read is over, one way or another."""
-        copy.visit = None
+        del self.visit_of[copy]
         del visit.pending[copy.id]
         visit.pending_bytes -= copy.size
         if visit.ended:
@@ -193,7 +201,11 @@ class Visits:
 
     @property
     def pending_bytes(self) -> int:
-        return sum(visit.pending_bytes for visit in (self.open | self._draining).values())
+        return sum(visit.pending_bytes for visit in self.unsettled())
+
+    def unsettled(self) -> list[Visit]:
+        """Those that are open, or have reads that are not yet accounted for."""
+        return list((self.open | self._draining).values())
 
     def _send(self, peer: Peer, order: Recall | TakeBack) -> None:
         (self._context.send if self.wait_for_log else self._context.send_eager)(peer, order)
@@ -217,13 +229,12 @@ class Visits:
         # One that its node has just removed is still pending, and must not be counted again.
         copy = store.copies.get(read.copy) or visit.pending.get(read.copy)
         copy = copy or self._buffer.adopt(store, read.copy, read.file, read.size)
-        if copy.state is DELETING or not self._files.claims[copy.file]:
+        if not copy.in_use or not self._files.claims[copy.file]:
             self._take_back.append(copy.id)
-        if copy.state is not DELETING:
+        if copy.in_use:
             visit.last_file = copy.file
-        if copy.state is ORDERED and copy.visit is None:
-            copy.visit, visit.pending[copy.id] = visit, copy
-            visit.pending_bytes += copy.size
+        if copy.state is ORDERED and copy not in self.visit_of:
+            self.expect(copy, visit)
 
     def _trust(self, peer: Peer, unlisted: list[Copy]) -> None:
         if peer == self.peer:

@@ -5,16 +5,17 @@ later attempt of its campaign has succeeded and its host is known to work. Until
 tried again only as often as it could be if every such failure were charged.
 """
 
-import math
 from dataclasses import dataclass
 
+from carousel.backoff import Backoff
 from carousel.core.catalog import records as r
 from carousel.core.catalog.records import TaskState
 from carousel.core.context import Context
+from carousel.core.tasks.attempts import FRESH_SHARE, NOT_STARTED, Host, Run, TaskQueue
 from carousel.core.tasks.breaker import Strike
-from carousel.core.tasks.queues import TaskQueue, TaskQueues
+from carousel.core.tasks.queues import TaskQueues
 from carousel.core.tasks.retries import Retries
-from carousel.core.tasks.workforce import FRESH_SHARE, NOT_STARTED, Host, Run, Workforce
+from carousel.core.tasks.workforce import Workforce
 from carousel.protocol.worker import Ended
 from carousel.units import duration
 
@@ -47,7 +48,6 @@ class Blame:
         self._context, self._queues = context, queues
         self.workforce = Workforce(context, queues, self._ended, self._died)
         self.doubts: dict[int, dict[int, list[Doubt]]] = {}  # by campaign, then by task
-        self._parked: dict[int, set[int]] = {}  # tasks that may have used their last retry
         self._deaths: dict[int, dict[int, int]] = {}  # of workers, by campaign and task
         self._failures: list[r.Failure] = []
         self._hopeless: list[tuple[TaskQueue, int, str]] = []  # tasks to give up, and why
@@ -86,12 +86,12 @@ class Blame:
                     self._context.durations.probe_pause_s,
                     PROBE_AGE_SHARE * (now - breaker.tripped_at),
                 )
-                breaker.pause_s = min(2 * breaker.pause_s, most_s)
+                breaker.pause_s = Backoff(breaker.pause_s, most_s).after(1)
         for campaign in list(self.doubts):
             queue = self._queues.all[campaign]
             # With nothing left to learn from, the tasks themselves are all there is to blame.
             idle = not queue.runs and queue.id not in self._queues.waiting
-            final = idle and (tape_idle or queue.open_tasks <= len(self._parked.get(campaign, ())))
+            final = idle and (tape_idle or queue.open_tasks <= len(queue.parked))
             self._charge(queue, final=final)
 
     def reset(self, queue: TaskQueue) -> None:
@@ -105,20 +105,16 @@ class Blame:
         queue.breaker.set(tripped=False, next_attempt=self._context.next_id)
         for host in self.workforce.hosts.values():
             host.barred.pop(queue.id, None)
-        self.workforce.changed, self._queues.churn_bytes = True, math.inf
+        self.workforce.recount()
+        self._queues.upset()
 
-    def forget(self, queue: TaskQueue, tasks: list[int] | None) -> int:
-        """Some tasks are no longer open, or the campaign is no longer active. `tasks` may say
-        which. Return how many of them were parked.
-        """
-        doubts, parked = self.doubts.get(queue.id, {}), self._parked.get(queue.id, set())
-        deaths, before = self._deaths.get(queue.id, {}), len(parked)
+    def forget(self, queue: TaskQueue, tasks: list[int] | None) -> None:
+        """Some tasks are no longer open, or the campaign is not active. `tasks` may say which."""
+        doubts, deaths = self.doubts.get(queue.id, {}), self._deaths.get(queue.id, {})
         for task in [*doubts, *deaths] if tasks is None else tasks:
             if queue.campaign.state_at[task] or not queue.live:
                 doubts.pop(task, None)
                 deaths.pop(task, None)
-                parked.discard(task)
-        return before - len(parked)
 
     def _run_s(self, queue: TaskQueue) -> float:
         least_s = self._context.durations.least_run_s
@@ -200,9 +196,8 @@ class Blame:
             self.workforce.run_again(run, host.name)
         elif failures <= queue.campaign.spec.retries:
             self.retries.after_failure(run, failures, ended.seconds)
-        elif not queue.queued_at[task]:
-            queue.queued_at[task] = True
-            self._parked.setdefault(queue.id, set()).add(task)
+        elif not queue.place_at[task]:
+            queue.park(task)
 
     def _trip(self, queue: TaskQueue, seconds: float) -> None:
         breaker, failed = queue.breaker, set(self.doubts.get(queue.id, ()))
@@ -230,7 +225,7 @@ class Blame:
             host.bars[queue.id], host.barred[queue.id] = runs, (until := context.now + runs * run_s)
             context.timers.set(context.now + PATIENCE_RUNS * run_s, self._unbar, queue, host, until)
             queue.hosts -= 1
-            self.workforce.changed = True
+            self.workforce.recount()
             self._forgive(queue, host)
 
     def _unbar(self, queue: TaskQueue, host: Host, until: float) -> None:
@@ -243,7 +238,7 @@ class Blame:
             context.timers.set(again_at, self._unbar, queue, host, until)
         else:
             del host.barred[queue.id]
-            self.workforce.changed = True
+            self.workforce.recount()
 
     def _died(self, run: Run) -> None:
         counts = self._deaths.setdefault(run.queue.id, {})
@@ -271,11 +266,8 @@ class Blame:
                 queue.suspect_at[task] = host is not None or queue.failures_at[task] > 0
 
     def _unpark(self, queue: TaskQueue, task: int) -> None:
-        if task in self._parked.get(queue.id, ()):
-            self._parked[queue.id].remove(task)
-            queue.queued_at[task] = False
-            if task not in queue.runs:
-                self._queues.requeue(queue, task)
+        if queue.unpark(task) and task not in queue.runs:
+            self._queues.requeue(queue, task)
 
     def _charge(self, queue: TaskQueue, *, final: bool) -> None:
         doubts, campaign, now = self.doubts[queue.id], queue.campaign, self._context.now
@@ -295,7 +287,7 @@ class Blame:
             ]
             if campaign.state_at[task]:
                 left = []
-                self._parked.get(queue.id, set()).discard(task)
+                queue.unpark(task)
             elif len(left) < len(its):
                 charged += [task] * (len(its) - len(left))
                 causes[task] = its[-1].cause

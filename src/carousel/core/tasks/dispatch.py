@@ -8,9 +8,10 @@ import numpy as np
 from carousel.core.buffer.copies import Buffer
 from carousel.core.context import Context
 from carousel.core.interface import Peer
-from carousel.core.tasks.queues import TaskQueue, TaskQueues
+from carousel.core.tasks.attempts import NOT_STARTED, Pool, Run, TaskQueue, Worker
+from carousel.core.tasks.queues import TaskQueues
 from carousel.core.tasks.runtimes import OVERDUE_FACTOR, RunTimes
-from carousel.core.tasks.workforce import NOT_STARTED, Pool, Run, Worker, Workforce
+from carousel.core.tasks.workforce import Workforce
 from carousel.protocol.worker import Assign, Attempt, Input, Payload
 
 OUTPUT_COPIES = 2
@@ -19,9 +20,6 @@ SHARED_CLAIMS = 8  # a file with so many tasks still to read it is worth a worke
 # queued. With fewer, one could wait on one worker while another had nothing to do.
 PREFETCH_BACKLOG = 1 / 8
 MAX_ASSIGNED_PER_STEP = 1_000
-MAX_RETRIES_EXAMINED = 8  # for one that need not avoid the worker at hand
-MAX_PROBES_EXAMINED = 256  # ready tasks, for one that has not failed
-GOLDEN_RATIO = (1 + math.sqrt(5)) / 2  # its multiples spread evenly over any queue
 MAX_RUNS_EXAMINED = 4_096  # the oldest, in one look for stragglers
 DUPLICATE_SHARE = 1 / 50  # of a campaign's running tasks may have a second attempt
 TAIL_DUPLICATE_SHARE = 1 / 4  # or so many, when nothing else is left to start
@@ -91,7 +89,7 @@ class Dispatcher:
         # Of those that name no deadline, one that has already stayed so long, or else the newest.
         worker = max(able, key=lambda w: (w.deadline, now - w.joined_at > least_s, w.joined_at))
         self._queues.wake(queue, task)
-        queue.again.rotate()
+        queue.latest_retry_first()
         self._assign(worker, worker.last_peer, [queue], 1)
         self._workforce.file(worker)
         return True
@@ -118,7 +116,7 @@ class Dispatcher:
         most = math.ceil(DUPLICATE_SHARE * len(queue.runs))
         if queue.open_tasks <= len(queue.runs):
             most = max(int(TAIL_DUPLICATE_SHARE * len(queue.runs)), TAIL_DUPLICATES)
-        twins = sum(len(queue.runs[t]) > 1 or queue.queued_at[t] for t in queue.overdue)
+        twins = sum(len(queue.runs[t]) > 1 or queue.place_at[t] for t in queue.overdue)
         room = max(most - twins, 0)
         if len(overdue) > room:
             times.fit(eagerly=True)  # more likely, the pace has changed
@@ -131,9 +129,7 @@ class Dispatcher:
         """Take back attempts that wait on busy workers while others have free slots."""
         self.place_outlasting()
         for queue in self._queues.waiting.values():
-            for _ in range(len(queue.again)):  # a retry has now waited long enough for another host
-                task, size, _ = queue.again.popleft()
-                queue.again.append((task, size, ""))
+            queue.retry_anywhere()
         for pool in self._workforce.pools.values():
             self._workforce.recall_passed(pool)
         for pool in self._workforce.pools.values():
@@ -198,9 +194,9 @@ class Dispatcher:
                 and breaker.tripped
                 and not (queue.again and queue.again[0][0] in queue.least_s)
             ):
-                _advance_probe(queue)
+                queue.probe_first(breaker.failed)
             elif most and queue.again:
-                _advance_retry(queue, worker.host.name)
+                queue.retry_first(worker.host.name)
             if not (most and ready):
                 turn += 1
                 continue
@@ -227,20 +223,16 @@ class Dispatcher:
         """Take up to `most` of the queue's next tasks, all equally urgent. Some have no use for an
         attempt. One that has lost an input is queued again when that is back.
         """
-        campaign, context, ready, runs = queue.campaign, self._context, queue.ready, queue.runs
+        campaign, context, runs = queue.campaign, self._context, queue.runs
         by_file, servable, least_s = self._buffer.by_file, self._buffer.servable_at, queue.least_s
         claims, revision = context.catalog.files.claims_at, campaign.revision
         floors = context.catalog.files.floor.data
-        attempts, attempt, taken_bytes = [], context.next_id, 0
-        while most:
-            since, task, size = ready.popleft()
-            most = most - 1 if ready and ready[0][0] == since else 0
-            queue.queued_at[task] = False
-            taken_bytes += size
+        attempts, attempt = [], context.next_id
+        for _, task, size in self._queues.take(queue, most):
             if campaign.state_at[task]:
                 continue
             if task in least_s and not worker.lasts(least_s[task], context.now):
-                self._queues.await_worker(queue, task)
+                self._queues.rest(queue, task)
                 continue
             number = queue.tries.get(task) or queue.failures_at[task]
             if task in runs:
@@ -259,40 +251,7 @@ class Dispatcher:
                 attempts.append(Attempt(attempt, queue.id, task, revision, number, inputs))
                 attempt += 1
         context.next_id = attempt
-        queue.ready_bytes -= taken_bytes
-        self._queues.churn_bytes += taken_bytes
         return attempts
-
-
-def _advance_retry(queue: TaskQueue, host: str) -> None:
-    """Put a retry that this host may run at the head of the ready tasks."""
-    for number in range(min(len(queue.again), MAX_RETRIES_EXAMINED)):
-        task, size, avoid = queue.again[number]
-        if avoid != host:
-            del queue.again[number]
-            queue.ready.appendleft((-math.inf, task, size))
-            return
-
-
-def _advance_probe(queue: TaskQueue) -> None:
-    """Put a task that has not failed at the head, and one that lies far from the last probe's.
-
-    Bad files come up together, so the next in line says least about the release.
-    """
-    ready, breaker = queue.ready, queue.breaker
-    while queue.again:
-        task, size, _ = queue.again.popleft()
-        ready.appendleft((-math.inf, task, size))
-    if not ready:
-        return
-    start = int(len(ready) * (len(breaker.failed) * GOLDEN_RATIO % 1))
-    places = [len(ready) - 1] * (len(breaker.failed) % 2)  # by turns, the last to be staged
-    places += [(start + n) % len(ready) for n in range(min(len(ready), MAX_PROBES_EXAMINED))]
-    for place in places:
-        if (entry := ready[place])[1] not in breaker.failed:
-            del ready[place]
-            ready.appendleft(entry)
-            return
 
 
 def _late(runs: list[Run], times: RunTimes, now: float) -> list[tuple[Run, float]]:

@@ -1,26 +1,17 @@
-"""Each campaign's tasks in the window: those ready to run, those running and those held."""
+"""Brings tasks into their campaigns' queues as their inputs are staged, and takes them out."""
 
 import math
 from bisect import bisect_right
-from collections import deque
-from dataclasses import dataclass
-from typing import TYPE_CHECKING
 
 import numpy as np
 
 from carousel.core.buffer.copies import Buffer, Copy
-from carousel.core.catalog.bulk import extended
-from carousel.core.catalog.campaign import Campaign
 from carousel.core.catalog.records import TaskFlag, TaskState
 from carousel.core.context import Context
 from carousel.core.plan.demand import Ints
-from carousel.core.tasks.breaker import Breaker
+from carousel.core.tasks.attempts import TaskQueue
+from carousel.core.tasks.backlog import PARKED
 from carousel.core.tasks.readers import Readers
-from carousel.core.tasks.runtimes import RunTimes
-from carousel.protocol.worker import Resources
-
-if TYPE_CHECKING:
-    from carousel.core.tasks.workforce import Run
 
 HELD_STATES = (TaskState.HELD, TaskState.UNREADABLE)
 WIDE_READERS = 64  # a file with more is handled with arrays rather than task by task
@@ -28,99 +19,6 @@ WIDE_READERS = 64  # a file with more is handled with arrays rather than task by
 # that other campaigns get their turn.
 BULK_CHUNK = 1_024
 MAX_READY = 2**18  # a campaign with this many ready tasks gets no more reads, however small
-
-
-@dataclass(slots=True)
-class Rest:
-    """An open task with its inputs staged, kept out of the queues between two attempts."""
-
-    input_bytes: int
-    until: float = math.inf
-
-
-class TaskQueue:
-    def __init__(self, campaign: Campaign, pools: tuple[str, ...]) -> None:
-        self.campaign, self.id = campaign, campaign.id
-        spec = campaign.spec
-        self.pools = frozenset(spec.pools or pools)
-        self.needs = Resources(spec.cores, spec.memory_bytes, spec.scratch_bytes)
-        self.has_needs = self.needs != Resources()
-        self.single = campaign.single
-        self.live = False  # it is active, and its files can be traced to its tasks
-        self.distinct = 1.0  # see Readers.distinct
-        self.ready: deque[tuple[float, int, int]] = deque()  # since when, task, input bytes
-        self.again: deque[tuple[int, int, str]] = deque()  # task, input bytes, a host to avoid
-        self.bulk: deque[Ints] = deque()
-        self.ready_bytes = 0  # summed over `ready` and `again`
-        self.queued = np.zeros(campaign.tasks.count, np.bool_)  # in those three, or kept out
-        self.queued_at = self.queued.data
-        self.resting: dict[int, Rest] = {}  # by task
-        self.resting_bytes = 0
-        self.least_s: dict[int, float] = {}  # task: the time that a worker must have left for it
-        self.outlasting: dict[int, None] = {}  # the resting tasks that wait for such a worker
-        self.outlasted = False  # at the last look, no worker had the time for one of those
-        self.failures_at = campaign.failures.data
-        self.missing: dict[int, int] = {}  # task: at least this many inputs are yet to be staged
-        self.runs: dict[int, tuple[Run, ...]] = {}  # by task, in order of assignment
-        self.tries: dict[int, int] = {}  # task: attempts that have started and are over
-        self.overdue: set[int] = set()  # tasks that may have a second attempt beside the first
-        self.cramped: dict[Run, int] = {}  # attempts whose outputs, of these sizes, wait for room
-        self.held: set[int] = set()
-        self.held_bytes = 0
-        self.awaited: list[int] = []  # the nodes that are away with inputs of its open tasks
-        self.stranded_bytes = 0  # pinned elsewhere by those that wait for a hot file
-        # Tasks that are known to fail say nothing about a release, so the breaker leaves them out.
-        self.suspect = np.zeros(campaign.tasks.count, np.bool_)
-        self.suspect_at = self.suspect.data
-        self.assigned = 0  # attempts of the others
-        self.slots = 0  # on the workers that can take its tasks, those briefly away included
-        self.hosts = 0
-        self.breaker = Breaker()
-        self.times = RunTimes(spec.estimate_s)
-
-    def fit_columns(self) -> None:
-        """Call this when the campaign has grown."""
-        campaign = self.campaign
-        self.single, self.failures_at = campaign.single, campaign.failures.data
-        self.queued = extended(self.queued, campaign.tasks.count)
-        self.suspect = extended(self.suspect, campaign.tasks.count)
-        self.queued_at, self.suspect_at = self.queued.data, self.suspect.data
-
-    @property
-    def open_tasks(self) -> int:
-        return self.campaign.facts.counts[TaskState.OPEN]
-
-    @property
-    def backlog_bytes(self) -> float:
-        """About what its ready and resting tasks pin."""
-        return (self.ready_bytes + self.resting_bytes) * self.distinct
-
-    @property
-    def pinned_bytes(self) -> float:
-        """By all its tasks that are not running."""
-        return self.backlog_bytes + self.held_bytes + self.stranded_bytes
-
-    @property
-    def stalled(self) -> bool:
-        return not self.slots or self.campaign.facts.paused or self.breaker.tripped
-
-    @property
-    def standing(self) -> bool:
-        """Most of what it pins is not about to go."""
-        return self.stalled or self.held_bytes > self.backlog_bytes
-
-    @property
-    def failing(self) -> bool:
-        """Its breaker has tripped, and it has tasks left to probe with."""
-        return self.breaker.tripped and self.open_tasks > 0
-
-    def review_cramped(self) -> None:
-        """Forget those that have ended."""
-        for run in [run for run in self.cramped if run not in self.runs.get(run.task, ())]:
-            del self.cramped[run]
-
-    def ready_tasks(self) -> int:
-        return len(self.ready) + len(self.again) + sum(map(len, self.bulk))
 
 
 class TaskQueues:
@@ -157,12 +55,10 @@ class TaskQueues:
         self.churn_bytes = math.inf
 
     def stop(self, queue: TaskQueue) -> None:
-        queue.live, queue.ready_bytes, queue.held_bytes = False, 0, 0
-        for collection in (queue.ready, queue.again, queue.bulk, queue.missing, queue.overdue):
-            collection.clear()
-        queue.resting, queue.resting_bytes, queue.outlasting = {}, 0, {}
-        queue.queued = np.zeros(len(queue.queued), np.bool_)
-        queue.queued_at = queue.queued.data
+        queue.live, queue.held_bytes = False, 0
+        queue.empty()
+        queue.missing.clear()
+        queue.overdue.clear()
         self.live.pop(queue.id, None)
         self.waiting.pop(queue.id, None)
         self.churn_bytes = math.inf
@@ -188,7 +84,7 @@ class TaskQueues:
                 row += 1
                 k = bisect_right(bases, number) - 1
                 queue, task = indexed[k], number - bases[k]
-                taken = queue.queued_at[task] or task in queue.runs
+                taken = queue.place_at[task] or task in queue.runs
                 if taken or not queue.live or queue.campaign.state_at[task]:
                     queue.missing.pop(task, None)  # a count that skips a file would be too high
                     continue
@@ -196,9 +92,7 @@ class TaskQueues:
                 if size is not None:
                     if not queue.ready:
                         self.waiting[queue.id] = queue
-                    queue.queued_at[task] = True
-                    queue.ready.append((now, task, size))
-                    queue.ready_bytes += size
+                    queue.push(now, task, size)
                     gained_bytes += size
         self.churn_bytes += gained_bytes
 
@@ -217,74 +111,79 @@ class TaskQueues:
     def offer(self, queue: TaskQueue, tasks: Ints, at_once: int = BULK_CHUNK) -> None:
         """Queue those of these distinct tasks that are open and have their inputs."""
         batch = queue.campaign.tasks
-        tasks = tasks[(queue.campaign.state[tasks] == TaskState.OPEN) & ~queue.queued[tasks]]
+        tasks = tasks[(queue.campaign.state[tasks] == TaskState.OPEN) & (queue.place[tasks] == 0)]
         if not queue.live or not len(tasks):
             return
         servable = self._buffer.servable[batch.inputs_of(tasks)]
         tasks = tasks[np.logical_and.reduceat(servable, _starts(queue, tasks))]
         if len(tasks):
-            queue.queued[tasks] = True
-            queue.bulk.append(tasks)
+            queue.push_bulk(tasks)
             if at_once > BULK_CHUNK or len(queue.ready) < BULK_CHUNK:
                 self.refill(queue, at_once)
 
     def refill(self, queue: TaskQueue, count: int = BULK_CHUNK) -> None:
-        tasks = queue.bulk.popleft()
-        if len(tasks) > count:
-            queue.bulk.appendleft(tasks[count:])
-            tasks = tasks[:count]
+        tasks = queue.bulk[0][:count]
         inputs = queue.campaign.tasks.inputs_of(tasks)
         sizes = np.add.reduceat(self._files.size[inputs], _starts(queue, tasks)).tolist()
-        now = self._context.now
-        queue.ready.extend(zip([now] * len(sizes), tasks.tolist(), sizes, strict=True))
+        queue.unbulk(self._context.now, sizes)
         self._gained(queue, sum(sizes))
 
     def requeue(self, queue: TaskQueue, task: int, avoid: str = "", *, first: bool = True) -> None:
         """Give an open task another attempt. By default it goes ahead: it has waited longest."""
-        if not queue.live or queue.campaign.state_at[task] or queue.queued_at[task]:
+        if not queue.live or queue.campaign.state_at[task] or queue.place_at[task]:
             return
         size = self.input_bytes(queue, task)
-        queue.queued_at[task] = True
         if first:
-            queue.again.append((task, size, avoid if queue.hosts > 1 else ""))
+            queue.push_retry(task, size, avoid if queue.hosts > 1 else "")
         else:
-            queue.ready.append((self._context.now, task, size))
+            queue.push(self._context.now, task, size)
         self._gained(queue, size)
 
-    def rest(self, queue: TaskQueue, task: int) -> Rest | None:
-        """Keep a task out of the queues until `wake`. None if it needs no further attempt."""
-        taken = queue.queued_at[task] or task in queue.runs
-        if taken or not queue.live or queue.campaign.state_at[task]:
-            return None
-        rest = queue.resting[task] = Rest(self.input_bytes(queue, task))
-        queue.queued_at[task] = True
-        queue.resting_bytes += rest.input_bytes
-        self.churn_bytes += rest.input_bytes
-        return rest
+    def take(self, queue: TaskQueue, most: int) -> list[tuple[float, int, int]]:
+        before_bytes, taken = queue.ready_bytes, queue.take(most)
+        self.churn_bytes += before_bytes - queue.ready_bytes
+        return taken
 
-    def await_worker(self, queue: TaskQueue, task: int) -> None:
-        if self.rest(queue, task):
-            queue.outlasting[task] = None
+    def rest(self, queue: TaskQueue, task: int, until: float = math.inf) -> bool:
+        """Keep a task out of the queues until `wake`. False if it needs no further attempt."""
+        taken = queue.place_at[task] or task in queue.runs
+        if taken or not queue.live or queue.campaign.state_at[task]:
+            return False
+        queue.rest(task, size := self.input_bytes(queue, task), until)
+        self.churn_bytes += size
+        return True
 
     def wake(self, queue: TaskQueue, task: int, avoid: str = "") -> None:
-        queue.resting_bytes -= queue.resting.pop(task).input_bytes
-        queue.outlasting.pop(task, None)
-        queue.queued_at[task] = False
+        queue.end_rest(task)
         self.requeue(queue, task, avoid)
 
-    def purge(self, queue: TaskQueue) -> None:
-        """Drop the queued and resting tasks that are no longer open."""
-        state = queue.campaign.state_at
-        for task in [task for task in queue.resting if state[task]]:
-            self.wake(queue, task)
-        queue.ready = deque(entry for entry in queue.ready if not state[entry[1]])
-        queue.again = deque(entry for entry in queue.again if not state[entry[0]])
-        queue.bulk = deque(
-            left for tasks in queue.bulk if len(left := tasks[queue.campaign.state[tasks] == 0])
-        )
-        queue.ready_bytes = sum(e[2] for e in queue.ready) + sum(e[1] for e in queue.again)
-        self.settle(queue)
+    def states_changed(self, queue: TaskQueue, tasks: Ints, state: TaskState) -> None:
+        if state in HELD_STATES:
+            queue.held.update(tasks.tolist())
+        elif queue.held:
+            queue.held.difference_update(tasks.tolist())
+        self.weigh_held(queue)
+
+    def reopen(self, queue: TaskQueue, tasks: Ints) -> None:
+        queue.missing.clear()
+        queue.suspect[tasks] = True
+        self.offer(queue, tasks)
+
+    def close(self, queue: TaskQueue, tasks: Ints) -> None:
+        """These are no longer open."""
+        for task in tasks[queue.place[tasks] == PARKED].tolist():
+            queue.unpark(task)
+        if queue.place[tasks].any():
+            queue.drop_closed(queue.campaign.state)
+            self.settle(queue)
+            self.upset()
+
+    def upset(self) -> None:
+        """What the campaigns pin, or whether they can run, has changed by an unknown amount."""
         self.churn_bytes = math.inf
+
+    def reset_churn(self) -> None:
+        self.churn_bytes = 0
 
     def settle(self, queue: TaskQueue) -> None:
         """Call after taking tasks from a queue."""
@@ -330,7 +229,6 @@ class TaskQueues:
         return found
 
     def _gained(self, queue: TaskQueue, size: int) -> None:
-        queue.ready_bytes += size
         self.churn_bytes += size
         self.waiting[queue.id] = queue
 

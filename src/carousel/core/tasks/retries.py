@@ -6,8 +6,8 @@ from shlex import join
 
 from carousel.backoff import Backoff
 from carousel.core.context import Context
-from carousel.core.tasks.queues import TaskQueue, TaskQueues
-from carousel.core.tasks.workforce import Run
+from carousel.core.tasks.attempts import Run, TaskQueue
+from carousel.core.tasks.queues import TaskQueues
 from carousel.protocol.alarms import Alarm
 from carousel.units import count, duration
 
@@ -55,7 +55,7 @@ class Retries:
         queue, setbacks = run.queue, self._of(run)
         setbacks.outlasted += 1
         queue.least_s[run.task] = max(queue.least_s.get(run.task, 0), OUTLASTING_MARGIN * seconds)
-        self._queues.await_worker(queue, run.task)
+        self._queues.rest(queue, run.task)
         return setbacks.outlasted
 
     def start_afresh(self, queue: TaskQueue) -> None:
@@ -101,10 +101,10 @@ class Retries:
 
     def _pause(self, run: Run, seconds: float) -> None:
         queue, task, host = run.queue, run.task, run.worker.host.name
-        if rest := self._queues.rest(queue, task):
-            rest.until = self._context.now + seconds
+        until = self._context.now + seconds
+        if self._queues.rest(queue, task, until):
             if seconds > 0:
-                self._context.timers.set(rest.until, self._pause_over, queue, task, host)
+                self._context.timers.set(until, self._pause_over, queue, task, host)
             else:
                 self._pause_over(queue, task, host)
 

@@ -7,8 +7,9 @@ Nothing is taken from it: if it wakes, its results may still win.
 import math
 
 from carousel.core.context import Context
+from carousel.core.tasks.attempts import NOT_STARTED, Worker
 from carousel.core.tasks.queues import TaskQueues
-from carousel.core.tasks.workforce import NOT_STARTED, Worker, Workforce
+from carousel.core.tasks.workforce import Workforce
 from carousel.protocol.worker import Assign
 
 QUIET_SHARE = 1 / 4  # of the patience: a worker that has said nothing for so long is polled

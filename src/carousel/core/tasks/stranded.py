@@ -5,12 +5,11 @@ so what they pin counts against their budget. Since that still stops the campaig
 inputs, such a file is soon read again.
 """
 
-import math
-from collections.abc import Set
+from collections.abc import Callable, Set
 
 import numpy as np
 
-from carousel.core.buffer.copies import DELETING, Buffer, Copy
+from carousel.core.buffer.copies import Buffer, Copy
 from carousel.core.catalog.records import TaskState
 from carousel.core.context import Context
 from carousel.core.peers.node import LiveNode
@@ -21,10 +20,18 @@ from carousel.core.tasks.queues import WIDE_READERS, TaskQueues
 HARMFUL_SHARE = 1 / 8  # of the live buffer
 
 
-def review(context: Context, buffer: Buffer, queues: TaskQueues, over_budget: Set[int]) -> None:
+def review(
+    context: Context,
+    buffer: Buffer,
+    queues: TaskQueues,
+    over_budget: Set[int],
+    being_read: Callable[[Copy], bool],
+) -> None:
     """Bring each queue's `awaited` and `stranded_bytes` up to date, and act on them."""
     stores = [store for store in buffer.stores if store.node.out_of_reach]
-    away = [copy for store in stores for copy in store.copies.values() if _may_be_there(copy)]
+    # A node that has lost only the leader still takes copies, and cannot report them.
+    copies = (copy for store in stores for copy in store.copies.values())
+    away = [copy for copy in copies if copy.in_use and not being_read(copy)]
     claims, live = context.catalog.files.claims.data, queues.live.values()
     hot = [copy for copy in away if claims[copy.file] >= SHARED_CLAIMS]
     awaited = _awaited(buffer, queues, away)
@@ -32,7 +39,8 @@ def review(context: Context, buffer: Buffer, queues: TaskQueues, over_budget: Se
     for queue in live:
         queue.awaited = awaited.get(queue.id, [])
         if queue.stranded_bytes != pinned.get(queue.id, 0):
-            queue.stranded_bytes, queues.churn_bytes = pinned.get(queue.id, 0), math.inf
+            queue.stranded_bytes = pinned.get(queue.id, 0)
+            queues.upset()
     harmful = sum([queue.stranded_bytes for queue in live]) > HARMFUL_SHARE * buffer.room_bytes
     if harmful or any(queue.stranded_bytes and queue.id in over_budget for queue in live):
         for copy in hot:
@@ -49,11 +57,6 @@ def patience_ends(context: Context, node: LiveNode, away_since: float) -> float:
     if node.silent_since is not None:
         return node.silent_since + context.durations.silence_s
     return away_since + context.durations.restart_s
-
-
-def _may_be_there(copy: Copy) -> bool:
-    """A node that has lost only the leader still takes copies, and cannot report them."""
-    return copy.state is not DELETING and (copy.visit is None or copy.visit.ended)
 
 
 def _awaited(buffer: Buffer, queues: TaskQueues, away: list[Copy]) -> dict[int, list[int]]:

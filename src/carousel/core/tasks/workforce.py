@@ -3,120 +3,19 @@
 import math
 from collections.abc import Callable, Iterable
 
-import msgspec
-
 from carousel.core.context import Context
 from carousel.core.interface import Peer
-from carousel.core.tasks.breaker import Breaker
-from carousel.core.tasks.queues import TaskQueue, TaskQueues
-from carousel.protocol.worker import Cancel, Ended, Report, Resources, Result, WorkerHello
-
-SLOTS_PER_WAITING = 8  # a worker may hold one waiting attempt for so many slots, and at least one
-DEADLINE_MARGIN = 1.5  # times a task's likely run time: a pilot with less time left does not get it
-FRESH_SHARE = 0.9  # unless the pilot has this much of its life ahead, and so no like one has more
-NOT_STARTED = -math.inf
-
-
-class Host:
-    __slots__ = ("assigned", "barred", "bars", "breaker", "name", "workers")
-
-    def __init__(self, name: str) -> None:
-        self.name = name
-        self.workers = self.assigned = 0
-        self.breaker = Breaker()
-        self.barred: dict[int, float] = {}  # campaign: until when it gets none of its tasks
-        self.bars: dict[int, float] = {}  # campaign: its last bar in this bad spell, in run times
-
-
-class Pool:
-    def __init__(self, name: str) -> None:
-        self.name = name
-        self.workers: dict[str, Worker] = {}
-        self.slots = 0
-        # These two have each worker's connection.
-        self.idle: dict[Worker, Peer] = {}  # those with a free slot
-        self.spare: dict[Worker, Peer] = {}  # those with none, but with room for a waiting attempt
-        self.passed: dict[Worker, None] = {}  # taken out of those two: they fit none of `refused`
-        self.refused: set[int] = set()
-
-
-class Worker:
-    def __init__(self, hello: WorkerHello, host: Host, pool: Pool, now: float) -> None:
-        self.name, self.host, self.pool = hello.worker, host, pool
-        self.slots, self.resources = hello.slots, hello.resources
-        self.most = hello.slots + max(hello.slots // SLOTS_PER_WAITING, 1)
-        # Waiting attempts are topped up once half are used, so that one message carries several.
-        self.top_up_at = (self.slots + self.most) // 2
-        self.peer: Peer | None = None
-        self.last_peer: Peer = -1
-        self.leaving = False
-        self.usable = False  # connected, not silent, not leaving, and its host is not drained
-        self.heard_at = self.polled_at = self.left_at = -math.inf
-        self.detour = (-math.inf, -math.inf)  # since when it needs a new link, and by when
-        self.answers_polls, self.silent = hello.answers_polls, False
-        self.joined_at, self.deadline = now, math.inf
-        self.runs: dict[int, Run] = {}  # by attempt, until each has ended or has a verdict
-        self.load = 0  # of those, the ones that hold a slot or wait for one
-        self.taken = [0, 0, 0]  # their cores, memory and scratch space
-        self.payloads: dict[int, int] = {}  # campaign: the revision sent on this connection
-
-    def on_its_way(self, now: float) -> bool:
-        """Whether its link explains why nothing is heard of its attempts."""
-        since, until = self.detour
-        return now < until and self.heard_at <= since
-
-    def suits(self, queue: TaskQueue, now: float) -> bool:
-        """Whether it could take one of the queue's tasks if it had nothing else to do."""
-        if self.host.barred and queue.id in self.host.barred:
-            return False
-        if not self.lasts(queue.times.typical_s or 0, now):
-            return False
-        return not queue.has_needs or self.has(queue.needs, [0, 0, 0])
-
-    def lasts(self, seconds: float, now: float) -> bool:
-        """Whether it should be given a task that takes so long, or somewhat longer."""
-        fresh_s = FRESH_SHARE * (self.deadline - self.joined_at)
-        return self.deadline - now >= max(seconds, min(DEADLINE_MARGIN * seconds, fresh_s))
-
-    def has(self, needs: Resources, taken: list[int]) -> bool:
-        return all(
-            not limit or need + used <= limit
-            for need, used, limit in zip(
-                _amounts(needs), taken, _amounts(self.resources), strict=True
-            )
-        )
-
-    def take(self, attempt: int, queue: TaskQueue, task: int, size: int) -> "Run":
-        """Enter the attempt in the books of the worker and of the queue."""
-        host, runs = self.host, queue.runs
-        run = self.runs[attempt] = Run(
-            attempt, queue, task, size, self, queue.assigned, host.assigned
-        )
-        runs[task] = (*runs[task], run) if task in runs else (run,)
-        if not queue.suspect_at[task]:
-            queue.assigned += 1
-        host.assigned += 1
-        self.load += 1
-        if queue.has_needs:
-            self.count(queue.needs, 1)
-        return run
-
-    def count(self, needs: Resources, sign: int) -> None:
-        self.taken = [
-            used + sign * need for used, need in zip(self.taken, _amounts(needs), strict=True)
-        ]
-
-
-class Run(msgspec.Struct, eq=False):
-    attempt: int
-    queue: TaskQueue
-    task: int
-    input_bytes: int
-    worker: Worker
-    serial: int  # how many of the queue's attempts came before it
-    host_serial: int  # and of the host's
-    started: float = NOT_STARTED
-    in_slot: bool = True
+from carousel.core.tasks.attempts import (
+    DEADLINE_MARGIN,
+    NOT_STARTED,
+    Host,
+    Pool,
+    Run,
+    TaskQueue,
+    Worker,
+)
+from carousel.core.tasks.queues import TaskQueues
+from carousel.protocol.worker import Cancel, Ended, Report, Result, WorkerHello
 
 
 class Workforce:
@@ -277,6 +176,13 @@ class Workforce:
         self.changed = True
         self.file(worker)
 
+    def recount(self) -> None:
+        """Have the slots counted again in this step."""
+        self.changed = True
+
+    def forget_offers(self) -> None:
+        self.offers.clear()
+
     def review_host(self, host: str) -> None:
         for worker in self._by_name.values():
             if worker.host.name == host:
@@ -332,7 +238,7 @@ class Workforce:
                 able = [w for w in staying if w.pool.name in queue.pools and w.suits(queue, now)]
                 counted[kind] = (sum([w.slots for w in able]), len({w.host for w in able}))
             if bool(counted[kind][0]) != bool(queue.slots):
-                self._queues.churn_bytes = math.inf
+                self._queues.upset()
             queue.slots, queue.hosts = counted[kind]
         for pool in self.pools.values():
             self.recall_passed(pool)
@@ -406,7 +312,3 @@ class Workforce:
 
 def _least_time_s(queue: TaskQueue) -> float:
     return DEADLINE_MARGIN * (queue.times.typical_s or 0)
-
-
-def _amounts(resources: Resources) -> tuple[int, int, int]:
-    return resources.cores, resources.memory_bytes, resources.scratch_bytes

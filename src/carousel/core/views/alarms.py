@@ -1,16 +1,13 @@
 """The alarms that can be read off the scheduler's state."""
 
 from collections.abc import Iterator
-from typing import TYPE_CHECKING
 
 from carousel.core.context import Context
+from carousel.core.views.observed import Observed
 from carousel.core.views.why import absence, overdue, tape_obstacle, tape_outage
 from carousel.protocol.alarms import Alarm
 from carousel.protocol.status import Status
 from carousel.units import duration, size
-
-if TYPE_CHECKING:
-    from carousel.core.scheduler import Scheduler
 
 SAYS_WHY_IT_STALLS = (
     "campaign_failing", "tasks_overdue", "tasks_outlast_workers", "tasks_restarting",
@@ -18,7 +15,7 @@ SAYS_WHY_IT_STALLS = (
 )  # fmt: skip
 
 
-def alarms(context: Context, of: "Scheduler", status: Status) -> list[Alarm]:
+def alarms(context: Context, of: Observed, status: Status) -> list[Alarm]:
     """Causes first. Then each campaign that has stalled, unless one of those says it already."""
     causes = [*_of_nodes(context, of, status), *_of_work(context, of, status)]
     nodes = {a.subject for a in causes if a.kind in ("storage_awaited", "storage_away")}
@@ -38,7 +35,7 @@ def alarms(context: Context, of: "Scheduler", status: Status) -> list[Alarm]:
     return causes
 
 
-def _of_nodes(context: Context, of: "Scheduler", status: Status) -> Iterator[Alarm]:
+def _of_nodes(context: Context, of: Observed, status: Status) -> Iterator[Alarm]:
     outage = tape_outage(context, of)
     waiting = [queue for queue in of.queues.live.values() if tape_obstacle(context, of, queue)]
     yield from of.visits.obstacles.alarms()
@@ -62,7 +59,7 @@ def _of_nodes(context: Context, of: "Scheduler", status: Status) -> Iterator[Ala
         yield Alarm("release_lag", "", message, ("carousel status --all",))
 
 
-def _of_work(context: Context, of: "Scheduler", status: Status) -> Iterator[Alarm]:
+def _of_work(context: Context, of: Observed, status: Status) -> Iterator[Alarm]:
     yield from context.alarms.values()
     yield from of.blame.retries.alarms()
     itinerary, names = of.admission.itinerary, context.catalog.files.cartridge_names

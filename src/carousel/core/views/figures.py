@@ -4,7 +4,7 @@ from collections import Counter, deque
 from dataclasses import dataclass
 from functools import partial
 from itertools import islice, pairwise
-from typing import TYPE_CHECKING, Literal
+from typing import Literal
 
 import numpy as np
 
@@ -16,19 +16,16 @@ from carousel.core.interface import Job
 from carousel.core.peers.node import LiveNode
 from carousel.core.plan.demand import Ints, meets, sums
 from carousel.core.plan.itinerary import Itinerary
-from carousel.core.tasks.queues import TaskQueue
+from carousel.core.tasks.attempts import NOT_STARTED, Pool, TaskQueue
 from carousel.core.tasks.runtimes import OVERDUE_FACTOR
-from carousel.core.tasks.workforce import NOT_STARTED, Pool
 from carousel.core.views.alarms import alarms
+from carousel.core.views.observed import Observed
 from carousel.core.views.stalls import Stalls, committed, mean_run_s
 from carousel.core.views.why import tape_obstacle, why
 from carousel.protocol import status as s
 from carousel.protocol.base import first_id
 from carousel.protocol.tape import Drive
 from carousel.units import count, duration, moment, size
-
-if TYPE_CHECKING:
-    from carousel.core.scheduler import Scheduler
 
 RATE_MARKS = 32  # rates are taken over this many rounds: about eight run times
 MAX_READERS_SAMPLED = 256  # of one file, to see which campaigns claim it
@@ -61,7 +58,7 @@ class _Count:
 
 
 class Figures:
-    def __init__(self, context: Context, scheduler: "Scheduler") -> None:
+    def __init__(self, context: Context, scheduler: Observed) -> None:
         self._context, self._catalog, self._of = context, context.catalog, scheduler
         self._marks: deque[_Mark] = deque(maxlen=RATE_MARKS)
         self._count = _Count(-np.inf, {}, {}, 0)

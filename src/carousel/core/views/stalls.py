@@ -8,17 +8,13 @@ Nothing here affects a decision.
 import math
 from dataclasses import dataclass
 from itertools import islice
-from typing import TYPE_CHECKING
 
 from carousel.core.catalog.records import TaskState
 from carousel.core.context import Context
 from carousel.core.interface import Peer
-from carousel.core.tasks.queues import TaskQueue
-from carousel.core.tasks.workforce import NOT_STARTED, Run
+from carousel.core.parts import Parts
+from carousel.core.tasks.attempts import NOT_STARTED, Run, TaskQueue
 from carousel.protocol.status import Why
-
-if TYPE_CHECKING:
-    from carousel.core.scheduler import Scheduler
 
 PATIENCE = 4  # times as long as the slowest that is known, for a task or for a mount and a read
 MAX_RUNS_EXAMINED = 256  # of a campaign, the oldest first
@@ -47,7 +43,7 @@ def mean_run_s(queue: TaskQueue) -> float | None:
 
 
 class Stalls:
-    def __init__(self, context: Context, scheduler: "Scheduler") -> None:
+    def __init__(self, context: Context, scheduler: Parts) -> None:
         self._context, self._of = context, scheduler
         self._commits: dict[int, Pulse] = {}
         self._reads = Pulse(0, context.now)

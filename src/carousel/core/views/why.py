@@ -2,23 +2,20 @@
 
 import math
 import shlex
-from typing import TYPE_CHECKING, Literal
+from typing import Literal
 
 from carousel.core.catalog.records import Phase, TaskState
 from carousel.core.context import Context
 from carousel.core.outputs import deletion
 from carousel.core.peers.node import LiveNode
 from carousel.core.recall.admission import Lack
-from carousel.core.tasks.queues import TaskQueue
+from carousel.core.tasks.attempts import NOT_STARTED, Run, TaskQueue
 from carousel.core.tasks.retries import outlasting_alarm
-from carousel.core.tasks.workforce import NOT_STARTED, Run
+from carousel.core.views.observed import Observed
 from carousel.core.views.stalls import MAX_RUNS_EXAMINED, committed
 from carousel.protocol.alarms import Alarm
 from carousel.protocol.status import Why
 from carousel.units import count, duration, size
-
-if TYPE_CHECKING:
-    from carousel.core.scheduler import Scheduler
 
 MAX_BLOCKERS = 20
 MAX_RIVALS = 3  # that are named, those with the most first
@@ -26,7 +23,7 @@ LASTING_RUNS = 4
 HELD_UP_SHARE = 1 / 2
 
 
-def why(context: Context, of: "Scheduler", queue: TaskQueue) -> Why:
+def why(context: Context, of: Observed, queue: TaskQueue) -> Why:
     return (
         _by_barrier(context, of, queue)
         or _by_phase(of, queue)
@@ -42,7 +39,7 @@ def why(context: Context, of: "Scheduler", queue: TaskQueue) -> Why:
     )
 
 
-def _by_phase(of: "Scheduler", queue: TaskQueue) -> Why | None:
+def _by_phase(of: Observed, queue: TaskQueue) -> Why | None:
     name, facts = queue.campaign.name, queue.campaign.facts
     resume = [f"carousel resume {name}"]
     if facts.phase == Phase.CANCELLED:
@@ -76,7 +73,7 @@ def _by_resting(context: Context, queue: TaskQueue) -> Why | None:
     return Why(limit="none", message=message, commands=[f"carousel failures {queue.campaign.name}"])
 
 
-def _by_owner(context: Context, of: "Scheduler", queue: TaskQueue) -> Why | None:
+def _by_owner(context: Context, of: Observed, queue: TaskQueue) -> Why | None:
     name, counts = queue.campaign.name, queue.campaign.facts.counts
     if queue.failing:
         return Why(
@@ -128,7 +125,7 @@ def _outputs_full(context: Context, what: str) -> Why:
     return Why(limit="outputs", message=message, commands=deletion.ways_to_room(context.catalog))
 
 
-def _by_barrier(context: Context, of: "Scheduler", queue: TaskQueue) -> Why | None:
+def _by_barrier(context: Context, of: Observed, queue: TaskQueue) -> Why | None:
     facts = queue.campaign.facts
     held_back = facts.phase == Phase.QUEUED and queue.id in of.replanner.held_back
     if not held_back and (facts.settled or not queue.campaign.active):
@@ -163,7 +160,7 @@ def absence(context: Context, node: LiveNode) -> str:
     return f"storage node {node.facts.name}, which is written off in {left} unless it returns"
 
 
-def _by_hung(context: Context, of: "Scheduler", queue: TaskQueue) -> Why | None:
+def _by_hung(context: Context, of: Observed, queue: TaskQueue) -> Why | None:
     """Once they are all that is left to run, or have all the slots."""
     hung = of.figures.stalls.hung(queue)
     if not hung or len(hung) < min(queue.open_tasks, queue.slots, MAX_RUNS_EXAMINED):
@@ -171,7 +168,7 @@ def _by_hung(context: Context, of: "Scheduler", queue: TaskQueue) -> Why | None:
     return overdue(context, of, queue, hung)
 
 
-def overdue(context: Context, of: "Scheduler", queue: TaskQueue, hung: list[Run]) -> Why:
+def overdue(context: Context, of: Observed, queue: TaskQueue, hung: list[Run]) -> Why:
     name, run, longest_s = queue.campaign.name, hung[0], of.figures.stalls.longest_run_s(queue)
     tasks = [queue.campaign.tasks.names[run.task] for run in hung[:MAX_BLOCKERS]]
     started = min(other.started for other in queue.runs[run.task] if other.started != NOT_STARTED)
@@ -189,7 +186,7 @@ def overdue(context: Context, of: "Scheduler", queue: TaskQueue, hung: list[Run]
     return Why(limit="task", message=message, blockers=tasks, commands=commands)
 
 
-def tape_outage(context: Context, of: "Scheduler") -> Why | None:
+def tape_outage(context: Context, of: Observed) -> Why | None:
     """Why nothing at all can be read. A connection that has only just broken is no outage."""
     visits = of.visits
     if visits.peer is None:
@@ -213,7 +210,7 @@ def _from_alarm(alarm: Alarm) -> Why:
     return Why(limit="drives", message=alarm.message, commands=list(alarm.commands), blocked=True)
 
 
-def tape_obstacle(context: Context, of: "Scheduler", queue: TaskQueue) -> Why | None:
+def tape_obstacle(context: Context, of: Observed, queue: TaskQueue) -> Why | None:
     """An outage, if the campaign still has files to read."""
     outage, itinerary = tape_outage(context, of), of.admission.itinerary
     if outage is None or queue.ready_tasks() + len(queue.runs) >= queue.open_tasks:
@@ -222,7 +219,7 @@ def tape_obstacle(context: Context, of: "Scheduler", queue: TaskQueue) -> Why | 
     return outage if unread or of.visits.reading else None
 
 
-def _silent_tape(context: Context, of: "Scheduler", silent_s: float) -> Why:
+def _silent_tape(context: Context, of: Observed, silent_s: float) -> Why:
     known, visits = context.catalog.files.cartridge_names, of.visits.open.values()
     names = [known[visit.cartridge] for visit in visits if visit.cartridge >= 0][:MAX_BLOCKERS]
     message = f"no file has come from tape for {duration(silent_s)}"
@@ -231,7 +228,7 @@ def _silent_tape(context: Context, of: "Scheduler", silent_s: float) -> Why:
     return Why(limit="drives", message=message, blockers=names, commands=commands)
 
 
-def _by_workers(context: Context, of: "Scheduler", queue: TaskQueue) -> Why | None:
+def _by_workers(context: Context, of: Observed, queue: TaskQueue) -> Why | None:
     pools = sorted(queue.pools)
     more = [f"carousel worker --pool {pool}" for pool in pools]
     if not queue.slots:
@@ -261,7 +258,7 @@ def _by_workers(context: Context, of: "Scheduler", queue: TaskQueue) -> Why | No
     return None
 
 
-def _no_worker(context: Context, of: "Scheduler", queue: TaskQueue) -> tuple[str, list[str]]:
+def _no_worker(context: Context, of: Observed, queue: TaskQueue) -> tuple[str, list[str]]:
     where, needs = ", ".join(sorted(queue.pools)), queue.needs
     pools = [pool for pool in of.workforce.pools.values() if pool.name in queue.pools]
     workers = [worker for pool in pools for worker in pool.workers.values() if not worker.leaving]
@@ -279,7 +276,7 @@ def _no_worker(context: Context, of: "Scheduler", queue: TaskQueue) -> tuple[str
     return f"the workers in {where} have too little time left, or failed all its tasks", []
 
 
-def _by_others(context: Context, of: "Scheduler", queue: TaskQueue) -> Why | None:
+def _by_others(context: Context, of: Observed, queue: TaskQueue) -> Why | None:
     admission, itinerary = of.admission, of.admission.itinerary
     if itinerary is None or admission.lack is Lack.NOTHING:
         return None
@@ -333,7 +330,7 @@ def _lasting(context: Context, queue: TaskQueue, since: float) -> bool:
     return queue.stalled or not queue.runs or context.now - since > least_s
 
 
-def _by_tape(context: Context, of: "Scheduler", queue: TaskQueue) -> Why:
+def _by_tape(context: Context, of: Observed, queue: TaskQueue) -> Why:
     admission, site, itinerary = of.admission, context.catalog.site, of.admission.itinerary
     lift, limited = ["carousel limit --lift"], site.buffer_limit_bytes is not None
     if itinerary is None:

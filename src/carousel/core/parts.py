@@ -1,0 +1,41 @@
+"""The owners of the scheduler's soft state, side by side. The views read it from here."""
+
+from carousel.core.buffer.copies import Buffer
+from carousel.core.campaigns.preemption import Preemption
+from carousel.core.context import Context
+from carousel.core.recall.admission import Admission
+from carousel.core.recall.media import Media
+from carousel.core.recall.replanning import Replanner
+from carousel.core.recall.visits import Visits
+from carousel.core.tasks.blame import Blame
+from carousel.core.tasks.dispatch import Dispatcher
+from carousel.core.tasks.queues import TaskQueues
+from carousel.protocol import tape
+
+
+class Parts:
+    def __init__(self, context: Context) -> None:
+        self.buffer = buffer = Buffer(context)
+        self.queues = queues = TaskQueues(context, buffer)
+        self.media = media = Media(context, queues)
+        self.visits = visits = Visits(context, buffer, media)
+        self.admission = admission = Admission(context, buffer, queues, visits, media)
+        self.replanner = Replanner(context, (buffer, queues, visits, media, admission))
+        self.preemption = Preemption(context, (buffer, queues, visits, admission), self.replanner)
+        self.blame = Blame(context, queues)
+        self.workforce = self.blame.workforce
+        self.dispatcher = Dispatcher(context, buffer, queues, self.workforce)
+        # Until the workers are back, a task whose inputs an earlier leader staged may be running.
+        self.awaits_workers = any(c.active and c.unfinished for c in context.catalog.campaigns)
+
+    @property
+    def timing(self) -> tape.Timing | None:
+        return self.visits.timing
+
+    @property
+    def drives(self) -> int:
+        return self.admission.drives
+
+    @property
+    def slots(self) -> dict[str, int]:
+        return {name: pool.slots for name, pool in self.workforce.pools.items()}

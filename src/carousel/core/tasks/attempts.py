@@ -1,0 +1,205 @@
+"""An attempt joins a campaign's queue to a worker. These are the books of all three."""
+
+import math
+
+import msgspec
+import numpy as np
+
+from carousel.core.catalog.bulk import extended
+from carousel.core.catalog.campaign import Campaign
+from carousel.core.catalog.records import TaskState
+from carousel.core.interface import Peer
+from carousel.core.tasks.backlog import Backlog
+from carousel.core.tasks.breaker import Breaker
+from carousel.core.tasks.runtimes import RunTimes
+from carousel.protocol.worker import Resources, WorkerHello
+
+SLOTS_PER_WAITING = 8  # a worker may hold one waiting attempt for so many slots, and at least one
+DEADLINE_MARGIN = 1.5  # times a task's likely run time: a pilot with less time left does not get it
+FRESH_SHARE = 0.9  # unless the pilot has this much of its life ahead, and so no like one has more
+NOT_STARTED = -math.inf
+
+
+class TaskQueue(Backlog):
+    """A campaign's backlog, and what is known of its attempts and of the workers it can use."""
+
+    def __init__(self, campaign: Campaign, pools: tuple[str, ...]) -> None:
+        super().__init__(campaign.tasks.count)
+        self.campaign, self.id = campaign, campaign.id
+        spec = campaign.spec
+        self.pools = frozenset(spec.pools or pools)
+        self.needs = Resources(spec.cores, spec.memory_bytes, spec.scratch_bytes)
+        self.has_needs = self.needs != Resources()
+        self.single = campaign.single
+        self.live = False  # it is active, and its files can be traced to its tasks
+        self.distinct = 1.0  # see Readers.distinct
+        self.least_s: dict[int, float] = {}  # task: the time that a worker must have left for it
+        self.outlasted = False  # at the last look, no worker had the time for an outlasting task
+        self.failures_at = campaign.failures.data
+        self.missing: dict[int, int] = {}  # task: at least this many inputs are yet to be staged
+        self.runs: dict[int, tuple[Run, ...]] = {}  # by task, in order of assignment
+        self.cramped: dict[Run, int] = {}  # attempts whose outputs, of these sizes, wait for room
+        self.tries: dict[int, int] = {}  # task: attempts that have started and are over
+        self.overdue: set[int] = set()  # tasks that may have a second attempt beside the first
+        self.held: set[int] = set()
+        self.held_bytes = 0
+        self.awaited: list[int] = []  # the nodes that are away with inputs of its open tasks
+        self.stranded_bytes = 0  # pinned elsewhere by those that wait for a hot file
+        # Tasks that are known to fail say nothing about a release, so the breaker leaves them out.
+        self.suspect = np.zeros(campaign.tasks.count, np.bool_)
+        self.suspect_at = self.suspect.data
+        self.assigned = 0  # attempts of the others
+        self.slots = 0  # on the workers that can take its tasks, those briefly away included
+        self.hosts = 0
+        self.breaker = Breaker()
+        self.times = RunTimes(spec.estimate_s)
+
+    def fit_columns(self) -> None:
+        """Call this when the campaign has grown."""
+        campaign = self.campaign
+        self.single, self.failures_at = campaign.single, campaign.failures.data
+        self.grow(campaign.tasks.count)
+        self.suspect = extended(self.suspect, campaign.tasks.count)
+        self.suspect_at = self.suspect.data
+
+    @property
+    def open_tasks(self) -> int:
+        return self.campaign.facts.counts[TaskState.OPEN]
+
+    @property
+    def backlog_bytes(self) -> float:
+        """About what its ready and resting tasks pin."""
+        return (self.ready_bytes + self.resting_bytes) * self.distinct
+
+    @property
+    def pinned_bytes(self) -> float:
+        """By all its tasks that are not running."""
+        return self.backlog_bytes + self.held_bytes + self.stranded_bytes
+
+    @property
+    def stalled(self) -> bool:
+        return not self.slots or self.campaign.facts.paused or self.breaker.tripped
+
+    @property
+    def standing(self) -> bool:
+        """Most of what it pins is not about to go."""
+        return self.stalled or self.held_bytes > self.backlog_bytes
+
+    @property
+    def failing(self) -> bool:
+        """Its breaker has tripped, and it has tasks left to probe with."""
+        return self.breaker.tripped and self.open_tasks > 0
+
+    def review_cramped(self) -> None:
+        """Forget the attempts that have ended."""
+        for run in [run for run in self.cramped if run not in self.runs.get(run.task, ())]:
+            del self.cramped[run]
+
+    def probe_at(self, when: float) -> None:
+        self.breaker.probe_at = when
+
+
+class Host:
+    __slots__ = ("assigned", "barred", "bars", "breaker", "name", "workers")
+
+    def __init__(self, name: str) -> None:
+        self.name = name
+        self.workers = self.assigned = 0
+        self.breaker = Breaker()
+        self.barred: dict[int, float] = {}  # campaign: until when it gets none of its tasks
+        self.bars: dict[int, float] = {}  # campaign: its last bar in this bad spell, in run times
+
+
+class Pool:
+    def __init__(self, name: str) -> None:
+        self.name = name
+        self.workers: dict[str, Worker] = {}
+        self.slots = 0
+        # These two have each worker's connection.
+        self.idle: dict[Worker, Peer] = {}  # those with a free slot
+        self.spare: dict[Worker, Peer] = {}  # those with none, but with room for a waiting attempt
+        self.passed: dict[Worker, None] = {}  # taken out of those two: they fit none of `refused`
+        self.refused: set[int] = set()
+
+
+class Worker:
+    def __init__(self, hello: WorkerHello, host: Host, pool: Pool, now: float) -> None:
+        self.name, self.host, self.pool = hello.worker, host, pool
+        self.slots, self.resources = hello.slots, hello.resources
+        self.most = hello.slots + max(hello.slots // SLOTS_PER_WAITING, 1)
+        # Waiting attempts are topped up once half are used, so that one message carries several.
+        self.top_up_at = (self.slots + self.most) // 2
+        self.peer: Peer | None = None
+        self.last_peer: Peer = -1
+        self.leaving = False
+        self.usable = False  # connected, not silent, not leaving, and its host is not drained
+        self.heard_at = self.polled_at = self.left_at = -math.inf
+        self.detour = (-math.inf, -math.inf)  # since when it needs a new link, and by when
+        self.answers_polls, self.silent = hello.answers_polls, False
+        self.joined_at, self.deadline = now, math.inf
+        self.runs: dict[int, Run] = {}  # by attempt, until each has ended or has a verdict
+        self.load = 0  # of those, the ones that hold a slot or wait for one
+        self.taken = [0, 0, 0]  # their cores, memory and scratch space
+        self.payloads: dict[int, int] = {}  # campaign: the revision sent on this connection
+
+    def on_its_way(self, now: float) -> bool:
+        """Whether its link explains why nothing is heard of its attempts."""
+        since, until = self.detour
+        return now < until and self.heard_at <= since
+
+    def suits(self, queue: TaskQueue, now: float) -> bool:
+        """Whether it could take one of the queue's tasks if it had nothing else to do."""
+        if self.host.barred and queue.id in self.host.barred:
+            return False
+        if not self.lasts(queue.times.typical_s or 0, now):
+            return False
+        return not queue.has_needs or self.has(queue.needs, [0, 0, 0])
+
+    def lasts(self, seconds: float, now: float) -> bool:
+        """Whether it should be given a task that takes so long, or somewhat longer."""
+        fresh_s = FRESH_SHARE * (self.deadline - self.joined_at)
+        return self.deadline - now >= max(seconds, min(DEADLINE_MARGIN * seconds, fresh_s))
+
+    def has(self, needs: Resources, taken: list[int]) -> bool:
+        return all(
+            not limit or need + used <= limit
+            for need, used, limit in zip(
+                _amounts(needs), taken, _amounts(self.resources), strict=True
+            )
+        )
+
+    def take(self, attempt: int, queue: TaskQueue, task: int, size: int) -> "Run":
+        """Enter the attempt in the books of the worker and of the queue."""
+        host, runs = self.host, queue.runs
+        run = self.runs[attempt] = Run(
+            attempt, queue, task, size, self, queue.assigned, host.assigned
+        )
+        runs[task] = (*runs[task], run) if task in runs else (run,)
+        if not queue.suspect_at[task]:
+            queue.assigned += 1
+        host.assigned += 1
+        self.load += 1
+        if queue.has_needs:
+            self.count(queue.needs, 1)
+        return run
+
+    def count(self, needs: Resources, sign: int) -> None:
+        self.taken = [
+            used + sign * need for used, need in zip(self.taken, _amounts(needs), strict=True)
+        ]
+
+
+class Run(msgspec.Struct, eq=False):
+    attempt: int
+    queue: TaskQueue
+    task: int
+    input_bytes: int
+    worker: Worker
+    serial: int  # how many of the queue's attempts came before it
+    host_serial: int  # and of the host's
+    started: float = NOT_STARTED
+    in_slot: bool = True
+
+
+def _amounts(resources: Resources) -> tuple[int, int, int]:
+    return resources.cores, resources.memory_bytes, resources.scratch_bytes

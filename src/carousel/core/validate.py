@@ -1,0 +1,111 @@
+"""Works out every derived count and index again from the facts. Slow, so only tests call it."""
+
+from collections import Counter
+
+import numpy as np
+
+from carousel.core.buffer.copies import DELETING, GONE, STAGED, Buffer
+from carousel.core.catalog.records import TaskState
+from carousel.core.context import Context
+from carousel.core.engine import Engine
+from carousel.core.recall.visits import Visits
+from carousel.core.scheduler import Scheduler
+from carousel.core.tasks.attempts import TaskQueue
+from carousel.core.tasks.backlog import PARKED, QUEUED, RESTING
+from carousel.core.tasks.queues import HELD_STATES, TaskQueues
+from carousel.core.tasks.workforce import Workforce
+
+
+class Inconsistent(Exception):
+    pass
+
+
+def validate(engine: Engine[Scheduler]) -> None:
+    """Call it just after a step."""
+    context, of = engine.context, engine.scheduler
+    _catalog(context)
+    _buffer(context, of.buffer)
+    _visits(of.visits)
+    _queues(of.queues)
+    _workforce(of.workforce, of.queues)
+
+
+def _same(what: str, kept: object, derived: object) -> None:
+    if kept != derived:
+        raise Inconsistent(f"{what}: kept as {kept}, but the facts give {derived}")
+
+
+def _catalog(context: Context) -> None:
+    catalog = context.catalog
+    wrong = np.flatnonzero(catalog.files.claims != catalog.derive_claims())
+    _same("files with wrong claims", wrong.tolist(), [])
+    for campaign in catalog.campaigns:
+        counts = np.bincount(campaign.state, minlength=len(TaskState)).tolist()
+        _same(f"tasks of {campaign.name} by state", campaign.facts.counts, counts)
+    connected = {node.peer: node for node in context.nodes if node.peer is not None}
+    _same("nodes by connection", context.node_at, connected)
+
+
+def _buffer(context: Context, buffer: Buffer) -> None:
+    copies = [copy for store in buffer.stores for copy in store.copies.values()]
+    for store in buffer.stores:
+        its = store.copies.values()
+        _same(f"bytes on {store.name}", store.used_bytes, sum(copy.size for copy in its))
+        marked = {copy.id: copy for copy in its if copy.state is DELETING}
+        _same(f"marked on {store.name}", store.marked.keys() - marked.keys(), set())
+    _same("bytes in the buffer", buffer.used_bytes, sum(copy.size for copy in copies))
+    _same("booked copies that are gone", [c.id for c in copies if c.state is GONE], [])
+    _same("copies in use", set(buffer.by_file.values()), {c for c in copies if c.in_use})
+    _same("copies to delete", set(buffer.deleting), {c.id for c in copies if c.state is DELETING})
+    within_reach = [c for c in copies if c.state is STAGED and not c.store.node.out_of_reach]
+    servable = np.flatnonzero(buffer.servable).tolist()
+    _same("servable files", servable, sorted(copy.file for copy in within_reach))
+    claims = context.catalog.files.claims
+    _same("servable files with no claim", [file for file in servable if not claims[file]], [])
+
+
+def _visits(visits: Visits) -> None:
+    pending = {copy: visit for visit in visits.unsettled() for copy in visit.pending.values()}
+    _same("reads on order", visits.visit_of, pending)
+    for visit in visits.unsettled():
+        size_bytes = sum(copy.size for copy in visit.pending.values())
+        _same(f"bytes on order in visit {visit.id}", visit.pending_bytes, size_bytes)
+    _same("feeding visits that are not open", visits.feeding.keys() - visits.open.keys(), set())
+
+
+def _queues(queues: TaskQueues) -> None:
+    _same("live campaigns", set(queues.live), {queue.id for queue in queues.all if queue.live})
+    waiting = {queue.id for queue in queues.all if queue.ready or queue.again}
+    _same("campaigns with tasks to run", set(queues.waiting), waiting)
+    for queue in queues.all:
+        _queue(queue)
+
+
+def _queue(queue: TaskQueue) -> None:
+    name = queue.campaign.name
+    listed = [entry[1:] for entry in queue.ready] + [entry[:2] for entry in queue.again]
+    queued = [task for task, _ in listed] + [task for bulk in queue.bulk for task in bulk.tolist()]
+    for place, tasks in ((QUEUED, queued), (RESTING, queue.resting), (PARKED, queue.parked)):
+        placed = np.flatnonzero(queue.place == place).tolist()
+        _same(f"{place.name.lower()} tasks of {name}", placed, sorted(tasks))
+    _same(f"ready bytes of {name}", queue.ready_bytes, sum(size for _, size in listed))
+    resting_bytes = sum(rest.input_bytes for rest in queue.resting.values())
+    _same(f"resting bytes of {name}", queue.resting_bytes, resting_bytes)
+    held = np.flatnonzero(np.isin(queue.campaign.state, HELD_STATES, kind="table")).tolist()
+    _same(f"held tasks of {name}", sorted(queue.held), held)
+
+
+def _workforce(workforce: Workforce, queues: TaskQueues) -> None:
+    workers = [worker for pool in workforce.pools.values() for worker in pool.workers.values()]
+    for worker in workers:
+        needs = [run.queue.needs for run in worker.runs.values() if run.in_slot]
+        _same(f"load of {worker.name}", worker.load, len(needs))
+        listed = worker in worker.pool.idle or worker in worker.pool.spare
+        _same(f"{worker.name} is unusable and on offer", listed and not worker.usable, False)
+    for pool in workforce.pools.values():
+        _same(f"slots of {pool.name}", pool.slots, sum(w.slots for w in pool.workers.values()))
+    hosts = {name: host.workers for name, host in workforce.hosts.items() if host.workers}
+    _same("workers by host", hosts, dict(Counter(worker.host.name for worker in workers)))
+    held = {run for worker in workers for run in worker.runs.values()}
+    listed_runs = {run for queue in queues.all for runs in queue.runs.values() for run in runs}
+    _same("attempts that no worker holds", [run.attempt for run in listed_runs - held], [])
