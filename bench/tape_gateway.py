@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
-"""How many real bytes a second the REST gateway copies, from a site that has every file on disk.
+"""How many real bytes a second storage nodes fetch on the gateway's orders,
+from a site that has every file on disk.
 
 The simulated site is one Python process and would set the pace, so this one redirects each
 download, as dCache does, to a pool that has a process for each connection and only sends a file.
-`--movers 0` copies in the gateway's own process.
 """
 
 import argparse
@@ -109,7 +109,6 @@ def measure(folder: Path, args: argparse.Namespace) -> dict:
         drives=args.drives,
         staged_bytes=args.at_once * FILE_BYTES,
         time_scale=1_000,
-        movers=args.movers,
         authorities="secrets/ca.pem" if args.tls else None,
     )
     site = init.create(
@@ -139,11 +138,10 @@ def measure(folder: Path, args: argparse.Namespace) -> dict:
 
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--movers", type=int, default=16)
     parser.add_argument("--nodes", type=int, default=8)
     parser.add_argument("--drives", type=int, default=8)
     parser.add_argument("--at-once", type=int, default=32, help="files that the site may hold")
-    parser.add_argument("--tls", action="store_true", help="from the site, and to the nodes")
+    parser.add_argument("--tls", action="store_true", help="from the site")
     parser.add_argument("--files", type=int, default=80, help="of 500 MB")
     with tempfile.TemporaryDirectory() as scratch:
         print(json.dumps(measure(Path(scratch), parser.parse_args())))

@@ -23,7 +23,7 @@ from carousel.protocol.api import CampaignDetail
 from carousel.protocol.commands import CampaignSpec
 from carousel.rehearsal import books
 from carousel.rehearsal.history import Account
-from carousel.tape import synthetic
+from carousel.tape import recipe
 
 POLL_S = 0.5
 PATIENCE_S = 90  # for the workers to join, and between commits
@@ -33,7 +33,7 @@ STEADY = (0.2, 0.8)  # the shares of the commits between which the rate is taken
 class Book(Account):
     def expected(self, rows: pl.DataFrame):
         for row in rows.iter_rows(named=True):
-            yield row, standin.output_of(synthetic.content(row["task"], FILE_BYTES))
+            yield row, standin.output_of(recipe.content(row["task"], FILE_BYTES))
 
 
 def _faults(detail: CampaignDetail, rows: pl.DataFrame) -> list[str]:

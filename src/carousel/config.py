@@ -25,6 +25,7 @@ Role = Literal["operator", "worker", "node", "viewer"]
 ROLES: tuple[Role, ...] = get_args(Role)
 TAPE = "tape"  # the tape service's name, as a node
 SITE_MOUNT_AGE_S = 3_600.0
+RETIRED_TAPE_KEYS = ("movers", "mover_hosts")  # a stored cluster.toml may have them
 
 
 class Listener(Strict, frozen=True, kw_only=True):
@@ -94,6 +95,7 @@ class LibraryConfig(TapeConfig, frozen=True, kw_only=True, tag="library"):
 
     path: str = "tape"  # relative to the cluster's folder
     others_mount_s: Wait = 0  # other users take each idle drive, for about this long at a time
+    server: list[Listener] | None = None  # they send its large files; default: the tape service
 
 
 class RestConfig(TapeConfig, frozen=True, kw_only=True, tag="rest"):
@@ -109,8 +111,6 @@ class RestConfig(TapeConfig, frozen=True, kw_only=True, tag="rest"):
     key_file: str | None = None  # if the key is not in `certificate_file`
     authorities: str | None = None  # a PEM file or a hashed folder; default: the system's
     activity: str | None = None  # passed to the site as `targetedMetadata`
-    movers: Annotated[int, Meta(ge=0, le=256)] = 16  # the most that copy large files, a host
-    mover_hosts: list[Host] | None = None  # further machines for movers, reached by ssh
     mount_age_s: Wait | None = SITE_MOUNT_AGE_S
     request_files: Positive = 200
     poll_s: Seconds = 60  # at full scale
@@ -143,8 +143,12 @@ class Cluster(Strict, frozen=True, kw_only=True):
     timers: Timers = msgspec.field(default_factory=Timers)
 
     @property
+    def tape_servers(self) -> list[Listener]:
+        return self.tape.server or [] if isinstance(self.tape, LibraryConfig) else []
+
+    @property
     def listeners(self) -> list[Listener]:
-        return [*self.coordinator, *self.storage]
+        return [*self.coordinator, *self.storage, *self.tape_servers]
 
     def require_tls(self, node: Listener) -> None:
         if not (self.tls or node.on_loopback):
@@ -236,6 +240,8 @@ def _load(path: Path) -> Cluster:
                 f"{path} has format {keys['format']}; this release reads {FORMAT}"
             )
         _read_sizes(keys)
+        for key in RETIRED_TAPE_KEYS if isinstance(keys.get("tape"), dict) else ():
+            keys["tape"].pop(key, None)
         cluster = msgspec.convert(keys, Cluster)
         cluster.check()
         return cluster

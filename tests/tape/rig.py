@@ -18,7 +18,7 @@ from carousel.protocol.tape import Read, ReadFailure, Recall, TapeHello, TapeRep
 from carousel.protocol.worker import Input
 from carousel.storage import node
 from carousel.storage.client import StorageClient
-from carousel.tape import journal, service, synthetic
+from carousel.tape import journal, recipe, service, synthetic
 from tests.support.sites import FakeLeader, fake_leader, running, until
 
 
@@ -80,7 +80,7 @@ class Rig:
         client = StorageClient(self.site, "worker")
         for read in reads:
             source = Input(copy=read.copy, file=read.file, size=read.size, node=read.node)
-            assert await client.fetch(source) == synthetic.content(read.path, read.size)
+            assert await client.fetch(source) == recipe.content(read.path, read.size)
         await client.close()
 
     def trace(self) -> tuple[pl.DataFrame, pl.DataFrame]:

@@ -11,8 +11,8 @@ import pytest
 from carousel.config import LibraryConfig
 from carousel.errors import BadInput, Conflict, Corrupt, VersionMismatch
 from carousel.inputs import inventory
-from carousel.tape import cartridge, synthetic
-from carousel.tape.cartridge import OutputIndex
+from carousel.tape import cartridge, recipe, synthetic
+from carousel.tape.cartridge import Shelf
 from carousel.tape.ingest import ingest
 from tests.support.sites import make_site
 from tests.tape.rig import archive
@@ -41,7 +41,7 @@ def test_the_inventory_of_an_ingest_finds_every_byte(folder, tmp_path):
     assert len(done.cartridges) > 1
     for row in rows:
         data = (tmp_path / row["file"][1:]).read_bytes()
-        extent = OutputIndex(tmp_path / "cluster/tape").open(row["cartridge"]).find(row["file"])
+        extent = Shelf(tmp_path / "cluster/tape").open(row["cartridge"]).find(row["file"])
         assert (whole(extent), row["adler32"]) == (data, zlib.adler32(data))
         assert (extent.position, extent.size) == (7 * row["position"], 7 * row["size"])
 
@@ -93,7 +93,7 @@ def test_verify_names_the_damaged_file(folder, tmp_path):
 
     assert library("ingest", folder, "--cartridge-size", "1GB")[1]["cartridges"] == ["TC0001"]
     assert library("verify")[0] == 0
-    path = OutputIndex(site.folder / "tape").path("TC0001")
+    path = Shelf(site.folder / "tape").path("TC0001")
     path.chmod(0o644)
     with path.open("r+b") as file:
         file.seek(1_000_000)
@@ -113,7 +113,7 @@ def test_verify_names_the_damaged_file(folder, tmp_path):
 )
 def test_a_cartridge_of_another_version_or_cut_short_is_refused(tmp_path, change, error):
     archive(tmp_path, [100])
-    shelf = OutputIndex(tmp_path)
+    shelf = Shelf(tmp_path)
     shelf.path("bad").write_bytes(change(shelf.path("T0").read_bytes()))
     with pytest.raises(error):
         shelf.open("bad")
@@ -129,10 +129,10 @@ def test_scaling_keeps_the_order_of_rows_and_lets_no_files_overlap(tmp_path):
     rng.shuffle(rows)
     scaled = pl.DataFrame(synthetic.build(tmp_path / "tape", pl.DataFrame(rows).to_arrow(), 1_000))
     for row, (name, label, _, size, _, adler32) in zip(rows, scaled.iter_rows(), strict=True):
-        extent = OutputIndex(tmp_path / "tape").open(label).find(row["file"])
+        extent = Shelf(tmp_path / "tape").open(label).find(row["file"])
         assert (extent.position, extent.size) == (row["position"], row["size"])
         assert size == -(-row["size"] // 1_000)
-        assert whole(extent) == synthetic.content(name, size)
+        assert whole(extent) == recipe.content(name, size)
         assert int(adler32, 16) == zlib.adler32(whole(extent))
     tail = (pl.col("position") + pl.col("size")).shift().over("cartridge")
     assert scaled.sort("position").filter(pl.col("position") < tail).is_empty()

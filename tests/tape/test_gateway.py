@@ -1,32 +1,25 @@
 import asyncio
 import contextlib
-import os
 import shutil
 import signal
-import ssl
 import sys
 import time
-from pathlib import Path
-from subprocess import PIPE
 
 import msgspec
 import pytest
-from aiohttp import web
-from aiohttp.test_utils import RawTestServer
-from yarl import URL
+from OpenSSL import crypto
 
 from carousel import eventlog
-from carousel.config import LibraryConfig, RestConfig
+from carousel.config import LibraryConfig, RestConfig, Site
 from carousel.errors import BadInput, Forbidden
 from carousel.net.ports import free_port
 from carousel.protocol.tape import Read, Recall, TakeBack, TapeHello, TapeReport
 from carousel.tape import conditions, logs
-from carousel.tape.rest import gateway, movers, record, rehearsal, schema, server
+from carousel.tape.rest import gateway, record, rehearsal, schema, server
 from carousel.tape.rest.dialects import DIALECTS
-from carousel.tape.rest.download import Download, SourceBroke
 from carousel.tape.rest.site import TapeSite
 from tests.support.sites import make_site, until
-from tests.tape.rig import archive, rigged, violations
+from tests.tape.rig import archive, rigged, site_tls, violations
 
 SCALE = 100_000
 SMALL, LARGE = 2 * 10**9, 20 * 10**9  # 20 kB and 200 kB of real bytes
@@ -313,13 +306,8 @@ async def test_failures_are_told_apart(tmp_path, dialect):
     assert_clean(rig)
 
 
-@pytest.mark.parametrize(
-    ("size", "outcome"), [(SMALL, "staged"), (LARGE, "drive"), (2 * LARGE, "drive")]
-)
-async def test_a_download_that_breaks_off_stages_nothing_short(
-    tmp_path, monkeypatch, size, outcome
-):
-    monkeypatch.setattr(movers, "LARGE_BYTES", 2 * LARGE // SCALE)
+@pytest.mark.parametrize(("size", "outcome"), [(SMALL, "staged"), (LARGE, "drive")])
+async def test_a_download_that_breaks_off_stages_nothing_short(tmp_path, size, outcome):
     async with connected(tmp_path, "dcache", [size]) as rig, rig.tape():
         inject(rig, conditions.BadReads(1, "short"))
         assert await rig.outcomes(rig.recall(1, "T0")) == [outcome]
@@ -414,35 +402,8 @@ async def test_calls_cut_off_by_a_crash_are_reported_and_not_made_again(tmp_path
     assert states == ["stage_reply_lost", "held", "release_reply_lost"]
 
 
-def movers_of(pid: int) -> list[int]:
-    children = Path(f"/proc/{pid}/task/{pid}/children").read_text().split()
-    return [int(c) for c in children if b"rest.movers" in Path(f"/proc/{c}/cmdline").read_bytes()]
-
-
-async def test_large_files_go_through_child_processes_that_may_die(tmp_path, monkeypatch):
-    monkeypatch.setattr(movers, "LARGE_BYTES", LARGE // SCALE)
-    async with connected(tmp_path, "dcache", [LARGE] * 3, movers=2) as rig:
-        async with rig.tape():
-            inject(rig, conditions.SiteTrouble(1, "eviction"))
-            await rig.check_bytes(rig.recall(1, "T0"))
-            first = movers_of(os.getpid())
-            assert 1 <= len(first) <= 2
-            for pid in first:
-                os.kill(pid, signal.SIGSTOP)
-            stuck = rig.recall(2, "T1", rig.reads("T1")[:1])
-            await until(lambda: 2 in rig.ended())
-            for pid in first:
-                os.kill(pid, signal.SIGKILL)
-            assert await rig.outcomes(stuck) == ["drive"]
-            await rig.check_bytes(rig.recall(3, "T1"))
-        assert not movers_of(os.getpid())
-    assert len(rig.trace()[1]) == 6
-    assert_clean(rig)
-
-
 @every_dialect
-async def test_a_mover_checks_a_file_against_the_sites_own_checksum(tmp_path, dialect, monkeypatch):
-    monkeypatch.setattr(movers, "LARGE_BYTES", LARGE // SCALE)
+async def test_a_node_checks_a_file_against_the_sites_own_checksum(tmp_path, dialect):
     async with connected(tmp_path, dialect, [LARGE]) as rig, rig.tape():
         await rig.check_bytes(rig.recall(1, "T0"))
         inject(rig, conditions.BadReads(1, "corrupt"))
@@ -451,68 +412,27 @@ async def test_a_mover_checks_a_file_against_the_sites_own_checksum(tmp_path, di
     assert_clean(rig)
 
 
-async def test_a_large_download_takes_the_token_to_no_other_host_and_names_no_redirect():
-    seen, door, pool = [], free_port(), free_port()
-    onward = {"/a": "/b", "/b": f"http://127.0.0.1:{pool}/c?key=secret", "/gone": "/d?key=secret"}
-
-    async def answer(request):
-        seen.append((request.path, "Authorization" in request.headers))
-        if request.path in onward:
-            raise web.HTTPTemporaryRedirect(onward[request.path])
-        return web.Response(body=b"bytes", status=200 if request.path == "/c" else 503)
-
-    def fetch(path: str) -> bytes:
-        url, space = URL(f"http://127.0.0.1:{door}{path}"), memoryview(bytearray(9))
-        file = Download(url, {"Authorization": "Bearer x"}, ssl.create_default_context())
-        with contextlib.closing(file):
-            return space[: file.read_into(space)].tobytes()
-
-    async with RawTestServer(answer, port=door), RawTestServer(answer, port=pool):
-        assert await asyncio.to_thread(fetch, "/a") == b"bytes"
-        assert seen == [("/a", True), ("/b", True), ("/c", False)]
-        with pytest.raises(SourceBroke, match=r"/gone answered 503$"):
-            await asyncio.to_thread(fetch, "/gone")
+@pytest.mark.parametrize("hashed", [False, True])
+async def test_nodes_get_the_sites_certificates_from_the_gateway(tmp_path, hashed):
+    tls, files = site_tls(make_site(tmp_path / "other"), ask_certificate=True)
+    authorities, port = files.authority, free_port()
+    if hashed:
+        (authorities := tmp_path / "hashed").mkdir()
+        name = crypto.load_certificate(crypto.FILETYPE_PEM, files.authority.read_bytes())
+        shutil.copy(files.authority, authorities / f"{name.subject_name_hash():08x}.0")
+    keys = {
+        "certificate_file": files.certificate,
+        "key_file": files.key,
+        "authorities": authorities,
+    }
+    keys = {key: str(path) for key, path in keys.items()} | {"url": f"davs://localhost:{port}"}
+    site = connected(tmp_path, "dcache", **keys)
+    async with site as rig, server.serve(rig.remote, port, None, tls), rig.tape():
+        await rig.check_bytes(rig.recall(1, "T0"))
 
 
-FAKE_SSH = """#!/bin/sh
-while [ "$1" != -- ]; do shift; done
-echo "$2" >> "$(dirname "$0")/asked"
-[ "$2" = down ] && exit 255
-echo "Welcome to $2"
-exec sh -c "exec $3"
-"""
-
-
-async def test_movers_run_on_other_hosts_and_one_that_is_down_costs_no_read(
-    tmp_path, monkeypatch, caplog
-):
-    folder = tmp_path / "a b's"
-    folder.mkdir()
-    (folder / "ssh").write_text(FAKE_SSH)
-    (folder / "ssh").chmod(0o755)
-    monkeypatch.setenv("PATH", f"{folder}:{os.environ['PATH']}")
-    monkeypatch.setattr(movers, "LARGE_BYTES", LARGE // SCALE)
-    monkeypatch.setattr(movers, "SHUN_S", 3_600)
-    site = connected(folder, "dcache", [LARGE] * 6, movers=1, mover_hosts=["down", "up"])
-    async with site as rig:
-        async with rig.tape():
-            await rig.check_bytes(rig.recall(1, "T0") + rig.recall(2, "T1"))
-        assert not movers_of(os.getpid())
-    assert (folder / "asked").read_text().split() in (["down", "up"], ["up", "down"])
-    assert "failed on down" in caplog.text and "failed on up" not in caplog.text
-    kinds = [
-        {row[0] for batch in eventlog.batches(path) for row in batch}
-        for path in eventlog.files(rig.journal, logs.GATEWAY_LOG)
-    ]
-    assert sum("copying" in found for found in kinds) == 2  # the mover here, and the one on `up`
-    assert len(rig.trace()[1]) == 12
-    assert_clean(rig)
-
-
-async def test_a_mover_ends_with_its_input(tmp_path):
-    async with connected(tmp_path, "dcache") as rig:
-        mover = await asyncio.create_subprocess_exec(
-            sys.executable, "-m", movers.__name__, rig.site.folder, stdin=PIPE, stderr=PIPE
-        )
-        mover.stdin.close()
-        assert (await mover.stderr.read(), await mover.wait()) == (b"", 0)
+def test_a_stored_configuration_with_movers_still_opens(tmp_path):
+    tape = RestConfig(url="https://tape.invalid", staged_bytes=1)
+    path = make_site(tmp_path, tape=tape).folder / "cluster.toml"
+    path.write_text(path.read_text().replace("[tape]", '[tape]\nmovers = 16\nmover_hosts = ["a"]'))
+    assert Site(tmp_path).cluster.tape == tape

@@ -12,7 +12,7 @@ import pytest
 from carousel.config import LibraryConfig
 from carousel.eventlog import EventLog
 from carousel.net.ports import free_port
-from carousel.tape import synthetic
+from carousel.tape import recipe, synthetic
 from carousel.tape.rest import server
 from carousel.tape.rest.dialects import DIALECTS
 from carousel.tape.rest.site import TapeSite
@@ -72,7 +72,7 @@ async def test_gfal2_stages_polls_copies_and_releases(tmp_path, dialect):
         assert site.pinned() == [NAME]
         assert (await gfal("sum", url, "ADLER32")).split()[1] == adler32.as_py()
         await gfal("copy", "-K", "ADLER32", url, (tmp_path / "copy").as_uri())
-        assert (tmp_path / "copy").read_bytes() == synthetic.content(NAME, SIZE)
+        assert (tmp_path / "copy").read_bytes() == recipe.content(NAME, SIZE)
         await gfal("evict", url, *requests)
         assert not site.pinned()
         assert (await gfal("xattr", url, "user.status")).strip() == "NEARLINE"

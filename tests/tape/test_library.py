@@ -4,17 +4,22 @@ import signal
 import sys
 import time
 
+import aiohttp
+import msgspec
 import polars as pl
 import pytest
+from yarl import URL
 
 from carousel import eventlog
-from carousel.config import LibraryConfig
+from carousel.config import LibraryConfig, Listener
+from carousel.net.ports import free_port
 from carousel.protocol.storage import Address, Directory
 from carousel.protocol.tape import Read, Recall, TakeBack, TapeHello, TapeReport
 from carousel.storage import pipe
-from carousel.tape import conditions, courier, library
-from carousel.tape.cartridge import CHUNK_BYTES, OutputIndex
-from tests.support.sites import fake_leader, make_site, paused_node, until
+from carousel.tape import conditions, courier, library, server
+from carousel.tape.cartridge import CHUNK_BYTES, Shelf
+from tests.support.clusters import Shell
+from tests.support.sites import fake_leader, make_site, paused_node, running, until
 from tests.tape.rig import Rig, archive, rigged, storage, violations
 
 SCALE = 10_000
@@ -42,7 +47,7 @@ async def test_bytes_arrive_no_earlier_than_the_log_says_and_tape_is_unchanged(t
     staged = {r[2]: r[1] for r in eventlog.read(rig.journal, "storage") if r[0] == "staged"}
     for copy, end_s in reads.select("copy", "end_s").iter_rows():
         assert (staged[copy] - rig.origin_s) * CONFIG.time_scale >= end_s - 1
-    shelf = OutputIndex(rig.site.folder / "tape")
+    shelf = Shelf(rig.site.folder / "tape")
     for label in shelf.labels():
         shelf.open(label).verify()
         assert not shelf.path(label).stat().st_mode & 0o222
@@ -62,6 +67,7 @@ async def test_a_stalled_process_catches_up_without_drift(tmp_path):
 
 async def test_a_slow_receiver_delays_the_drive(tmp_path, monkeypatch):
     monkeypatch.setattr(library, "DRIVE_BUFFER_BYTES", CHUNK_BYTES)
+    monkeypatch.setattr(library, "LEAST_BUFFER_FILES", 1)
     deliver = courier.Courier.deliver
 
     async def slowly(self, read, data):
@@ -72,7 +78,7 @@ async def test_a_slow_receiver_delays_the_drive(tmp_path, monkeypatch):
     async with rigged(*prepare(tmp_path, [LARGE, LARGE])) as rig, rig.tape():
         await rig.check_bytes(rig.recall(1, "T0"))
     mounts, reads = rig.trace()
-    assert (reads["end_s"] - reads["start_s"]).min() > 0.29 * CONFIG.time_scale
+    assert (reads["end_s"] - reads["start_s"])[1] > 0.29 * CONFIG.time_scale
     assert not violations(CONFIG, [LARGE, LARGE], mounts, reads)
 
 
@@ -124,7 +130,7 @@ async def test_a_drive_dies_in_mid_stream(tmp_path):
     site, files = prepare(tmp_path, sizes, config)
     async with rigged(site, files) as rig, rig.tape():
         reads = rig.recall(1, "T0")
-        await until(lambda: any(r[0] == "began" for r in eventlog.read(rig.journal, "tape")))
+        await until(lambda: any(r[0] == "mount" for r in eventlog.read(rig.journal, "tape")))
         conditions.add(site.folder / "tape", conditions.Outage([0], 0, time.time() + 60, True))
         assert await rig.outcomes(reads) == ["drive", "taken_back"]
         await rig.check_bytes(rig.recall(2, "T1", rig.reads("T1")[2:]))
@@ -136,7 +142,7 @@ async def test_a_drive_dies_in_mid_stream(tmp_path):
 async def test_what_cannot_be_read_is_named(tmp_path):
     site, files = prepare(tmp_path, [SMALL, SMALL])
     conditions.add(site.folder / "tape", conditions.Unreadable("T0", time.time() + 3_600))
-    OutputIndex(site.folder / "tape").path("T1").unlink()
+    Shelf(site.folder / "tape").path("T1").unlink()
     async with rigged(site, files) as rig, rig.tape():
         for visit, label in ((1, "T0"), (2, "T1")):
             assert await rig.outcomes(rig.recall(visit, label)) == ["cartridge", "taken_back"]
@@ -162,7 +168,7 @@ async def test_a_node_that_restarts_costs_no_second_read(tmp_path, monkeypatch):
         rig = Rig(site, files, leader)
         async with rig.tape():
             reads = rig.recall(1, "T0")
-            await until(lambda: any(r[0] == "began" for r in eventlog.read(rig.journal, "tape")))
+            await until(lambda: any(r[0] == "read" for r in eventlog.read(rig.journal, "tape")))
             async with storage(rig):
                 await rig.check_bytes(reads)
 
@@ -196,8 +202,9 @@ async def test_a_drive_that_is_held_up_by_a_silent_node_goes_on_once_the_read_is
     tmp_path, monkeypatch
 ):
     monkeypatch.setattr(library, "DRIVE_BUFFER_BYTES", CHUNK_BYTES)
+    monkeypatch.setattr(library, "LEAST_BUFFER_FILES", 1)
     monkeypatch.setattr(pipe, "TICK_S", 10**6)
-    async with rigged(*prepare(tmp_path, [LARGE, SMALL])) as rig, rig.tape():
+    async with rigged(*prepare(tmp_path, [LARGE, LARGE])) as rig, rig.tape():
         with paused_node() as (url, listener):
             reads = rig.reads("T0")
             reads[0].node = "s2"
@@ -206,3 +213,40 @@ async def test_a_drive_that_is_held_up_by_a_silent_node_goes_on_once_the_read_is
             with (await asyncio.get_running_loop().sock_accept(listener))[0]:
                 rig.send(TakeBack([reads[0].copy]))
                 assert await rig.outcomes(reads) == ["node", "staged"]
+
+
+@pytest.mark.parametrize("tls", [False, True])
+async def test_listed_servers_send_the_files_and_one_that_is_down_costs_no_read(tmp_path, tls):
+    listed = [Listener(name=name, port=free_port()) for name in ("down", "up")]
+    config = msgspec.structs.replace(CONFIG, server=listed)
+    site = make_site(tmp_path / "cluster", tape=config, tls=tls)
+    files = archive(site.folder / "tape", [LARGE], scale=SCALE)
+    async with rigged(site, files) as rig, rig.tape():
+        assert await rig.outcomes(rig.recall(1, "T0")) == ["drive"]
+        async with running(server.run(site, "up")):
+            await rig.check_bytes([read for n in range(3) for read in rig.recall(n + 2, f"T{n}")])
+
+
+async def test_a_tape_server_gives_nothing_without_the_token(tmp_path):
+    site, files = prepare(tmp_path)
+    async with server.servers(site, CONFIG) as servers, aiohttp.ClientSession() as session:
+        for name, authorised, status in [(files["file"][1], False, 401), ("../x", True, 404)]:
+            ((url, headers, _),) = servers.sources(0, "T0", name, None)
+            answer = await session.get(
+                URL(url, encoded=True), headers=headers if authorised else {}
+            )
+            assert (answer.status, await answer.read()) == (status, b"")
+
+
+async def test_generated_files_take_no_disk_and_arrive_over_tls_as_their_recipe_says(tmp_path):
+    config = LibraryConfig(time_scale=3_000)
+    site = make_site(tmp_path / "cluster", tape=config, tls=True)
+    for dataset, size in (("large", "3MB"), ("small", "10kB")):
+        Shell(tmp_path)("library", "generate", 4, size, "--dataset", dataset)
+    assert "0 damaged" in Shell(tmp_path)("library", "verify")
+    assert sum(path.stat().st_size for path in (site.folder / "tape").iterdir()) < 2_000
+    text = {"adler32": pl.String}
+    files = pl.read_csv(site.folder / "*.csv", schema_overrides=text).with_row_index("id")
+    async with rigged(site, files) as rig, rig.tape():
+        labels = enumerate(files["cartridge"].unique(), 1)
+        await rig.check_bytes([read for visit in labels for read in rig.recall(*visit)])

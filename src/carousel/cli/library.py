@@ -3,7 +3,7 @@
 import shlex
 from datetime import UTC, datetime
 from pathlib import Path
-from typing import Annotated
+from typing import TYPE_CHECKING, Annotated
 
 import msgspec
 import typer
@@ -20,30 +20,37 @@ from carousel.cli.common import (
 from carousel.config import TAPE, LibraryConfig, RestConfig, Site
 from carousel.errors import BadInput, CarouselError
 
+if TYPE_CHECKING:
+    from carousel.tape.ingest import Ingested
+
 SHOWN_SKIPS = 5
+MAX_GENERATED_FILES, MAX_GENERATED_BYTES = 10**6, 10**12
+
+InventoryOption = Annotated[
+    Path | None,
+    typer.Option(metavar="CSV", help="Where to list them.", show_default="CLUSTER/DATASET.csv"),
+]
+CartridgeSizeOption = Annotated[
+    str | None,
+    typer.Option(metavar="SIZE", help="Such as 2GB.", show_default="4 cartridges a drive"),
+]
 
 
 def register(app: typer.Typer) -> None:
     group = typer.Typer(no_args_is_help=True, help="Put files on tape, and check the tape system.")
-    for command in (ingest, verify, check, pins, serve):
+    for command in (ingest, generate, verify, check, pins, serve):
         group.command()(command)
     app.add_typer(group, name="library", rich_help_panel=common.START)
 
 
 def ingest(
     folder: Annotated[Path, typer.Argument(help="Its files are only read.")],
-    inventory: Annotated[
-        Path | None,
-        typer.Option(metavar="CSV", help="Where to list them.", show_default="CLUSTER/DATASET.csv"),
-    ] = None,
+    inventory: InventoryOption = None,
     dataset: Annotated[
         str | None,
         typer.Option(help="Files are named /DATASET/PATH.", show_default="the folder's name"),
     ] = None,
-    cartridge_size: Annotated[
-        str | None,
-        typer.Option(metavar="SIZE", help="Such as 2GB.", show_default="4 cartridges a drive"),
-    ] = None,
+    cartridge_size: CartridgeSizeOption = None,
     cluster: ClusterOption = DEFAULT_CLUSTER,
     as_json: JsonOption = False,
 ) -> None:
@@ -57,6 +64,30 @@ def ingest(
         common.warn(f"Skipped {path}: not a plain file or folder of yours.")
     if len(done.skipped) > SHOWN_SKIPS:
         common.warn(f"Skipped {len(done.skipped) - SHOWN_SKIPS:,} more; --json lists them all.")
+    _tell_of(done, as_json)
+
+
+def generate(
+    files: Annotated[int, typer.Argument(min=1, max=MAX_GENERATED_FILES, help="How many.")],
+    size: Annotated[str, typer.Argument(help="Their mean size, such as 2GB.")],
+    inventory: InventoryOption = None,
+    dataset: Annotated[str, typer.Option(help="Files are named /DATASET/NUMBER.raw.")] = "made",
+    cartridge_size: CartridgeSizeOption = None,
+    cluster: ClusterOption = DEFAULT_CLUSTER,
+    as_json: JsonOption = False,
+) -> None:
+    """Put made-up files on new simulated cartridges, to test at full size. They take no disk."""
+    from carousel.tape import ingest as laying
+
+    library, mean_bytes = _library(Site(cluster)), units.parse_size(size)
+    if mean_bytes > MAX_GENERATED_BYTES:
+        raise BadInput(f"the mean size may be {units.size(MAX_GENERATED_BYTES)} at most")
+    most_bytes = units.parse_size(cartridge_size) if cartridge_size else None
+    done = laying.generate(files, mean_bytes, cluster, library, inventory, dataset, most_bytes)
+    _tell_of(done, as_json)
+
+
+def _tell_of(done: "Ingested", as_json: bool) -> None:
     common.emit(
         done,
         as_json,
@@ -68,10 +99,10 @@ def ingest(
 
 def verify(cluster: ClusterOption = DEFAULT_CLUSTER, as_json: JsonOption = False) -> None:
     """Read every simulated cartridge, and check it against the checksums it was written with."""
-    from carousel.tape.cartridge import OutputIndex
+    from carousel.tape.cartridge import Shelf
 
     site = Site(cluster)
-    shelf = OutputIndex(site.folder / _library(site).path)
+    shelf = Shelf(site.folder / _library(site).path)
     sound, damaged = {}, {}
     for label in shelf.labels():
         try:

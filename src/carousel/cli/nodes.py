@@ -41,15 +41,24 @@ def storage(
 
 
 def tape(
-    data: DataOption = None, journal: JournalOption = None, cluster: ClusterOption = DEFAULT_CLUSTER
+    server: Annotated[
+        str | None, typer.Argument(help="Run only this tape server of the simulated library.")
+    ] = None,
+    data: DataOption = None,
+    journal: JournalOption = None,
+    cluster: ClusterOption = DEFAULT_CLUSTER,
 ) -> None:
     """Run the tape service: the simulated library, or the gateway to a site's tape."""
     from carousel.config import TAPE, Site
     from carousel.net import process
+    from carousel.tape import server as tape_server
     from carousel.tape import service
 
     site = Site(cluster)
-    process.run(TAPE, service.run(site, data or site.data(TAPE), journal))
+    if server is None:
+        process.run(TAPE, service.run(site, data or site.data(TAPE), journal))
+    else:
+        process.run(server, tape_server.run(site, server))
 
 
 def register(app: typer.Typer) -> None:

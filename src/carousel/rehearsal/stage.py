@@ -20,7 +20,7 @@ from carousel.rehearsal.options import Options
 from carousel.rehearsal.script import BEHAVIOUR, Folders, Script
 from carousel.sim.scenario import Campaign, Scenario, Work
 from carousel.site import init
-from carousel.tape import synthetic
+from carousel.tape import recipe, synthetic
 from carousel.tape.rest import rehearsal as tape_site
 
 # Files shrink until the archive is about this large, but stay between these two sizes.
@@ -130,7 +130,7 @@ def _write_cartridges(folder: Path, files: pa.Table, size_scale: int) -> pa.Tabl
 def _digests(inventory: pa.Table) -> NDArray[np.uint64]:
     """From the recipe of each file, so a wrong byte anywhere from the cartridge on will show."""
     digests = (
-        standin.digest(synthetic.content(name, size))
+        standin.digest(recipe.content(name, size))
         for batch in inventory.to_batches(CHUNK_FILES)
         for name, size in zip(batch["file"].to_pylist(), batch["size"].to_pylist(), strict=True)
     )

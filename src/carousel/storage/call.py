@@ -93,6 +93,11 @@ class Call:
         else:
             self._pipe.close()
 
+    def end(self) -> None:
+        """Close one whose first reply was all."""
+        self._ended_well = True
+        self.close()
+
     async def begin(self, opening: wire.Opening) -> wire.Reply:
         def begin() -> wire.Reply:
             self._pipe.send(opening)

@@ -21,7 +21,7 @@ from collections.abc import (
 from functools import partial
 from io import FileIO
 from pathlib import Path
-from typing import Self, TypeVar
+from typing import NamedTuple, Self, TypeVar
 
 import msgspec
 
@@ -45,9 +45,10 @@ from carousel.storage.call import Call, Caller
 from carousel.storage.channel import Channel
 from carousel.storage.lookout import Lookout
 from carousel.storage.patience import Patience
+from carousel.storage.pull import SourceBroke
 from carousel.storage.wire import SMALL_BYTES
 
-__all__ = ["SMALL_BYTES", "Content", "StorageClient", "Stored"]
+__all__ = ["SMALL_BYTES", "Content", "Source", "SourceBroke", "StorageClient", "Stored"]
 
 log = logging.getLogger(__name__)
 
@@ -59,6 +60,14 @@ FIRST_RETRY_S = 0.02
 LAST_RETRY_S = 1.0
 WARN_EVERY_S = 60.0
 SHUN_S = 2.0  # a node that failed to store an output is the last choice for this long
+
+
+class Source(NamedTuple):
+    """Where a storage node fetches a copy."""
+
+    url: str
+    headers: dict[str, str]
+    trust: wire.Trust
 
 
 class Stored(msgspec.Struct):
@@ -139,6 +148,24 @@ class StorageClient:
             if callable(data):
                 data = streams.read_with(data)
             await call.upload(streams.once(data) if isinstance(data, bytes) else data, read.size)
+
+    async def pull(self, read: Read, source: Source, patience_s: float = 0) -> None:
+        """As `deliver`, but the node fetches the bytes itself. Also raises SourceBroke."""
+        url, headers, trust = source
+        order = wire.PullCopy(
+            read.copy, read.file, read.size, read.adler32, url, headers, trust.digest
+        )
+
+        async def call() -> tuple[Call, wire.Reply]:
+            with contextlib.suppress(NotFound):
+                return await self._call(read.node, order)
+            await self._ask(read.node, trust)
+            return await self._call(read.node, order)
+
+        done, reply = await _patiently(call, patience_s)
+        done.end()
+        if reply.broke:
+            raise SourceBroke(*reply.broke)
 
     async def fetch(self, source: Input, patience_s: float = 0) -> bytes:
         """An input, checked. Raises NotFound if it is gone, and Corrupt if it is bad."""

@@ -32,6 +32,7 @@ from carousel.storage.channel import Outbox
 from carousel.storage.output_index import Output
 from carousel.storage.outputs import Outputs
 from carousel.storage.pipe import Pipe
+from carousel.storage.pull import Puller, SourceBroke
 
 T = TypeVar("T")
 
@@ -45,7 +46,7 @@ MAX_ID = 2**63 - 1
 
 # The tape service and other storage nodes share the role `node`.
 _MAY_ASK: dict[Role, tuple[type, ...]] = {
-    "node": (wire.PutCopy, wire.GetOutput, wire.CheckOutput),
+    "node": (wire.PutCopy, wire.PullCopy, wire.Trust, wire.GetOutput, wire.CheckOutput),
     "worker": (wire.GetCopy, wire.CheckCopy, wire.PutOutput, wire.GetOutput, wire.CheckOutput),
     "operator": (wire.GetOutput, wire.CheckOutput),
 }
@@ -60,6 +61,7 @@ class Server:
     def __init__(self, site: Site, buffer: Buffer, outputs: Outputs, incarnation: int) -> None:
         self._roles = security.roles_by_digest(site)
         self._buffer, self._outputs = buffer, outputs
+        self._puller = Puller(buffer)
         self._receipt = wire.Reply(incarnation=incarnation)
         self._stopping = False
         self._streams = 0
@@ -80,6 +82,7 @@ class Server:
         await asyncio.sleep(DRAIN_POLL_S)  # for the last replies to leave
         for transport in self._transports:
             transport.close()
+        self._puller.close()
 
     def _vet(self, request: wire.StreamRequest, role: Role) -> None:
         if self._stopping:
@@ -153,6 +156,9 @@ class Server:
         elif isinstance(request, wire.PutCopy):
             put = request
             self._buffer.put(put.copy, put.file, put.size, put.adler32, put.data, stored)
+        elif isinstance(request, wire.Trust):
+            self._puller.trust(request)
+            stored(None)
 
     def _stored(self, number: int, outbox: Outbox, error: CarouselError | None) -> None:
         outbox.add(number, _refusal(error) if error else self._receipt)
@@ -200,6 +206,8 @@ class Server:
                 upload = _Upload(pipe, size)
                 await self._buffer.receive(copy, file, size, adler32, upload)
                 await _reply(pipe, wire.Reply(held=not upload.began))
+            case wire.PullCopy():
+                await _reply(pipe, await _busy(pipe, self._pull(request)))
             case wire.PutOutput(key, size, sha256):
                 await _busy(pipe, self._outputs.receive(key, size, sha256, _Upload(pipe, size)))
                 await _reply(pipe, self._receipt)
@@ -215,6 +223,13 @@ class Server:
                     await self._download(pipe, request)
                 finally:
                     self._downloads.release()
+
+    async def _pull(self, order: wire.PullCopy) -> wire.Reply:
+        try:
+            await self._puller.pull(order)
+        except SourceBroke as error:
+            return wire.Reply(broke=(str(error), error.status, error.admitted))
+        return self._receipt
 
     async def _turn(self, pipe: Pipe) -> None:
         if not self._downloads.locked():

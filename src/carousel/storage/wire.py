@@ -5,6 +5,7 @@ and a Reply. If that is no error, the bytes follow, and after an upload another 
 stream that ended well, the connection may carry the next.
 """
 
+import hashlib
 from typing import Annotated
 
 import msgspec
@@ -32,6 +33,30 @@ class PutCopy(_Request):
     size: Number
     adler32: int
     data: bytes = b""
+
+
+class PullCopy(_Request):
+    """Fetch it from the tape system. The reply comes once it is staged, or has failed."""
+
+    copy: Number
+    file: Number
+    size: Number
+    adler32: int
+    url: str
+    headers: dict[str, str]
+    trust: bytes  # the digest of a Trust that the node has been sent
+
+
+class Trust(_Request):
+    """For TLS with the tape system, in PEM: whom to believe, and any certificate with its key."""
+
+    digest: bytes
+    authorities: bytes
+    identity: bytes
+
+
+def trust(authorities: bytes, identity: bytes = b"") -> Trust:
+    return Trust(hashlib.sha256(authorities + b"\0" + identity).digest(), authorities, identity)
 
 
 class GetCopy(_Request):
@@ -65,8 +90,8 @@ class CheckOutput(_Request):
     sha256: bytes
 
 
-Request = PutCopy | GetCopy | PutOutput | GetOutput
-StreamRequest = Request | CheckCopy | CheckOutput
+Request = PutCopy | Trust | GetCopy | PutOutput | GetOutput
+StreamRequest = Request | PullCopy | CheckCopy | CheckOutput
 
 
 class Opening(msgspec.Struct, array_like=True):
@@ -85,6 +110,7 @@ class Reply(msgspec.Struct, array_like=True, gc=False):
     message: str = ""
     busy: bool = False  # on a stream: a sign of life, and the real reply is still to come
     held: bool = False  # on a stream: the node has this copy already, so send nothing
+    broke: tuple[str, int, bool] | None = None  # of a pull: what `SourceBroke` takes
 
 
 # In a batch, each request has a number, which its reply repeats.

@@ -3,6 +3,8 @@
 The layout is a header with the version, the files' bytes, an index, and a trailer that gives the
 index's offset and the SHA-256 of all before it. The index keeps each file's modelled position and
 size apart from its real bytes, so that a small cartridge can stand for a full one.
+
+A cartridge with the other header holds no bytes. Its files are made by `recipe` as they are read.
 """
 
 import functools
@@ -18,9 +20,11 @@ from urllib.parse import quote, unquote
 import msgspec
 
 from carousel.errors import Corrupt, NotFound, VersionMismatch
+from carousel.tape import recipe
 
 MAGIC = b"carousel cartridge "
 HEADER = MAGIC + b"1\n"
+RECIPE_HEADER = MAGIC + b"r\n"
 TRAILER = struct.Struct("<Q32s")
 SUFFIX = ".cartridge"
 CHUNK_BYTES = 1 << 20
@@ -46,13 +50,16 @@ class Extent(msgspec.Struct, gc=False):
     offset: int
     length: int
     adler32: int
+    recipe: str | None = None  # its name, if its bytes follow from that
 
     def read(self, start: int = 0) -> bytes:
         """The chunk that begins `start` bytes into the file. Short if the cartridge is damaged."""
+        length = min(CHUNK_BYTES, self.length - start)
+        if self.recipe is not None:
+            return recipe.content(self.recipe, length, start)
         try:
             descriptor = os.open(self.path, os.O_RDONLY)
             try:
-                length = min(CHUNK_BYTES, self.length - start)
                 return os.pread(descriptor, length, self.offset + start)
             finally:
                 os.close(descriptor)
@@ -63,7 +70,7 @@ class Extent(msgspec.Struct, gc=False):
 class Cartridge:
     def __init__(self, path: Path) -> None:
         self._path = str(path)
-        self.index, self._covered_bytes, self.sha256 = _read_index(path)
+        self.index, self._covered_bytes, self.sha256, self._is_recipe = _read_index(path)
         self._offsets = list(itertools.accumulate(self.index.lengths, initial=len(HEADER)))
         self._rows = {name: row for row, name in enumerate(self.index.names)}
 
@@ -76,7 +83,7 @@ class Cartridge:
         digest, damaged = hashlib.sha256(), []
         with open(self._path, "rb") as file:
             digest.update(file.read(len(HEADER)))
-            for row, length in enumerate(self.index.lengths):
+            for row, length in enumerate([] if self._is_recipe else self.index.lengths):
                 adler32 = zlib.adler32(b"")
                 for start in range(0, length, CHUNK_BYTES):
                     chunk = file.read(min(CHUNK_BYTES, length - start))
@@ -98,10 +105,11 @@ class Cartridge:
             self._offsets[row],
             index.lengths[row],
             index.adler32s[row],
+            index.names[row] if self._is_recipe else None,
         )
 
 
-class OutputIndex:
+class Shelf:
     """A folder of cartridges, with the indexes last used kept in memory."""
 
     def __init__(self, folder: Path) -> None:
@@ -123,11 +131,11 @@ class OutputIndex:
         return Cartridge(self.path(label))
 
 
-def write(path: Path, index: Index, data: Iterable[bytes]) -> None:
+def write(path: Path, index: Index, data: Iterable[bytes], header: bytes = HEADER) -> None:
     """Make a new cartridge. `index` need only be complete once `data` has run out."""
     digest = hashlib.sha256()
     with open(path, "xb", opener=lambda name, flags: os.open(name, flags, 0o444)) as file:
-        for chunk in itertools.chain([HEADER], data):
+        for chunk in itertools.chain([header], data):
             digest.update(chunk)
             file.write(chunk)
         index_offset, encoded = file.tell(), msgspec.msgpack.encode(index)
@@ -135,21 +143,22 @@ def write(path: Path, index: Index, data: Iterable[bytes]) -> None:
         file.write(encoded + TRAILER.pack(index_offset, digest.digest()))
 
 
-def _read_index(path: Path) -> tuple[Index, int, bytes]:
-    """The index, the number of bytes that the checksum covers, and the checksum."""
+def _read_index(path: Path) -> tuple[Index, int, bytes, bool]:
+    """The index, how many bytes the checksum covers, the checksum, and whether it is a recipe."""
     try:
         with path.open("rb") as file:
             header = file.read(len(HEADER))
-            if header != HEADER and header.startswith(MAGIC):
+            known = header in (HEADER, RECIPE_HEADER)
+            if not known and header.startswith(MAGIC):
                 raise VersionMismatch(f"{path} begins {header!r}; this release reads {HEADER!r}")
             end = file.seek(0, os.SEEK_END) - TRAILER.size
-            if header != HEADER or end < len(HEADER):
+            if not known or end < len(HEADER):
                 raise Corrupt(f"{path} is not a cartridge")
             file.seek(end)
             index_offset, sha256 = TRAILER.unpack(file.read())
             file.seek(min(index_offset, end))
             index = msgspec.msgpack.decode(file.read(end - file.tell()), type=Index)
-            return index, end, sha256
+            return index, end, sha256, header == RECIPE_HEADER
     except FileNotFoundError:
         raise NotFound(f"{path} does not exist") from None
     except (OSError, msgspec.DecodeError, UnicodeDecodeError) as error:

@@ -1,14 +1,17 @@
 """Takes copies to storage nodes, and remembers which of them could not be reached."""
 
+import asyncio
 import time
+from collections import defaultdict
 
 from carousel.errors import CarouselError, Corrupt, Unavailable
 from carousel.protocol.storage import Directory
 from carousel.protocol.tape import Read, ReadFailure
-from carousel.storage.client import Content, StorageClient
+from carousel.storage.client import Source, SourceBroke, StorageClient
 
 PATIENCE_S = 5.0  # enough for a node to restart, which then costs no second read
 SHUN_S = 1.0
+PULLS_PER_NODE = 16  # at once; each takes a thread at either end
 
 
 class Courier:
@@ -19,13 +22,12 @@ class Courier:
 
     def __init__(self, client: StorageClient) -> None:
         self._client = client
-        self.directory = Directory([])
         self.silent: set[str] = set()  # by the leader's word
         self._accepting: set[str] = set()
         self._failed_at: dict[str, float] = {}
+        self._pulls = defaultdict[str, asyncio.Semaphore](lambda: asyncio.Semaphore(PULLS_PER_NODE))
 
     def update(self, directory: Directory) -> None:
-        self.directory = directory
         self._client.update(directory)
         self.silent = {node.name for node in directory.nodes if node.silent}
         accepting = {node.name for node in directory.nodes if node.accepting}
@@ -39,10 +41,18 @@ class Courier:
             return False
         return node not in self._accepting or time.monotonic() < failed_at + SHUN_S
 
-    async def deliver(self, read: Read, data: Content) -> ReadFailure | None:
+    async def deliver(self, read: Read, data: bytes | Source) -> ReadFailure | None:
+        """Small copies go as bytes. Raises SourceBroke if the node has not begun this one."""
         try:
-            patience_s = 0 if read.node in self._failed_at else PATIENCE_S
-            await self._client.deliver(read, data, patience_s)
+            if isinstance(data, bytes):
+                await self._client.deliver(read, data, self._patience_s(read.node))
+            else:
+                async with self._pulls[read.node]:
+                    await self._client.pull(read, data, self._patience_s(read.node))
+        except SourceBroke as error:
+            if not error.admitted:
+                raise
+            return ReadFailure(read.copy, "drive", str(error))
         except Corrupt as error:
             return ReadFailure(read.copy, "media", str(error))
         except CarouselError as error:
@@ -51,3 +61,6 @@ class Courier:
             return ReadFailure(read.copy, "node", str(error))
         self._failed_at.pop(read.node, None)
         return None
+
+    def _patience_s(self, node: str) -> float:
+        return 0 if node in self._failed_at else PATIENCE_S

@@ -1,8 +1,9 @@
-"""Lays a folder of files out on new cartridges, and writes their inventory."""
+"""Lays a folder of files, or made-up ones, out on new cartridges, and writes their inventory."""
 
 import csv
 import itertools
 import os
+import random
 import tempfile
 import zlib
 from collections.abc import Iterator
@@ -15,7 +16,7 @@ import msgspec
 from carousel import files, streams
 from carousel.config import LibraryConfig
 from carousel.errors import BadInput, Conflict
-from carousel.tape import cartridge
+from carousel.tape import cartridge, recipe
 
 FULL_CARTRIDGE_BYTES = 6_666_666_666_667
 MAX_FILES_PER_CARTRIDGE = 50_000  # an index is read in one go, between two reads of other drives
@@ -34,7 +35,7 @@ class Ingested(msgspec.Struct):
 
 class _Source(NamedTuple):
     name: str
-    path: Path
+    path: Path | None  # none: it is made by `recipe`
     size_bytes: int
 
 
@@ -47,14 +48,52 @@ def ingest(
     cartridge_bytes: int | None = None,
 ) -> Ingested:
     """Files are named `/DATASET/path/in/folder`. On an error, nothing is left behind."""
-    shelf = cartridge.OutputIndex(cluster_folder / library.path)
-    dataset = (folder.resolve().name if dataset is None else dataset).strip("/")
-    if not dataset:
-        raise BadInput("the dataset needs a name: pass --dataset")
+    dataset = _checked(folder.resolve().name if dataset is None else dataset)
+    own = {cluster_folder.resolve(), (cluster_folder / library.path).resolve()}
+    try:
+        sources, skipped = _survey(folder.resolve(), dataset, own)
+    except OSError as error:
+        raise BadInput(f"{error.filename}: {error.strerror}") from None
+    done = _put(sources, cluster_folder, library, inventory, dataset, cartridge_bytes)
+    return msgspec.structs.replace(done, skipped=skipped)
+
+
+def generate(
+    count: int,
+    mean_bytes: int,
+    cluster_folder: Path,
+    library: LibraryConfig,
+    inventory: Path | None,
+    dataset: str,
+    cartridge_bytes: int | None,
+) -> Ingested:
+    """Files of a half to one and a half times the mean. Every machine makes the same ones."""
+    dataset = _checked(dataset)
+    draw = random.Random(dataset)
+    sources = [
+        _Source(f"/{dataset}/{number:08}.raw", None, round(mean_bytes * (0.5 + draw.random())))
+        for number in range(count)
+    ]
+    return _put(sources, cluster_folder, library, inventory, dataset, cartridge_bytes)
+
+
+def _checked(dataset: str) -> str:
+    if not dataset.strip("/") or not dataset.isprintable():
+        raise BadInput("the dataset needs a name in printable text: pass --dataset")
+    return dataset.strip("/")
+
+
+def _put(
+    sources: list[_Source],
+    cluster_folder: Path,
+    library: LibraryConfig,
+    inventory: Path | None,
+    dataset: str,
+    cartridge_bytes: int | None,
+) -> Ingested:
+    shelf = cartridge.Shelf(cluster_folder / library.path)
     inventory = inventory or cluster_folder / f"{quote(dataset, safe='')}.csv"
     try:
-        own = {cluster_folder.resolve(), shelf.folder.resolve()}
-        sources, skipped = _survey(folder.resolve(), dataset, own)
         _refuse_known(shelf, sources)
         if inventory.exists():
             raise Conflict(f"{inventory} exists already: name another with --inventory")
@@ -65,7 +104,7 @@ def ingest(
         labels = _lay_out(shelf, loads, library.size_scale, dataset, inventory)
     except OSError as error:
         raise BadInput(f"{error.filename or shelf.folder}: {error.strerror}") from None
-    return Ingested(str(inventory), dataset, len(sources), total_bytes, labels, skipped)
+    return Ingested(str(inventory), dataset, len(sources), total_bytes, labels, [])
 
 
 def _survey(folder: Path, dataset: str, own: set[Path]) -> tuple[list[_Source], list[str]]:
@@ -88,7 +127,7 @@ def _survey(folder: Path, dataset: str, own: set[Path]) -> tuple[list[_Source], 
     return sorted(sources), sorted(skipped)
 
 
-def _refuse_known(shelf: cartridge.OutputIndex, sources: list[_Source]) -> None:
+def _refuse_known(shelf: cartridge.Shelf, sources: list[_Source]) -> None:
     offered = {source.name for source in sources}
     for label, names in shelf.names():
         if known := offered.intersection(names):
@@ -112,7 +151,7 @@ def _pack(sources: list[_Source], limit_bytes: int) -> Iterator[list[_Source]]:
 
 
 def _lay_out(
-    shelf: cartridge.OutputIndex,
+    shelf: cartridge.Shelf,
     loads: list[list[_Source]],
     scale: int,
     dataset: str,
@@ -126,12 +165,13 @@ def _lay_out(
         tempfile.TemporaryDirectory(prefix=".ingest-", dir=shelf.folder) as scratch,
         tempfile.NamedTemporaryFile("w", encoding="utf-8", newline="", dir=inventory.parent) as out,
     ):
-        drafts = cartridge.OutputIndex(Path(scratch))
+        drafts = cartridge.Shelf(Path(scratch))
         table = csv.writer(out, lineterminator="\n")
         table.writerow(COLUMNS)
         for label, load in zip(labels, loads, strict=True):
             index = cartridge.Index()
-            cartridge.write(drafts.path(label), index, _read(load, index, scale))
+            header = cartridge.HEADER if load[0].path else cartridge.RECIPE_HEADER
+            cartridge.write(drafts.path(label), index, _read(load, index, scale), header)
             files.sync(drafts.path(label))
             for source, at, adler32 in zip(load, index.positions, index.adler32s, strict=True):
                 size = source.size_bytes
@@ -159,7 +199,9 @@ def _read(load: list[_Source], index: cartridge.Index, scale: int) -> Iterator[b
     position = 0
     for source in load:
         adler32, length = zlib.adler32(b""), 0
-        for piece in streams.pieces_of(source.path):
+        if source.path is None:
+            adler32, length = recipe.adler32(source.name, source.size_bytes), source.size_bytes
+        for piece in streams.pieces_of(source.path) if source.path else ():
             adler32, length = zlib.adler32(piece, adler32), length + len(piece)
             yield piece
         if length != source.size_bytes:

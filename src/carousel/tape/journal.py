@@ -30,7 +30,13 @@ def site_tables(folder: Path, origin_wall_s: float) -> tuple[pl.DataFrame, pl.Da
     mounts, reads, time_scale = _runs(folder, SITE_LOG, _READS | {"file": pl.String}, origin_wall_s)
     reads = reads.drop("delivered").rename({"copy": "serial", "file": "path"})
     rows = list(eventlog.read(folder, GATEWAY_LOG))
-    copying = _frame([row[1:] for row in rows if row[0] == "copying"], _COPYING)
+    begun: dict[int, list[Any]] = {}
+    for kind, *row in rows:
+        if kind == "copying":
+            begun[row[1]] = row
+        elif kind == "not_copied":
+            begun.pop(row[0], None)
+    copying = _frame(list(begun.values()), _COPYING)
     undelivered = [row[1] for row in rows if row[0] == "undelivered"]
     at_s = (pl.col("wall_s") + CLOCK_SLACK_WALL_S - origin_wall_s) * time_scale
     copies = (
@@ -84,7 +90,6 @@ class _Run:
         self._schema = schema
         self._mounts: list[list[Any]] = []
         self._mounted: dict[int, list[Any]] = {}
-        self._begun: dict[int, list[Any]] = {}
         self._undelivered: list[int] = []
         self._reads: list[pl.DataFrame] = []
         for batch in eventlog.batches(path):
@@ -94,9 +99,8 @@ class _Run:
         return _frame(self._mounts, _MOUNTS)
 
     def reads(self) -> pl.DataFrame:
-        cut = _frame([[*row, row[-1], True] for row in self._begun.values()], self._schema)
         failed = pl.col("aborted") | pl.col("copy").is_in(self._undelivered)
-        return pl.concat([*self._reads, cut]).with_columns(delivered=~failed)
+        return pl.concat(self._reads).with_columns(delivered=~failed)
 
     def _take(self, batch: list[list[Any]]) -> None:
         """An open mount counts as aborted, and as lasting until the last thing that it did."""
@@ -104,11 +108,7 @@ class _Run:
         for kind, *row in batch:
             if kind == "read":
                 reads.append(row)
-                self._begun.pop(row[1], None)
                 self._mounted[row[0]][3] = row[4]
-            elif kind == "began":
-                self._begun[row[1]] = row
-                self._mounted[row[0]][3] = row[3]
             elif kind == "mount":
                 self._mounted[row[0]] = [*row, row[2], True]
                 self._mounts.append(self._mounted[row[0]])

@@ -1,7 +1,7 @@
 """The simulated library as the leader's tape service. It has no call that writes to a cartridge."""
 
 import asyncio
-from collections.abc import AsyncIterator, Iterable
+from collections.abc import Iterable
 from pathlib import Path
 
 import msgspec
@@ -11,15 +11,17 @@ from carousel.errors import Corrupt
 from carousel.eventlog import EventLog
 from carousel.protocol.base import NO_CHECKSUM
 from carousel.protocol.tape import Drive, Read, ReadFailure, Recall, TapeHello, TapeReport
+from carousel.storage.client import SourceBroke
 from carousel.storage.wire import SMALL_BYTES
 from carousel.tape.backend import Send, hello_of, wait_until
 from carousel.tape.cartridge import CHUNK_BYTES, Extent
 from carousel.tape.courier import Courier
-from carousel.tape.machine import Machine, chunks_of, damage, timing_of
+from carousel.tape.machine import Machine, damage, timing_of
+from carousel.tape.server import Servers
 
 # A drive runs this far ahead of its receivers, and then waits for them.
 DRIVE_BUFFER_BYTES = 32 * CHUNK_BYTES
-DRIVE_BUFFER_FILES = 2_048
+LEAST_BUFFER_FILES, MOST_BUFFER_FILES = 4, 2_048
 _NOWHERE = Extent("", 0, 0, 0, 0, NO_CHECKSUM)  # on a cartridge whose mount will fail
 
 
@@ -31,9 +33,7 @@ class _Transfer(msgspec.Struct, gc=False):
     cartridge: str
     extent: Extent
     drive: int = -1
-    unsent_bytes: int = 0
     task: asyncio.Task[None] | None = None
-    ended: asyncio.Event | None = None  # for a stream: its modelled end has come
 
 
 class _Backlog(msgspec.Struct):
@@ -42,12 +42,14 @@ class _Backlog(msgspec.Struct):
     held: bool = False
 
     def is_full(self) -> bool:
-        return self.files > DRIVE_BUFFER_FILES or self.bytes > DRIVE_BUFFER_BYTES
+        return self.files > (
+            LEAST_BUFFER_FILES if self.bytes > DRIVE_BUFFER_BYTES else MOST_BUFFER_FILES
+        )
 
 
 class Library(Machine):
-    """A small file leaves in one piece at its modelled end. A large one streams at the drive's
-    pace, all but its last chunk, which waits for that end and for the row in the log.
+    """A file leaves once its read has ended and is in the log, while the drive goes on. As at a
+    site, the storage node fetches it from a tape server, unless it is small enough for a batch.
     """
 
     def __init__(
@@ -56,11 +58,13 @@ class Library(Machine):
         folder: Path,
         events: EventLog,
         courier: Courier,
+        servers: Servers,
         send: Send,
         tasks: asyncio.TaskGroup,
     ) -> None:
         super().__init__(config, folder, events)
         self._courier, self._send, self._tasks = courier, send, tasks
+        self._servers = servers
         self._transfers: dict[int, _Transfer] = {}
         self._backlogs = [_Backlog() for _ in range(config.drives)]
 
@@ -125,30 +129,21 @@ class Library(Machine):
         if self._courier.is_down(read.node):
             return False
         transfer, backlog = self._transfers[read.copy], self._backlogs[drive]
-        transfer.drive, transfer.unsent_bytes = drive, read.size
+        transfer.drive = drive
         backlog.files += 1
         backlog.bytes += read.size
         if backlog.is_full():
             backlog.held = True
             self.drives.hold(drive)
-        if read.size > SMALL_BYTES:
-            self.events.add("began", drive, read.copy, read.file, start_s)
-            transfer.ended = asyncio.Event()
-            data = self._stream(transfer, transfer.ended, start_s, end_s)
-            transfer.task = self._tasks.create_task(self._deliver(transfer, data))
         return True
 
     def read_ended(
         self, drive: int, read: Read, start_s: float, end_s: float, aborted: bool
     ) -> None:
         self.events.add("read", drive, read.copy, read.file, start_s, end_s, aborted)
-        if aborted:
-            return
-        transfer = self._transfers[read.copy]
-        if transfer.ended:
-            transfer.ended.set()
-        else:
-            transfer.task = self._tasks.create_task(self._deliver(transfer, None))
+        if not aborted:
+            transfer = self._transfers[read.copy]
+            transfer.task = self._tasks.create_task(self._deliver(transfer))
 
     def reported(self, report: TapeReport) -> None:
         for failure in report.failed:
@@ -157,7 +152,7 @@ class Library(Machine):
                 self.events.add("undelivered", failure.copy)
                 if transfer.task:
                     transfer.task.cancel()
-                self._relieve(transfer, transfer.unsent_bytes, files=1)
+                self._relieve(transfer)
         self._scaled(report.drives)
         self._send(report)
 
@@ -166,42 +161,35 @@ class Library(Machine):
             drive.since_s /= self.config.time_scale
         return drives
 
-    async def _deliver(self, transfer: _Transfer, stream: AsyncIterator[bytes] | None) -> None:
-        read = transfer.read
-        try:
-            data = stream or damage(transfer.extent.read(), self.next_damage())
-            failure = await self._courier.deliver(read, data)
-        except Corrupt as error:
-            failure = ReadFailure(read.copy, "media", str(error))
-        if failure:
+    async def _deliver(self, transfer: _Transfer) -> None:
+        if failure := await self._hand_over(transfer, self.next_damage()):
             transfer.task = None
             self.drives.fail(self.now(), transfer.visit, failure)
             self.settle()
         else:
-            del self._transfers[read.copy]
-            if self._relieve(transfer, transfer.unsent_bytes, files=1):
+            del self._transfers[transfer.read.copy]
+            if self._relieve(transfer):
                 self.settle()
 
-    async def _stream(
-        self, transfer: _Transfer, ended: asyncio.Event, start_s: float, end_s: float
-    ) -> AsyncIterator[bytes]:
-        size, read_bytes = transfer.read.size, 0
-        async for chunk in chunks_of(transfer.extent, self.next_damage()):
-            read_bytes += CHUNK_BYTES
-            if read_bytes >= size:
-                await ended.wait()
-            elif (wait_s := self.wall_s_until(start_s + (end_s - start_s) * read_bytes / size)) > 0:
-                await asyncio.sleep(wait_s)
-            yield chunk
-            if self._relieve(transfer, min(len(chunk), transfer.unsent_bytes)):
-                self.settle()
+    async def _hand_over(self, transfer: _Transfer, how: str | None) -> ReadFailure | None:
+        read, broke = transfer.read, ""
+        if read.size <= SMALL_BYTES:
+            try:
+                return await self._courier.deliver(read, damage(transfer.extent.read(), how))
+            except Corrupt as error:
+                return ReadFailure(read.copy, "media", str(error))
+        for source in self._servers.sources(transfer.drive, transfer.cartridge, read.path, how):
+            try:
+                return await self._courier.deliver(read, source)
+            except SourceBroke as error:
+                broke = broke or str(error)
+        return ReadFailure(read.copy, "drive", broke)
 
-    def _relieve(self, transfer: _Transfer, size_bytes: int, files: int = 0) -> bool:
-        """Take bytes out of the drive's buffer. True if that has set the drive going again."""
+    def _relieve(self, transfer: _Transfer) -> bool:
+        """Take a file out of the drive's buffer. True if that has set the drive going again."""
         backlog = self._backlogs[transfer.drive]
-        transfer.unsent_bytes -= size_bytes
-        backlog.bytes -= size_bytes
-        backlog.files -= files
+        backlog.bytes -= transfer.read.size
+        backlog.files -= 1
         if not backlog.held or backlog.is_full():
             return False
         backlog.held = False

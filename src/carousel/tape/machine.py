@@ -19,7 +19,7 @@ from carousel.eventlog import EventLog
 from carousel.protocol.tape import MountRule, Read, Serpentine, TapeReport, Timing
 from carousel.storage.wire import SMALL_BYTES
 from carousel.tape import conditions
-from carousel.tape.cartridge import CHUNK_BYTES, Cartridge, Extent, OutputIndex
+from carousel.tape.cartridge import CHUNK_BYTES, Cartridge, Extent, Shelf
 from carousel.tape.drives import Drives
 
 LEAST_SLEEP_S = 0.002  # at thousands of reads a second, a wake-up then serves several
@@ -71,7 +71,7 @@ class Machine(ABC):
         self, config: LibraryConfig, folder: Path, events: EventLog, reorder: bool = False
     ) -> None:
         self.config, self.events = config, events
-        self.shelf = OutputIndex(folder)
+        self.shelf = Shelf(folder)
         self.drives = Drives(timing_of(config), config.drives, self, reorder=reorder)
         self._origin_wall_s, self._origin_s = time.time(), time.monotonic()
         self._timer: asyncio.TimerHandle | None = None

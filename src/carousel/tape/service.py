@@ -6,7 +6,7 @@ import gc
 from pathlib import Path
 
 from carousel import files
-from carousel.config import LibraryConfig, Site
+from carousel.config import LibraryConfig, RestConfig, Site
 from carousel.errors import CarouselError
 from carousel.eventlog import EventLog
 from carousel.net.link import LeaderLink
@@ -14,13 +14,14 @@ from carousel.protocol.base import Message
 from carousel.protocol.storage import Directory
 from carousel.protocol.tape import Recall, TakeBack
 from carousel.storage.client import StorageClient
+from carousel.tape import server
 from carousel.tape.backend import Backend
 from carousel.tape.courier import Courier
 from carousel.tape.library import Library
 from carousel.tape.logs import GATEWAY_LOG, LIBRARY_LOG
 from carousel.tape.rest.client import SiteClient
+from carousel.tape.rest.copying import Copier
 from carousel.tape.rest.gateway import Gateway
-from carousel.tape.rest.movers import Movers
 from carousel.tape.rest.record import Record
 
 FORMAT = 1
@@ -37,7 +38,10 @@ async def run(site: Site, data: Path, journal: Path | None) -> None:
         files.check_format(data, "tape", FORMAT, f"{site.cluster.id}/tape")
         try:
             async with contextlib.AsyncExitStack() as stack, asyncio.TaskGroup() as tasks:
-                await _Service(site, data, journal, stack, tasks).run(tasks)
+                tape, servers = site.cluster.tape, None
+                if isinstance(tape, LibraryConfig):
+                    servers = await stack.enter_async_context(server.servers(site, tape))
+                await _Service(site, data, journal, servers, stack, tasks).run(tasks)
         except* CarouselError as group:
             raise group.exceptions[0] from None
 
@@ -48,6 +52,7 @@ class _Service:
         site: Site,
         data: Path,
         journal: Path | None,
+        servers: server.Servers | None,
         stack: contextlib.AsyncExitStack,
         tasks: asyncio.TaskGroup,
     ) -> None:
@@ -63,16 +68,16 @@ class _Service:
         events = stack.enter_context(contextlib.closing(EventLog(journal, name)))
         courier, send = self._courier, self._link.send
         self._backend: Backend
-        if isinstance(tape, LibraryConfig):
-            self._backend = Library(tape, site.folder / tape.path, events, courier, send, tasks)
-        else:
+        if isinstance(tape, LibraryConfig) and servers:
+            folder = site.folder / tape.path
+            self._backend = Library(tape, folder, events, courier, servers, send, tasks)
+        elif isinstance(tape, RestConfig):
             events.add("data", str(data.resolve()))
             remote = SiteClient(tape, site.folder)
             stack.push_async_callback(remote.aclose)
             record = stack.enter_context(contextlib.closing(Record(data)))
-            arguments = [site.folder, journal.resolve()] if journal else [site.folder]
-            movers = Movers(tape, arguments, remote, courier, events, tasks)
-            self._backend = Gateway(tape, remote, record, events, movers, send, tasks)
+            copier = Copier(remote, courier, events)
+            self._backend = Gateway(tape, remote, record, events, copier, send, tasks)
 
     async def run(self, tasks: asyncio.TaskGroup) -> None:
         parts = [tasks.create_task(self._link.run()), tasks.create_task(self._backend.run())]

@@ -1,6 +1,5 @@
 """Cartridges for a scenario's inventory, scaled down, with bytes that a checker can derive."""
 
-import hashlib
 import zlib
 from collections.abc import Iterator
 from pathlib import Path
@@ -8,21 +7,7 @@ from pathlib import Path
 import polars as pl
 import pyarrow as pa
 
-from carousel.tape import cartridge
-
-# Not a power of two, so that a chunk that is lost or repeated shifts the pattern.
-PERIOD_BYTES = 1_000_003
-
-
-def content(name: str, size_bytes: int) -> bytes:
-    return b"".join(pieces(name, size_bytes))
-
-
-def pieces(name: str, size_bytes: int) -> list[bytes]:
-    """The content in pieces that share their memory, for files too large to hold."""
-    pattern = hashlib.shake_128(name.encode()).digest(min(size_bytes, PERIOD_BYTES))
-    whole, rest_bytes = divmod(size_bytes, PERIOD_BYTES)
-    return [pattern] * whole + [pattern[:rest_bytes]]
+from carousel.tape import cartridge, recipe
 
 
 def build(folder: Path, inventory: pa.Table, size_scale: int) -> pa.Table:
@@ -30,7 +15,7 @@ def build(folder: Path, inventory: pa.Table, size_scale: int) -> pa.Table:
 
     Sizes are rounded up, so that what fits under a scaled cap also fits under the true one.
     """
-    shelf = cartridge.OutputIndex(folder)
+    shelf = cartridge.Shelf(folder)
     folder.mkdir(parents=True, exist_ok=True)
     files = pl.DataFrame(inventory).with_columns(length=-(-pl.col("size") // size_scale))
     rows = files.select("cartridge", "position").with_row_index().sort("cartridge", "position")
@@ -54,7 +39,7 @@ def build(folder: Path, inventory: pa.Table, size_scale: int) -> pa.Table:
 def _fill(index: cartridge.Index) -> Iterator[bytes]:
     for name, length in zip(index.names, index.lengths, strict=True):
         adler32 = zlib.adler32(b"")
-        for piece in pieces(name, length):
+        for piece in recipe.pieces(name, length):
             adler32 = zlib.adler32(piece, adler32)
             yield piece
         index.adler32s.append(adler32)

@@ -13,9 +13,9 @@ from carousel import units
 from carousel.config import RestConfig
 from carousel.errors import CarouselError, Corrupt, Unavailable
 from carousel.protocol.base import NO_CHECKSUM
+from carousel.storage.client import SourceBroke
 from carousel.tape.rest import schema
 from carousel.tape.rest.client import Refused, ReplyLost, SiteClient
-from carousel.tape.rest.download import SourceBroke
 
 FIRST_PAUSE_S = 0.1
 

@@ -8,7 +8,6 @@ import asyncio
 import contextlib
 import logging
 import random
-import re
 import time
 import uuid
 from collections.abc import AsyncIterator, Sequence
@@ -24,12 +23,11 @@ from yarl import URL
 from carousel.config import Listener, RestConfig
 from carousel.errors import BadInput, CarouselError, Forbidden, TooFast, TooLarge, Unavailable
 from carousel.net import http
-from carousel.protocol.base import NO_CHECKSUM
 from carousel.protocol.tape import ObstacleKind
-from carousel.streams import ReadInto
+from carousel.storage.client import Source, SourceBroke
+from carousel.storage.pull import SILENCE_S, WANT_DIGEST, adler32_in
 from carousel.tape.rest import schema
 from carousel.tape.rest.credentials import Credentials
-from carousel.tape.rest.download import SILENCE_S, Download, SourceBroke
 
 T = TypeVar("T")
 log = logging.getLogger(__name__)
@@ -44,8 +42,6 @@ WARN_EVERY_S = 30
 _DENIED = (401, 403)
 _TOO_MANY_FILES = (403, 413)  # an older dCache answers with the first
 _SCHEMES = {"https": "https", "davs": "https", "http": "http", "dav": "http"}
-_WANT_DIGEST = {"Want-Digest": "adler32"}
-_ADLER32 = re.compile(r"(?:^|,)\s*adler32=([0-9a-f]{1,8})\s*(?:,|$)", re.IGNORECASE)
 
 
 class ReplyLost(Exception):
@@ -186,7 +182,7 @@ class SiteClient:
         try:
             response = await self._session.get(
                 url,
-                headers=self._credentials.headers() | _WANT_DIGEST,
+                headers=self._credentials.headers() | WANT_DIGEST,
                 ssl=self._credentials.context(),
                 timeout=COPY_TIMEOUT,
             )
@@ -199,19 +195,15 @@ class SiteClient:
             if response.status != 200:
                 detail = f"GET {url} answered {response.status} {response.reason}"
                 raise SourceBroke(detail, response.status)
-            yield _chunks(response, url), _adler32(response.headers.getall("Digest", []))
+            yield _chunks(response, url), adler32_in(response.headers.getall("Digest", []))
 
-    @contextlib.asynccontextmanager
-    async def download_large(self, path: str) -> AsyncIterator[tuple[ReadInto, int]]:
-        """As `download`, for a thread to read."""
+    def source(self, path: str) -> Source:
+        """Where and how a storage node fetches a file. Raises SourceBroke."""
         try:
-            headers, context = self._credentials.headers(), self._credentials.context()
+            headers, trust = self._credentials.headers(), self._credentials.trust()
         except BadInput as error:
             raise SourceBroke(str(error)) from None
-        url = self._root.with_path(path)
-        file = await asyncio.to_thread(Download, url, headers | _WANT_DIGEST, context)
-        with contextlib.closing(file):
-            yield file.read_into, _adler32(file.headers.get_all("Digest", []))
+        return Source(str(self._root.with_path(path)), headers, trust)
 
     def _url(self, resource: str, request: str) -> URL:
         return (self.base / resource).joinpath(quote(request, safe=""), encoded=True)
@@ -354,11 +346,6 @@ def _decode(data: bytes, kind: type[T], url: URL) -> T:
         return msgspec.json.decode(data, type=kind, strict=False)
     except (msgspec.DecodeError, UnicodeDecodeError) as error:
         raise ReplyLost(f"the answer of {url} makes no sense: {error}") from None
-
-
-def _adler32(digests: list[str]) -> int:
-    found = _ADLER32.search(",".join(digests))
-    return int(found[1], 16) if found else NO_CHECKSUM
 
 
 async def _chunks(response: aiohttp.ClientResponse, url: URL) -> AsyncIterator[bytes]:

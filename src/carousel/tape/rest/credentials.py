@@ -9,6 +9,7 @@ import msgspec
 
 from carousel.config import RestConfig
 from carousel.errors import BadInput
+from carousel.storage import wire
 from carousel.units import duration
 
 
@@ -35,6 +36,12 @@ def _expiry_s(token: str) -> float | None:
         return None
 
 
+def _authorities_in(path: Path) -> bytes:
+    """A hashed folder has each under two hashes, beside revocation lists and policies."""
+    hashed = sorted(path.glob("????????.[0-9]")) if path.is_dir() else [path]
+    return b"\n".join(dict.fromkeys(file.read_bytes() for file in hashed if file.is_file()))
+
+
 class Credentials:
     def __init__(self, config: RestConfig, folder: Path) -> None:
         self._token, self._certificate, self._key, self._authorities = (
@@ -48,8 +55,10 @@ class Credentials:
         )
         if self._key and not self._certificate:
             raise BadInput("[tape] has a key_file but no certificate_file")
+        self._files = self._certificate, self._key, self._authorities
         self._stamp: list[int] = []
         self._context: ssl.SSLContext | None = None
+        self._trust: wire.Trust | None = None
         if self._token:
             read_token(self._token)
         self.context()
@@ -66,13 +75,27 @@ class Credentials:
 
     def context(self) -> ssl.SSLContext:
         try:
-            stamp = [path.stat().st_mtime_ns for path in (self._certificate, self._key) if path]
+            stamp = [path.stat().st_mtime_ns for path in self._files if path]
             if self._context is None or stamp != self._stamp:
-                self._context, self._stamp = self._load(), stamp
+                self._context, self._stamp, self._trust = self._load(), stamp, None
         except OSError as error:
-            named = (str(p) for p in (self._certificate, self._key, self._authorities) if p)
+            named = (str(p) for p in self._files if p)
             raise BadInput(f"cannot load {', '.join(named)}: {error}") from None
         return self._context
+
+    def trust(self) -> wire.Trust:
+        """The same for the storage nodes, which therefore need none of these files."""
+        self.context()
+        if self._trust is None:
+            usual = ssl.get_default_verify_paths()
+            found = self._authorities or usual.cafile or usual.capath
+            try:
+                authorities = _authorities_in(Path(found)) if found else b""
+                identity = [path.read_bytes() for path in (self._certificate, self._key) if path]
+            except OSError as error:
+                raise BadInput(f"{error.filename}: {error.strerror}") from None
+            self._trust = wire.trust(authorities, b"\n".join(identity))
+        return self._trust
 
     def _load(self) -> ssl.SSLContext:
         if self._authorities and self._authorities.is_dir():

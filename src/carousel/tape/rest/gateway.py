@@ -25,14 +25,14 @@ from carousel.protocol.tape import (
     TapeHello,
     TapeReport,
 )
+from carousel.storage.client import SourceBroke
 from carousel.tape.backend import Send, hello_of, wait_until
 from carousel.tape.machine import timing_of
 from carousel.tape.rest import schema
 from carousel.tape.rest.client import Refused, ReplyLost, SiteClient
-from carousel.tape.rest.download import SourceBroke
+from carousel.tape.rest.copying import Copier
 from carousel.tape.rest.health import Finding, Health
 from carousel.tape.rest.holds import Hold, Holds, by_request
-from carousel.tape.rest.movers import Movers
 from carousel.tape.rest.record import Record
 from carousel.tape.rest.turns import Job, Turns, Visit
 
@@ -56,12 +56,12 @@ class Gateway:
         client: SiteClient,
         record: Record,
         events: EventLog,
-        movers: Movers,
+        copier: Copier,
         send: Send,
         tasks: asyncio.TaskGroup,
     ) -> None:
         self._config, self._client, self._events = config, client, events
-        self._movers, self._send, self._tasks = movers, send, tasks
+        self._copier, self._send, self._tasks = copier, send, tasks
         self._timing = timing_of(config, config.time_scale, config.size_scale)
         self._poll_s = config.poll_s / config.time_scale
         self._request_files = config.request_files
@@ -437,7 +437,7 @@ class Gateway:
         for tries in itertools.count(1):
             try:
                 async with self._copy_slots:
-                    self._copied(job, await self._movers.copy(job.read, job.path))
+                    self._copied(job, await self._copier.copy(job.read, job.path))
                 break
             except SourceBroke as error:
                 broke = error

@@ -11,7 +11,7 @@ import msgspec
 from carousel import eventlog, files
 from carousel.config import LibraryConfig, RestConfig, TapeConfig
 from carousel.tape import journal as journals
-from carousel.tape.cartridge import OutputIndex
+from carousel.tape.cartridge import Shelf
 from carousel.tape.logs import GATEWAY_LOG, SITE_LOG
 from carousel.tape.rest import dialects, record
 from carousel.tape.rest.server import HOST
@@ -29,7 +29,7 @@ def prepare(
     """The cluster's [tape] table, and the command of the site. The cartridges must be there."""
     dialects.named(dialect)
     folder = (cluster_folder / library.path).resolve()
-    shelf = OutputIndex(folder)
+    shelf = Shelf(folder)
     largest_bytes = max(max(shelf.open(label).index.lengths) for label in shelf.labels())
     drive_bytes = int(STAGED_PER_DRIVE_S * library.drive_bytes_per_s / library.size_scale)
     staged_bytes = library.drives * max(drive_bytes, STAGED_FILES_PER_DRIVE * largest_bytes)

@@ -22,7 +22,7 @@ from carousel.config import LibraryConfig
 from carousel.errors import BadInput, NotFound, TooFast, TooLarge
 from carousel.eventlog import EventLog
 from carousel.protocol.tape import Read, Recall, TapeReport
-from carousel.tape.cartridge import Extent, OutputIndex
+from carousel.tape.cartridge import Extent, Shelf
 from carousel.tape.machine import Machine
 from carousel.tape.rest import schema
 from carousel.tape.rest.dialects import Dialect
@@ -71,7 +71,7 @@ class _File(msgspec.Struct):
 class Namespace:
     """Finds a path's cartridge, at 12 bytes a file: sorted hashes, checked against the index."""
 
-    def __init__(self, shelf: OutputIndex) -> None:
+    def __init__(self, shelf: Shelf) -> None:
         self.labels: list[str] = []
         self._shelf = shelf
         self._spelled: dict[str, str] = {}  # the few names that are not canonical paths

@@ -1,0 +1,231 @@
+"""A storage node fetches a copy from the tape system itself, with a plain HTTPS GET.
+
+The tape service only gives the order, so no byte passes through it. No error names the address of a
+redirect, which can carry a secret.
+"""
+
+import asyncio
+import contextlib
+import os
+import re
+import time
+from collections.abc import Iterator
+from concurrent.futures import Future, ThreadPoolExecutor
+from http.client import HTTPException, HTTPResponse
+from pathlib import Path
+from typing import Any, NamedTuple
+
+from yarl import URL
+
+from carousel import streams
+from carousel.errors import BadInput, Corrupt, NotFound
+from carousel.net.line import Line, Tls, piece
+from carousel.protocol.base import NO_CHECKSUM
+from carousel.storage import wire
+from carousel.storage.buffer import Buffer
+from carousel.storage.pipe import Pipe
+
+CONNECT_S = 30.0
+SILENCE_S = 300.0  # a busy pool may queue a download for minutes
+KEEP_S = 5.0  # an idle connection is closed after one or two of these
+MAX_REDIRECTS = 10
+MAX_TRUSTS = 8
+MAX_DIALS = 256  # at once
+MAX_SKIPPED_BYTES = 1 << 16  # of a redirect's body, to keep its connection
+WANT_DIGEST = {"Want-Digest": "adler32"}
+_REDIRECTS = (301, 302, 303, 307, 308)
+_ADLER32 = re.compile(r"(?:^|,)\s*adler32=([0-9a-f]{1,8})\s*(?:,|$)", re.IGNORECASE)
+
+_diallers = ThreadPoolExecutor(MAX_DIALS, "dial")
+
+
+class SourceBroke(Exception):
+    """A download failed. Not a CarouselError, so that it is never put down to a storage node."""
+
+    def __init__(self, detail: str, status: int = 0, admitted: bool = False) -> None:
+        super().__init__(detail)
+        self.status = status  # the source's, if it answered
+        self.admitted = admitted  # the node had begun the copy, whose id is now spent
+
+
+def adler32_in(digests: list[str]) -> int:
+    """From the values of an answer's `Digest` headers."""
+    found = _ADLER32.search(",".join(digests))
+    return int(found[1], 16) if found else NO_CHECKSUM
+
+
+class _Place(NamedTuple):
+    host: str
+    port: int
+    tls: Tls | None
+
+
+class Puller:
+    def __init__(self, buffer: Buffer) -> None:
+        self._buffer = buffer
+        self._trusts: dict[bytes, Tls] = {}
+        self._idle: dict[_Place, list[tuple[float, Pipe]]] = {}
+        self._sweeping: asyncio.TimerHandle | None = None
+
+    def close(self) -> None:
+        if self._sweeping:
+            self._sweeping.cancel()
+        self._hang_up(before_s=float("inf"))
+
+    def trust(self, trust: wire.Trust) -> None:
+        """The keys stay in memory."""
+        with _as_file(trust.authorities) as authorities, _as_file(trust.identity) as identity:
+            try:
+                tls = Tls.client(authorities, identity)
+            except OSError as error:
+                raise BadInput(f"the tape system's certificates are of no use: {error}") from None
+        self._trusts[trust.digest] = tls
+        if len(self._trusts) > MAX_TRUSTS:
+            del self._trusts[next(iter(self._trusts))]
+
+    async def pull(self, order: wire.PullCopy) -> None:
+        """Raises SourceBroke, NotFound for an unknown trust, and what `Buffer.receive` does."""
+        if order.trust not in self._trusts:
+            raise NotFound("the storage node has not been told whom to trust")
+        place, pipe, answer = await self._open(order, self._trusts[order.trust])
+
+        def pour(sink: streams.Sink) -> int:
+            return _pour(pipe.line, answer, order, sink)
+
+        try:
+            if answer.length not in (None, order.size):
+                raise Corrupt(f"what was read has {answer.length} bytes, not {order.size}")
+            adler32 = order.adler32
+            if adler32 == NO_CHECKSUM:
+                adler32 = adler32_in(answer.headers.get_all("Digest", []))
+            await self._buffer.receive(
+                order.copy, order.file, order.size, adler32, lambda s: pipe.run(lambda: pour(s))
+            )
+        except BaseException:
+            pipe.close()
+            raise
+        self._put_away(place, pipe, answer)
+
+    async def _open(self, order: wire.PullCopy, tls: Tls) -> tuple[_Place, Pipe, HTTPResponse]:
+        """The token is for the first host and port alone."""
+        headers = order.headers | WANT_DIGEST
+        try:
+            url = first = URL(order.url, encoded=True)
+            for _ in range(MAX_REDIRECTS):
+                if url.scheme not in ("http", "https") or not (url.raw_host and url.port):
+                    break
+                if url.origin() != first.origin():
+                    headers.pop("Authorization", None)
+                place = _Place(url.raw_host, url.port, tls if url.scheme == "https" else None)
+                pipe, answer = await self._get(place, _request(url, headers))
+                if answer.status == 200:
+                    return place, pipe, answer
+                self._put_away(place, pipe, answer)
+                if answer.status not in _REDIRECTS or "Location" not in answer.headers:
+                    raise SourceBroke(f"GET {order.url} answered {answer.status}", answer.status)
+                url = url.join(URL(answer.headers["Location"], encoded=True))
+        except (OSError, HTTPException, ValueError) as error:
+            why = error.strerror or error if isinstance(error, OSError) else type(error).__name__
+            raise SourceBroke(f"GET {order.url} failed at {url.raw_host}: {why}") from None
+        raise SourceBroke(f"GET {order.url} is redirected without end, or not to HTTP")
+
+    async def _get(self, place: _Place, request: bytes) -> tuple[Pipe, HTTPResponse]:
+        """A kept connection may have been closed just now, so its failure counts for nothing."""
+        if idle := self._idle.get(place):
+            pipe = idle.pop()[1]
+            with contextlib.suppress(OSError, HTTPException):
+                return pipe, await _ask(pipe, request)
+        pipe = await _dial(place)
+        return pipe, await _ask(pipe, request)
+
+    def _put_away(self, place: _Place, pipe: Pipe, answer: HTTPResponse) -> None:
+        if answer.will_close or not answer.isclosed():
+            pipe.close()
+            return
+        self._idle.setdefault(place, []).append((time.monotonic(), pipe))
+        self._sweeping = self._sweeping or asyncio.get_running_loop().call_later(
+            KEEP_S, self._sweep
+        )
+
+    def _sweep(self) -> None:
+        self._hang_up(before_s=time.monotonic() - KEEP_S)
+        later = asyncio.get_running_loop().call_later
+        self._sweeping = later(KEEP_S, self._sweep) if self._idle else None
+
+    def _hang_up(self, before_s: float) -> None:
+        for idle in self._idle.values():
+            while idle and idle[0][0] < before_s:
+                idle.pop(0)[1].close()
+        self._idle = {place: idle for place, idle in self._idle.items() if idle}
+
+
+@contextlib.contextmanager
+def _as_file(pem: bytes) -> Iterator[Path | None]:
+    if not pem:
+        yield None
+        return
+    with open(os.memfd_create("pem"), "wb", buffering=0) as file:
+        file.write(pem)
+        yield Path(f"/proc/self/fd/{file.fileno()}")
+
+
+def _request(url: URL, headers: dict[str, str]) -> bytes:
+    lines = [f"GET {url.raw_path_qs} HTTP/1.1", f"Host: {url.host_port_subcomponent}"]
+    lines += [f"{name}: {value}" for name, value in headers.items()]
+    if not all(line.isprintable() for line in lines):
+        raise ValueError
+    return "\r\n".join([*lines, "", ""]).encode("latin-1")
+
+
+async def _dial(place: _Place) -> Pipe:
+    def hang_up(late: Future[Line]) -> None:
+        if not late.cancelled() and not late.exception():
+            late.result().close()
+
+    dialling = _diallers.submit(Line.dial, *place, CONNECT_S)
+    try:
+        pipe = Pipe(await asyncio.wrap_future(dialling), "the tape system")
+    except asyncio.CancelledError:
+        dialling.add_done_callback(hang_up)
+        raise
+    pipe.line.settimeout(SILENCE_S)
+    return pipe
+
+
+async def _ask(pipe: Pipe, request: bytes) -> HTTPResponse:
+    """Closes the connection if it fails."""
+
+    def ask() -> HTTPResponse:
+        pipe.line.sendall(request)
+        like_a_socket: Any = pipe.line
+        answer = HTTPResponse(like_a_socket, method="GET")
+        answer.begin()
+        if answer.status != 200:
+            answer.read(MAX_SKIPPED_BYTES)
+        return answer
+
+    try:
+        return await pipe.run(ask)
+    except BaseException:
+        pipe.close()
+        raise
+
+
+def _pour(line: Line, answer: HTTPResponse, order: wire.PullCopy, sink: streams.Sink) -> int:
+    """No byte past the space that was set aside gets through."""
+    size_bytes = 0
+    line.expect(answer.length or 0)
+    with piece() as space:
+        while not answer.isclosed():
+            try:
+                count = answer.readinto(space)
+                if not count and answer.length:
+                    raise ConnectionError
+            except (OSError, HTTPException, ValueError):
+                detail = f"GET {order.url} broke off after {size_bytes:,} bytes"
+                raise SourceBroke(detail, admitted=True) from None
+            size_bytes += count
+            if size_bytes > order.size:
+                raise Corrupt(f"what was read has more than {order.size} bytes")
+            sink(space[:count])
+    return size_bytes

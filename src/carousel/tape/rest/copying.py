@@ -1,0 +1,53 @@
+"""Gets a staged file from the site to its storage node.
+
+The node fetches it itself. Only a file that is small enough for a batch passes through the gateway.
+"""
+
+import time
+from collections.abc import AsyncIterator
+
+import msgspec
+
+from carousel.eventlog import EventLog
+from carousel.protocol.base import NO_CHECKSUM
+from carousel.protocol.tape import Read, ReadFailure
+from carousel.storage.client import SMALL_BYTES, SourceBroke
+from carousel.tape.courier import Courier
+from carousel.tape.rest.client import SiteClient
+
+
+class Copier:
+    def __init__(self, client: SiteClient, courier: Courier, events: EventLog) -> None:
+        self._client, self._courier, self._events = client, courier, events
+
+    async def copy(self, read: Read, path: str) -> ReadFailure | None:
+        """The storage node checks the size, and the inventory's checksum or else the site's.
+
+        Raises SourceBroke only while the node has not begun the copy, which can be tried again.
+        """
+        if self._courier.is_down(read.node):
+            return ReadFailure(read.copy, "node", f"storage node {read.node} is out of reach")
+        if not read.size and (size := (await self._client.head(path)).size):  # it was not staged
+            detail = f"{path} has {size:,} bytes at the site, and 0 in the inventory"
+            return ReadFailure(read.copy, "missing", detail)
+        self._events.add("copying", time.time(), read.copy, read.file, path)
+        try:
+            if read.size > SMALL_BYTES:
+                return await self._courier.deliver(read, self._client.source(path))
+            async with self._client.download(path) as (chunks, adler32):
+                data = await _head(chunks, read.size + 1)
+        except SourceBroke:
+            self._events.add("not_copied", read.copy)
+            raise
+        if read.adler32 == NO_CHECKSUM:
+            read = msgspec.structs.replace(read, adler32=adler32)
+        return await self._courier.deliver(read, data)
+
+
+async def _head(chunks: AsyncIterator[bytes], most_bytes: int) -> bytes:
+    data = b""
+    async for chunk in chunks:
+        data += chunk
+        if len(data) >= most_bytes:
+            break
+    return data[:most_bytes]

@@ -1,0 +1,188 @@
+"""The simulated library's tape servers, from which storage nodes fetch what the drives have read.
+
+Each is plain HTTPS with a thread for a connection, as a site's disk servers are, and knows nothing
+of drives or time. One runs inside the tape service, unless `[[tape.server]]` lists others.
+"""
+
+import asyncio
+import contextlib
+import hmac
+import ipaddress
+import socket
+import tempfile
+import threading
+from collections.abc import AsyncIterator
+from datetime import UTC, datetime
+from http.client import HTTPException, parse_headers
+from pathlib import Path
+from typing import NamedTuple
+from urllib.parse import quote, unquote
+
+from cryptography import x509
+from cryptography.hazmat.primitives import hashes, serialization
+from cryptography.hazmat.primitives.asymmetric import ec
+
+from carousel.config import LibraryConfig, Listener, Site
+from carousel.errors import BadInput, CarouselError, NotFound, Unavailable
+from carousel.net import accept_queue, security
+from carousel.net.line import Line, Tls
+from carousel.storage import wire
+from carousel.storage.client import Source
+from carousel.tape import recipe
+from carousel.tape.cartridge import CHUNK_BYTES, Extent, Shelf
+from carousel.tape.machine import damage
+
+MAX_CONNECTIONS = 2_000
+MAX_LINE_BYTES = 16_384
+DAMAGE_HEADER = "Carousel-Damage"  # a fault that the library injects
+
+
+class Servers(NamedTuple):
+    urls: list[str]
+    token: str
+    trust: wire.Trust
+
+    def sources(self, drive: int, label: str, name: str, how: str | None) -> list[Source]:
+        """The drive's own server first."""
+        path = f"/{quote(label, safe='')}/{quote(name, safe='')}"
+        headers = {"Authorization": f"Bearer {self.token}"} | ({DAMAGE_HEADER: how} if how else {})
+        first = drive % len(self.urls)
+        urls = self.urls[first:] + self.urls[:first]
+        return [Source(url + path, headers, self.trust) for url in urls]
+
+
+async def run(site: Site, name: str) -> None:
+    """One of `[[tape.server]]`, until cancelled."""
+    config = site.cluster.tape
+    listed = {server.name: server for server in site.cluster.tape_servers}
+    if name not in listed or not isinstance(config, LibraryConfig):
+        raise NotFound(f"cluster.toml has no [[tape.server]] named {name!r}")
+    files, listener = security.node_files(site, name), listed[name]
+    security.server_ssl(site, name)  # says what is wrong with the files
+    tls = Tls.server(files.certificate, files.key) if site.cluster.tls else None
+    async with _serving(site, config, listener.listen or listener.host, listener.port, tls):
+        await asyncio.Future()
+
+
+@contextlib.asynccontextmanager
+async def servers(site: Site, config: LibraryConfig) -> AsyncIterator[Servers]:
+    token = security.token(site, "node")
+    if config.server:
+        authority = security.authority_files(site, security.AUTHORITY).certificate.read_bytes()
+        yield Servers([site.url(server) for server in config.server], token, wire.trust(authority))
+        return
+    host = await asyncio.to_thread(_own_address, site)
+    tls, certificate = _new_identity(host) if site.cluster.tls else (None, b"")
+    async with _serving(site, config, host, 0, tls) as port:
+        url = site.url(Listener(name="tape", host=host, port=port))
+        yield Servers([url], token, wire.trust(certificate))
+
+
+def _own_address(site: Site) -> str:
+    """The one from which this machine reaches the storage nodes. No packet is sent."""
+    for node in sorted(site.cluster.storage, key=lambda node: node.on_loopback):
+        with contextlib.suppress(OSError):
+            found = socket.getaddrinfo(node.host, node.port, type=socket.SOCK_DGRAM)
+            family, kind, _, _, address = min(found, key=lambda row: row[0])
+            with socket.socket(family, kind) as probe:
+                probe.connect(address)
+                return str(probe.getsockname()[0])
+    raise Unavailable("this machine has no route to any storage node of cluster.toml")
+
+
+def _new_identity(host: str) -> tuple[Tls, bytes]:
+    """For this run alone. Nodes learn the certificate from the tape service, with their orders."""
+    key, pem = ec.generate_private_key(ec.SECP256R1()), serialization.Encoding.PEM
+    name = x509.Name([x509.NameAttribute(x509.NameOID.COMMON_NAME, "tape")])
+    ever = datetime(1970, 1, 1, tzinfo=UTC), datetime(9999, 1, 1, tzinfo=UTC)
+    address = x509.SubjectAlternativeName([x509.IPAddress(ipaddress.ip_address(host))])
+    draft = x509.CertificateBuilder(name, name, key.public_key(), 1, *ever)
+    certificate = draft.add_extension(address, False).sign(key, hashes.SHA256()).public_bytes(pem)
+    secret = key.private_bytes(pem, serialization.PrivateFormat.PKCS8, serialization.NoEncryption())
+    with tempfile.NamedTemporaryFile(buffering=0) as file:
+        file.write(certificate + secret)
+        return Tls.server(Path(file.name), Path(file.name)), certificate
+
+
+@contextlib.asynccontextmanager
+async def _serving(
+    site: Site, config: LibraryConfig, host: str, port: int, tls: Tls | None
+) -> AsyncIterator[int]:
+    server = _Server(Shelf(site.folder / config.path), security.token(site, "node"), tls)
+    try:
+        door = accept_queue.listen(host, port)
+    except OSError as error:
+        raise BadInput(f"cannot listen on {host}:{port}: {error.strerror}") from None
+    try:
+        async with accept_queue.admitting(door, server.admit):
+            yield door.getsockname()[1]
+    finally:
+        server.close()
+
+
+class _Server:
+    def __init__(self, shelf: Shelf, token: str, tls: Tls | None) -> None:
+        self._shelf, self._tls = shelf, tls
+        self._expected = f"Bearer {token}".encode()
+        self._lines: dict[Line, threading.Thread] = {}
+
+    async def admit(self, connection: socket.socket) -> None:
+        if len(self._lines) < MAX_CONNECTIONS:
+            line = Line.accept(connection.dup(), self._tls)
+            thread = self._lines[line] = threading.Thread(
+                target=self._serve, args=[line], daemon=True
+            )
+            thread.start()
+
+    def close(self) -> None:
+        for line in list(self._lines):
+            line.shut()
+
+    def _serve(self, line: Line) -> None:
+        with (
+            contextlib.suppress(OSError, HTTPException, CarouselError),
+            contextlib.closing(line),
+            line.makefile() as requests,
+        ):
+            while words := requests.readline(MAX_LINE_BYTES).decode("latin-1").split():
+                headers = parse_headers(requests)
+                offered = headers.get("Authorization", "").encode(errors="replace")
+                if not hmac.compare_digest(offered, self._expected):
+                    line.sendall(_head("401 Unauthorized", 0))
+                    break
+                if not self._answer(line, words, headers.get(DAMAGE_HEADER)):
+                    break
+        del self._lines[line]
+
+    def _answer(self, line: Line, words: list[str], how: str | None) -> bool:
+        """Whether the connection is fit for another request."""
+        extent = None
+        if len(words) == 3 and words[0] == "GET":
+            label, _, name = words[1][1:].partition("/")
+            with contextlib.suppress(CarouselError, ValueError):
+                extent = self._shelf.open(unquote(label)).find(unquote(name))
+        if extent is None:
+            line.sendall(_head("404 Not Found", 0))
+            return False
+        sound_bytes = (
+            max(extent.length - 1, 0) // CHUNK_BYTES * CHUNK_BYTES if how else extent.length
+        )
+        end = damage(extent.read(sound_bytes), how) if how else b""
+        line.sendall(_head("200 OK", sound_bytes + len(end)))
+        whole = _send(line, extent, sound_bytes)
+        if whole and end:
+            line.sendall(end)
+        return whole
+
+
+def _head(status: str, length: int) -> bytes:
+    return f"HTTP/1.1 {status}\r\nContent-Length: {length}\r\n\r\n".encode()
+
+
+def _send(line: Line, extent: Extent, size_bytes: int) -> bool:
+    if extent.recipe is None:
+        with open(extent.path, "rb", buffering=0) as file:
+            return line.send_file(file.fileno(), extent.offset, size_bytes) == size_bytes
+    for piece in recipe.pieces(extent.recipe, size_bytes):
+        line.sendall(piece)
+    return True
