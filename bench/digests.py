@@ -18,7 +18,6 @@ import msgspec
 
 sys.path.insert(0, str(Path(__file__).parent.parent))
 
-from tests.trials.checks import Violation
 from tests.trials.trial import Trial
 
 
@@ -37,8 +36,9 @@ def digest(seed: int) -> str:
     trial.checker.decided = note
     try:
         trial.run()
-    except Violation as violation:
-        return f"{seed} {steps} {sha.hexdigest()[:16]} {violation.rule}"
+    except Exception as error:
+        rule = getattr(error, "rule", type(error).__name__)
+        return f"{seed} {steps} {sha.hexdigest()[:16]} {rule}"
     return f"{seed} {steps} {sha.hexdigest()[:16]}"
 
 
