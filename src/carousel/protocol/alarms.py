@@ -1,4 +1,7 @@
-"""What needs an operator. `carousel status`, the page and the metrics show the same alarms."""
+"""What needs an operator. `carousel status`, the page and the metrics show the same alarms.
+
+Those that a hook was told of are stored, so a kind is never renamed or removed.
+"""
 
 from typing import Literal
 
@@ -30,6 +33,8 @@ AlarmKind = Literal[
     "coordinator_missing",
     "leader_out_of_reach",
     "node_out_of_reach",
+    # The subject is a hook.
+    "hook_failing",
     # These concern the whole site. The subject, if there is one, tells several causes apart.
     "buffer_too_small",
     "outputs_degraded",
