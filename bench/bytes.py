@@ -39,6 +39,7 @@ from carousel.protocol.worker import Input
 from carousel.site import init
 from carousel.storage import node
 from carousel.storage.client import StorageClient
+from tests.support.sources import Tape
 
 PIECE = random.Random(0).randbytes(4_000_000)
 HOT_COPY = 0  # the one that is served throughout
@@ -134,7 +135,7 @@ async def drive(folder: Path, name: str, copies: range, pieces: int, until: floa
             sent_bytes += len(PIECE)
             yield PIECE
 
-    async with StorageClient(Site(folder), "node") as client:
+    async with Tape(Site(folder), "node") as client:
         for copy in copies:
             await client.deliver(Read(copy, copy, size, adler32, name), stream())
             if time.time() > until:

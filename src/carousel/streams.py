@@ -20,7 +20,6 @@ TINY_BYTES = 64 * 1024  # not worth a thread, or a chunk
 
 Sink = Callable[[bytes | memoryview], object]  # it runs in a thread, and may not keep a view
 Source = Callable[[Sink], Awaitable[int]]  # passes all its bytes to a sink, and says how many
-ReadInto = Callable[[memoryview], int]  # it blocks, and gives 0 at the end
 
 
 class Adler32:
@@ -108,12 +107,6 @@ async def read_files(paths: Sequence[Path]) -> AsyncIterator[bytes]:
         yield piece
 
 
-async def read_with(read_into: ReadInto) -> AsyncIterator[bytes]:
-    space = memoryview(bytearray(CHUNK_BYTES // 4))
-    while count := await asyncio.to_thread(read_into, space):
-        yield bytes(space[:count])
-
-
 def adler32_of(source: Path | str | int) -> int:
     checksum = Adler32()
     for piece in pieces_of(source):
@@ -124,11 +117,6 @@ def adler32_of(source: Path | str | int) -> int:
 def sha256_of(path: Path) -> bytes:
     with path.open("rb") as file:
         return hashlib.file_digest(file, "sha256").digest()
-
-
-async def once(data: bytes) -> AsyncIterator[bytes]:
-    for start in range(0, len(data), CHUNK_BYTES):
-        yield data[start : start + CHUNK_BYTES]
 
 
 class Cutter:

@@ -18,6 +18,7 @@ from carousel.storage import node
 from carousel.storage.client import StorageClient
 from carousel.storage.output_index import Layout
 from tests.support.sites import FakeLeader, fake_leader, until
+from tests.support.sources import Tape
 
 
 class Nodes:
@@ -26,7 +27,7 @@ class Nodes:
         self.names = [config.name for config in site.cluster.storage]
         self.journal = site.folder / "journal"
         self.tasks: dict[str, asyncio.Task[None]] = {}
-        self.tape = StorageClient(site, "node")
+        self.tape = Tape(site, "node")
         self.worker = StorageClient(site, "worker")
         self.operator = StorageClient(site, "operator")
 

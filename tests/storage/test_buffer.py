@@ -28,10 +28,12 @@ from carousel.net import security
 from carousel.protocol import storage as m
 from carousel.protocol.base import NO_CHECKSUM
 from carousel.storage import buffer, node, pipe, server, wire
+from carousel.storage.client import SourceBroke
 from carousel.storage.wire import SMALL_BYTES
 from carousel.streams import CHUNK_BYTES
 from tests.storage.rig import flip, input_of, read_of, rig_of
 from tests.support.sites import make_site, until
+from tests.support.sources import source
 
 SMALL = random.Random(1).randbytes(1_000)
 LARGE = random.Random(2).randbytes(2 * CHUNK_BYTES + 17)
@@ -213,13 +215,13 @@ async def test_a_repeated_delivery_is_staged_and_charged_once(rig, data):
     assert rig.staged() == [1]
 
 
-async def test_a_sender_that_fails_leaves_nothing_and_keeps_its_own_error(rig):
+async def test_a_sender_that_fails_leaves_nothing_and_is_blamed(rig):
     async def dying():
         yield LARGE[:CHUNK_BYTES]
         await until(rig.buffer_files)
         raise OSError("the drive died")
 
-    with pytest.raises(OSError, match="the drive died"):
+    with pytest.raises(SourceBroke, match="broke off"):
         await rig.tape.deliver(read_of(1, LARGE), dying())
     await until(rig.removed)
     assert (await rig.barrier()).buffer_bytes == 0 and not rig.buffer_files()
@@ -331,7 +333,7 @@ async def test_a_graceful_stop_finishes_transfers_and_patient_callers_ride_it_ou
     with pytest.raises(Unavailable, match="stopping"):
         while True:
             await rig.tape.deliver(read_of(2, SMALL), SMALL)
-    late = asyncio.create_task(rig.tape.deliver(read_of(3, LARGE), streams.once(LARGE), 60))
+    late = asyncio.create_task(rig.tape.deliver(read_of(3, LARGE), LARGE, 60))
     fetch = asyncio.create_task(rig.worker.fetch(input_of(1, LARGE), 60))
     held.go.set()
     await arriving
@@ -347,7 +349,9 @@ async def test_a_graceful_stop_finishes_transfers_and_patient_callers_ride_it_ou
 @both_sizes
 async def test_each_token_does_only_its_own_job(rig, data):
     with pytest.raises(Forbidden):
-        await rig.worker.deliver(read_of(1, data), data)
+        await rig.worker.deliver(read_of(1, SMALL), SMALL)
+    with pytest.raises(Forbidden):
+        await rig.worker.pull(read_of(1, data), source(rig.site.url(rig.site.storage("s2"))))
     await rig.tape.deliver(read_of(1, data), data)
     with pytest.raises(Forbidden):
         await rig.operator.fetch(input_of(1, data))
@@ -366,15 +370,15 @@ async def test_a_folder_serves_one_node_and_one_format(rig, monkeypatch):
 
 
 async def test_a_slow_source_is_waited_for_and_a_silent_sender_is_not(rig, monkeypatch):
-    monkeypatch.setattr(pipe, "TICK_S", 0.02)
     held, slow = await begin(rig, 1)
-    silent, _ = await rig.tape._call("s1", wire.PutCopy(2, 102, len(LARGE), NO_CHECKSUM))
-    await until(rig.removed)
+    monkeypatch.setattr(pipe, "TICK_S", 0.02)
+    silent, _ = await rig.worker._call("s1", wire.PutOutput(m.OutputKey(0, 0, 1), 10**6, bytes(32)))
+    await until(lambda: not silent._pipe.line.is_quiet())
     silent.close()
     held.go.set()
     await slow
     assert (await rig.barrier()).buffer_bytes == len(LARGE)
-    assert (rig.staged(), rig.removed()) == ([1], [2])
+    assert rig.staged() == [1]
 
 
 async def test_downloads_past_the_limit_wait_their_turn(tmp_path, monkeypatch):

@@ -2,10 +2,8 @@
 
 import asyncio
 import contextlib
-import io
 import os
 import random
-import threading
 from collections.abc import AsyncIterator, Callable
 from unittest.mock import AsyncMock
 
@@ -20,6 +18,7 @@ from tests.storage.rig import input_of, read_of, rig_of
 from tests.support.sites import make_site, until
 
 DATA = random.Random(3).randbytes(5_000_001)
+KEY = m.OutputKey(0, 0, 1)
 Meddler = Callable[[int, bytes], bytes]  # given where in its stream a stretch of bytes begins
 
 
@@ -78,12 +77,13 @@ async def test_a_byte_altered_on_the_way_breaks_the_transfer_and_costs_no_copy(r
 
     await rig.tape.deliver(read_of(1, DATA), DATA)
     async with relayed(rig, alter):
-        with pytest.raises(Unavailable):
-            await rig.tape.deliver(read_of(2, DATA), DATA)
+        call, _ = await rig.worker._call("s1", wire.PutOutput(KEY, len(DATA), bytes(32)))
+        with contextlib.closing(call), pytest.raises(Unavailable):
+            await call.upload(DATA)
         with pytest.raises(Unavailable, match="broke"):
             await rig.worker.fetch(input_of(1, DATA))
-    await until(rig.removed)
-    assert (rig.staged(), rig.removed()) == ([1], [2])
+    await rig.barrier()
+    assert (rig.staged(), rig.removed()) == ([1], [])
 
 
 async def begin(rig, copy: int, go: asyncio.Event) -> asyncio.Task:
@@ -97,7 +97,7 @@ async def begin(rig, copy: int, go: asyncio.Event) -> asyncio.Task:
     return task
 
 
-async def test_the_sender_hears_why_its_upload_was_ended(rig):
+async def test_the_sender_hears_why_its_copy_was_ended(rig):
     go = asyncio.Event()
     deleted = await begin(rig, 1, go)
     rig.send(m.Delete([1]))
@@ -105,7 +105,7 @@ async def test_the_sender_hears_why_its_upload_was_ended(rig):
     go.set()
     with pytest.raises(Conflict):
         await deleted
-    with pytest.raises(Corrupt, match="longer"):
+    with pytest.raises(Corrupt, match="more than"):
         await rig.tape.deliver(read_of(2, DATA[:100_000]), DATA)
     with pytest.raises(NoRoom):
         await rig.tape.deliver(msgspec.structs.replace(read_of(3, DATA), size=10**10), DATA)
@@ -134,27 +134,6 @@ async def test_a_fetch_that_was_given_up_leaves_no_bytes_for_the_next(rig):
     with pytest.raises(OSError, match="full"):
         await rig.worker.fetch_into(input_of(0, DATA), full)
     assert await rig.worker.fetch(input_of(1, other)) == other
-
-
-async def test_a_source_that_blocks_is_waited_for_and_its_size_is_judged(rig, monkeypatch):
-    monkeypatch.setattr(pipe, "TICK_S", 0.05)
-    file, go = io.BytesIO(DATA), threading.Event()
-
-    def read_into(space: memoryview) -> int:
-        assert not file.tell() or go.wait(60)
-        return file.readinto(space)
-
-    slow = asyncio.create_task(rig.tape.deliver(read_of(1, DATA), read_into))
-    await until(file.tell)
-    silent, _ = await rig.tape._call("s1", wire.PutCopy(2, 102, len(DATA), 1))
-    await until(rig.removed)
-    silent.close()
-    go.set()
-    await slow
-    assert await rig.worker.fetch(input_of(1, DATA)) == DATA
-    for copy, wrong in [(3, DATA[:-1]), (4, DATA * 2)]:
-        with pytest.raises(Corrupt):
-            await rig.tape.deliver(read_of(copy, DATA), io.BytesIO(wrong).readinto)
 
 
 def test_a_writer_leaves_little_for_an_fsync_to_wait_for(tmp_path, monkeypatch):

@@ -24,12 +24,12 @@ from carousel.protocol.storage import (
 from carousel.protocol.tape import Read
 from carousel.protocol.worker import Assign, Input, Report, Verdicts, WorkerHello
 from carousel.storage import node
-from carousel.storage.client import StorageClient
 from carousel.worker import strays
 from carousel.worker.command import CommandRunner
 from carousel.worker.warden import children_of
 from tests.support.payloads import alive, attempt, payload
 from tests.support.sites import fake_leader, running, until
+from tests.support.sources import Tape
 
 CONTENT = bytes(range(256)) * 1_000
 # Leaves a daemon, writes down its id and its own, and waits to be let go.
@@ -89,7 +89,7 @@ async def _stage(site, leader):
     leader.broadcast(SetShare(10**8))
     leader.broadcast(Barrier(1))
     await until(lambda: len(leader.of(BarrierPassed)) == 3)
-    storage = StorageClient(site, "node")
+    storage = Tape(site, "node")
     await storage.deliver(Read(1, 0, len(CONTENT), NO_CHECKSUM, "s1"), CONTENT)
     await storage.close()
     return Directory([Address(h.name, h.url, h.incarnation, True, True) for h in hellos])

@@ -5,7 +5,7 @@ import contextlib
 import os
 import socket
 from collections import defaultdict
-from collections.abc import AsyncIterable, Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from functools import partial
 from io import FileIO
 from pathlib import Path
@@ -21,7 +21,6 @@ from carousel.net.line import Tls
 from carousel.storage import wire
 from carousel.storage.pipe import Pipe
 
-GATHER_BYTES = 1 << 20  # a source's small chunks go to the thread together
 KEEP_S = 5.0  # an idle connection is closed after one or two of these
 
 
@@ -117,36 +116,16 @@ class Call:
 
         return await self._pipe.run(read)
 
-    async def upload(self, chunks: AsyncIterable[bytes], size_bytes: int) -> wire.Reply:
-        """The next chunks are gathered while the last are sent. The node judges the size."""
-        pipe = self._pipe
-        sending = asyncio.create_task(asyncio.sleep(0))
-        gathered: list[bytes] = []
-        total_bytes = sent_bytes = 0
-        try:
-            with pipe.showing_life():
-                async for chunk in chunks:
-                    gathered.append(chunk)
-                    total_bytes += len(chunk)
-                    if total_bytes > size_bytes:
-                        break
-                    if total_bytes - sent_bytes >= GATHER_BYTES:
-                        await sending
-                        sending = asyncio.create_task(pipe.run(partial(self._send, gathered)))
-                        gathered, sent_bytes = [], total_bytes
-                await sending
-        finally:
-            sending.cancel()
-            await asyncio.gather(sending, return_exceptions=True)
+    async def upload(self, data: bytes) -> wire.Reply:
+        def pour() -> wire.Reply:
+            with self._speaking():
+                self._pipe.send_piece(data)
+            return self._end_upload(fits=True)
 
-        def end() -> wire.Reply:
-            self._send(gathered)
-            return self._end_upload(total_bytes <= size_bytes)
-
-        return await self._finish(end)
+        return await self._finish(pour)
 
     async def upload_files(self, paths: Sequence[Path], size_bytes: int) -> wire.Reply:
-        """As `upload`, with one thread that reads and sends."""
+        """One thread reads and sends. The node judges the size."""
 
         def pour() -> wire.Reply:
             total_bytes = 0
@@ -168,31 +147,24 @@ class Call:
         self._ended_well = True
         return reply
 
-    def _send(self, chunks: list[bytes]) -> None:
-        if data := b"".join(chunks):
-            with self._speaking():
-                self._pipe.send_piece(data)
-
     def _end_upload(self, fits: bool) -> wire.Reply:
         """The node has stopped listening to one that does not fit."""
         if fits:
             with self._speaking():
                 self._pipe.announce_piece(0)
-        with self._pipe.speaking:  # the last sign of life may still be on its way out
-            return self._reply()
+        return self._reply()
 
     @contextlib.contextmanager
     def _speaking(self) -> Iterator[None]:
-        with self._pipe.speaking:
-            self._pipe.line.interruptible = True
-            try:
-                yield
-            except Unavailable:
-                self._pipe.line.shut(socket.SHUT_RD)
-                self._reply()  # raises the node's reason for hanging up, if it gave one
-                raise
-            finally:
-                self._pipe.line.interruptible = False
+        self._pipe.line.interruptible = True
+        try:
+            yield
+        except Unavailable:
+            self._pipe.line.shut(socket.SHUT_RD)
+            self._reply()  # raises the node's reason for hanging up, if it gave one
+            raise
+        finally:
+            self._pipe.line.interruptible = False
 
     def _reply(self) -> wire.Reply:
         while (reply := self._pipe.receive(wire.Reply)).busy:

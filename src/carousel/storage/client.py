@@ -13,7 +13,6 @@ import time
 import zlib
 from collections.abc import (
     AsyncGenerator,
-    AsyncIterable,
     Awaitable,
     Callable,
     Sequence,
@@ -48,12 +47,11 @@ from carousel.storage.patience import Patience
 from carousel.storage.pull import SourceBroke
 from carousel.storage.wire import SMALL_BYTES
 
-__all__ = ["SMALL_BYTES", "Content", "Source", "SourceBroke", "StorageClient", "Stored"]
+__all__ = ["SMALL_BYTES", "Source", "SourceBroke", "StorageClient", "Stored"]
 
 log = logging.getLogger(__name__)
 
 T = TypeVar("T")
-Content = bytes | AsyncIterable[bytes] | streams.ReadInto
 
 COPIES = 2
 FIRST_RETRY_S = 0.02
@@ -129,25 +127,14 @@ class StorageClient:
             channel is None or not channel.closed or time.monotonic() > channel.closed_at + SHUN_S
         )
 
-    async def deliver(self, read: Read, data: Content, patience_s: float = 0) -> None:
-        """Stage a copy on `read.node`, waiting up to `patience_s` for a node that is away.
+    async def deliver(self, read: Read, data: bytes, patience_s: float = 0) -> None:
+        """Stage a small copy on `read.node`, waiting up to `patience_s` for a node that is away.
 
-        Raises Corrupt if the bytes are short or wrong, NoRoom past the share, Conflict if the
-        copy has been removed already, and whatever `data` raises. A stream is started only once
-        the node has room for it.
+        Raises Corrupt if the bytes are short or wrong, NoRoom past the share, and Conflict if the
+        copy has been removed already.
         """
-        if isinstance(data, bytes) and len(data) <= SMALL_BYTES:
-            put = wire.PutCopy(read.copy, read.file, read.size, read.adler32, data)
-            await _patiently(lambda: self._ask(read.node, put), patience_s)
-            return
-        put = wire.PutCopy(read.copy, read.file, read.size, read.adler32)
-        call, reply = await _patiently(lambda: self._call(read.node, put), patience_s)
-        with contextlib.closing(call):
-            if reply.held:
-                return
-            if callable(data):
-                data = streams.read_with(data)
-            await call.upload(streams.once(data) if isinstance(data, bytes) else data, read.size)
+        put = wire.PutCopy(read.copy, read.file, read.size, read.adler32, data)
+        await _patiently(lambda: self._ask(read.node, put), patience_s)
 
     async def pull(self, read: Read, source: Source, patience_s: float = 0) -> None:
         """As `deliver`, but the node fetches the bytes itself. Also raises SourceBroke."""
@@ -433,7 +420,7 @@ class StorageClient:
             call, _ = await self._call(node, wire.PutOutput(key, size, sha256))
             with contextlib.closing(call):
                 if isinstance(body, bytes):
-                    return await call.upload(streams.once(body), size)
+                    return await call.upload(body)
                 return await call.upload_files(body, size)
 
         return asyncio.create_task(upload())

@@ -6,7 +6,6 @@ import asyncio
 import contextlib
 import socket
 import struct
-import threading
 from collections.abc import Callable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 from io import FileIO
@@ -29,7 +28,6 @@ LINGER_S, LINGER_STEPS = 0.5, 25
 MAX_THREADS = 4_096
 
 _LENGTH = struct.Struct("<q")
-_PAUSE = -1  # in place of a length: the sender is alive, and waits for its source
 # Not the loop's own few threads, which calls to one silent node could all take up.
 _threads = ThreadPoolExecutor(MAX_THREADS, "pipe")
 
@@ -42,7 +40,6 @@ class Pipe:
 
     def __init__(self, line: Line, peer: str) -> None:
         self.line, self._peer = line, peer
-        self.speaking = threading.Lock()  # held by an upload's calls, against its signs of life
         self._turn = asyncio.Lock()
         self._cancelled = False
         self._loop = asyncio.get_running_loop()
@@ -83,9 +80,7 @@ class Pipe:
             await asyncio.sleep(LINGER_S / LINGER_STEPS)
 
     def close(self) -> None:
-        self.line.shut(socket.SHUT_WR)  # which ends a sign of life that is stuck
-        with self.speaking:
-            self.line.close()
+        self.line.close()
 
     def send(self, message: wire.Opening | wire.Reply) -> None:
         data = wire.encode(message)
@@ -117,8 +112,8 @@ class Pipe:
         """No byte past the space that was set aside gets through. Returns the size."""
         size_bytes = 0
         while length := self._length():
-            if length <= _PAUSE:
-                continue
+            if length < 0:
+                raise BadInput(f"a piece cannot have {length} bytes")
             size_bytes += length
             if size_bytes > most_bytes:
                 self.receive_file(length, len)  # closing on unread bytes could lose our answer
@@ -138,31 +133,6 @@ class Pipe:
         """False if the file was short. The connection is then of no more use."""
         with self._on_line():
             return self.line.send_file(file.fileno(), offset, size_bytes) == size_bytes
-
-    @contextlib.contextmanager
-    def showing_life(self) -> Iterator[None]:
-        """During an upload, so that a slow source is not taken for a dead sender."""
-        uploading = True
-        timer: asyncio.TimerHandle
-
-        def pause() -> None:
-            if self.speaking.acquire(blocking=False):
-                with contextlib.suppress(Unavailable):  # the upload will find out by itself
-                    if uploading:
-                        self._send(_LENGTH.pack(_PAUSE))
-                self.speaking.release()
-
-        def tick() -> None:
-            nonlocal timer
-            _threads.submit(pause)
-            timer = self._loop.call_later(TICK_S, tick)
-
-        timer = self._loop.call_later(TICK_S, tick)
-        try:
-            yield
-        finally:
-            uploading = False
-            timer.cancel()
 
     @contextlib.contextmanager
     def _on_line(self) -> Iterator[None]:

@@ -84,7 +84,7 @@ class Server:
             transport.close()
         self._puller.close()
 
-    def _vet(self, request: wire.StreamRequest, role: Role) -> None:
+    def _vet(self, request: wire.Request | wire.StreamRequest, role: Role) -> None:
         if self._stopping:
             raise Unavailable("the storage node is stopping")
         if not isinstance(request, _MAY_ASK.get(role, ())):
@@ -202,10 +202,6 @@ class Server:
 
     async def _stream(self, pipe: Pipe, request: wire.StreamRequest) -> None:
         match request:
-            case wire.PutCopy(copy, file, size, adler32):
-                upload = _Upload(pipe, size)
-                await self._buffer.receive(copy, file, size, adler32, upload)
-                await _reply(pipe, wire.Reply(held=not upload.began))
             case wire.PullCopy():
                 await _reply(pipe, await _busy(pipe, self._pull(request)))
             case wire.PutOutput(key, size, sha256):
@@ -292,14 +288,12 @@ class _Upload:
 
     def __init__(self, pipe: Pipe, size: int) -> None:
         self._pipe, self._size = pipe, size
-        self.began = False
 
     async def __call__(self, sink: streams.Sink) -> int:
         def receive() -> int:
             self._pipe.send(wire.Reply())
             return self._pipe.receive_pieces(self._size, sink)
 
-        self.began = True
         return await self._pipe.run(receive, SHUT_RD)  # so that the client can be told why
 
 

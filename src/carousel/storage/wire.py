@@ -28,11 +28,13 @@ class _Request(msgspec.Struct, array_like=True, tag=True, gc=False):
 
 
 class PutCopy(_Request):
+    """One that is small enough for a batch."""
+
     copy: Number
     file: Number
     size: Number
     adler32: int
-    data: bytes = b""
+    data: bytes
 
 
 class PullCopy(_Request):
@@ -91,7 +93,7 @@ class CheckOutput(_Request):
 
 
 Request = PutCopy | Trust | GetCopy | PutOutput | GetOutput
-StreamRequest = Request | PullCopy | CheckCopy | CheckOutput
+StreamRequest = PullCopy | GetCopy | PutOutput | GetOutput | CheckCopy | CheckOutput
 
 
 class Opening(msgspec.Struct, array_like=True):
@@ -109,7 +111,6 @@ class Reply(msgspec.Struct, array_like=True, gc=False):
     error: str = ""  # a code from errors.py
     message: str = ""
     busy: bool = False  # on a stream: a sign of life, and the real reply is still to come
-    held: bool = False  # on a stream: the node has this copy already, so send nothing
     broke: tuple[str, int, bool] | None = None  # of a pull: what `SourceBroke` takes
 
 

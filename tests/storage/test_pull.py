@@ -1,0 +1,107 @@
+"""A node fetches copies from HTTP servers that behave as sites' do, and worse."""
+
+import asyncio
+import random
+
+import pytest
+from aiohttp import web
+from aiohttp.test_utils import RawTestServer
+
+from carousel.config import LibraryConfig
+from carousel.errors import Corrupt
+from carousel.net.ports import free_port
+from carousel.storage import pull, wire
+from carousel.storage.client import Source, SourceBroke
+from carousel.tape import server as tape_server
+from tests.storage.rig import input_of, read_of, rig_of
+from tests.support.sites import make_site, until
+from tests.support.sources import source
+
+DATA = random.Random(5).randbytes(300_000)
+
+
+@pytest.fixture
+async def rig(tmp_path):
+    async with rig_of(make_site(tmp_path / "cluster", storage=2, tls=True)) as rig:
+        yield rig
+
+
+async def test_the_token_goes_to_no_other_host_and_no_error_names_a_redirect(rig):
+    seen, door, pool = [], free_port(), free_port()
+    onward = {
+        "/a": "/b",
+        "/b": f"http://127.0.0.1:{pool}/c?key=secret",
+        "/gone": "/d?key=secret",
+        "/loop": "/loop",
+        "/odd": "file:///secret",
+    }
+
+    async def answer(request):
+        seen.append((request.path, "Authorization" in request.headers))
+        if request.path in onward:
+            return web.Response(
+                status=307, text="moved", headers={"Location": onward[request.path]}
+            )
+        return web.Response(body=DATA, status=200 if request.path == "/c" else 503)
+
+    def fetch(path):
+        url = f"http://127.0.0.1:{door}{path}"
+        return rig.tape.pull(read_of(1, DATA), source(url, Authorization="Bearer x"))
+
+    async with RawTestServer(answer, port=door), RawTestServer(answer, port=pool):
+        for path, status in [("/gone", 503), ("/loop", 0), ("/odd", 0)]:
+            with pytest.raises(SourceBroke) as broke:
+                await fetch(path)
+            assert (broke.value.status, broke.value.admitted) == (status, False)
+            assert "secret" not in str(broke.value)
+        seen.clear()
+        await fetch("/a")
+    assert seen == [("/a", True), ("/b", True), ("/c", False)]
+    assert await rig.worker.fetch(input_of(1, DATA)) == DATA
+
+
+async def test_a_connection_is_kept_and_one_that_was_closed_meanwhile_costs_nothing(rig):
+    transports = []
+
+    async def answer(request):
+        transports.append(request.transport)
+        return web.Response(body=DATA)
+
+    async with RawTestServer(answer, port=free_port()) as site:
+        for copy in range(4):
+            await rig.tape.pull(read_of(copy, DATA), source(str(site.make_url("/"))))
+            if copy == 2:
+                transports[-1].abort()
+    assert len(set(transports)) < 4 and transports[3] is not transports[2]
+
+
+async def test_a_wrong_length_is_refused_before_a_byte_is_written(rig):
+    async def answer(request):
+        return web.Response(body=DATA + b"!")
+
+    async with RawTestServer(answer, port=free_port()) as site:
+        with pytest.raises(Corrupt, match="300001 bytes"):
+            await rig.tape.pull(read_of(1, DATA), source(str(site.make_url("/"))))
+    assert not rig.events("begin")
+
+
+async def test_a_source_that_falls_silent_gives_its_room_back(rig, monkeypatch):
+    async def stalling():
+        yield DATA[:1_000]
+        await asyncio.Future()
+
+    monkeypatch.setattr(pull, "SILENCE_S", 2)
+    with pytest.raises(SourceBroke, match="broke off"):
+        await rig.tape.deliver(read_of(1, DATA), stalling())
+    await until(rig.removed)
+    assert (await rig.barrier()).buffer_bytes == 0
+
+
+async def test_a_server_that_is_not_trusted_is_not_read_from(rig):
+    async with (
+        tape_server.servers(rig.site, LibraryConfig()) as one,
+        tape_server.servers(rig.site, LibraryConfig()) as other,
+    ):
+        for trust in (other.trust, wire.trust(b"")):
+            with pytest.raises(SourceBroke, match="certificate"):
+                await rig.tape.pull(read_of(1, DATA), Source(f"{one.urls[0]}/T/f", {}, trust))
