@@ -5,7 +5,7 @@ found no place in it, or was refused, is found again by a sweep over the campaig
 """
 
 from collections import defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 from functools import partial
 from itertools import islice
@@ -35,7 +35,8 @@ from carousel.units import duration
 
 WINDOW_OUTPUTS = 20_000
 MAX_ORDER_OUTPUTS = 200
-MAX_ORDER_BYTES = 1 << 30
+MAX_ORDER_BYTES = 64 << 20  # an order ends with the output that passes this
+ORDERS_PER_NODE = 4  # a core hashes about 1 GB/s, so large outputs have to go side by side
 SLOWEST_BYTES_PER_S = 1e6  # adds to an order's time limit
 
 SETTLED = r.TaskFlag.DELIVERED | r.TaskFlag.DROPPED
@@ -43,7 +44,6 @@ SETTLED = r.TaskFlag.DELIVERED | r.TaskFlag.DROPPED
 
 @dataclass(slots=True)
 class _Order:
-    token: int
     commits: list[Commit]
     sent_at: float
     overdue_at: float
@@ -52,10 +52,10 @@ class _Order:
 
 @dataclass(slots=True, eq=False)
 class _Sender:
-    """A storage node, as one route sees it. It has one order at a time."""
+    """A storage node, as one route sees it."""
 
     queue: dict[int, Commit] = field(default_factory=dict)  # by task; the other holder has it too
-    order: _Order | None = None
+    orders: dict[int, _Order] = field(default_factory=dict)  # by token
     outage: str = ""  # until it delivers again
     outages: int = 0  # in a row
     resume_at: float = 0.0
@@ -87,6 +87,7 @@ class Route:
         self._in_hand: set[int] = set()  # tasks: unread, being read, queued or ordered
         self._unread: list[int] = []  # their files have to be looked up in the ledger
         self._reading = self._closed = False
+        self._opened = False  # a node has reached the destination, and has made its folder
         self._ledger_trouble = ""
         self._refusals = np.zeros(campaign.tasks.count, np.bool_)
         self._counts: list[int] | None = None  # owed and refused; None until counted again
@@ -111,26 +112,26 @@ class Route:
 
     @property
     def busy(self) -> bool:
-        return any(sender.order for sender in self._senders.values())
+        return any(sender.orders for sender in self._senders.values())
 
     @property
     def carries_superseded(self) -> bool:
         return any(
             self.campaign.state_at[commit.task] != COMMITTED
-            for sender in self._senders.values()
-            if sender.order and not sender.order.overdue
-            for commit in sender.order.commits
+            for order in self._orders()
+            if not order.overdue
+            for commit in order.commits
         )
 
     def outage(self) -> str:
         """A node's outage counts only while an output waits for that node."""
         for node, sender in self._senders.items() if self.owed else ():
-            if sender.outage and (sender.order or sender.queue):
+            if sender.outage and (sender.orders or sender.queue):
                 return f"{self._context.nodes[node].facts.name}: {sender.outage}"
         return self._ledger_trouble if self.owed else ""
 
     def waits_for(self) -> str:
-        sent = [sender.order.sent_at for sender in self._senders.values() if sender.order]
+        sent = [order.sent_at for order in self._orders()]
         if sent:
             return f"; the oldest order went out {duration(self._context.now - min(sent))} ago"
         away = ", ".join(node.facts.name for node in self._context.nodes if node.away)
@@ -172,6 +173,7 @@ class Route:
     def retry(self) -> int:
         if refused := self.refused:
             self._refused[:], self._counts, self._vain_sweeps = False, None, 0
+            self._opened = False  # the whole folder may have been moved out of the way
             self._sweep_in(0)
         return refused
 
@@ -181,15 +183,18 @@ class Route:
 
     def gone(self, node: LiveNode) -> None:
         if sender := self._senders.pop(node.facts.id, None):
-            ordered = sender.order.commits if sender.order and not sender.order.overdue else []
+            ordered = [
+                c for order in sender.orders.values() if not order.overdue for c in order.commits
+            ]
             self._queue_again([*ordered, *sender.queue.values()], without=node.facts.id)
             self._stir()
 
     def answered(self, node: LiveNode, answer: OutputsDelivered) -> None:
         sender = self._senders.get(node.facts.id)
-        if not (sender and sender.order and sender.order.token == answer.token):
+        if not (sender and answer.token in sender.orders):
             return
-        order, sender.order = sender.order, None
+        order = sender.orders.pop(answer.token)
+        self._context.timers.cancel(self._overdue, node.facts.id, answer.token)
         if self._closed:
             return
         left = {commit.attempt: commit for commit in order.commits}
@@ -209,7 +214,7 @@ class Route:
         else:
             if sender.outage:
                 self.sweep_soon()  # for the outputs that it had no place for
-            sender.outage, sender.outages = "", 0
+            sender.outage, sender.outages, self._opened = "", 0, True
             self._queue_again(returned)
         self._stir()
 
@@ -228,18 +233,29 @@ class Route:
                 "overtaking",
             )
             return
-        senders, now = self._senders, self._context.now
-        idle = [n for n, s in senders.items() if s.queue and not s.order and s.resume_at <= now]
-        for node in sorted(idle, key=lambda node: bool(senders[node].outage)):
-            # One node makes the folder. Any that then cannot see it does not share that disk.
-            if self._is_first and any(s.order and not s.order.overdue for s in senders.values()):
-                break
-            self._order(self._context.nodes[node], senders[node])
+        self._give_orders()
+
+    def _give_orders(self) -> None:
+        """In rounds, so that the nodes share the work. One with an outage has one try at a time."""
+        now, senders = self._context.now, self._senders
+        willing = [node for node, its in senders.items() if its.queue and its.resume_at <= now]
+        willing.sort(key=lambda node: bool(senders[node].outage))
+        for most in range(1, ORDERS_PER_NODE + 1):
+            for node in willing:
+                # One node makes the folder. Any that then cannot see it does not share that disk.
+                if self._is_first and any(not order.overdue for order in self._orders()):
+                    return
+                sender = senders[node]
+                if sender.queue and len(sender.orders) < (1 if sender.outage else most):
+                    self._order(self._context.nodes[node], sender)
+
+    def _orders(self) -> Iterator[_Order]:
+        return (order for sender in self._senders.values() for order in sender.orders.values())
 
     @property
     def _is_first(self) -> bool:
         facts = self.campaign.facts
-        return facts.destination_untried or not facts.delivered
+        return not self._opened and (facts.destination_untried or not facts.delivered)
 
     def _counted(self) -> list[int]:
         if self._counts is None:
@@ -333,32 +349,35 @@ class Route:
 
     def _order(self, node: LiveNode, sender: _Sender) -> None:
         context, taken, size_bytes = self._context, [], 0
-        for commit in islice(sender.queue.values(), MAX_ORDER_OUTPUTS):
-            if size_bytes < MAX_ORDER_BYTES:
-                taken.append(commit)
-                size_bytes += sum(file.size for file in commit.files)
+        first = self._is_first  # it carries nothing, since all other orders wait for it
+        for commit in islice(sender.queue.values(), 0 if first else MAX_ORDER_OUTPUTS):
+            if size_bytes >= MAX_ORDER_BYTES:
+                break
+            taken.append(commit)
+            size_bytes += sum(file.size for file in commit.files)
         self._unqueue(taken)
         commits = [commit for commit in taken if self._is_owed(commit.task)]
         if len(commits) < len(taken):
             self._in_hand.difference_update(c.task for c in taken if not self._is_owed(c.task))
             self._stir()
-        if not commits or node.peer is None:
+        if not (commits or first) or node.peer is None:
             return
         overdue_at = (
             context.now + context.durations.delivery_order_s + size_bytes / SLOWEST_BYTES_PER_S
         )
-        sender.order = _Order(context.new_id(), commits, context.now, overdue_at)
-        names = self.campaign.tasks.names.take([commit.task for commit in commits])
+        token = context.new_id()
+        sender.orders[token] = _Order(commits, context.now, overdue_at)
+        names = (
+            self.campaign.tasks.names.take([commit.task for commit in commits]) if commits else []
+        )
         parcels = [self._parcel(commit, name) for commit, name in zip(commits, names, strict=True)]
         url, replace = self.destination.url, self.destination.replace_superseded
-        context.send(
-            node.peer, DeliverOutputs(sender.order.token, url, parcels, self._is_first, replace)
-        )
-        context.timers.set(overdue_at, self._overdue, node.facts.id, sender.order.token)
+        context.send(node.peer, DeliverOutputs(token, url, parcels, first, replace))
+        context.timers.set(overdue_at, self._overdue, node.facts.id, token)
 
     def _overdue(self, node: int, token: int) -> None:
         sender = self._senders.get(node)
-        if sender and (order := sender.order) and order.token == token:
+        if sender and (order := sender.orders.get(token)):
             order.overdue = True
             cause = f"no answer in {duration(order.overdue_at - order.sent_at)}"
             self._pause(sender, cause, order.commits)
