@@ -1,7 +1,5 @@
 """Pauses that grow, for everything that is tried again."""
 
-import itertools
-from collections.abc import Iterator
 from dataclasses import dataclass
 
 MAX_STEPS = 64  # further failures change nothing, and would overflow
@@ -17,5 +15,6 @@ class Backoff:
         """The pause after a failure that follows so many others in a row."""
         return min(self.first_s * self.factor ** min(earlier, MAX_STEPS), self.last_s)
 
-    def __iter__(self) -> Iterator[float]:
-        return map(self.after, itertools.count())
+    def following(self, pause_s: float) -> float:
+        """The next pause after one so long. After none, it is the first."""
+        return min(max(pause_s * self.factor, self.first_s), self.last_s)

@@ -24,3 +24,4 @@ def test_a_grace_changes_nothing_else():
 
 def test_a_backoff_grows_to_its_limit_and_stays_there():
     assert [Backoff(1, 10).after(earlier) for earlier in (0, 1, 3, 4, 10**6)] == [1, 2, 8, 10, 10]
+    assert [Backoff(1, 10).following(pause_s) for pause_s in (0, 1, 8)] == [1, 2, 10]

@@ -2,6 +2,7 @@
 
 import asyncio
 from contextlib import AsyncExitStack, asynccontextmanager
+from dataclasses import replace
 
 import aiohttp
 import pytest
@@ -102,7 +103,7 @@ async def test_a_worker_that_cannot_reach_its_relay_stays_with_the_leader(site):
 
 
 async def test_a_worker_whose_relay_failed_once_is_sent_to_it_again(site, monkeypatch):
-    monkeypatch.setattr(link, "FIRST_STAY_S", 1)
+    monkeypatch.setattr(link, "STAY", replace(link.STAY, first_s=1))
     handle, refused = relay.Relay.handle, []
 
     async def swamped(carrier, request):
@@ -160,7 +161,7 @@ def mute(monkeypatch, hub, peers):
 
 
 async def test_a_worker_that_leaves_a_silent_relay_is_not_sent_back_to_it(site, monkeypatch):
-    monkeypatch.setattr(link, "FIRST_STAY_S", 1_000)
+    monkeypatch.setattr(link, "STAY", replace(link.STAY, first_s=1_000))
     async with fake_leader(site) as leader, follower(site) as carrier, workers(site, 4):
         await until(lambda: loads(leader) == [4])
         mute(monkeypatch, carrier._hub, carrier._hub._connections)

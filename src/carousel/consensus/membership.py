@@ -8,6 +8,7 @@ from contextlib import suppress
 
 import aiohttp
 
+from carousel.backoff import Backoff
 from carousel.consensus import member, room, versions
 from carousel.consensus.alarms import Alarms
 from carousel.consensus.folder import Folder
@@ -26,7 +27,7 @@ log = logging.getLogger(__name__)
 
 POLL_S = 0.05
 HEALTH_POLL_S = 0.25
-RETRY_S, MAX_RETRY_S = 0.1, 3.0
+RETRY = Backoff(0.1, 3)
 TROUBLE_S = 2  # without a quorum for longer than an election of etcd's takes
 STUCK_S = 15  # without one, although a majority of the coordinators is in reach
 MAX_STUCK_S = 120  # it doubles, or a machine that is slow to start etcd would start it for ever
@@ -55,7 +56,7 @@ class Membership:
     async def run(self) -> None:
         self.process.check_ports()
         async with connect(self._ssl) as session:
-            retry_s = RETRY_S
+            retry_s = RETRY.first_s
             while True:
                 try:
                     with room.writing(self._folder.path):
@@ -66,7 +67,7 @@ class Membership:
                 except Unavailable as error:
                     self.gate.wait_for(str(error))
                 finally:
-                    retry_s = RETRY_S if self.store else min(2 * retry_s, MAX_RETRY_S)
+                    retry_s = RETRY.first_s if self.store else RETRY.following(retry_s)
                     self.store = self.leader = self.alarms = None
                     self.gate.leave()
                     if self.term:
@@ -113,7 +114,7 @@ class Membership:
         finally:
             # Half, since the first to give up takes the others with it.
             if self.store is None and time.monotonic() - began > self._stuck_s / 2:
-                self._stuck_s = min(2 * self._stuck_s, MAX_STUCK_S)
+                self._stuck_s = Backoff(STUCK_S, MAX_STUCK_S).following(self._stuck_s)
 
     def _gateway(self, etcd: aiohttp.ClientSession, name: str) -> Gateway:
         return Gateway(etcd, member.client_url(self._peers.site.coordinator(name)))

@@ -11,6 +11,7 @@ import aiohttp
 from aiohttp import WSMsgType
 
 from carousel import files
+from carousel.backoff import Backoff
 from carousel.config import Role, Site
 from carousel.errors import CarouselError, Corrupt, Forbidden
 from carousel.net import http, wire
@@ -27,7 +28,7 @@ HEARTBEATS_PER_LEASE = 5
 OPEN_TIMEOUT_S = 3
 CLOSE_TIMEOUT_S = 0.1
 RECONNECT_PAUSE_S = 0.05
-FIRST_STAY_S, STAY_GROWTH, MAX_STAY_S = 4, 3, 86_400
+STAY = Backoff(4, 86_400, factor=3)
 
 _DECODER = wire.decoder(wire.protocol_messages())
 
@@ -52,7 +53,7 @@ class LeaderLink:
         self.lease_ticks = site.cluster.timers.link_lease_s / wire.TICK_S
         self._outbox: wire.Outbox | None = None
         self._silent_ticks = 0
-        self._relayed, self._stay_s = False, FIRST_STAY_S
+        self._relayed, self._stay_s = False, STAY.first_s
         self.heartbeat_ticks = self.lease_ticks / HEARTBEATS_PER_LEASE
         self.may_detour = True  # through a follower, if the leader is out of reach
         self.heard_at = self.resumed_at = 0.0  # the last frame, and the first after a long silence
@@ -107,9 +108,9 @@ class LeaderLink:
             socket, _ = await self._dial(session, via + wire.RELAY_PATH)
         self._relayed = bool(via and socket)
         if self._relayed:
-            self._stay_s = FIRST_STAY_S
+            self._stay_s = STAY.first_s
         elif via:
-            self._stay_s = min(STAY_GROWTH * self._stay_s, MAX_STAY_S)
+            self._stay_s = STAY.following(self._stay_s)
             socket, _ = await self._dial(session, leader + wire.PATH + query)
         return socket
 

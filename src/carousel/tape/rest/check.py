@@ -10,6 +10,7 @@ from pathlib import Path
 import msgspec
 
 from carousel import units
+from carousel.backoff import Backoff
 from carousel.config import RestConfig
 from carousel.errors import CarouselError, Corrupt, Unavailable
 from carousel.protocol.base import NO_CHECKSUM
@@ -76,7 +77,7 @@ async def _stage(
                 f"ask the site's administrator about request {request}"
             )
         await asyncio.sleep(min(pause_s, left_s))
-        pause_s = min(2 * pause_s, config.poll_s / config.time_scale)
+        pause_s = Backoff(FIRST_PAUSE_S, config.poll_s / config.time_scale).following(pause_s)
 
 
 async def _let_go(client: SiteClient, request: str, path: str) -> None:

@@ -20,6 +20,7 @@ import aiohttp
 import msgspec
 from yarl import URL
 
+from carousel.backoff import Backoff
 from carousel.config import Listener, RestConfig
 from carousel.errors import BadInput, CarouselError, Forbidden, TooFast, TooLarge, Unavailable
 from carousel.net import http
@@ -36,7 +37,7 @@ CALL_TIMEOUT = aiohttp.ClientTimeout(total=300, sock_connect=30)
 COPY_TIMEOUT = aiohttp.ClientTimeout(sock_connect=30, sock_read=SILENCE_S)
 # Less than servers keep an idle connection: a POST on one that is closing is a lost reply.
 KEEPALIVE_S = 4
-FIRST_PAUSE_POLLS, LONGEST_PAUSE_POLLS = 1 / 8, 5
+PAUSES = Backoff(1 / 8, 5)  # in polls
 LONGEST_RETRY_AFTER_S = 3_600
 WARN_EVERY_S = 30
 _DENIED = (401, 403)
@@ -223,7 +224,7 @@ class SiteClient:
         A call that `gives_way` raises Refused if it keeps failing while other calls work.
         """
         poll_s = self._config.poll_s / self._config.time_scale
-        call, polls = object(), FIRST_PAUSE_POLLS
+        call, polls = object(), PAUSES.first_s
         try:
             while True:
                 answers = self._answers
@@ -244,7 +245,7 @@ class SiteClient:
                 await asyncio.sleep(max(failure.retry_after_s, pause_s))
                 if gives_way and polls >= 1 and self._answers > answers and not busy:
                     raise Refused(failure.cause.http_status, str(failure))
-                polls = min(2 * polls, LONGEST_PAUSE_POLLS)
+                polls = PAUSES.following(polls)
         finally:
             if self.troubles.pop(call, None):
                 self._set_down(self.down and bool(self.troubles))
@@ -260,7 +261,7 @@ class SiteClient:
             kind = "busy"
         elif isinstance(cause, Forbidden | BadInput):
             kind = "credentials"
-        if polls >= (LONGEST_PAUSE_POLLS if kind == "busy" else 1):
+        if polls >= (PAUSES.last_s if kind == "busy" else 1):
             self.troubles[call] = (kind, str(cause))
             self._set_down(self.down or kind != "busy")
             self.changed.set()
