@@ -1,11 +1,12 @@
 """Each state in the core has one owner, and the core's imports all point one way."""
 
 import ast
+import re
 from collections import defaultdict
 from graphlib import TopologicalSorter
 from pathlib import Path
 
-from tests.test_style import SOURCE, imported, modules, source_of
+from tests.test_style import ROOT, SOURCE, imported, modules, source_of
 
 CORE = SOURCE / "carousel" / "core"
 # Each imports only from those before it. docs/architecture.md lists them in this order.
@@ -135,3 +136,13 @@ def test_the_core_has_no_import_cycle():
     imports = core_imports()
     imports[CORE / "catalog" / "steps.py"].discard(CORE / "catalog" / "campaign.py")
     TopologicalSorter(imports).prepare()
+
+
+def test_the_manual_s_map_of_the_core_is_whole_and_true():
+    page = (ROOT / "docs" / "architecture.md").read_text()
+    chapter = page[page.index("## The core\n") : page.index("## Glossary")]
+    named = set(re.findall(r"`([\w/]+(?:\.py|/))`", chapter))
+    places = (CORE, CORE.parent, ROOT, *(path for path in CORE.iterdir() if path.is_dir()))
+    assert [name for name in named if not any((place / name).exists() for place in places)] == []
+    parts = {folder_of(path) for path in modules("src/carousel/core")} - {"__init__"}
+    assert parts <= {name.removesuffix(".py").removesuffix("/") for name in named}

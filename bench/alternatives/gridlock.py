@@ -1,5 +1,7 @@
 """Ways of preventing gridlock that lost, on tiny sites. journal/gridlock.md has their figures.
 
+They replace private parts of the scheduler, so run them in a checkout of 25bf687:
+
 python -m bench.alternatives.gridlock plan_alone 2000
 """
 
@@ -7,10 +9,11 @@ import argparse
 import math
 from collections import Counter
 
-from carousel.core.plan import planner, proposals
-from carousel.core.recall.admission import Admission
-from tests.trials.checks import Violation
-from tests.trials.trial import Trial
+from carousel.core.scheduler.admission import Admission
+from carousel.sim.trials.checks import Violation
+from carousel.sim.trials.trial import Trial
+
+from carousel.core.scheduler import planner, proposals
 
 TRAITS = ["joins", "strays", "hot", "tiny", "split", "late"]
 FAULTS = ["commands", "node_wipe", "rot", "failover", "deposed", "node_drain", "node_destroyed"]

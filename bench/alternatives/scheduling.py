@@ -1,17 +1,18 @@
 """Designs for ordering, admission and dispatch that lost. journal/ has their figures.
 
+They replace private parts of the scheduler, so run them in a checkout of 25bf687:
+
 bench/schedule.py scattered --policy bench.alternatives.scheduling:as_listed
 """
 
 import math
 
-from carousel.core.plan import planner
-from carousel.core.plan.planner import Draft, Order
-from carousel.core.plan.sweep import cartridge_ranks
-from carousel.core.recall import admission
-from carousel.core.recall.admission import Admission, Lack
-from carousel.core.recall.budgets import Budgets
-from carousel.core.scheduler import Scheduler
+from carousel.core.scheduler.admission import Admission, Lack
+from carousel.core.scheduler.budgets import Budgets
+from carousel.core.scheduler.planner import Draft, Order
+from carousel.core.scheduler.sweep import cartridge_ranks
+
+from carousel.core.scheduler import Scheduler, admission, planner
 
 
 def as_listed(context):
@@ -95,7 +96,7 @@ class _Unlimited(Budgets):
 def no_budgets(context):
     """Admission: first come, first served."""
     scheduler = Scheduler(context)
-    scheduler.admission.budgets = _Unlimited(scheduler.queues)
+    scheduler.admission.budgets = _Unlimited(scheduler.lanes)
     return scheduler
 
 
@@ -108,7 +109,7 @@ def strict_priority(context):
 def no_duplicates(context):
     """Dispatch: stragglers run to their end."""
     scheduler = Scheduler(context)
-    scheduler.dispatcher.duplicate_stragglers = lambda queue, least_s: queue.times.fit()
+    scheduler.dispatcher.duplicate_stragglers = lambda lane, least_s: lane.times.fit()
     return scheduler
 
 
