@@ -48,7 +48,9 @@ def parse() -> argparse.Namespace:
     strike.add_argument("seconds", type=float)
     command("judge", "check the record against the promises")
     command("local", "all of it on this machine, with a few faults", folder=Path)
-    command("lab", "as root under unshare: one part of all faults", folder=Path, part=str, seed=int)
+    lab = command("lab", "as root under unshare: some faults", folder=Path, part=str, seed=int)
+    lab.add_argument("faults", nargs="*", help="for `partial`: these, such as storage:hang@30")
+    command("timed", "hold this record to the limits on time, too")
     return parser.parse_args()
 
 
@@ -100,6 +102,8 @@ def main() -> int:
             watch.run(recorder, args.node, args.buffer)
         case "begin":
             recorder.add("begin", fault=args.fault, node=args.node, how=args.how)
+        case "timed":
+            recorder.add("timed")
         case "end":
             recorder.add("end", node=args.node)
         case "repaired":
@@ -134,7 +138,9 @@ def main() -> int:
                 raise SystemExit("run this under `unshare --net --mount`: it changes the firewall")
             if args.part not in parts.PARTS:
                 raise SystemExit(f"the parts are {', '.join(parts.PARTS)}")
-            parts.run(recorder, args.record, args.folder.resolve(), args.part, args.seed)
+            parts.run(
+                recorder, args.record, args.folder.resolve(), args.part, args.seed, args.faults
+            )
             return report(args.record)
     return 0
 

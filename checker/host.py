@@ -17,7 +17,8 @@ from checker.record import Recorder
 JUMP_S = 2 * 86_400
 FILL_BYTES = 4096
 FAULTS = [
-    "kill", "restart", "pause", "copy-disk", "wipe", "rollback", "full", "days-ahead", "days-behind"
+    "kill", "restart", "pause", "copy-disk", "wipe", "rollback", "full", "hang",
+    "days-ahead", "days-behind",
 ]  # fmt: skip
 
 
@@ -110,6 +111,8 @@ class Host(Machine):
         match how:
             case "pause" | "copy-disk":
                 return self.signalled(signal.SIGSTOP, node=True, etcd=True)
+            case "hang":
+                return self.frozen()
             case "full":
                 return self.full_disk()
             case "days-ahead" | "days-behind":
@@ -131,6 +134,7 @@ class Host(Machine):
             if how == "copy-disk":
                 self.save("old")
             time.sleep(seconds)
+            recorder.add("lifted")
         self.start()
 
 

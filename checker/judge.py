@@ -9,7 +9,7 @@ from collections import Counter
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 
-from checker import archive, payload
+from checker import archive, payload, times
 from checker.history import DISK_LOST, FAULTS, SLACK_S, Copy, Fault, History, Span, gaps
 
 REMOVAL_S = 300
@@ -145,19 +145,19 @@ def readable(h: History) -> Found:
 
 def never_backwards(h: History) -> Found:
     """An answer holds all that any answer held which was complete before it was asked."""
-    times, floors, floor = [], [], {}
+    moments, floors, floor = [], [], {}
     submits = [r for rows in h.requests.values() for r in rows if r["verb"] == "submit"]
     for row in sorted(h.rows["status"] + submits, key=lambda row: row["at"]):
         if row["kind"] == "request":
             counts = {row["campaign"]: 0}
         else:
             counts = {name: committed for name, (_, committed) in row["campaigns"].items()}
-            earlier = bisect.bisect_left(times, row["asked"])
+            earlier = bisect.bisect_left(moments, row["asked"])
             known = floors[earlier - 1] if earlier else {}
             if behind := {n: (counts.get(n), c) for n, c in known.items() if counts.get(n, -1) < c}:
                 yield f"{row['node']} at {row['at']} gave (commits, known before): {behind}"
         floor = floor | {name: max(count, floor.get(name, 0)) for name, count in counts.items()}
-        times.append(row["at"])
+        moments.append(row["at"])
         floors.append(floor)
 
 
@@ -235,8 +235,7 @@ def silences(h: History, fault: Fault) -> Iterator[Span]:
     shown = [row["at"] for row in rises(h)]
     later = [at for at in shown + [f.start for f in h.faults] if at >= fault.end]
     end = min(later, default=min(fault.end, h.rows["status"][-1]["at"]))
-    times = [fault.start, *(at for at in shown if fault.start < at < end), end]
-    return itertools.pairwise(times)
+    return itertools.pairwise([fault.start, *(at for at in shown if fault.start < at < end), end])
 
 
 def silence_s(h: History, fault: Fault) -> float:
@@ -527,7 +526,7 @@ CHECKS = [
     complete, claims, one_winner, right_outputs, readable, never_backwards, decisions_hold, cap,
     removal, tapes, resumes, goes_on, no_repeats, no_rereads, stops_without_majority, catches_up,
     books, losses_are_told, restores, spares_retries, holds_only_the_unreadable, waits_for_room,
-    delays_only_the_linked, streams,
+    delays_only_the_linked, streams, times.in_time,
 ]  # fmt: skip
 
 
@@ -560,6 +559,7 @@ def figures(h: History) -> Found:
             f"{silence_s(h, fault):4.1f} s; next commit {after_s:4.1f} s after; "
             f"epochs {sorted(epochs)}"
         )
+    yield from (cost.render() for cost in times.costs(h))
 
 
 @dataclass

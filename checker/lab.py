@@ -191,7 +191,7 @@ class Lab:
         ports = ",".join({str(c["port"]) for c in config["coordinator"]})
         return self.network.dropping(both_ways(one, [other]), ports)
 
-    def _holding(self, m: Machine, how: str) -> AbstractContextManager:
+    def holding(self, m: Machine, how: str) -> AbstractContextManager:
         others = [other for other in self.of() if other is not m]
         peers = [other for other in self.of("coordinator") if other is not m]
         config = tomllib.loads((m.cluster / "cluster.toml").read_text())
@@ -229,7 +229,7 @@ class Lab:
                 notes.enter_context(noted(self.recorder, machine.kind, machine.name, how))
             with ExitStack() as faults:
                 for machine in machines:
-                    faults.enter_context(self._holding(machine, how))
+                    faults.enter_context(self.holding(machine, how))
                 yield
             self.mend()
 

@@ -11,6 +11,7 @@ import time
 import tomllib
 from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
+from contextlib import suppress
 from pathlib import Path
 
 import msgspec
@@ -30,6 +31,7 @@ SCRIPTS = [[], ["suspend", "resume"], ["cancel"], ["pause", "resume", "abandon"]
 # Longer than a failover, so that some attempts run right through each one.
 LONG_TASK_S = 6.0
 FETCH_GAP_S = 5
+STATUS_GAP_S = 0.5
 RETRY_S = 0.5
 # The time that promise 4 allows; also the most that the last campaigns may stand still.
 SETTLE_S = 300
@@ -137,6 +139,21 @@ class Load:
             if self._names:
                 self.fetch(random.choice(self._names), final=False)
 
+    def ask_now_and_then(self) -> None:
+        """Each time as `carousel status` does, with a new client."""
+        while not self.ending.wait(STATUS_GAP_S):
+            asked = self._recorder.now()
+            with suppress(Unavailable), Client(self._client.site) as client:
+                status = client.status()
+                self._recorder.add(
+                    "answer",
+                    asked=asked,
+                    epoch=status.epoch,
+                    alarms=status.alarms,
+                    workers=sum(pool.workers for pool in status.pools),
+                    given_up=[n.name for n in status.storage if n.state in ("down", "written_off")],
+                )
+
     def settle(self, owners: list[Future]) -> None:
         """Waits for the campaigns, the repairs and the last removals, while anything moves."""
         moved_at, seen = time.monotonic(), None
@@ -176,7 +193,7 @@ def run(recorder: Recorder, record: Path, cluster: Path, files: int, seed: int) 
     recorder.add("site", cap_bytes=config["cap_bytes"], **nodes)
     with Client(cluster) as client, ThreadPoolExecutor(100) as pool:
         load = Load(recorder, client, record, files)
-        fetcher, owners = pool.submit(load.fetch_now_and_then), []
+        readers, owners = [*map(pool.submit, (load.fetch_now_and_then, load.ask_now_and_then))], []
         numbers, added_at = itertools.count(), time.monotonic()
         while not (record / "stop").exists():
             if any(owner.done() and owner.exception() for owner in owners):
@@ -188,7 +205,7 @@ def run(recorder: Recorder, record: Path, cluster: Path, files: int, seed: int) 
             time.sleep(0.5)
         load.ending.set()
         load.settle(owners)
-        for future in [fetcher, *owners]:
+        for future in [*readers, *owners]:
             if error := future.exception():
                 recorder.add("error", message=repr(error))
         load.close_books()

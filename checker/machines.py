@@ -11,19 +11,23 @@ import signal
 import struct
 import subprocess
 import sys
+import threading
 import time
 from collections.abc import Callable, Iterable, Iterator
-from contextlib import contextmanager, suppress
+from contextlib import AbstractContextManager, contextmanager, suppress
 from pathlib import Path
 
 from checker.local import until
 
-FIRST_GROUP, MOST_MACHINES = 61_000, 20
+FIRST_GROUP, MOST_MACHINES = 61_000, 30
 DISK_BYTES = 3 * 2**30
+MTU = 1500
 SLOTS, POOL = 16, "default"
 EXT4_IOC_SHUTDOWN, WITHOUT_FLUSHING = 0x8004587D, 2
 WATCHER_START_S = 1
-KINDS = {"c": "coordinator", "s": "storage", "w": "worker", "t": "tape"}
+STUTTER_S, STUTTER_GAP_S = 0.9, 0.01
+FIFREEZE, FITHAW = 0xC0045877, 0xC0045878
+KINDS = {"c": "coordinator", "s": "storage", "w": "worker", "t": "tape", "-": "clients"}
 CAROUSEL = shutil.which("carousel", path=f"{os.environ['PATH']}:{Path(sys.executable).parent}")
 
 
@@ -157,6 +161,35 @@ class Machine:
                     signal.pidfd_send_signal(handle, signal.SIGCONT)
                 os.close(handle)
 
+    @contextmanager
+    def frozen(self) -> Iterator[None]:
+        """Every write to its disk hangs."""
+        handle = os.open(self.disk, os.O_RDONLY)
+        fcntl.ioctl(handle, FIFREEZE)
+        try:
+            yield
+        finally:
+            fcntl.ioctl(handle, FITHAW)
+            os.close(handle)
+
+    @contextmanager
+    def stuttering(self) -> Iterator[None]:
+        """A write takes about a second."""
+        over = threading.Event()
+
+        def stutter() -> None:
+            while not over.wait(STUTTER_GAP_S):
+                with self.frozen():
+                    over.wait(STUTTER_S)
+
+        thread = threading.Thread(target=stutter)
+        thread.start()
+        try:
+            yield
+        finally:
+            over.set()
+            thread.join()
+
     def lose_unsynced(self) -> None:
         handle = os.open(self.disk, os.O_RDONLY)
         fcntl.ioctl(handle, EXT4_IOC_SHUTDOWN, struct.pack("I", WITHOUT_FLUSHING))
@@ -193,9 +226,13 @@ class Machine:
         filler.unlink()
 
 
+# Whatever is not a node: its connections have no mark.
+CLIENTS = Machine("-", 0, Path(), Path())
+
+
 class Network:
     def __init__(self) -> None:
-        call("ip", "link", "set", "lo", "up")
+        call("ip", "link", "set", "lo", "up", "mtu", MTU)
         marks = [f"meta skgid {FIRST_GROUP + n} ct mark set {n}" for n in range(1, MOST_MACHINES)]
         self._nft(
             "add table ip lab",
@@ -208,15 +245,34 @@ class Network:
         call("nft", "-f", "-", input="\n".join([*lines, ""]), text=True)
 
     @contextmanager
+    def _rules(self, *rules: str) -> Iterator[None]:
+        self._nft(*(f"add rule ip lab cuts {rule}" for rule in rules))
+        try:
+            yield
+        finally:
+            self._nft("flush chain ip lab cuts")
+
+    def losing(self, percent: int) -> AbstractContextManager:
+        return self._rules(f"numgen random mod 100 < {percent} drop")
+
+    def throttling(self, machine: Machine, bytes_per_s: int) -> AbstractContextManager:
+        """Each way, what passes the rate is lost. Its own etcd is as near as ever."""
+        dialled, served = f"ct mark {machine.number}", f"ct original ip daddr {machine.address}"
+        over = f"limit rate over {bytes_per_s} bytes/second drop"
+        ends = [
+            f"{end} ct direction {way}"
+            for end in (dialled, served)
+            for way in ("original", "reply")
+        ]
+        return self._rules(f"{dialled} {served} accept", *(f"{end} {over}" for end in ends))
+
     def dropping(
         self, links: Iterable[tuple[Machine, Machine]], ports: str = "1-65535"
-    ) -> Iterator[None]:
+    ) -> AbstractContextManager:
         """Loses each packet from the first of a pair to the second, whichever of them dialled."""
-        self._nft(*(
-            f"add rule ip lab cuts ct mark {dialler.number} ct original ip daddr {server.address} "
+        return self._rules(*(
+            f"ct mark {dialler.number} ct original ip daddr {server.address} "
             f"ct direction {way} meta l4proto tcp ct original proto-dst {{ {ports} }} drop"
             for one, other in links
             for dialler, server, way in ((one, other, "original"), (other, one, "reply"))
         ))  # fmt: skip
-        yield
-        self._nft("flush chain ip lab cuts")

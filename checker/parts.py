@@ -1,5 +1,6 @@
 """The lab's schedules: which faults are played, and in what order."""
 
+import functools
 import json
 import time
 from contextlib import ExitStack
@@ -8,7 +9,7 @@ from pathlib import Path
 import msgspec
 
 from carousel.protocol.commands import ChangeCampaign
-from checker import archive, scenes
+from checker import archive, partial, scenes
 from checker.lab import OUTAGE_S, SHORT_S, Lab, both_ways
 from checker.load import fetch
 from checker.local import LAST_SAMPLE_S, checker, noted, until
@@ -330,8 +331,9 @@ PARTS = {
         retries,
         stalls,
     )
-}
+} | {"partial": partial.run}
 SITES = {
+    "partial": {"options": [partial.CAP]},
     # 200 kB/s on the wall clock. The reads ordered ahead, an eighth of the room, then last 15 s.
     "drives": {"options": ["--cap=100MB"], "drive_bytes_per_s": 500},
     "outputs": {"options": ["--output-size=15MB"]},
@@ -344,18 +346,25 @@ SITES = {
 EPILOGUES = {"storage": lose_two_disks, "upkeep": restore}
 
 
-def run(recorder: Recorder, record: Path, folder: Path, part: str, seed: int) -> None:
-    names = [f"c{number + 1}" for number in range(5 if part == "five" else 3)] + OTHERS
+def run(
+    recorder: Recorder, record: Path, folder: Path, part: str, seed: int, faults: list[str]
+) -> None:
+    """`faults` are for the part `partial`, in place of those that the seed would draw."""
+    others, files, schedule = OTHERS, FILES, PARTS[part]
+    if part == "partial":
+        others, files = partial.NAMES, partial.FILES
+        schedule = functools.partial(partial.run, seed=seed, chosen=faults)
+    names = [f"c{number + 1}" for number in range(5 if part == "five" else 3)] + others
     machines = [Machine(name, n, folder, record) for n, name in enumerate(names, start=1)]
-    lab = Lab(recorder, record, folder, machines, FILES)
+    lab = Lab(recorder, record, folder, machines, files)
     library = folder / "tape" / "cluster" / "tape"
     with lab.running(**SITES.get(part, {})):
         recorder.add("tapes", sha256=archive.fingerprint(library))
         with (
             checker(record, "poll", lab.cluster),
-            checker(record, "load", lab.cluster, FILES, seed) as load,
+            checker(record, "load", lab.cluster, files, seed) as load,
         ):
-            played = lab.attempt(Lab.mend) and lab.attempt(PARTS[part])
+            played = lab.attempt(Lab.mend) and lab.attempt(schedule)
             (record / "stop").touch()
             load.wait()
         time.sleep(LAST_SAMPLE_S)

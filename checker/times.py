@@ -1,0 +1,161 @@
+"""What each fault cost in time. A record is held to these limits if it has a `timed` row."""
+
+import itertools
+import math
+import statistics
+from collections.abc import Iterable, Iterator
+from dataclasses import dataclass
+
+from checker.history import Fault, History
+
+GAP_S = 5  # without a commit, and without a read
+STATUS_S, SUBMIT_S, ALARM_S = 5, 10, 15
+SETTLED_S = 15  # from here on, the healthy nodes must do most of what they can
+LEAST_PACE = 0.85
+BRIEF_S = 10  # a shorter fault has no file read again
+TOGETHER_S = 2  # faults that begin so close are one
+BEFORE_S = 8  # of calm, against which the pace is measured
+# Only their victim's own callers can tell. If those do not mind, there is nothing to raise.
+HARMLESS = ("cut-storage", "mute-storage", "deaf-storage")
+
+
+@dataclass
+class Cost:
+    faults: list[Fault]
+    seconds: float
+    commit_gap_s: float
+    read_gap_s: float
+    pace: float | None  # against the healthy workers' usual, if the fault lasted long enough
+    status_s: float
+    submit_s: float
+    alarm_s: float  # until each victim was named
+    reread: int  # files
+    reread_elsewhere: int  # of those, from nodes that were not struck
+    condemned: list[str]  # storage nodes that were not struck, and were given up
+    epochs: int
+
+    @property
+    def name(self) -> str:
+        return " + ".join(f"{fault.node} {fault.how}" for fault in self.faults)
+
+    def misses(self) -> Iterator[str]:
+        for what, seconds, limit_s in (
+            ("no commit for", self.commit_gap_s, GAP_S),
+            ("no read for", self.read_gap_s, GAP_S),
+            ("a status took", self.status_s, STATUS_S),
+            ("a submit took", self.submit_s, SUBMIT_S),
+        ):
+            if seconds > limit_s:
+                yield f"{what} {seconds:.1f} s"
+        slowed = self.pace is not None and self.pace < LEAST_PACE
+        if self.condemned:
+            yield f"{', '.join(self.condemned)} given up"
+        if self.reread_elsewhere or (self.reread and self.seconds < BRIEF_S):
+            yield f"{self.reread} files read again, {self.reread_elsewhere} from healthy nodes"
+        if self.faults[0].fault == "network":
+            yield from ["the leader changed"] * (self.epochs > 1)
+            return
+        if slowed:
+            yield f"{self.pace:.0%} of the usual pace"
+        if self.seconds > ALARM_S < self.alarm_s and (slowed or not all(map(_quiet, self.faults))):
+            yield "no alarm named it in time"
+
+    def render(self) -> str:
+        pace = "   -" if self.pace is None else f"{self.pace:4.0%}"
+        return (
+            f"{self.name:42} {self.seconds:3.0f} s: no commit {self.commit_gap_s:4.1f}, "
+            f"no read {self.read_gap_s:4.1f}, pace {pace}, status {self.status_s:4.1f}, "
+            f"submit {self.submit_s:4.1f}, alarm {self.alarm_s:4.1f}, read again {self.reread}"
+        )
+
+
+def _quiet(fault: Fault) -> bool:
+    """Whether it may pass with no alarm, as long as it costs nothing."""
+    unused = fault.fault == "storage" and fault.how in HARMLESS
+    return unused or fault.how.startswith("slow-") or fault.how == "failovers"
+
+
+def costs(h: History) -> list[Cost]:
+    groups: list[list[Fault]] = []
+    for fault in h.faults if h.rows["timed"] else ():
+        if groups and fault.start - groups[-1][0].start < TOGETHER_S:
+            groups[-1].append(fault)
+        else:
+            groups.append([fault])
+    calm = [_work(h, group[0].start - BEFORE_S, group[0].start) for group in groups]
+    return [_cost(h, group, statistics.median(calm)) for group in groups]
+
+
+def in_time(h: History) -> Iterator[str]:
+    for cost in costs(h):
+        yield from (f"{cost.name}: {miss}" for miss in cost.misses())
+
+
+def _cost(h: History, faults: list[Fault], usual: float) -> Cost:
+    start, repaired = faults[0].start, max(fault.end for fault in faults)
+    end = min([row["at"] for row in h.between("lifted", start, repaired)], default=repaired)
+    struck = {fault.node for fault in faults}
+    statuses = [r for r in h.rows["answer"] if r["at"] > start and r["asked"] < repaired]
+    submits = [r for r in h.rows["request"] if r["verb"] == "submit" and r["at"] > start]
+    workers = max(row["workers"] for row in h.rows["answer"])
+    healthy = 1 - sum(fault.fault == "worker" for fault in faults) / workers
+    settled = end > start + SETTLED_S + GAP_S
+    again = list(_read_again(h, start, repaired))
+    return Cost(
+        faults,
+        end - start,
+        _gap_s(_commits_shown(h), start, end),
+        _gap_s((copy.came for copy in h.copies), start, end),
+        _work(h, start + SETTLED_S, end) / (usual * healthy) if settled else None,
+        max((row["at"] - row["asked"] for row in statuses), default=math.inf),
+        max((r["at"] - r["asked"] for r in submits if r["asked"] < end), default=0),
+        max(_named_at(statuses, fault.node) for fault in faults) - start,
+        len(again),
+        sum(node not in struck for node in again),
+        sorted({node for row in statuses for node in row["given_up"]} - struck),
+        len({row["epoch"] for row in statuses}),
+    )
+
+
+def _commits_shown(h: History) -> Iterator[float]:
+    """When the leader proposed each commit that stands."""
+    for campaign, final in h.final.items():
+        yield from (h.committed_at(campaign, task) for task in final["winners"])
+
+
+def _gap_s(times: Iterable[float], start: float, end: float) -> float:
+    """The longest time with none that touches the fault, from the fault's start on."""
+    later = sorted(at for at in times if at > start)
+    inside = [at for at in later if at < end]
+    after = later[len(inside) :][:1] or [end]
+    return max(high - low for low, high in itertools.pairwise([start, *inside, *after]))
+
+
+def _work(h: History, start: float, end: float) -> float:
+    """The mean number of commands running that went on to commit. Unlike a count of commits, it
+    does not depend on whether the campaigns of the moment have long tasks or short ones.
+    """
+    seconds = 0.0
+    for (campaign, task), runs in h.runs.items():
+        winner = h.winner(campaign, task)
+        for run in runs:
+            if winner and run["end"] and run["attempt"] == winner["attempt"]:
+                seconds += max(min(run["end"]["at"], end) - max(run["at"], start), 0)
+    return seconds / (end - start)
+
+
+def _named_at(statuses: list[dict], node: str) -> float:
+    names = {node, "tape service"} if node == "tape" else {node}
+    for row in statuses:
+        words = " ".join(row["alarms"]).translate(str.maketrans("(),.:;`", "       "))
+        if any(f" {name} " in f" {words} " for name in names):
+            return row["at"]
+    return math.inf
+
+
+def _read_again(h: History, start: float, end: float) -> Iterator[str]:
+    """The node of each copy whose file came a second time while the first was still wanted."""
+    for file, copies in h.copies_of.items():
+        for first, second in itertools.pairwise(copies):
+            if start < second.came < end and h.claimants(file, first.came, second.came):
+                yield first.node
