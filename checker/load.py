@@ -151,7 +151,7 @@ class Load:
                     epoch=status.epoch,
                     alarms=status.alarms,
                     workers=sum(pool.workers for pool in status.pools),
-                    given_up=[n.name for n in status.storage if n.state in ("down", "written_off")],
+                    given_up=[n.name for n in status.storage if n.state == "written_off"],
                 )
 
     def settle(self, owners: list[Future]) -> None:

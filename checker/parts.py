@@ -333,7 +333,7 @@ PARTS = {
     )
 } | {"partial": partial.run}
 SITES = {
-    "partial": {"options": [partial.CAP]},
+    "partial": {"options": [partial.CAP], "drive_bytes_per_s": partial.DRIVE_BYTES_PER_S},
     # 200 kB/s on the wall clock. The reads ordered ahead, an eighth of the room, then last 15 s.
     "drives": {"options": ["--cap=100MB"], "drive_bytes_per_s": 500},
     "outputs": {"options": ["--output-size=15MB"]},

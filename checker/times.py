@@ -6,12 +6,13 @@ import statistics
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 
-from checker.history import Fault, History
+from checker.history import Fault, History, Span
 
 GAP_S = 5  # without a commit, and without a read
 STATUS_S, SUBMIT_S, ALARM_S = 5, 10, 15
 SETTLED_S = 15  # from here on, the healthy nodes must do most of what they can
 LEAST_PACE = 0.85
+ROOMY_SHARE = 1 / 4  # of the cap
 BRIEF_S = 10  # a shorter fault has no file read again
 TOGETHER_S = 2  # faults that begin so close are one
 BEFORE_S = 8  # of calm, against which the pace is measured
@@ -25,6 +26,7 @@ class Cost:
     seconds: float
     commit_gap_s: float
     read_gap_s: float
+    starved_s: float  # of those gaps, the longest in which a read was called for all along
     pace: float | None  # against the healthy workers' usual, if the fault lasted long enough
     status_s: float
     submit_s: float
@@ -41,7 +43,7 @@ class Cost:
     def misses(self) -> Iterator[str]:
         for what, seconds, limit_s in (
             ("no commit for", self.commit_gap_s, GAP_S),
-            ("no read for", self.read_gap_s, GAP_S),
+            ("no read for", self.starved_s, GAP_S),
             ("a status took", self.status_s, STATUS_S),
             ("a submit took", self.submit_s, SUBMIT_S),
         ):
@@ -64,8 +66,9 @@ class Cost:
         pace = "   -" if self.pace is None else f"{self.pace:4.0%}"
         return (
             f"{self.name:42} {self.seconds:3.0f} s: no commit {self.commit_gap_s:4.1f}, "
-            f"no read {self.read_gap_s:4.1f}, pace {pace}, status {self.status_s:4.1f}, "
-            f"submit {self.submit_s:4.1f}, alarm {self.alarm_s:4.1f}, read again {self.reread}"
+            f"no read {self.read_gap_s:4.1f} ({self.starved_s:4.1f} needed), pace {pace}, "
+            f"status {self.status_s:4.1f}, submit {self.submit_s:4.1f}, "
+            f"alarm {self.alarm_s:4.1f}, read again {self.reread}"
         )
 
 
@@ -100,12 +103,14 @@ def _cost(h: History, faults: list[Fault], usual: float) -> Cost:
     workers = max(row["workers"] for row in h.rows["answer"])
     healthy = 1 - sum(fault.fault == "worker" for fault in faults) / workers
     settled = end > start + SETTLED_S + GAP_S
+    unread = _gaps((copy.came for copy in h.copies), start, end)
     again = list(_read_again(h, start, repaired))
     return Cost(
         faults,
         end - start,
-        _gap_s(_commits_shown(h), start, end),
-        _gap_s((copy.came for copy in h.copies), start, end),
+        max(high - low for low, high in _gaps(_commits(h), start, end)),
+        max(high - low for low, high in unread),
+        max(_starved_s(h, low, high, struck) for low, high in unread),
         _work(h, start + SETTLED_S, end) / (usual * healthy) if settled else None,
         max((row["at"] - row["asked"] for row in statuses), default=math.inf),
         max((r["at"] - r["asked"] for r in submits if r["asked"] < end), default=0),
@@ -117,18 +122,35 @@ def _cost(h: History, faults: list[Fault], usual: float) -> Cost:
     )
 
 
-def _commits_shown(h: History) -> Iterator[float]:
+def _commits(h: History) -> Iterator[float]:
     """When the leader proposed each commit that stands."""
     for campaign, final in h.final.items():
         yield from (h.committed_at(campaign, task) for task in final["winners"])
 
 
-def _gap_s(times: Iterable[float], start: float, end: float) -> float:
-    """The longest time with none that touches the fault, from the fault's start on."""
+def _gaps(times: Iterable[float], start: float, end: float) -> list[Span]:
+    """The spans with none that touch the fault, from the fault's start on."""
     later = sorted(at for at in times if at > start)
     inside = [at for at in later if at < end]
     after = later[len(inside) :][:1] or [end]
-    return max(high - low for low, high in itertools.pairwise([start, *inside, *after]))
+    return list(itertools.pairwise([start, *inside, *after]))
+
+
+def _starved_s(h: History, start: float, end: float, struck: set[str]) -> float:
+    """Of a time with no read, the part in which claimed files were on no disk, and the healthy
+    nodes were mostly empty. A sound cluster rests its drives too, when its slots are behind.
+    """
+    if end - start <= GAP_S:
+        return end - start
+    on_disk = {copy.file for copy in h.copies if copy.came < end and start < copy.missed}
+    if not any(h.claimants(file, start, end) for file in h.readers.keys() - on_disk):
+        return 0
+    used, roomy_from = {}, start
+    for row in h.between("buffer", 0, end):
+        used[row["node"]] = row["bytes"] * (row["node"] not in struck)
+        if sum(used.values()) > ROOMY_SHARE * h.rows["site"][0]["cap_bytes"]:
+            roomy_from = max(row["at"], start)
+    return end - roomy_from
 
 
 def _work(h: History, start: float, end: float) -> float:

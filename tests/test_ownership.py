@@ -11,9 +11,9 @@ from tests.test_style import ROOT, SOURCE, imported, modules, source_of
 CORE = SOURCE / "carousel" / "core"
 # Each imports only from those before it. docs/architecture.md lists them in this order.
 ORDER = [
-    "__init__", "catalog", "durations", "interface", "timers", "peers/node", "context", "plan",
-    "peers", "buffer", "tasks", "recall", "outputs", "steps", "campaigns", "parts",
-    "views", "scheduler", "engine", "outbox", "validate", "forecast",
+    "__init__", "catalog", "durations", "interface", "timers", "peers/presence", "peers/node",
+    "context", "plan", "peers", "buffer", "tasks", "recall", "outputs", "steps", "campaigns",
+    "parts", "views", "scheduler", "engine", "outbox", "validate", "forecast",
 ]  # fmt: skip
 # Classes whose fields only their own module writes, since a transition table there guards them.
 PRIVATE = {"Copy": "buffer/copies", "Store": "buffer/copies", "Backlog": "tasks/backlog"}

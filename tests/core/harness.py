@@ -69,7 +69,7 @@ class Obliging:
             self.context.set_tasks(campaign.id, tasks, r.TaskState.OPEN, "by the owner")
         then()
 
-    receive = gone = applied = dismissed = review_buffer_limit = _ignore
+    receive = gone = moved = applied = dismissed = review_buffer_limit = _ignore
 
 
 def outbox_to(send, answer=lambda request, answer: None) -> Outbox:

@@ -216,14 +216,14 @@ async def test_both_ends_give_up_a_connection_that_is_silent_for_a_lease(tmp_pat
 
 
 @asynccontextmanager
-async def three_nodes(tmp_path, behind_valve, beats_fast=True):
+async def three_nodes(tmp_path, behind_valve):
     site = make_site(tmp_path / "site", timers=Timers(link_lease_s=3))
     async with AsyncExitStack() as stack:
         leader = await stack.enter_async_context(fake_leader(site))
         port, is_open = await stack.enter_async_context(valve(site.coordinator("c1").port))
         far = moved(site, tmp_path / "node", "c1", port)
         for number in range(3):
-            hello = msgspec.structs.replace(storage_hello(), beats_fast=beats_fast or number > 0)
+            hello = storage_hello()
             link = LeaderLink(
                 far if number < behind_valve else site, "node", lambda h=hello: h, ignore
             )
@@ -241,16 +241,6 @@ async def test_a_storage_nodes_silence_and_its_end_are_told_within_its_lease(tmp
         is_open.set()
         await until(lambda: leader.of(Silence) == [Silence(), Silence(over=True)])
         assert set(leader.peers) == peers
-
-
-@pytest.mark.parametrize(("count", "beats_fast"), [(2, True), (1, False)])
-async def test_silence_of_most_nodes_or_of_an_older_release_is_not_told(
-    tmp_path, count, beats_fast
-):
-    async with three_nodes(tmp_path, count, beats_fast) as (leader, is_open):
-        is_open.clear()
-        await until(lambda: len(leader.peers) == 3 - count)
-        assert not leader.of(Silence)
 
 
 async def test_a_peer_that_reads_too_slowly_is_dropped(site, tmp_path, monkeypatch):

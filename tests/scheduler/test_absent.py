@@ -4,22 +4,23 @@ from dataclasses import replace
 
 import pytest
 
+from carousel.core.durations import Durations
+from carousel.core.peers.presence import Kind
 from carousel.core.tasks.blame import PATIENCE_RUNS
 from carousel.protocol.commands import ChangeNode
 from carousel.protocol.relay import Detour
-from carousel.protocol.storage import Silence
-from carousel.protocol.worker import Assign, WorkerHello
-from carousel.sim import workers
+from carousel.protocol.storage import Barrier, Delete, Silence
 from carousel.sim.scenario import Event
 from tests.scheduler.rig import Site, each, groups, tidy
 
+LAPSE_S = Durations().deletes_lapse_s
 GRACE_S = 5_000  # in which the buffer turns over many times
 
 
-def four_nodes(files, share=10, grace_s=GRACE_S, per_cartridge=20, **site):
+def four_nodes(files, share=10, grace_s=GRACE_S, per_cartridge=20, down_share=1, **site):
     site = Site(tidy(files, per_cartridge), shares=[share] * 4, **site)
     context = site.engine.context
-    waits = {"restart_s": grace_s / 6, "silence_s": grace_s / 12, "start_wait_s": grace_s}
+    waits = {"down_s": grace_s * down_share, "start_wait_s": grace_s}
     context.durations = replace(context.durations, storage_grace_s=grace_s, **waits)
     return site
 
@@ -85,47 +86,38 @@ def test_a_file_released_while_its_node_is_away_goes_when_the_node_is_back():
     assert not node.staged
 
 
-def test_a_campaign_that_reads_a_file_with_an_unanswered_delete_waits_and_says_for_whom():
+def test_a_campaign_that_reads_a_file_with_an_unanswered_delete_waits_until_that_has_lapsed():
     site = four_nodes(10)
     node = lose_a_delete(site)
     request = site.offer("second", each(range(10)))
-    site.wait(GRACE_S / 2)
+    site.wait(LAPSE_S - 0.1)
     assert request not in site.replies and len(site.runs) == 1
     assert site.status("second").why.blockers == [node.name]
-    (alarm,) = site.status().alarms
-    assert node.name in alarm and "second" in alarm
-    site.until(lambda: request in site.replies, within_s=GRACE_S)
-    assert [alarm.key for alarm in site.status().alarm_details] == [("storage_away", node.name)]
+    site.until(lambda: request in site.replies, within_s=0.2)
     site.finish("second")
 
 
 @pytest.mark.parametrize("first", [200, 1], ids=["other files", "the same files"])
 def test_a_campaign_that_waits_to_start_does_not_stop_one_that_runs(first):
+    """Its node seems well to all, and only never answers."""
     site = four_nodes(400)
-    node, began = lose_a_delete(site), site.now
+    node = stage_one_file(site)
+    receive = node.receive
+    node.receive = lambda m, now: isinstance(m, Delete | Barrier) or receive(m, now)
+    site.finish("first")
+    site.command(ChangeNode(node=node.name, verb="drain"))
     request = site.offer("waiting", each(range(200)))
+    site.wait(GRACE_S)
+    assert request not in site.replies and site.status("waiting").why.blockers == [node.name]
+    assert any(node.name in alarm and "waiting" in alarm for alarm in site.status().alarms)
+    node.kill(site.now)
     site.submit("other", each(range(first, first + 200)))
-    site.finish("other")
-    assert site.now < began + GRACE_S and request not in site.replies
-    assert site.status("waiting").why.blockers == [node.name]
-    site.until(lambda: request in site.replies)
-    assert (
-        site.status("waiting").state == "running" and "queued" not in site.replies[request].message
-    )
-    site.finish("waiting")
+    site.finish("other", "waiting")
+    assert "queued" not in site.replies[request].message
 
 
-def test_a_new_leader_waits_for_a_node_whose_deletes_it_cannot_know():
-    site = four_nodes(10)
-    lose_a_delete(site)
-    site.fail_over()
-    request = site.offer("second", each([0]))
-    site.wait(site.engine.context.durations.storage_grace_s - 1)
-    assert request not in site.replies
-
-
-def test_a_retry_waits_for_a_node_whose_deletes_a_new_leader_cannot_know():
-    """A submission also waits for the first plan. Only the barrier holds back a retry."""
+def test_a_new_leader_waits_for_deletes_that_it_cannot_know_only_until_they_have_lapsed():
+    """A submission also waits for the first plan. Only the fence holds back a retry."""
     site = four_nodes(10)
     node = stage_one_file(site)
     node.receive = lambda *_: None
@@ -134,7 +126,7 @@ def test_a_retry_waits_for_a_node_whose_deletes_a_new_leader_cannot_know():
     site.fail_over()
     began = site.now
     site.tell("first", "retry", [0])
-    assert site.now >= began + site.engine.context.durations.storage_grace_s
+    assert site.now == began + LAPSE_S
 
 
 def test_the_readers_of_a_hot_file_that_is_away_do_not_fill_the_buffer():
@@ -153,7 +145,7 @@ def test_the_readers_of_a_hot_file_that_is_away_do_not_fill_the_buffer():
 
 
 def test_a_hot_file_is_read_again_before_its_node_is_written_off_but_not_for_a_restart():
-    site = four_nodes(400)
+    site = four_nodes(400, down_share=1 / 6)
     site.submit("hot", [[0, file] for file in range(1, 400)])
     site.until(lambda: site.status("hot").committed)
     node = holder(site, 0)
@@ -166,15 +158,6 @@ def test_a_hot_file_is_read_again_before_its_node_is_written_off_but_not_for_a_r
     assert holder(site, 0) is not node
     site.finish()
     assert site.reads[0] == 2
-
-
-def test_a_hot_file_is_not_read_again_while_its_readers_pin_little():
-    site = four_nodes(20, share=100)
-    site.submit("hot", [[0, file] for file in range(1, 20)], seconds=GRACE_S)
-    site.until(lambda: len(site.reads) == 20)
-    holder(site, 0).kill(site.now)
-    site.wait(GRACE_S * 0.9)
-    assert site.reads[0] == 1
 
 
 def test_tasks_that_wait_for_a_node_do_not_stop_those_that_share_their_files():
@@ -219,7 +202,7 @@ def test_reads_that_an_absent_node_never_reported_are_not_said_to_stop_the_tape(
 
 
 def test_a_hot_file_whose_arrival_was_never_reported_is_read_again_too():
-    site = four_nodes(200)
+    site = four_nodes(200, down_share=1 / 6)
     site.submit("hot", [[0, file] for file in range(1, 200)])
     site.until(lambda: 0 in site.engine.scheduler.buffer.by_file)
     mute(site, site.nodes.storage[site.engine.scheduler.buffer.by_file[0].store.name])
@@ -365,7 +348,7 @@ def test_a_worker_that_has_gone_for_good_is_forgotten():
     site = Site(tidy(1))
     site.set_pool("grid", False)
     site.wait(2 * site.engine.context.durations.worker_grace_s)
-    assert not site.engine._links._latest
+    assert not site.engine.context.presences.of[Kind.WORKER]
 
 
 def test_slow_workers_that_answer_get_only_the_usual_few_duplicates():
@@ -385,19 +368,6 @@ def test_nothing_is_duplicated_for_silence_when_most_workers_are_silent():
         pause(worker)
     site.wait(100)
     assert all(w.usable for w in site.engine.scheduler.workforce.pools["grid"].workers.values())
-
-
-def test_a_worker_that_answers_no_polls_is_not_taken_for_silent(monkeypatch):
-    """As the first release's, which may serve a newer leader until its pilot ends."""
-    monkeypatch.setattr(workers, "WorkerHello", lambda *first, **_: WorkerHello(*first))
-    site = Site(tidy(10), pools={"old": (1, 4), "other": (2, 1)})
-    worker = site.nodes.workers[0]
-    receive = worker.receive
-    worker.receive = lambda message, now: message == Assign([]) or receive(message, now)
-    site.submit("long", each([0]), 5_000, pools=["old"])
-    site.wait(1_000)
-    site.submit("short", each([1]), pools=["old"])
-    site.until(lambda: site.status("short").committed, within_s=1_000)
 
 
 def bad_host_and_five_campaigns():
@@ -463,7 +433,7 @@ def hush(site, node, seconds):
 
 
 def test_nothing_is_asked_of_a_silent_node_and_the_rest_of_the_campaign_ends():
-    site = four_nodes(200, pools={"grid": (1, 1)})
+    site = four_nodes(200, pools={"grid": (1, 1)}, down_share=200)
     site.submit("all", each(range(200)))
     node = site.nodes.storage["s2"]
     site.until(lambda: len(node.staged) >= 3 and not node.arriving)
@@ -510,8 +480,8 @@ def test_a_file_released_while_its_node_is_silent_is_deleted_only_when_the_node_
     assert not node.staged
 
 
-def test_a_hot_file_on_a_silent_node_is_read_again_sooner_than_for_a_restart():
-    site = four_nodes(400)
+def test_a_hot_file_on_a_silent_node_is_read_again_once_that_is_down():
+    site = four_nodes(400, down_share=1 / 12)
     site.submit("hot", [[0, file] for file in range(1, 400)])
     site.until(lambda: site.status("hot").committed)
     node = holder(site, 0)
@@ -525,6 +495,6 @@ def test_a_hot_file_on_a_silent_node_is_read_again_sooner_than_for_a_restart():
     assert site.reads[0] == 2
     del node.receive
     node.alive = node.reachable = True
-    site.dial()
+    node.send(Silence(over=True))
     site.finish()
     assert site.reads[0] == 2 and not node.used_bytes

@@ -259,7 +259,6 @@ async def test_a_node_whose_disk_hangs_is_passed_over_though_it_still_answers(ri
 async def test_an_output_on_its_way_to_a_node_that_falls_silent_goes_to_another(
     rig, data, monkeypatch
 ):
-    assert rig.hello().beats_fast
     monkeypatch.setattr(channel, "TICK_S", 10**6)
     monkeypatch.setattr(pipe, "TICK_S", 10**6)
     with paused_node() as (url, listener):

@@ -1,5 +1,6 @@
 """Checkers that stand outside the core. They believe the nodes' disks and the durable log."""
 
+import math
 from collections import Counter, defaultdict
 from collections.abc import Callable
 from dataclasses import dataclass, field
@@ -12,6 +13,7 @@ from carousel.protocol.base import EPOCH_SHIFT, Message
 from carousel.protocol.storage import Copy, Delete, Directory, Removed, Staged, StorageHello
 from carousel.protocol.tape import Recall
 from carousel.protocol.worker import Assign, Report
+from carousel.sim.clock import Clock
 from carousel.sim.storage import StorageNode
 from carousel.sim.wire import Fate, Node, Observer, Reason
 from carousel.sim.workers import OUTPUT_COPIES, Run
@@ -19,7 +21,8 @@ from tests.trials.books import CLAIMING, Account, Books
 from tests.trials.sites import Declaration, RandomSite
 
 RELEASE_LIMIT_S = 300
-HOT_READERS = 8
+BRIEF_FAULT_S = 10  # a node that is out of use for less has no file read again
+FAULT_MEMORY_S = 100  # one that relapses is judged by all its absences in this time
 
 
 class Violation(Exception):
@@ -40,7 +43,7 @@ class _Stay:
     copy: Copy
     node: StorageNode
     idle_since_s: float | None = None  # unclaimed, with a leader in reach all the while
-    # Brought back; or released, replaced or hot while its node was away. The leader is excused for
+    # Brought back; or released or replaced while its node was away. The leader is excused for
     # not counting on it only until the node has listed it: it has then kept it or sent its delete.
     out_of_sight: bool = False
     returned: bool = False  # it was gone from the disk, and a rollback brought it back
@@ -49,7 +52,10 @@ class _Stay:
 
 class Checker(Observer):
     def __init__(self, site: RandomSite) -> None:
-        self.books = Books(site)
+        self.books, self.clock = Books(site), Clock()
+        self._absences: defaultdict[str, list[list[float]]] = defaultdict(list)  # starts and ends
+        self._greeted: defaultdict[int, set[str]] = defaultdict(set)  # by each epoch's leader
+        self._replaceable: Counter[str] = Counter()  # a node's copies below this may be read again
         self.storage: dict[str, StorageNode] = {}
         self.seen: Counter[str] = Counter()  # so that a test can show what its seeds reached
         self.exact_space = True  # until a fault hides from the leader what a disk holds
@@ -63,7 +69,7 @@ class Checker(Observer):
         self._homes: dict[int, str] = {}  # the node of every copy that there has been
         self._listed: defaultdict[int, list[_Stay]] = defaultdict(list)  # since each epoch's step
         self._absent: set[str] = set()  # the storage nodes that the latest directory left unused
-        self._silent: set[str] = set()  # which excuses nothing while the connection lasts
+        self._silent: set[str] = set()
         self._doubted: set[int] = set()  # copies that a leader had reason to give up
         self._condemned: set[int] = set()  # copies that a leader has decided to delete
         # What each epoch's leader has been told is whole, and has not condemned: by copy, the
@@ -159,6 +165,8 @@ class Checker(Observer):
 
     def heard(self, epoch: int, message: Message) -> None:
         told = self._told[epoch]
+        if isinstance(message, StorageHello):
+            self._greeted[epoch].add(message.name)
         if isinstance(message, StorageHello | Removed):
             gone = message.copies if isinstance(message, Removed) else self._on(message.name, told)
             for number in gone:
@@ -186,15 +194,13 @@ class Checker(Observer):
         for record in ready.records:
             if isinstance(record, r.WrittenOff) and record.node < len(self.books.nodes):
                 self._floors[self.books.nodes[record.node]] = record.floor
-        self._absent |= self._silent - linked
         for _, message in ready.eager + ready.sends:
             if isinstance(message, Directory):
                 self._silent = {node.name for node in message.nodes if node.silent}
                 self._absent = {node.name for node in message.nodes if not node.accepting}
-                self._absent -= self._silent & linked
-                self._excuse_hot()
-            elif isinstance(message, Recall):
-                self._excuse_hot()
+                self._note_absences()
+            elif isinstance(message, Recall) and message.reads:
+                self._excuse_absent(epoch, max(read.copy for read in message.reads))
             elif isinstance(message, Assign):
                 self._inputs |= {a.attempt: [i.copy for i in a.inputs] for a in message.attempts}
             elif isinstance(message, Delete):
@@ -224,10 +230,23 @@ class Checker(Observer):
             if stay.copy.file == copy.file and stay.copy.copy != copy.copy:
                 stay.out_of_sight |= stay.node.name in self._absent or not stay.node.peer
 
-    def _excuse_hot(self) -> None:
-        for stay in self._stays.values() if self._absent else ():
-            if stay.node.name in self._absent and not stay.out_of_sight:
-                stay.out_of_sight = self.books.readers_to_come(stay.copy.file) >= HOT_READERS
+    def _note_absences(self) -> None:
+        for name in self.storage:
+            spans = self._absences[name]
+            lasts = bool(spans) and spans[-1][1] == math.inf
+            if lasts and name not in self._absent:
+                spans[-1][1] = self.clock.now
+            elif not lasts and name in self._absent:
+                spans.append([self.clock.now, math.inf])
+
+    def _excuse_absent(self, epoch: int, copy: int) -> None:
+        """Reads may replace the copies of a node that has long been out of use, or never met."""
+        now = self.clock.now
+        for name in self._absent:
+            spans = [span for span in self._absences[name] if span[1] > now - FAULT_MEMORY_S]
+            absent_s = sum(min(end, now) - start for start, end in spans)
+            if absent_s >= BRIEF_FAULT_S or name not in self._greeted[epoch]:
+                self._replaceable[name] = max(self._replaceable[name], copy)
 
     def durable(self, record: r.Record) -> None:
         self.seen[type(record).__name__] += 1
@@ -249,7 +268,6 @@ class Checker(Observer):
                 self._check_holds(
                     self.books.accounts[record.campaign], r.unpack(record.tasks).tolist()
                 )
-        self._excuse_hot()
         self.books.apply(record)
         for follow in self.followers:
             follow(record)
@@ -296,7 +314,9 @@ class Checker(Observer):
 
     def _given_up(self, stay: _Stay) -> bool:
         copy, name = stay.copy.copy, stay.node.name
-        gone = name in self.books.written_off or copy < self._floors[name]
+        gone = name in self.books.written_off or copy < max(
+            self._floors[name], self._replaceable[name]
+        )
         gone |= copy in stay.node.arriving and not stay.node.alive
         return gone or stay.out_of_sight or copy in self._condemned or copy in self._doubted
 

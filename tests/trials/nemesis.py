@@ -14,11 +14,13 @@ from carousel.sim.wire import Node
 from tests.trials.leaders import Council
 from tests.trials.network import Weather
 from tests.trials.owners import Owners
+from tests.trials.partial import Obstructions
 from tests.trials.releases import Releases
 
 Fault = Literal[
     "late", "repeats", "lost", "failover", "no_majority", "deposed",
     "node_restart", "node_cut", "node_wipe", "node_rollback", "node_destroyed", "node_drain",
+    "node_obstructed", "node_hung", "node_and_leader", "worker_obstructed",
     "node_turns", "node_outage",
     "rot", "outputs_full", "worker_kill", "worker_leaves", "worker_pause", "worker_faulty",
     "library_restart", "drive_dies", "bad_read", "unreadable", "repack", "commands", "cancel",
@@ -33,6 +35,7 @@ class Nemesis:
     def __init__(self, rng: Random, nodes: Nodes, council: Council, owners: Owners) -> None:
         self._rng, self._nodes, self._council, self._owners = rng, nodes, council, owners
         self._clock, self._network, self._checker = council.clock, council.network, council.checker
+        self.obstructions = Obstructions(rng, nodes, council)
         self._backups: dict[str, tuple[list[Copy], list[OutputKey]]] = {}
         self._repairs: dict[object, Callable[[], None]] = {}  # by the thing that is broken
 
@@ -68,6 +71,10 @@ class Nemesis:
             "node_rollback": partial(self._kill_node, self._roll_back),
             "node_destroyed": partial(self._kill_node, self._destroy),
             "node_drain": self._drain,
+            "node_obstructed": self._obstruct_node,
+            "node_hung": self._hang_node,
+            "node_and_leader": self._lose_node_and_leaders,
+            "worker_obstructed": self._obstruct_worker,
             "node_turns": self._take_turns,
             "node_outage": self._kill_all_nodes,
             "rot": self._rot,
@@ -132,6 +139,27 @@ class Nemesis:
         node = self._storage_node()
         self._kill(node)
         damage(node)
+
+    def _obstruct_node(self) -> None:
+        workers, tape = list(self._nodes.workers), [self._nodes.tape]
+        callers = self._rng.choice([workers, workers, tape, workers + tape, workers[:1]])
+        self._repair_later(object(), self.obstructions.cut(callers, [self._storage_node()]))
+
+    def _obstruct_worker(self) -> None:
+        worker, nodes = self._rng.choice(self._nodes.workers), list(self._nodes.storage.values())
+        self._repair_later(object(), self.obstructions.cut([worker], nodes))
+
+    def _hang_node(self) -> None:
+        node, length_s = self._storage_node(), self._length_s()
+        self._network.hold_up(node, length_s)
+        callers = [*self._nodes.workers, self._nodes.tape]
+        self._clock.after(length_s, self.obstructions.cut(callers, [node]))
+
+    def _lose_node_and_leaders(self) -> None:
+        rng = self._rng
+        rng.choice([partial(self._kill_node, lambda _: None), self._cut_node, self._hang_node])()
+        for later_s in (0, 20, 50)[: rng.randint(1, 3)]:
+            self._clock.after(later_s, partial(self._council.fail_over, 3, 0, QUICK_S))
 
     def _kill_all_nodes(self) -> None:
         for node in self._nodes.storage.values():

@@ -15,7 +15,17 @@ import msgspec
 from carousel.config import Timers
 from carousel.core.interface import Peer
 from carousel.protocol.base import Message
-from carousel.protocol.storage import SILENT_S, Barrier, Delete, Removed, SetShare, Silence, Staged
+from carousel.protocol.storage import (
+    DELETE_LEASE_S,
+    SILENT_S,
+    Barrier,
+    Delete,
+    Directory,
+    Removed,
+    SetShare,
+    Silence,
+    Staged,
+)
 from carousel.protocol.tape import TakeBack, TapeReport
 from carousel.protocol.worker import Cancel, Report, Verdicts
 from carousel.sim.clock import Clock
@@ -53,6 +63,7 @@ class _Link:
     broken: bool = False
     watched: bool = False  # by the leader's end, from a storage node's hello until it is gone
     called_silent: bool = False
+    distrusted: bool = False  # the last directory that its node got calls it silent
     clear_s: dict[bool, float] = field(default_factory=dict)  # of its last arrival, up and down
     echoes: list[Message] = field(default_factory=list)
 
@@ -78,6 +89,9 @@ class Network:
         self.weather = Weather()
         # For messages that the simulator's nodes do not know, by type.
         self.handlers: dict[type, Callable[[Any, Any], None]] = {}
+        self.filter: Callable[[Node, Message], Message] = lambda node, message: message
+        self.greeted: Callable[[Node], None] = lambda node: None
+        self.troubled_at = 0.0  # when a connection last began, or was held up
         self._clock, self._wire, self._rng, self._leader = clock, wire, rng, leader
         self._links: dict[Peer, _Link] = {}
         self._cut_until: dict[Node, float] = {}
@@ -95,6 +109,8 @@ class Network:
             return
         node.connect(self._clock.now)
         self._links[node.peer] = _Link(node.peer, node, leader)
+        self.troubled_at = self._clock.now
+        self.greeted(node)
 
     def _redial(self, node: Node) -> None:
         self._dialling.discard(node)
@@ -126,6 +142,12 @@ class Network:
         if node.peer:
             self.sever(node.peer, noticed_within_s)
 
+    def hold_up(self, node: Node, seconds: float) -> None:
+        """For so long the node acts on nothing that the leader sends, and its heartbeats go on."""
+        if link := self._links.get(node.peer):
+            until_s = self.troubled_at = self._clock.now + seconds
+            link.clear_s[False] = max(link.clear_s.get(False, 0), until_s)
+
     def sever(self, peer: Peer, noticed_within_s: float | None = None) -> None:
         link = self._links[peer]
         if not link.broken:
@@ -152,7 +174,7 @@ class Network:
     def _carry(self, link: _Link, up: bool, message: Message) -> None:
         twice = isinstance(message, _REPEATABLE) and self._rng.random() < self.weather.repeat_odds
         for _ in range(1 + twice):
-            arrive = self._arrive_up if up else self._arrive_down
+            arrive = self._arrive_up if up else partial(self._arrive_down, sent_s=self._clock.now)
             self._schedule(link, up, partial(arrive, link, _through_bytes(message)))
 
     def _schedule(self, link: _Link, up: bool, arrive: Callable[[], None]) -> None:
@@ -176,9 +198,22 @@ class Network:
         link.watched = message is not None and isinstance(link.node, StorageNode)
         link.listener.hear(link.peer, message)
 
-    def _arrive_down(self, link: _Link, message: Message) -> None:
+    def _lapses(self, link: _Link, delete: Delete, sent_s: float) -> bool:
+        """As a node's `DeleteLease` decides."""
+        late = self._clock.now > sent_s + DELETE_LEASE_S
+        void = late or (link.distrusted and not delete.even_if_silent)
+        whole = not (delete.unless_whole or link.node.staged.keys().isdisjoint(delete.copies))
+        return void and whole
+
+    def _arrive_down(self, link: _Link, message: Message, sent_s: float) -> None:
         if link.node.peer != link.peer:
             return
+        if isinstance(message, Directory) and isinstance(link.node, StorageNode):
+            link.distrusted = any(n.silent and n.name == link.node.name for n in message.nodes)
+        if isinstance(message, Delete) and self._lapses(link, message, sent_s):
+            self._hang_up(link)
+            return
+        message = self.filter(link.node, message)
         if handle := self.handlers.get(type(message)):
             handle(link.node, message)
         else:

@@ -1,10 +1,9 @@
 """Each checker catches the bug that it is there for, planted in the real core."""
 
-import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from carousel.core.buffer.copies import DELETING, STAGED, Buffer, Verdict
+from carousel.core.buffer.copies import DELETING, Buffer, Verdict
 from carousel.core.campaigns import redo
 from carousel.core.catalog import records as r
 from carousel.core.catalog.campaign import Campaign
@@ -13,13 +12,15 @@ from carousel.core.context import Context
 from carousel.core.engine import Engine
 from carousel.core.outputs.keeper import OutputKeeper
 from carousel.core.outputs.route import Route
+from carousel.core.peers.presence import Presences
 from carousel.core.peers.roster import Roster
 from carousel.core.recall.replanning import Replanner
 from carousel.core.scheduler import Scheduler
 from carousel.errors import TooLarge
 from carousel.protocol.storage import CollectOutputs, Delete, OutputKey, OutputsLost
 from tests.trials import leaders
-from tests.trials.checks import HOT_READERS, Violation
+from tests.trials.checks import Violation
+from tests.trials.network import Network
 from tests.trials.trial import Trial
 
 MAX_SEEDS = 150
@@ -87,21 +88,25 @@ def no_fencing(patch):
 
 
 def no_barrier_before_new_claims(patch):
-    patch.setattr(
-        Context, "barrier", lambda context, then, *_: context.timers.set(context.now, then)
-    )
+    patch.setattr(Context, "fence", lambda context, then, *_: context.timers.set(context.now, then))
 
 
-def a_file_that_was_once_hot_is_read_again(patch):
-    def review(real, scheduler):
-        real()
-        buffer, readers = scheduler.buffer, scheduler.queues.readers
-        for copy in list(buffer.by_file.values()) if readers else ():
-            ever = sum(len(tasks) for *_, tasks in readers.of(np.array([copy.file])))
-            if copy.store.node.away and copy.state is STAGED and ever >= HOT_READERS:
-                buffer.removed(copy.store, [copy.id])
+def a_suspect_node_is_given_up_at_once(patch):
+    def moved(real, scheduler, presence, before):
+        real(presence, before)
+        for store in scheduler.buffer.stores:
+            if store.node.away:
+                scheduler.buffer.removed(store, list(store.copies))
 
-    wrap(patch, Scheduler, "_review_stranded", review)
+    wrap(patch, Scheduler, "moved", moved)
+
+
+def complaints_are_ignored(patch):
+    patch.setattr(Presences, "complain", lambda *_: None)
+
+
+def deletes_never_lapse(patch):
+    patch.setattr(Network, "_lapses", lambda *_: False)
 
 
 def every_result_wins(patch):
@@ -223,8 +228,12 @@ def any_plan_counts_as_certified(patch):
     wrap(patch, Replanner, "_planned", propose)
 
 
-def the_census_forgets_the_hot_copies_of_an_absent_node(patch):
-    patch.setattr(Buffer, "unbook", lambda buffer, copy: buffer.removed(copy.store, [copy.id]))
+def the_census_forgets_the_copies_of_an_absent_node(patch):
+    patch.setattr(
+        Buffer,
+        "_put_aside",
+        lambda buffer, store, rows: buffer.removed(store, [x.copy for x in rows]),
+    )
 
 
 def everything_is_refused(patch):
@@ -284,9 +293,11 @@ BUGS = [
     (deletes_before_the_commit_is_durable, [], ["deposed"], "early delete"),
     (no_fencing, [], ["deposed"], "accepted but not durable"),
     (no_barrier_before_new_claims, ["late", "crowd"], ["late"], "early delete"),
-    (a_file_that_was_once_hot_is_read_again, ["hot", "split"], ["node_restart"], "recalled twice"),
+    (a_suspect_node_is_given_up_at_once, ["split"], ["node_restart"], "recalled twice"),
+    (complaints_are_ignored, ["split"], ["node_obstructed"], "slow to avoid"),
+    (deletes_never_lapse, ["late", "crowd", "split"], ["node_hung"], "early delete"),
     (
-        the_census_forgets_the_hot_copies_of_an_absent_node,
+        the_census_forgets_the_copies_of_an_absent_node,
         ["joins", "hot", "split", "late", "crowd"],
         ["node_cut"],
         "false census",

@@ -89,6 +89,6 @@ def report_some_whole_reads_as_failed(patch):
 def test_a_copy_that_comes_whole_after_its_read_was_given_up_is_kept(monkeypatch):
     report_some_whole_reads_as_failed(monkeypatch)
     assert reach(batch(12))["commits"]
-    monkeypatch.setattr(storage, "Delete", lambda copies, why, unless_whole: Delete(copies, why))
+    monkeypatch.setattr(storage, "Delete", lambda copies, why, **_: Delete(copies, why))
     with pytest.raises(Violation, match="early delete"):
         reach(range(batch(12).start, batch(30).stop))  # as many as it takes to meet the case

@@ -50,7 +50,7 @@ class Trial:
         self.nodes = nodes = Nodes(
             site.scenario, FileBatch(site.inventory), self.checker, shares, keeps_outputs=True
         )
-        self.checker.storage = nodes.storage
+        self.checker.storage, self.checker.clock = nodes.storage, self.clock
         for number, declared in enumerate(site.campaigns):
             name = declared.spec.name
             nodes.farm.scripts[name] = Script(number, name, declared.work, site.scenario.events)
@@ -119,6 +119,7 @@ class Trial:
     def _audit(self) -> None:
         now, checker, leader = self.clock.now, self.checker, self.council.leader
         checker.check_releases(now, self.network.serves)
+        self._nemesis.obstructions.time_answers()
         self._audits += 1
         if leader:
             self.council.destinations.check_figures(leader.engine)

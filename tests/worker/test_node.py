@@ -99,7 +99,6 @@ async def test_attempts_wait_for_a_slot_and_results_for_a_verdict(site, tmp_path
 async def test_a_poll_is_answered_although_there_is_no_news(site):
     async with working(site, 1) as (leader, *_):
         await until(lambda: told(leader, "started"))
-        assert leader.of(WorkerHello)[0].answers_polls
         reports = len(leader.of(Report))
         leader.broadcast(Assign([]))
         await until(lambda: leader.of(Report)[reports:] == [Report()])

@@ -35,7 +35,9 @@ async def audit(leading: LeaderContext) -> Audit:
         found.notes.append("there are too many outputs to read through, so each was looked for")
     present = [node for node in context.nodes if node.facts.standing != "destroyed"]
     peers = await asyncio.gather(*(_node(leading, node, deep, found) for node in present))
-    unseen = {n.facts.id for n, peer in zip(present, peers, strict=True) if peer != n.last_peer}
+    unseen = {
+        n.facts.id for n, peer in zip(present, peers, strict=True) if peer != n.presence.last_peer
+    }
     doubted = leading.engine.outputs.doubted() & unseen
     shares_bytes = sum(node.facts.share_bytes for node in context.nodes)
     if shares_bytes > context.settings.cap_bytes:

@@ -12,6 +12,7 @@ from carousel.core.catalog.campaign import Campaign
 from carousel.core.catalog.state import Catalog, Unclaimed
 from carousel.core.interface import Job, Peer, Ready, Settings
 from carousel.core.peers.node import LiveNode, Wait
+from carousel.core.peers.presence import Presence, Presences, State
 from carousel.core.timers import Timers
 from carousel.errors import CarouselError
 from carousel.protocol.alarms import Alarm, AlarmKey, AlarmKind
@@ -41,13 +42,16 @@ class Part(Protocol):
 
 
 class Scheduling(Part, Protocol):
-    """Gets TapeHello, TapeReport, StorageHello, Staged, Removed, Silence, WorkerHello and Report.
+    """Gets TapeHello, TapeReport, StorageHello, Staged, Removed, WorkerHello and Report.
 
     A Report's results free their slots, and are judged before `advance`: each then comes in a
     Committed record, or in `dismissed`, or is stale and will be offered again. The scheduler makes
     QUEUED campaigns ACTIVE, dispatches only those that `may_run`, sends deletes with `send`, and
     reopens DEFERRED tasks for a later sweep.
     """
+
+    def moved(self, presence: Presence, before: State) -> None:
+        """A peer's state has changed."""
 
     def dismissed(self, results: list[Result]) -> None:
         """These were refused, or had won already. Their attempts are over."""
@@ -80,6 +84,7 @@ class Context:
         self.now = self.started_at = now
         self.ready = Ready()
         self.observers: list[Callable[[r.Record, Unclaimed], None]] = []
+        self.presences = Presences()
         self.nodes: list[LiveNode] = []  # by node id
         self.node_at: dict[Peer, LiveNode] = {}
         self.next_id = first_id(epoch) + 1  # of a copy, an attempt, a visit or a token
@@ -126,10 +131,16 @@ class Context:
         what: str = "reading from tape",
         nodes: Collection[int] | None = None,
     ) -> None:
-        """Call `then` once each storage node has answered all that was sent before, or has been
-        written off. With `nodes`, the others need only have been fenced.
+        """Call `then` once each storage node, or each of `nodes`, has answered all that was sent
+        before, or is down.
         """
-        self.new_barriers.append(Wait(what, self.now, nodes, then))
+        self.new_barriers.append(Wait(what, self.now, nodes, then, fence=False))
+
+    def fence(self, then: Callable[[], None], what: str, nodes: Collection[int]) -> None:
+        """Call `then` once no delete can still take effect that an earlier leader sent, or that
+        this one has sent to `nodes`.
+        """
+        self.new_barriers.append(Wait(what, self.now, nodes, then, fence=True))
 
     def raise_alarm(self, alarm: Alarm) -> None:
         """It stands, with its latest words, until it is cleared or the term ends."""

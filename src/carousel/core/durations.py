@@ -27,8 +27,13 @@ class Durations:
     probe_pause_s: float = 15  # a failing campaign's probes thin out to at least this
 
     # Storage nodes.
-    restart_s: float = 10  # a node that only restarts is back by then, so its hot files can wait
-    silence_s: float = 5  # likewise for a silent one: a restart would have closed its connection
+    down_s: float = (
+        11  # a node that only restarts or hiccups is back by then, so its copies can wait
+    )
+    first_hello_s: float = 1.5  # at least, after most nodes have found a new leader, for the rest
+    relapse_s: float = 3  # a node that fails again so soon has not been back
+    absence_note_s: float = 4  # between the log's records of how long a node has been away
+    deletes_lapse_s: float = 4  # twice a node's lease on its deletes; promise 1 rests on this
     refusal_pause_s: float = 2  # a node that refused a copy gets no other for so long
     stray_read_s: float = 15  # a read may outlast its visit by this, beside its time on the drive
     shrink_check_s: float = 6  # between asking whether a node has shrunk to its share
@@ -48,8 +53,8 @@ class Durations:
     # What operators are told.
     stall_s: float = 15  # at least so long must a campaign stand still to be called stalled
     first_run_s: float = 6 * 3_600  # the patience for the first tasks, if no estimate is given
-    tape_alarm_s: float = 15  # from the tape service's lost connection
-    storage_alarm_s: float = 15  # from when a storage node was last heard
+    tape_alarm_s: float = 10  # from the tape service's lost connection
+    peer_alarm_s: float = 8  # from when something was first found against a node
     barrier_alarm_s: float = 5  # from when something began to wait for a storage node
     release_alarm_s: float = 120  # from an unanswered delete; the promise is 5 minutes
 
@@ -60,6 +65,6 @@ class Durations:
 
 _FOLLOW_THE_PLAY = (
     "workers_back_s", "detour_s", "late_answer_s", "least_round_s", "idle_round_s", "least_run_s",
-    "first_retry_s", "probe_pause_s", "restart_s", "silence_s", "refusal_pause_s", "shrink_check_s",
+    "first_retry_s", "probe_pause_s", "refusal_pause_s", "shrink_check_s",
     "repair_retry_s",
 )  # fmt: skip

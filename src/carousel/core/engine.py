@@ -1,6 +1,6 @@
 """The core of one leader's term. Feed it what happened, then call `step` for what to do."""
 
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager
 from typing import Any, Generic, Self, TypeVar
 
@@ -17,7 +17,7 @@ from carousel.core.context import Context, Scheduling
 from carousel.core.interface import Job, Lookup, Peer, Ready, Settings
 from carousel.core.outputs import deletion
 from carousel.core.outputs.keeper import OutputKeeper
-from carousel.core.peers.links import WorkerLinks
+from carousel.core.peers.presence import Kind, Presence, State
 from carousel.core.peers.roster import Roster
 from carousel.core.tasks.commits import Judge
 from carousel.errors import CarouselError
@@ -42,7 +42,6 @@ class Engine(Generic[S]):
     ) -> None:
         self.context = context = Context(catalog, settings, epoch, now)
         self._roster = Roster(context)
-        self._links = WorkerLinks(context)
         self._judge = Judge(context)
         context.observers.append(lambda record, _: self._roster.applied(record))
         self.scheduler = scheduler(context)
@@ -61,7 +60,7 @@ class Engine(Generic[S]):
             worker.WorkerHello: self._worker_hello,
             relay.Detour: self.scheduler.receive,
             storage.StorageHello: self._storage_hello,
-            storage.Complaints: lambda peer, complaints: None,
+            storage.Complaints: self._complaints,
             storage.Staged: self.scheduler.receive,
             storage.Removed: self.scheduler.receive,
             storage.Silence: self._silence,
@@ -86,7 +85,10 @@ class Engine(Generic[S]):
     def gone(self, now: float, peer: Peer) -> None:
         self.context.now = now
         self._dropped.discard(peer)
+        is_node = peer in self.context.node_at
         self._forget(peer)
+        if is_node:
+            self._review_peers([Kind.STORAGE])
 
     def job_done(self, now: float, job: Job | Lookup, result: Any) -> None:
         self.context.now = now
@@ -186,12 +188,14 @@ class Engine(Generic[S]):
             self.scheduler.dismissed(dismissed)
             self.outputs.dismissed(dismissed)
         context.timers.fire(now)
+        self._review_peers()
         if self._roster.advance():
             context.ready.eager.extend((peer, self._roster.directory) for peer in self._peers)
         self.scheduler.advance()
         self.outputs.advance()
         self._growth.answer()
-        self._roster.send_barriers()
+        self._roster.barriers.send()
+        context.wake(min(context.presences.due_at.values()))
         self._intake.answer()
         return context.take_ready()
 
@@ -203,18 +207,42 @@ class Engine(Generic[S]):
         except CarouselError as error:
             self.context.ready.replies.append((request, error))
 
-    def _greet(self, peer: Peer) -> None:
+    def _greet(self, kind: Kind, name: str, host: str, peer: Peer, connection: int = 0) -> bool:
+        """False if the hello was overtaken on its way by a newer connection."""
+        context = self.context
+        outdated = context.presences.outdated(kind, name, peer, connection)
+        if outdated is not None:
+            self._drop(outdated)
+        if outdated == peer:
+            return False
         self._peers[peer] = None
-        self.context.send_eager(peer, self._roster.directory)
+        context.presences.hello(kind, name, host, peer, context.now, connection)
+        context.send_eager(peer, self._roster.directory)
+        return True
+
+    def _review_peers(self, kinds: Iterable[Kind] = Kind) -> None:
+        self._announce(self._judge_peers(kinds))
+
+    def _judge_peers(self, kinds: Iterable[Kind]) -> list[tuple[Presence, State]]:
+        context = self.context
+        if context.presences.due_at[Kind.STORAGE] <= context.now:
+            self._roster.reviewed()
+        return context.presences.review(context.now, context.durations, kinds)
+
+    def _announce(self, changes: list[tuple[Presence, State]]) -> None:
+        for presence, before in changes:
+            if presence.kind is Kind.STORAGE:
+                self._roster.moved(presence)
+            self.scheduler.moved(presence, before)
 
     def _forget(self, peer: Peer) -> None:
         if peer in self._peers:
             del self._peers[peer]
             self.scheduler.gone(peer)
             self.outputs.gone(peer)
-            self._links.gone(peer)
             self._judge.gone(peer)
             self._roster.gone(peer)
+            self.context.presences.gone(peer, self.context.now)
 
     def _drop(self, peer: Peer) -> None:
         self._forget(peer)
@@ -227,32 +255,30 @@ class Engine(Generic[S]):
         self.scheduler.receive(peer, report)
 
     def _worker_hello(self, peer: Peer, hello: worker.WorkerHello) -> None:
-        outdated = self._links.outdated(peer, hello)
-        if outdated is not None:
-            self._drop(outdated)
-            if outdated == peer:
-                return
-        self._greet(peer)
-        self._links.hello(peer, hello)
-        self._judge.hello(peer, hello)
-        self.scheduler.receive(peer, hello)
-
-    def _silence(self, peer: Peer, silence: storage.Silence) -> None:
-        self._roster.silence(peer, silence)
-        self.scheduler.receive(peer, silence)
+        if self._greet(Kind.WORKER, hello.worker, hello.host, peer, hello.connection):
+            self._judge.hello(peer, hello)
+            self.scheduler.receive(peer, hello)
 
     def _tape_hello(self, peer: Peer, hello: tape.TapeHello) -> None:
-        self._greet(peer)
-        self.scheduler.receive(peer, hello)
+        if self._greet(Kind.TAPE, "tape", "the tape service", peer):
+            # Reading an absent node's files again would cost mounts. It gets as long to come.
+            least_s, timing = self.context.durations.first_hello_s, hello.timing
+            self.context.presences.await_hellos(max(least_s, timing.mount_s + timing.unmount_s))
+            self.scheduler.receive(peer, hello)
 
     def _storage_hello(self, peer: Peer, hello: storage.StorageHello) -> None:
-        node = self._roster.node(hello.name)
-        if node and peer < node.last_peer:  # overtaken on its way by a newer connection
-            self._drop(peer)
-            return
-        if node and node.peer is not None:
-            self._drop(node.peer)
-        self._greet(peer)
-        self._roster.hello(peer, hello)
-        self.scheduler.receive(peer, hello)
-        self.outputs.receive(peer, hello)
+        if self._greet(Kind.STORAGE, hello.name, hello.name, peer):
+            self._roster.hello(peer, hello)
+            changes = self._judge_peers([Kind.STORAGE])  # its listing is of use only if it is up
+            self.scheduler.receive(peer, hello)
+            self._announce(changes)
+            self.outputs.receive(peer, hello)
+
+    def _silence(self, peer: Peer, silence: storage.Silence) -> None:
+        presences = self.context.presences
+        presences.set_silent(presences.at[peer], not silence.over, self.context.now)
+        if silence.over:  # before the news that ended it
+            self._review_peers([Kind.STORAGE])
+
+    def _complaints(self, peer: Peer, complaints: storage.Complaints) -> None:
+        self.context.presences.complain(peer, complaints.nodes, self.context.now)

@@ -15,6 +15,7 @@ from carousel.core.catalog.records import Phase, TaskState
 from carousel.core.catalog.state import Unclaimed
 from carousel.core.context import Context
 from carousel.core.interface import Peer
+from carousel.core.peers.presence import DOWN, EXPIRED, UP, Kind, Presence, State
 from carousel.core.recall.replanning import BY_THE_OWNER, LATER_SWEEP
 from carousel.core.tasks import silence, stranded
 from carousel.core.views.figures import Figures
@@ -44,7 +45,6 @@ class Scheduler(Observed):
             relay.Detour: lambda peer, _: self.workforce.detour(peer),
             storage.Staged: self._staged,
             storage.Removed: self._removed,
-            storage.Silence: self._silence,
             storage.StorageHello: self._storage_hello,
             tape.TapeReport: self.visits.report,
             tape.TapeHello: self._tape_hello,
@@ -60,7 +60,22 @@ class Scheduler(Observed):
         if peer in self._context.node_at:
             self.buffer.away(self._store(peer))
             self.visits.divert_from(self._store(peer))
-            self._review_stranded_later(peer)
+
+    def moved(self, presence: Presence, before: State) -> None:
+        if presence.kind is Kind.WORKER:
+            self.workforce.moved(presence)
+        if presence.kind is not Kind.STORAGE or presence.state is EXPIRED:
+            return
+        store = self.buffer.store(self._context.catalog.node_ids[presence.name])
+        if presence.state is UP:
+            self.visits.spare(store)
+            self._returned(self.buffer.back(store))
+            return
+        if before is UP and presence.peer is not None:
+            self.visits.divert_soon_from(store)
+        self.buffer.away(store)
+        if presence.state is DOWN:
+            self.buffer.set_aside(store)
 
     def dismissed(self, results: list[worker.Result]) -> None:
         self.workforce.dismissed(results)
@@ -74,7 +89,9 @@ class Scheduler(Observed):
         if isinstance(record, r.Committed):
             if self.workforce.committed(record.results):
                 self.replanner.tasks_withdrawn()
-        elif not isinstance(record, r.Failed | r.Blamed | r.OutputsMoved | r.OutputsFlagged):
+        elif not isinstance(
+            record, r.Failed | r.Blamed | r.Absent | r.OutputsMoved | r.OutputsFlagged
+        ):
             self._decided(record)
 
     def advance(self) -> None:
@@ -180,21 +197,7 @@ class Scheduler(Observed):
             admission.advance()
 
     def _review_stranded(self) -> None:
-        stranded.review(
-            self._context,
-            self.buffer,
-            self.queues,
-            self.admission.budgets.soft,
-            self.visits.being_read,
-        )
-
-    def _review_stranded_later(self, peer: Peer) -> None:
-        context = self._context
-        due = stranded.patience_ends(context, context.node_at[peer], context.now)
-        context.timers.set(due, self._patience_over, context.node_at[peer].facts.id)
-
-    def _patience_over(self, node: int) -> None:
-        self._review_stranded()
+        stranded.review(self._context, self.buffer, self.queues, self.visits.being_read)
 
     def _store(self, peer: Peer) -> Store:
         return self.buffer.store(self._context.node_at[peer].facts.id)
@@ -209,16 +212,6 @@ class Scheduler(Observed):
 
     def _storage_hello(self, peer: Peer, hello: storage.StorageHello) -> None:
         self._returned(self.buffer.hello(self._store(peer), hello, self.visits.visit_of))
-
-    def _silence(self, peer: Peer, silence: storage.Silence) -> None:
-        store = self._store(peer)
-        if silence.over:
-            self.visits.spare(store)
-            self._returned(self.buffer.back(store))
-        else:
-            self.buffer.away(store)
-            self.visits.divert_soon_from(store)
-            self._review_stranded_later(peer)
 
     def _returned(self, copies: list[Copy]) -> None:
         self.visits.arrived(copies)

@@ -57,7 +57,7 @@ def _buffer(context: Context, buffer: Buffer) -> None:
     _same("booked copies that are gone", [c.id for c in copies if c.state is GONE], [])
     _same("copies in use", set(buffer.by_file.values()), {c for c in copies if c.in_use})
     _same("copies to delete", set(buffer.deleting), {c.id for c in copies if c.state is DELETING})
-    within_reach = [c for c in copies if c.state is STAGED and not c.store.node.out_of_reach]
+    within_reach = [c for c in copies if c.state is STAGED and c.store.node.up]
     servable = np.flatnonzero(buffer.servable).tolist()
     _same("servable files", servable, sorted(copy.file for copy in within_reach))
     claims = context.catalog.files.claims

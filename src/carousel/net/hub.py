@@ -17,13 +17,14 @@ from carousel.errors import BadInput, CarouselError, Forbidden, TooLarge, Unavai
 from carousel.net import http, wire
 from carousel.protocol.base import Message
 from carousel.protocol.storage import SILENT_S, Silence, StorageHello
+from carousel.protocol.tape import TapeHello
 
 log = logging.getLogger(__name__)
 
 LINK_ROLES: tuple[Role, ...] = ("worker", "node")
 MAX_PEERS = 20_000
 HEARTBEAT_TICKS = 2
-SILENT_TICKS = SILENT_S / wire.TICK_S
+SILENT_TICKS = round(SILENT_S / wire.TICK_S)
 
 _ANY = wire.decoder(wire.protocol_messages())
 _AFTER_HELLO = {hello: wire.decoder(kinds) for hello, (_, kinds) in wire.SPEAKERS.items()}
@@ -51,7 +52,7 @@ class _Connection:
     outbox: wire.Outbox
     silent_ticks: int = 0
     greeted: bool = False
-    watched: str | None = None  # the name of a storage node that beats fast
+    watched: bool = False  # it beats several times a second, so its silence means something
     called_silent: bool = False
     detoured: bool = False  # it comes through a follower
     hello: Message | None = None  # kept if it does
@@ -187,8 +188,7 @@ class Hub:
                 hello = messages[0]
                 connection.hello = hello if connection.detoured else None
                 decoder, connection.greeted = _AFTER_HELLO[type(hello)], True
-                if isinstance(hello, StorageHello) and hello.beats_fast:
-                    connection.watched = hello.name
+                connection.watched = isinstance(hello, StorageHello | TapeHello)
             self._received(peer, messages)
         return None
 
@@ -203,18 +203,9 @@ class Hub:
                 if connection.silent_ticks > self._lease_ticks:
                     log.warning("dropping a silent peer", extra={"peer": peer})
                     self.drop(peer)
-            self._tell_of_silence()
-
-    def _tell_of_silence(self) -> None:
-        watched = {peer: each for peer, each in self._connections.items() if each.watched}
-        quiet = sum(each.silent_ticks > SILENT_TICKS / 2 for each in watched.values())
-        if 2 * quiet > len(watched):  # more likely, it is the leader that is cut off
-            return
-        for peer, connection in watched.items():
-            if connection.silent_ticks > SILENT_TICKS and not connection.called_silent:
-                log.warning("a node has fallen silent", extra={"storage": connection.watched})
-                connection.called_silent = True
-                self._received(peer, [Silence()])
+                elif connection.watched and connection.silent_ticks == SILENT_TICKS + 1:
+                    connection.called_silent = True
+                    self._received(peer, [Silence()])
 
 
 def _stay_s(request: web.Request) -> float:

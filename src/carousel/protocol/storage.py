@@ -67,7 +67,6 @@ class StorageHello(Message):
     arriving: list[Copy]  # begun; each ends in one Staged or Removed
     output_bytes: int
     output_limit_bytes: int
-    beats_fast: bool = False  # several heartbeats in SILENT_S, so that its silence means something
 
 
 class Silence(Message):
@@ -95,6 +94,7 @@ class Delete(Message):
     # For reads that were given up. One that has come whole after all is kept, and is answered by
     # its Staged or by the hello.
     unless_whole: bool = False
+    even_if_silent: bool = False  # a node that the directory calls silent obeys no other delete
 
 
 class Barrier(Message):

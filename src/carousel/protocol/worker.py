@@ -161,8 +161,7 @@ class WorkerHello(Message):
     attempts: list[Held]  # waiting, running, or with a result that has no verdict yet
     seconds_left: float | None = None  # until the pilot's deadline
     draining: bool = False
-    answers_polls: bool = False  # if not, its silence means nothing until its lease is over
-    connection: int = 0  # rises with each of its links; 0 from an older worker or relay
+    connection: int = 0  # rises with each of its links
 
 
 class Cramped(Row):

@@ -19,6 +19,7 @@ from carousel.core.catalog.campaign import Campaign
 from carousel.core.catalog.state import Unclaimed
 from carousel.core.context import Context
 from carousel.core.interface import Peer
+from carousel.core.peers.presence import Presence, State
 from carousel.errors import CarouselError
 from carousel.protocol.base import NO_CHECKSUM, Message
 from carousel.protocol.commands import CampaignSpec
@@ -111,6 +112,9 @@ class Baseline:
         elif isinstance(message, WorkerHello):
             self._workers[peer] = self._hungry[peer] = _Worker(message)
             self._slots[message.pool] += message.slots
+
+    def moved(self, presence: Presence, before: State) -> None:
+        """The baselines run with no faults."""
 
     def gone(self, peer: Peer) -> None:
         if worker := self._workers.pop(peer, None):

@@ -131,7 +131,7 @@ class Worker(Node):
         ages += [(attempt, -1.0) for attempt in self.waiting]
         held = [Held(a.attempt, a.campaign, a.task, a.revision, age_s) for a, age_s in ages]
         place = (self.host, self.pool, self.slots, Resources())
-        self.send(WorkerHello(self.name, *place, held, answers_polls=True, connection=self.peer))
+        self.send(WorkerHello(self.name, *place, held, connection=self.peer))
         self.send(Report(results=[r for _, r in self.finished.values() if r.receipts]))
 
     def receive(self, message: Message, now: float) -> None:

@@ -25,7 +25,7 @@ class DeleteLease:
         self._spell += silent and self._trusted
         self._trusted = not silent
 
-    def grant(self) -> Callable[[], bool]:
+    def grant(self, even_if_silent: bool) -> Callable[[], bool]:
         """For a delete that has just come: whether it still holds. Any thread may ask."""
         link, came_at, spell = self._link, time.monotonic(), self._spell
         connection, resumed_at = link.connection, link.resumed_at
@@ -37,7 +37,11 @@ class DeleteLease:
                 return False
             if came_at < resumed_at + BACKLOG_S or now > link.heard_at + DELETE_LEASE_S:
                 return False
-            return (trusted and spell == self._spell) or now < came_at + DELETE_LEASE_S
+            return (
+                now < came_at + DELETE_LEASE_S
+                if even_if_silent
+                else trusted and spell == self._spell
+            )
 
         return holds
 

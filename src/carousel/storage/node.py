@@ -139,13 +139,14 @@ class StorageNode:
             *self.buffer.listing(),
             space.output_bytes,
             space.output_limit_bytes,
-            beats_fast=True,
         )
 
     def _receive(self, message: Message) -> None:
         match message:
-            case m.Delete(copies, reason, sequence, unless_whole):
-                self.buffer.delete(copies, reason, sequence, unless_whole, self._lease.grant())
+            case m.Delete(copies, reason, sequence, unless_whole, even_if_silent):
+                self.buffer.delete(
+                    copies, reason, sequence, unless_whole, self._lease.grant(even_if_silent)
+                )
             case m.Barrier(token):
                 self._barrier(token)
             case m.SetShare(share_bytes):

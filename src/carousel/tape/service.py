@@ -60,6 +60,7 @@ class _Service:
         stack.push_async_callback(client.close)
         self._courier = Courier(client)
         self._link = LeaderLink(site, "node", self._hello, self._receive, data / "epoch")
+        self._link.heartbeat_ticks = 1
         self._lookout = client.lookout
         self._lookout.watchers.append(self._complain)
         self._stopping = False

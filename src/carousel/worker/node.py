@@ -194,7 +194,7 @@ class Worker:
         place = (offer.host, offer.pool, offer.slots, offer.resources)
         state = (attempts, left_s, self.draining)
         number = self._link.connection
-        return WorkerHello(self._id, *place, *state, answers_polls=True, connection=number)
+        return WorkerHello(self._id, *place, *state, connection=number)
 
     def _receive(self, message: Message) -> None:
         if self._closed:

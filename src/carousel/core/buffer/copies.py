@@ -6,6 +6,7 @@ from collections import defaultdict
 from collections.abc import Container, Iterable
 from enum import IntEnum, auto
 
+import msgspec
 import numpy as np
 
 from carousel.core.context import Context
@@ -60,7 +61,7 @@ class Copy:
 class Store:
     """One node's part of the buffer."""
 
-    __slots__ = ("copies", "marked", "name", "node", "room_bytes", "unbooked", "used_bytes")
+    __slots__ = ("aside", "copies", "marked", "name", "node", "room_bytes", "used_bytes")
 
     def __init__(self, node: LiveNode) -> None:
         self.node, self.name = node, node.facts.name
@@ -68,7 +69,7 @@ class Store:
         self.used_bytes = 0
         self.room_bytes = 0
         self.marked: dict[int, Copy] = {}  # for deletion, with no delete on this connection yet
-        self.unbooked: list[int] = []  # copies that it may have, until its next hello
+        self.aside: dict[int, storage.Copy] = {}  # its whole copies while it is down, off the books
 
 
 class Buffer:
@@ -120,11 +121,11 @@ class Buffer:
     def measure(self) -> bool:
         """Follow the nodes' shares and the operator's limit. Say whether anything has changed."""
         nodes, limit = self._context.nodes, self._context.catalog.site.buffer_limit_bytes
-        seen = (limit, [(n.usable_bytes, n.target_bytes, n.facts.standing) for n in nodes])
+        seen = (limit, [(n.usable_bytes, n.target_bytes, n.given_up) for n in nodes])
         if seen == self._seen:
             return False
         self._seen = seen
-        good = [node for node in nodes if node.facts.standing == "good" and node.target_bytes]
+        good = [node for node in nodes if not node.given_up and node.target_bytes]
         self.shares = under_limit([node.target_bytes for node in good], limit)
         self._open = []
         for node, share_bytes in zip(good, self.shares, strict=True):
@@ -186,7 +187,14 @@ class Buffer:
         store.used_bytes += size
         self.used_bytes += size
         copy.whole, valid = whole, self._is_valid(copy)
-        if valid and whole and file in self.by_file and not self.servable_at[file]:
+        valid &= not store.node.given_up
+        if (
+            valid
+            and whole
+            and store.node.up
+            and file in self.by_file
+            and not self.servable_at[file]
+        ):
             self.give_up(self.by_file[file])  # it is only ordered, or its node is away
         if valid and file not in self.by_file:
             self.by_file[file] = copy
@@ -196,7 +204,11 @@ class Buffer:
 
     def staged(self, store: Store, rows: list[storage.Copy]) -> list[Copy]:
         """Return the copies that have arrived. Those that nobody claims are on their way out."""
+        if store.node.given_up:
+            self._put_aside(store, rows)
+            return []
         arrived, copies, claims = [], store.copies, self._files.claims.data
+        up = store.node.up
         for row in rows:
             copy = copies.get(row.copy)
             if copy is not None and copy.state is DELETING and not copy.whole:  # it is, after all
@@ -211,7 +223,7 @@ class Buffer:
             if copy.state is STAGED:
                 arrived.append(copy)
                 if claims[copy.file]:
-                    self.servable_at[copy.file] = True
+                    self.servable_at[copy.file] = up
                 else:
                     self._move(copy, DELETING)
         return arrived
@@ -219,6 +231,8 @@ class Buffer:
     def removed(self, store: Store, numbers: Iterable[int]) -> None:
         freed_bytes, copies = 0, store.copies
         for number in numbers:
+            if store.aside:
+                store.aside.pop(number, None)
             copy = copies.pop(number, None)
             if copy:
                 freed_bytes += copy.size
@@ -228,10 +242,44 @@ class Buffer:
         store.used_bytes -= freed_bytes
         self.used_bytes -= freed_bytes
 
-    def unbook(self, copy: Copy) -> None:
-        """Stop counting on a copy whose node is away, without deleting it."""
-        copy.store.unbooked.append(copy.id)
-        self.removed(copy.store, [copy.id])
+    def set_aside(self, store: Store) -> None:
+        """Carry on without the copies of a node that is down. None is deleted for that."""
+        copies = list(store.copies.values())
+        for copy in copies:
+            if copy.state is ORDERED:
+                self.give_up(copy)
+        whole = [storage.Copy(copy.id, copy.file, copy.size) for copy in copies if copy.whole]
+        self._put_aside(store, whole)
+        self._tidy_later(store)
+
+    def _put_aside(self, store: Store, whole: list[storage.Copy]) -> None:
+        """Those whose deletes have been sent stay on the books, until they are answered."""
+        for row in whole:
+            copy = store.copies.get(row.copy)
+            if not (copy and copy.whole and copy.state is DELETING and copy.id not in store.marked):
+                self.removed(store, [row.copy])
+                store.aside[row.copy] = row
+
+    def _tidy_later(self, store: Store) -> None:
+        context = self._context
+        context.timers.set(context.now + context.durations.garbage_check_s, self._tidy, store)
+
+    def _tidy(self, store: Store) -> None:
+        """A node that is down for others may still hear the leader, and then promise 4 holds."""
+        context, node, claims = self._context, store.node, self._files.claims_at
+        if not node.away:
+            return
+        self._tidy_later(store)
+        if node.peer is None or not node.presence.answers:
+            return
+        for row in list(store.aside.values()):
+            if 0 <= row.file < len(self.servable_at) and not claims[row.file]:
+                self.adopt(store, *msgspec.structs.astuple(store.aside.pop(row.copy)), whole=True)
+        unclaimed = [c for c in store.marked.values() if self._verdict(c) is Verdict.RELEASED]
+        if unclaimed:
+            context.presences.note_delete(node.presence, context.now)
+            numbers = [store.marked.pop(copy.id).id for copy in unclaimed]
+            self._send(node.peer, numbers, Verdict.RELEASED, even_if_silent=True)
 
     def release(self, files: Iterable[int]) -> None:
         """The last claim on these files has ended. A read that has begun is left to finish. A copy
@@ -279,7 +327,7 @@ class Buffer:
         """
         whole = {row.copy for row in hello.staged}
         listed = whole | {row.copy for row in hello.arriving}
-        store.unbooked.clear()
+        store.aside.clear()
         for copy in list(store.copies.values()):
             copy.whole &= copy.id in whole
             if copy.state is DELETING:  # a delete was valid only on the old connection
@@ -297,12 +345,17 @@ class Buffer:
                 self.servable_at[copy.file] = False
 
     def back(self, store: Store) -> list[Copy]:
-        """Undo `away` for a node that has kept its connection, and return its staged copies."""
-        whole = [copy for copy in store.copies.values() if copy.state is STAGED]
-        return self._resume(store, [storage.Copy(copy.id, copy.file, copy.size) for copy in whole])
+        """Undo `away` and `set_aside`, and return the copies that this makes servable."""
+        aside, store.aside = store.aside, {}
+        whole = [
+            storage.Copy(copy.id, copy.file, copy.size)
+            for copy in store.copies.values()
+            if copy.state is STAGED and not self.servable_at[copy.file]
+        ]
+        return self._resume(store, [*whole, *aside.values()])
 
     def write_off(self, store: Store) -> None:
-        self.removed(store, list(store.copies))
+        self.removed(store, [*store.copies, *store.aside])
 
     def send_deletes(self) -> list[Copy]:
         """Judge the marked copies on the nodes within reach. Return those that are kept."""
@@ -310,7 +363,7 @@ class Buffer:
         while self._deletes_due:
             self._deletes_due = False
             for store in self.stores:
-                if store.marked and store.node.peer is not None and not store.node.silent:
+                if store.marked and store.node.peer is not None and store.node.up:
                     kept += self._send_deletes(store, store.node.peer)
         self._evicted.clear()
         return kept
@@ -346,19 +399,26 @@ class Buffer:
             else:
                 numbers[verdict].append(copy.id)
         for verdict, its in numbers.items():
-            for first in range(0, len(its), MAX_DELETES_PER_MESSAGE):
-                order = storage.Delete(
-                    its[first : first + MAX_DELETES_PER_MESSAGE],
-                    "released" if verdict is Verdict.RELEASED else "lost",
-                    unless_whole=verdict is Verdict.ABANDONED,
-                )
-                self._context.send(peer, order)
+            self._send(peer, its, verdict)
         return kept
+
+    def _send(
+        self, peer: Peer, numbers: list[int], verdict: Verdict, *, even_if_silent: bool = False
+    ) -> None:
+        for first in range(0, len(numbers), MAX_DELETES_PER_MESSAGE):
+            order = storage.Delete(
+                numbers[first : first + MAX_DELETES_PER_MESSAGE],
+                "released" if verdict is Verdict.RELEASED else "lost",
+                unless_whole=verdict is Verdict.ABANDONED,
+                even_if_silent=even_if_silent,
+            )
+            self._context.send(peer, order)
 
     def _resume(self, store: Store, whole: list[storage.Copy]) -> list[Copy]:
         """A node is back. What it may keep counts at once, so that no read is ordered for it."""
         self._deletes_due = True
-        staged, marked = self.staged(store, whole), list(store.marked.values())
+        staged = self.staged(store, whole)
+        marked = list(store.marked.values()) if store.node.up else []
         return staged + [self._reprieve(c) for c in marked if self._verdict(c) is Verdict.KEEP]
 
     def _reprieve(self, copy: Copy) -> Copy:

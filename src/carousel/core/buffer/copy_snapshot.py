@@ -16,9 +16,10 @@ MAX_COPIES = 20_000  # with more, the last census stays: it says less, and is st
 
 
 def take(context: Context, buffer: Buffer) -> None:
-    """Every copy that an earlier leader ordered must be in the buffer's books."""
-    if sum(len(store.copies) for store in buffer.stores) <= MAX_COPIES:
-        numbers = [number for store in buffer.stores for number in (*store.copies, *store.unbooked)]
+    """Every read that an earlier leader ordered must be in the buffer's books."""
+    listed = all(node.presence.heard or not node.away for node in context.nodes)
+    if listed and sum(len(s.copies) + len(s.aside) for s in buffer.stores) <= MAX_COPIES:
+        numbers = [number for store in buffer.stores for number in (*store.copies, *store.aside)]
         data = np.array([context.next_id, *numbers], "<i8").tobytes()
         context.record(r.Noted(context.now, CENSUS, data))
 

@@ -75,7 +75,7 @@ class Intake:
     def when_claims_bind(self, campaign: Campaign, then: Callable[[], None]) -> None:
         """Call `then` once no delete from before the campaign's new claims can take its files."""
         nodes = self._scheduler.deleting_for(campaign.id)
-        self._context.barrier(then, f"the campaign {campaign.name}", nodes)
+        self._context.fence(then, f"the campaign {campaign.name}", nodes)
 
     def applied(self, record: r.Record) -> None:
         if isinstance(record, r.PhaseChanged | r.RevisionWithdrawn):  # each may move the floor
@@ -99,12 +99,10 @@ class Intake:
                 context.ready.replies.append((waiter.request, waiter.outcome))
 
     def _may_start_in_time(self, waiter: _Waiter) -> bool:
-        """If a node that is away holds things up, the time runs from its write-off."""
+        """While a fence holds things up, the time does not run."""
         context = self._context
-        for node in context.nodes:
-            if node.away and node.waits:
-                written_off_at = node.away_since + context.durations.storage_grace_s
-                waiter.until = max(waiter.until, written_off_at + context.durations.start_wait_s)
+        if any(wait.fence for node in context.nodes for wait in node.waits.values()):
+            waiter.until = context.now + context.durations.start_wait_s
         return context.now < waiter.until and not self._scheduler.crowded_out(waiter.campaign.id)
 
     def _settle_after_barrier(self, campaign: Campaign) -> None:

@@ -95,7 +95,7 @@ class Preemption:
         self._replanner.hold_back(queue)
         context.set_phase(queue.id, Phase.QUEUED)
         late = [node.facts.id for node in context.nodes if node.waits]
-        context.barrier(
+        context.fence(
             partial(self._replanner.let_go, queue), f"the campaign {queue.campaign.name}", late
         )
 

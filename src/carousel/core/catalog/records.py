@@ -272,6 +272,13 @@ class WrittenOff(Record):
     destroyed: bool = False  # an operator's word that the disk is gone, which frees its share
 
 
+class Absent(Record):
+    """For how long a storage node has not done its work, by the leaders' count; 0 if it does."""
+
+    node: int
+    seconds: float
+
+
 class NodeDraining(Record):
     node: int
     draining: bool
@@ -392,6 +399,7 @@ AnyRecord = (
     | TasksFormed | TasksRepeated | Growing | StepRedone | Reconfigured
     | TokenIssued | TokenRevoked | OwnerChanged | Signed | HookSet | HookRemoved | NoticesQueued
     | NoticeSent
+    | Absent
 )  # fmt: skip
 
 

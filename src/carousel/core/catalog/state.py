@@ -48,6 +48,7 @@ class Node(msgspec.Struct):
     standing: Literal["good", "written_off", "destroyed"] = "good"
     draining: bool = False
     write_off_floor: int = 0  # copies below this were counted as gone, and may be in the way
+    absent_s: float = 0
 
 
 class SiteFacts(msgspec.Struct):
@@ -100,6 +101,7 @@ class Catalog:
             r.NodeJoined: self._node_joined,
             r.ShareChanged: self._share_changed,
             r.WrittenOff: self._written_off,
+            r.Absent: self._absent,
             r.NodeDraining: self._node_draining,
             r.OutputsMoved: self._outputs_moved,
             r.OutputsFlagged: self._outputs_flagged,
@@ -448,6 +450,9 @@ class Catalog:
         node.standing = "destroyed" if record.destroyed else "written_off"
         if record.destroyed:
             node.share_bytes, node.copy_floor = 0, record.floor
+
+    def _absent(self, record: r.Absent) -> None:
+        self.site.nodes[record.node].absent_s = record.seconds
 
     def _node_draining(self, record: r.NodeDraining) -> None:
         self.site.nodes[record.node].draining = record.draining

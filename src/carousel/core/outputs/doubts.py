@@ -39,7 +39,7 @@ class Doubts:
     def nodes(self) -> set[int]:
         """One that is out of reach may be coming back with an empty disk."""
         good = (node for node in self._context.nodes if node.facts.standing == "good")
-        return {node.facts.id for node in good if node.out_of_reach or not self.checked(node)}
+        return {node.facts.id for node in good if node.away or not self.checked(node)}
 
     def count(self, campaign: Campaign, doubted: set[int]) -> int:
         """The outputs that have two copies only if these nodes still have theirs."""

@@ -1,11 +1,11 @@
 """A storage node as this leader sees it. Every part reads this, and only the roster writes."""
 
-import math
 from collections.abc import Callable, Collection
 from dataclasses import dataclass, field
 
 from carousel.core.catalog.state import Node
 from carousel.core.interface import Peer
+from carousel.core.peers.presence import DOWN, EXPIRED, UP, Presence
 
 
 @dataclass(slots=True)
@@ -16,15 +16,15 @@ class Wait:
     since: float
     nodes: Collection[int] | None  # None for all
     then: Callable[[], None]
+    fence: bool  # it waits for the nodes' deletes to be over, and not for their news
 
 
 @dataclass(slots=True, eq=False)
 class LiveNode:
     facts: Node
-    peer: Peer | None = None
-    last_peer: Peer = -1
+    presence: Presence
     granted_bytes: int = 0  # the share that the node is known to have in force
-    usable_bytes: int = 0  # what may be placed on it: 0 while it is out of reach or draining
+    usable_bytes: int = 0  # what may be placed on it: 0 unless it is up, and not draining
     target_bytes: int = 0  # the share that it is heading for, whether or not it is here
     output_bytes: int = 0
     output_limit_bytes: int = 0
@@ -32,27 +32,28 @@ class LiveNode:
     # It has passed a barrier in this term, so no earlier leader's delete can still take effect.
     fenced: bool = False
     waits: dict[int, Wait] = field(default_factory=dict)  # by the token of a barrier that it owes
-    away_since: float = 0.0
-    write_off_at: float = math.inf  # never while it is here, or while most nodes are away
-    # Since when it has sent nothing. Its connection may yet live, so no grace runs for this.
-    silent_since: float | None = None
+
+    @property
+    def peer(self) -> Peer | None:
+        return self.presence.peer
+
+    @property
+    def up(self) -> bool:
+        return self.presence.state is UP
 
     @property
     def away(self) -> bool:
-        return self.peer is None and self.facts.standing == "good"
+        """Suspect or down, and not written off."""
+        return UP < self.presence.state < EXPIRED
 
     @property
-    def out_of_reach(self) -> bool:
-        """Away, or silent."""
-        return self.facts.standing == "good" and (self.peer is None or self.silent)
-
-    @property
-    def silent(self) -> bool:
-        return self.silent_since is not None
+    def given_up(self) -> bool:
+        """Down or written off: nothing counts on its copies or its share."""
+        return self.presence.state >= DOWN
 
     @property
     def accepting(self) -> bool:
-        return self.peer is not None and self.silent_since is None and not self.facts.draining
+        return self.presence.state is UP and not self.facts.draining
 
     @property
     def writable(self) -> bool:

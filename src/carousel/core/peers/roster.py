@@ -1,12 +1,15 @@
-"""The storage nodes: who is here, their shares of the cap, write-offs and barriers."""
+"""The storage nodes: their shares of the cap, their directory, and what the log keeps of them."""
 
 import math
 
 from carousel.core.catalog import records as r
+from carousel.core.catalog.state import Node
 from carousel.core.context import Context
 from carousel.core.interface import Peer
 from carousel.core.peers import shares
-from carousel.core.peers.node import LiveNode, Wait
+from carousel.core.peers.barriers import Barriers
+from carousel.core.peers.node import LiveNode
+from carousel.core.peers.presence import EXPIRED, SUSPECT, Presence
 from carousel.protocol.storage import (
     Address,
     Barrier,
@@ -14,7 +17,6 @@ from carousel.protocol.storage import (
     Directory,
     OutputSpace,
     SetShare,
-    Silence,
     StorageHello,
 )
 
@@ -22,52 +24,48 @@ from carousel.protocol.storage import (
 class Roster:
     def __init__(self, context: Context) -> None:
         self._context = context
-        self._waits: dict[int, Wait] = {}  # by the token of their barrier
-        self._returned: list[LiveNode] = []  # in this step
+        self.barriers = Barriers(context)
         self._unconfirmed: dict[int, tuple[int, int]] = {}  # node id: the token and the share sent
         self._told: dict[int, int] = {}  # node id: the share last sent on this connection
         self._changed = True
-        self._next_write_off_at = math.inf
-        context.nodes = [
-            LiveNode(facts, away_since=context.now) for facts in context.catalog.site.nodes
-        ]
+        context.nodes = list(map(self._expect, context.catalog.site.nodes))
         self._set_targets()
         self.directory = self._directory()
 
-    def node(self, name: str) -> LiveNode | None:
-        node_id = self._context.catalog.node_ids.get(name)
-        return None if node_id is None else self._context.nodes[node_id]
+    def node(self, name: str) -> LiveNode:
+        return self._context.nodes[self._context.catalog.node_ids[name]]
 
     def hello(self, peer: Peer, hello: StorageHello) -> None:
-        context, node = self._context, self.node(hello.name)
-        facts = node.facts if node else None
+        context = self._context
+        facts = self.node(hello.name).facts if hello.name in context.catalog.node_ids else None
         claimed = (hello.incarnation, hello.url, hello.most_bytes, "good")
         if not facts or (facts.incarnation, facts.url, facts.most_bytes, facts.standing) != claimed:
             context.record(r.NodeJoined(context.now, hello.name, *claimed[:3]))
-        node = context.nodes[context.catalog.node_ids[hello.name]]
-        node.peer = node.last_peer = peer
-        node.silent_since, node.write_off_at = None, math.inf
-        context.node_at[peer] = node
+        context.node_at[peer] = node = self.node(hello.name)
         node.output_bytes, node.output_limit_bytes = hello.output_bytes, hello.output_limit_bytes
         node.output_full = hello.output_bytes >= hello.output_limit_bytes
-        self._returned.append(node)
+        self.barriers.hello(node)
         self._changed = True
 
     def gone(self, peer: Peer) -> None:
         node = self._context.node_at.pop(peer, None)
         if node:
-            node.peer, node.granted_bytes, node.usable_bytes = None, 0, 0
+            node.granted_bytes, node.usable_bytes = 0, 0
             self._context.timers.cancel(self._ask_again, node)
             self._unconfirmed.pop(node.facts.id, None)
             self._told.pop(node.facts.id, None)
-            node.away_since = self._context.now
-            self._changed = True
 
-    def silence(self, peer: Peer, silence: Silence) -> None:
-        node = self._context.node_at[peer]
-        node.silent_since = None if silence.over else self._context.now
-        _set_usable(node)
+    def reviewed(self) -> None:
+        """What is known against some storage node has changed."""
         self._changed = True
+
+    def moved(self, presence: Presence) -> None:
+        context, node = self._context, self.node(presence.name)
+        _set_usable(node)
+        if presence.state is EXPIRED:
+            context.record(r.WrittenOff(context.now, node.facts.id, context.next_id))
+        pause_s = context.durations.relapse_s if node.up else context.durations.absence_note_s
+        context.timers.set(context.now + pause_s * (not node.given_up), self._note_absence, node)
 
     def output_space(self, peer: Peer, space: OutputSpace) -> None:
         node = self._context.node_at[peer]
@@ -78,30 +76,24 @@ class Roster:
     def barrier_passed(self, peer: Peer, passed: BarrierPassed) -> None:
         node = self._context.node_at[peer]
         token, share_bytes = self._unconfirmed.get(node.facts.id, (0, 0))
-        node.fenced = True
-        node.waits.pop(passed.token, None)
+        self.barriers.passed(node, passed.token)
         if passed.token == token:
             self._confirmed(node, share_bytes, passed.buffer_bytes)
 
     def applied(self, record: r.Record) -> None:
         nodes, known = self._context.nodes, self._context.catalog.site.nodes
         if isinstance(record, r.NodeJoined | r.WrittenOff | r.NodeDraining | r.FilesAdded):
-            nodes.extend(LiveNode(facts) for facts in known[len(nodes) :])
+            nodes.extend(map(self._expect, known[len(nodes) :]))
             self._set_targets()
             self._changed = True
         if isinstance(record, r.WrittenOff):
             node = nodes[record.node]
-            node.waits.clear()
+            self._context.presences.expire(node.presence)
             node.output_bytes = node.output_limit_bytes = 0
 
     def advance(self) -> bool:
         """Move the shares towards their targets, and say whether the directory has changed."""
-        if self._changed or self._context.now >= self._next_write_off_at:
-            self._write_off_the_overdue()
-        self._context.wake(self._next_write_off_at)
-        for token in list(self._waits):
-            if not any(token in node.waits for node in self._context.nodes):
-                self._waits.pop(token).then()
+        self.barriers.advance()
         if not self._changed:
             return False
         self._changed = False
@@ -110,57 +102,29 @@ class Roster:
         before, self.directory = self.directory, self._directory()
         return self.directory != before
 
-    def send_barriers(self) -> None:
-        """Last in a step, and so after the deletes that a new connection has to carry again."""
-        context = self._context
-        while self._returned:
-            node = self._returned.pop(0)
-            for token in node.waits:
-                self._send_barrier(node, token)
-        while context.new_barriers:
-            token = context.new_id()
-            wait = self._waits[token] = context.new_barriers.pop(0)
-            for node in context.nodes:
-                named = wait.nodes is None or node.facts.id in wait.nodes
-                if node.facts.standing == "good" and (named or not node.fenced):
-                    node.waits[token] = wait
-                    self._send_barrier(node, token)
-            context.wake(context.now)
-
-    def _send_barrier(self, node: LiveNode, token: int) -> None:
-        if node.peer is not None:
-            self._context.send(node.peer, Barrier(token))
-
-    def _directory(self) -> Directory:
-        nodes = [(n.facts, n) for n in self._context.nodes if n.facts.standing == "good"]
-        return Directory(
-            [
-                Address(f.name, f.url, f.incarnation, n.writable, n.accepting, n.silent)
-                for f, n in nodes
-            ]
+    def _expect(self, facts: Node) -> LiveNode:
+        context, state = self._context, SUSPECT if facts.standing == "good" else EXPIRED
+        return LiveNode(
+            facts, context.presences.expect(facts.name, context.now, facts.absent_s, state)
         )
 
-    def _write_off_the_overdue(self) -> None:
-        """While most nodes are away, the fault is more likely the leader's or the network's, and
-        reading their files again would not help. So no grace runs, and each starts anew after.
-        """
+    def _directory(self) -> Directory:
+        return Directory([_address(n) for n in self._context.nodes if n.facts.standing == "good"])
+
+    def _note_absence(self, node: LiveNode) -> None:
+        """So that the next leader does not begin its patience anew."""
         context = self._context
-        serving = [n for n in context.nodes if n.facts.standing == "good"]
-        serving = [n for n in serving if not (n.away and n.facts.draining)]  # switched off, rightly
-        most_are_away = 2 * sum([node.away for node in serving]) > len(serving)
-        for node in context.nodes:
-            if most_are_away or not node.away:
-                node.write_off_at = math.inf
-            elif node.write_off_at == math.inf:
-                node.write_off_at = context.now + context.durations.storage_grace_s
-            elif node.write_off_at <= context.now:
-                node.write_off_at = math.inf
-                context.record(r.WrittenOff(context.now, node.facts.id, context.next_id))
-        self._next_write_off_at = min([n.write_off_at for n in context.nodes], default=math.inf)
+        absent_s = max(context.now - node.presence.absent_from, 0)
+        if absent_s != node.facts.absent_s and (absent_s or not node.away):
+            context.record(r.Absent(context.now, node.facts.id, absent_s))
+        if node.away and absent_s < context.durations.storage_grace_s:
+            due = context.now + context.durations.absence_note_s
+            context.timers.set(due, self._note_absence, node)
 
     def _set_targets(self) -> None:
         context = self._context
         targets = shares.targets(context.settings, context.catalog)
+        context.presences.excuse({node.facts.name for node in context.nodes if node.facts.draining})
         for node in context.nodes:
             node.target_bytes = targets[node.facts.name]
             _set_usable(node)
@@ -199,4 +163,14 @@ class Roster:
 
 
 def _set_usable(node: LiveNode) -> None:
-    node.usable_bytes = 0 if node.silent else min(node.granted_bytes, node.target_bytes)
+    node.usable_bytes = min(node.granted_bytes, node.target_bytes) if node.up else 0
+
+
+def _address(node: LiveNode) -> Address:
+    """A node that has yet to find a new leader, or is away with most others, may serve as ever."""
+    facts, presence = node.facts, node.presence
+    silent = node.given_up or (presence.heard and presence.absent_from < math.inf)
+    doubted = bool(presence.faulted_by) and presence.answers
+    return Address(
+        facts.name, facts.url, facts.incarnation, node.writable, node.accepting, silent, doubted
+    )

@@ -65,8 +65,6 @@ class Visits:
         self._take_back: list[int] = []
 
     def hello(self, peer: Peer, hello: TapeHello) -> None:
-        if self.peer is not None and peer < self.peer:
-            return
         self.peer, self.timing, self.trusted = peer, hello.timing, False
         self.obstacles.report(hello.obstacles)
         self.drives.clear()
@@ -88,7 +86,9 @@ class Visits:
         unlisted = [c for v in known.values() for c in v.pending.values() if c.id not in listed]
         # A read that has just finished is in neither hello, but its node reports it before it
         # passes the barrier. Ordering any sooner could recall a file twice.
-        self._context.barrier(partial(self._trust, peer, unlisted))
+        # One that is suspect keeps its reads on the books, until it is back or down.
+        nodes = [n.facts.id for n in self._context.nodes if n.up or not n.presence.heard]
+        self._context.barrier(partial(self._trust, peer, unlisted), nodes=nodes)
 
     def gone(self, peer: Peer) -> None:
         if peer == self.peer:
@@ -238,7 +238,7 @@ class Visits:
 
     def _trust(self, peer: Peer, unlisted: list[Copy]) -> None:
         if peer == self.peer:
-            self._abandon(unlisted)
+            self._abandon([copy for copy in unlisted if copy.store.node.up])
             self.trusted = self.changed = True
 
     def _abandon(self, copies: list[Copy]) -> None:

@@ -9,6 +9,7 @@ from carousel.core.catalog.bulk import extended
 from carousel.core.catalog.campaign import Campaign
 from carousel.core.catalog.records import TaskState
 from carousel.core.interface import Peer
+from carousel.core.peers.presence import Presence
 from carousel.core.tasks.backlog import Backlog
 from carousel.core.tasks.breaker import Breaker
 from carousel.core.tasks.runtimes import RunTimes
@@ -123,24 +124,30 @@ class Pool:
 
 
 class Worker:
-    def __init__(self, hello: WorkerHello, host: Host, pool: Pool, now: float) -> None:
+    def __init__(self, hello: WorkerHello, host: Host, pool: Pool, presence: Presence) -> None:
         self.name, self.host, self.pool = hello.worker, host, pool
         self.slots, self.resources = hello.slots, hello.resources
         self.most = hello.slots + max(hello.slots // SLOTS_PER_WAITING, 1)
         # Waiting attempts are topped up once half are used, so that one message carries several.
         self.top_up_at = (self.slots + self.most) // 2
-        self.peer: Peer | None = None
-        self.last_peer: Peer = -1
+        self.presence = presence
         self.leaving = False
-        self.usable = False  # connected, not silent, not leaving, and its host is not drained
+        self.usable = False  # up, not leaving, and its host is not drained
         self.heard_at = self.polled_at = self.left_at = -math.inf
         self.detour = (-math.inf, -math.inf)  # since when it needs a new link, and by when
-        self.answers_polls, self.silent = hello.answers_polls, False
-        self.joined_at, self.deadline = now, math.inf
+        self.joined_at, self.deadline = presence.since, math.inf
         self.runs: dict[int, Run] = {}  # by attempt, until each has ended or has a verdict
         self.load = 0  # of those, the ones that hold a slot or wait for one
         self.taken = [0, 0, 0]  # their cores, memory and scratch space
         self.payloads: dict[int, int] = {}  # campaign: the revision sent on this connection
+
+    @property
+    def peer(self) -> Peer | None:
+        return self.presence.peer
+
+    @property
+    def last_peer(self) -> Peer:
+        return self.presence.last_peer
 
     def on_its_way(self, now: float) -> bool:
         """Whether its link explains why nothing is heard of its attempts."""

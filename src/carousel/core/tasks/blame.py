@@ -125,7 +125,11 @@ class Blame:
         if not queue.campaign.can_win(run.task, run.attempt):
             return
         started = run.started != NOT_STARTED and ended.seconds > 0
-        if ended.outcome == "returned" and started and not queue.campaign.state_at[run.task]:
+        if (
+            ended.outcome == "returned"
+            and (started or ended.cause)
+            and not queue.campaign.state_at[run.task]
+        ):
             self._returned(run, ended)
             return
         if ended.outcome in ("cancelled", "returned"):
@@ -151,7 +155,7 @@ class Blame:
         if not worker.leaving:
             self.retries.after_setback(run, ended.cause or "it was handed back")
             return
-        if queue.times.samples and seconds < (queue.times.typical_s or 0):
+        if not seconds or (queue.times.samples and seconds < (queue.times.typical_s or 0)):
             self.workforce.run_again(run)  # most tasks would have been cut short too
             return
         outlasted = self.retries.after_outlasting(run, seconds)

@@ -1,4 +1,4 @@
-"""Workers that have stopped answering, long before their lease and their grace are over.
+"""Workers that have stopped answering, or cannot reach the storage nodes, long before they expire.
 
 Such a worker gets no more tasks, and its late attempts get duplicates, however many that takes.
 Nothing is taken from it: if it wakes, its results may still win.
@@ -7,6 +7,7 @@ Nothing is taken from it: if it wakes, its results may still win.
 import math
 
 from carousel.core.context import Context
+from carousel.core.peers.presence import UP
 from carousel.core.tasks.attempts import NOT_STARTED, Worker
 from carousel.core.tasks.queues import TaskQueues
 from carousel.core.tasks.workforce import Workforce
@@ -17,24 +18,17 @@ QUIET_SHARE = 1 / 4  # of the patience: a worker that has said nothing for so lo
 
 def review(context: Context, queues: TaskQueues, workforce: Workforce, patience_s: float) -> None:
     """`patience_s` is how long an answer may take."""
-    now, unanswered = context.now, []
-    everyone = (worker for pool in workforce.pools.values() for worker in pool.workers.values())
-    workers = [worker for worker in everyone if worker.answers_polls]
-    for worker in workers:
+    now = context.now
+    for worker in (worker for pool in workforce.pools.values() for worker in pool.workers.values()):
+        presence = worker.presence
         if worker.polled_at > worker.heard_at:
-            if now - worker.polled_at > patience_s:
-                unanswered.append(worker)
+            context.presences.set_silent(presence, now - worker.polled_at > patience_s, now)
         elif worker.load and now - worker.heard_at > QUIET_SHARE * patience_s:
             worker.polled_at = now
-            if worker.peer is not None:
-                context.send_eager(worker.peer, Assign([]))
-    if 2 * len(unanswered) > len(workers):  # more likely, it is the leader that is behind
-        return
-    for worker in unanswered:
-        if not worker.silent:
-            worker.silent = True
-            workforce.review(worker)
-        if not worker.on_its_way(now):
+            if presence.peer is not None:
+                context.send_eager(presence.peer, Assign([]))
+        stuck = presence.state is not UP and (presence.silent or presence.cut_off)
+        if stuck and not worker.on_its_way(now):
             _duplicate_late(now, queues, worker)
 
 

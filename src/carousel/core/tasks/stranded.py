@@ -1,34 +1,29 @@
 """Tasks that wait for a storage node which is out of reach.
 
 Most pin little. But the readers of a hot file would fill the other nodes and stop every campaign,
-so what they pin counts against their budget. Since that still stops the campaigns that share their
-inputs, such a file is soon read again.
+so what they pin counts against their budget, until the node is back or down.
 """
 
-from collections.abc import Callable, Set
+from collections.abc import Callable
 
 import numpy as np
 
 from carousel.core.buffer.copies import Buffer, Copy
 from carousel.core.catalog.records import TaskState
 from carousel.core.context import Context
-from carousel.core.peers.node import LiveNode
 from carousel.core.plan.demand import Ints
 from carousel.core.tasks.dispatch import SHARED_CLAIMS
 from carousel.core.tasks.queues import WIDE_READERS, TaskQueues
-
-HARMFUL_SHARE = 1 / 8  # of the live buffer
 
 
 def review(
     context: Context,
     buffer: Buffer,
     queues: TaskQueues,
-    over_budget: Set[int],
     being_read: Callable[[Copy], bool],
 ) -> None:
-    """Bring each queue's `awaited` and `stranded_bytes` up to date, and act on them."""
-    stores = [store for store in buffer.stores if store.node.out_of_reach]
+    """Bring each queue's `awaited` and `stranded_bytes` up to date."""
+    stores = [store for store in buffer.stores if store.node.away]
     # A node that has lost only the leader still takes copies, and cannot report them.
     copies = (copy for store in stores for copy in store.copies.values())
     away = [copy for copy in copies if copy.in_use and not being_read(copy)]
@@ -41,22 +36,6 @@ def review(
         if queue.stranded_bytes != pinned.get(queue.id, 0):
             queue.stranded_bytes = pinned.get(queue.id, 0)
             queues.upset()
-    harmful = sum([queue.stranded_bytes for queue in live]) > HARMFUL_SHARE * buffer.room_bytes
-    if harmful or any(queue.stranded_bytes and queue.id in over_budget for queue in live):
-        for copy in hot:
-            node = copy.store.node
-            if context.now < patience_ends(context, node, node.away_since):
-                continue
-            if node.peer is None:
-                buffer.unbook(copy)
-            else:  # only a new hello would bring the copy back onto the books
-                context.ready.drops.append(node.peer)
-
-
-def patience_ends(context: Context, node: LiveNode, away_since: float) -> float:
-    if node.silent_since is not None:
-        return node.silent_since + context.durations.silence_s
-    return away_since + context.durations.restart_s
 
 
 def _awaited(buffer: Buffer, queues: TaskQueues, away: list[Copy]) -> dict[int, list[int]]:

@@ -5,6 +5,7 @@ from collections.abc import Callable, Iterable
 
 from carousel.core.context import Context
 from carousel.core.interface import Peer
+from carousel.core.peers.presence import EXPIRED, UP, Presence
 from carousel.core.tasks.attempts import (
     DEADLINE_MARGIN,
     NOT_STARTED,
@@ -42,33 +43,34 @@ class Workforce:
         if worker is None:
             host = self.hosts.setdefault(hello.host, Host(hello.host))
             pool = self.pools.setdefault(hello.pool, Pool(hello.pool))
-            worker = self._by_name[hello.worker] = Worker(hello, host, pool, context.now)
+            worker = self._by_name[hello.worker] = Worker(
+                hello, host, pool, context.presences.at[peer]
+            )
             pool.workers[worker.name] = worker
             pool.slots += worker.slots
             self.last_hello_at = context.now  # one that merely changes its link brings no news
             host.workers += 1
-        context.timers.cancel(self._grace_over, worker)
-        self._by_peer.pop(worker.last_peer, None)
         self._by_peer[peer] = worker
-        worker.peer = worker.last_peer = peer
         worker.leaving, worker.payloads = hello.draining, {}
         if hello.seconds_left is not None:
             worker.deadline = context.now + hello.seconds_left
-        worker.heard_at, worker.silent = context.now, False
+        worker.heard_at = context.now
         self._square(worker, hello)
         self.review(worker)
 
     def gone(self, peer: Peer) -> None:
-        worker, context = self._by_peer.pop(peer, None), self._context
-        if worker:
-            worker.peer, worker.left_at = None, context.now
-            self.review(worker)
-            grace_s = context.durations.worker_grace_s
-            context.timers.set(context.now + grace_s, self._grace_over, worker)
+        if worker := self._by_peer.pop(peer, None):
+            worker.left_at = self._context.now
+
+    def moved(self, presence: Presence) -> None:
+        worker = self._by_name[presence.name]
+        self.review(worker)
+        if presence.state is EXPIRED:
+            self._expire(worker)
 
     def detour(self, peer: Peer) -> None:
         worker, context = self._by_peer.get(peer), self._context
-        if worker and not worker.silent:
+        if worker and not worker.presence.silent:
             patience_s = context.durations.detour_s
             worker.detour = context.now, context.now + patience_s
 
@@ -78,9 +80,8 @@ class Workforce:
             return
         worker.heard_at = now = self._context.now
         runs, load = worker.runs, worker.load
-        if worker.silent:
-            worker.silent = False
-            self.review(worker)
+        if worker.presence.silent:
+            self._context.presences.set_silent(worker.presence, False, now)
         for attempt in report.started:
             if run := runs.get(attempt):
                 run.started = now
@@ -172,7 +173,7 @@ class Workforce:
 
     def review(self, worker: Worker) -> None:
         drained = worker.host.name in self._context.catalog.site.drained_hosts
-        worker.usable = worker.peer is not None and not (worker.silent or worker.leaving or drained)
+        worker.usable = worker.presence.state is UP and not (worker.leaving or drained)
         self.changed = True
         self.file(worker)
 
@@ -261,7 +262,7 @@ class Workforce:
                 self._unlist(run)
         self.cancel(hopeless)
 
-    def _grace_over(self, worker: Worker) -> None:
+    def _expire(self, worker: Worker) -> None:
         for run in list(worker.runs.values()):
             running = run.in_slot and run.started != NOT_STARTED
             self._forget(run)

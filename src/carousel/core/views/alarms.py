@@ -3,8 +3,9 @@
 from collections.abc import Iterator
 
 from carousel.core.context import Context
+from carousel.core.views import peers
 from carousel.core.views.observed import Observed
-from carousel.core.views.why import absence, overdue, tape_obstacle, tape_outage
+from carousel.core.views.why import overdue, tape_obstacle, tape_outage
 from carousel.protocol.alarms import Alarm
 from carousel.protocol.status import Status
 from carousel.units import duration, size
@@ -18,7 +19,11 @@ SAYS_WHY_IT_STALLS = (
 def alarms(context: Context, of: Observed, status: Status) -> list[Alarm]:
     """Causes first. Then each campaign that has stalled, unless one of those says it already."""
     causes = [*_of_nodes(context, of, status), *_of_work(context, of, status)]
-    nodes = {a.subject for a in causes if a.kind in ("storage_awaited", "storage_away")}
+    nodes = {
+        a.subject
+        for a in causes
+        if a.kind in ("storage_awaited", "storage_away", "node_out_of_reach")
+    }
     told = {a.subject for a in causes if a.kind in SAYS_WHY_IT_STALLS}
     tape_told = any(a.kind in ("tape_down", "tape_trouble") for a in causes)
     for row in status.campaigns:
@@ -43,17 +48,9 @@ def _of_nodes(context: Context, of: Observed, status: Status) -> Iterator[Alarm]
         yield Alarm("tape_down", "", outage.message, tuple(outage.commands))
     awaited = {alarm.subject: alarm for alarm in _long_waits(context)}
     yield from awaited.values()
-    before = context.now - context.durations.storage_alarm_s
-    for node in context.nodes:
-        name = node.facts.name
-        since = node.away_since if node.silent_since is None else node.silent_since
-        if node.facts.standing == "written_off":
-            message = f"storage node {name} is written off: start it again, unless its disk is lost"
-            helps = (f"carousel storage {name}", f"carousel node destroyed {name}")
-            yield Alarm("storage_away", name, message, helps)
-        elif node.out_of_reach and since < before and name not in awaited:
-            message = f"nothing is heard from {absence(context, node)}"
-            yield Alarm("storage_away", name, message, (f"carousel storage {name}",))
+    pools = of.workforce.pools.values()
+    staying = [w.presence for pool in pools for w in pool.workers.values() if not w.leaving]
+    yield from (alarm for alarm in peers.alarms(context, staying) if alarm.subject not in awaited)
     if (lag_s := status.buffer.release_lag_s) > context.durations.release_alarm_s:
         message = f"a delete has had no answer for {duration(lag_s)}"
         yield Alarm("release_lag", "", message, ("carousel status --all",))
@@ -91,5 +88,5 @@ def _long_waits(context: Context) -> Iterator[Alarm]:
         whats = dict.fromkeys(wait.what for wait in node.waits.values() if wait.since < before)
         if whats:
             wait = "waits" if len(whats) == 1 else "wait"
-            message = f"{', '.join(whats)} {wait} for {absence(context, node)}"
+            message = f"{', '.join(whats)} {wait} for {peers.absence(context, node)}"
             yield Alarm("storage_awaited", node.facts.name, message)

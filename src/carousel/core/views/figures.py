@@ -167,7 +167,7 @@ class Figures:
             age = duration(now - copy.since)
             if copy.state is ORDERED:
                 return f"on its way from {name} to {copy.store.name}, ordered {age} ago"
-            away = ", which is out of reach" * copy.store.node.out_of_reach
+            away = ", which is out of reach" * copy.store.node.away
             when = (
                 f"at or before {moment(copy.since)}"
                 if copy.staged_at is None
@@ -264,7 +264,9 @@ class Figures:
         context = self._context
         if context.now > context.started_at + context.durations.worker_grace_s:
             return False
-        unheard = any(node.away and node.last_peer < 0 for node in context.nodes)
+        unheard = any(
+            node.away and not (node.presence.heard or node.given_up) for node in context.nodes
+        )
         return unheard or self._of.awaits_workers
 
     def _unstarted(self) -> Counter[int]:
@@ -352,6 +354,8 @@ class Figures:
             return "the leader is new, and has yet to hear from every node"
         if not of.admission.itinerary:
             return "the leader is still making its plan"
+        if not queue.slots:
+            return "no worker can take its tasks"
         if run_s is None:
             return "no task has finished yet, and the campaign gives no estimate"
         if hung := self.stalls.hung(queue):
@@ -388,7 +392,7 @@ class Figures:
         buffer, now = self._of.buffer, self._context.now
         arriving_bytes = self._of.visits.pending_bytes
         oldest = next(iter(buffer.by_file.values()), None)
-        deleting = (c for c in buffer.deleting.values() if c.store.node.peer is not None)
+        deleting = (c for c in buffer.deleting.values() if c.store.node.up)
         slowest = next(deleting, None)
         return s.BufferStatus(
             cap_bytes=self._context.settings.cap_bytes,
@@ -492,7 +496,7 @@ class Figures:
         state: Literal["up", "away", "written_off", "draining", "drained", "destroyed"] = "up"
         if facts.standing != "good":
             state = facts.standing
-        elif node.peer is None:
+        elif node.away:
             state = "away"
         elif facts.draining:
             state = "draining"  # only the outputs' keeper can tell when it is drained

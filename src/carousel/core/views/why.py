@@ -1,6 +1,5 @@
 """What limits a campaign now, and the commands that would help."""
 
-import math
 import shlex
 from typing import Literal
 
@@ -12,6 +11,7 @@ from carousel.core.recall.admission import Lack
 from carousel.core.tasks.attempts import NOT_STARTED, Run, TaskQueue
 from carousel.core.tasks.retries import outlasting_alarm
 from carousel.core.views.observed import Observed
+from carousel.core.views.peers import absence
 from carousel.core.views.stalls import MAX_RUNS_EXAMINED, committed
 from carousel.protocol.alarms import Alarm
 from carousel.protocol.status import Why
@@ -137,7 +137,7 @@ def _by_barrier(context: Context, of: Observed, queue: TaskQueue) -> Why | None:
 def _by_storage(context: Context, queue: TaskQueue) -> Why | None:
     if queue.runs or queue.ready_tasks():
         return None
-    nodes = [context.nodes[node] for node in queue.awaited if context.nodes[node].out_of_reach]
+    nodes = [context.nodes[node] for node in queue.awaited if context.nodes[node].away]
     return _waiting_for(context, "some of its inputs are out of reach, on", nodes)
 
 
@@ -146,18 +146,6 @@ def _waiting_for(context: Context, what: str, nodes: list[LiveNode]) -> Why | No
         return None
     message = f"{what} {'; and '.join(absence(context, node) for node in nodes[:MAX_BLOCKERS])}"
     return Why(limit="buffer", message=message, blockers=[node.facts.name for node in nodes])
-
-
-def absence(context: Context, node: LiveNode) -> str:
-    if not node.away:
-        return f"storage node {node.facts.name}" + ", which has fallen silent" * node.silent
-    if node.write_off_at == math.inf:
-        return (
-            f"storage node {node.facts.name}, which is away like most of the others "
-            f"(`carousel node write-off {node.facts.name}` goes on without it)"
-        )
-    left = duration(max(node.write_off_at - context.now, 0))
-    return f"storage node {node.facts.name}, which is written off in {left} unless it returns"
 
 
 def _by_hung(context: Context, of: Observed, queue: TaskQueue) -> Why | None:
