@@ -109,6 +109,7 @@ def measure(folder: Path, args: argparse.Namespace) -> dict:
         coordinators=1,
         storage=args.nodes,
         tape=config,
+        tls=args.tls,
         free_ports=True,
     )
     row = pl.int_range(args.cartridges * args.files)
@@ -119,7 +120,8 @@ def measure(folder: Path, args: argparse.Namespace) -> dict:
         size=pl.lit(FILE_BYTES, pl.Int64),
     )
     began = time.monotonic()
-    files = pl.DataFrame(synthetic.build(folder / "tape", inventory.to_arrow(), args.size_scale))
+    built = synthetic.build(folder / "tape", inventory.to_arrow(), args.size_scale, args.recipe)
+    files = pl.DataFrame(built)
     figures = {"archive_files": len(files), "build_s": time.monotonic() - began}
     origin_s, logs = time.time(), folder / "journal"
     figures |= uvloop.run(feed(site, Feeder(site, files, args.read or args.cartridges), logs))
@@ -145,6 +147,8 @@ if __name__ == "__main__":
     parser.add_argument("--read", type=int, help="how many of them to read; default: all")
     parser.add_argument("--files", type=int, default=3_333, help="of 2 GB, on each")
     parser.add_argument("--drives", type=int, default=24)
+    parser.add_argument("--tls", action="store_true")
+    parser.add_argument("--recipe", action="store_true", help="cartridges that hold no bytes")
     parser.add_argument("--nodes", type=int, default=3)
     parser.add_argument("--time-scale", type=float, default=3_000)
     parser.add_argument("--size-scale", type=int, default=10**7)

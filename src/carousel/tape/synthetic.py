@@ -10,10 +10,11 @@ import pyarrow as pa
 from carousel.tape import cartridge, recipe
 
 
-def build(folder: Path, inventory: pa.Table, size_scale: int) -> pa.Table:
+def build(folder: Path, inventory: pa.Table, size_scale: int, recipes: bool = False) -> pa.Table:
     """Write the cartridges, and return the inventory as the cluster sees it, in the same order.
 
     Sizes are rounded up, so that what fits under a scaled cap also fits under the true one.
+    With `recipes`, the cartridges hold no bytes.
     """
     shelf = cartridge.Shelf(folder)
     folder.mkdir(parents=True, exist_ok=True)
@@ -24,7 +25,9 @@ def build(folder: Path, inventory: pa.Table, size_scale: int) -> pa.Table:
         part = files[on_tape]
         columns = (part[name].to_list() for name in ("file", "position", "size", "length"))
         index = cartridge.Index(*columns)
-        cartridge.write(shelf.path(label), index, _fill(index))
+        index.adler32s = list(map(recipe.adler32, index.names, index.lengths)) if recipes else []
+        header = cartridge.RECIPE_HEADER if recipes else cartridge.HEADER
+        cartridge.write(shelf.path(label), index, () if recipes else _fill(index), header)
         adler32s.append(pl.Series([f"{value:08x}" for value in index.adler32s], dtype=pl.String))
         gap = pl.col("position") - (pl.col("position") + pl.col("size")).shift(fill_value=0)
         start = (gap // size_scale + pl.col("length").shift(fill_value=0)).cum_sum()

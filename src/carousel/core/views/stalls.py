@@ -142,4 +142,6 @@ class Stalls:
         cartridge_bytes = files.total_bytes / max(len(files.cartridge_names), 1)
         seek_s = timing.locate_s + cartridge_bytes / timing.locate_bytes_per_s
         read_s = max(firsts, default=0) / timing.drive_bytes_per_s
+        if rule := timing.mount_rule:
+            least_s += rule.age_s + 2 * rule.others_s
         return least_s + PATIENCE * (timing.unmount_s + timing.mount_s + seek_s + read_s)
