@@ -15,7 +15,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 BENCH = Path(__file__).parent
-# Files, cartridges and time scale: a few hundred reads a second, of files far under a mount's worth.
+# Files, cartridges and time scale: a few hundred reads a second, each far under a full queue.
 SIZES = {
     "helix": (30_000, 300, 4_000),
     "joined": (30_000, 300, 4_000),

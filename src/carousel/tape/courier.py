@@ -50,9 +50,10 @@ class Courier:
                 async with self._pulls[read.node]:
                     await self._client.pull(read, data, self._patience_s(read.node))
         except SourceBroke as error:
+            detail = f"on storage node {read.node}, {error}"
             if not error.admitted:
-                raise
-            return ReadFailure(read.copy, "drive", str(error))
+                raise SourceBroke(detail, error.status) from None
+            return ReadFailure(read.copy, "drive", detail)
         except Corrupt as error:
             return ReadFailure(read.copy, "media", str(error))
         except CarouselError as error:

@@ -3,6 +3,7 @@
 The node fetches it itself. Only a file that is small enough for a batch passes through the gateway.
 """
 
+import asyncio
 import time
 from collections.abc import AsyncIterator
 
@@ -15,10 +16,13 @@ from carousel.storage.client import SMALL_BYTES, SourceBroke
 from carousel.tape.courier import Courier
 from carousel.tape.rest.client import SiteClient
 
+SMALL_DOWNLOADS = 64  # at once
+
 
 class Copier:
     def __init__(self, client: SiteClient, courier: Courier, events: EventLog) -> None:
         self._client, self._courier, self._events = client, courier, events
+        self._small = asyncio.Semaphore(SMALL_DOWNLOADS)
 
     async def copy(self, read: Read, path: str) -> ReadFailure | None:
         """The storage node checks the size, and the inventory's checksum or else the site's.
@@ -34,7 +38,7 @@ class Copier:
         try:
             if read.size > SMALL_BYTES:
                 return await self._courier.deliver(read, self._client.source(path))
-            async with self._client.download(path) as (chunks, adler32):
+            async with self._small, self._client.download(path) as (chunks, adler32):
                 data = await _head(chunks, read.size + 1)
         except SourceBroke:
             self._events.add("not_copied", read.copy)

@@ -40,7 +40,6 @@ log = logging.getLogger(__name__)
 
 MAX_TRIES = 4  # stage calls for one read, and downloads of one staged file
 MAX_UNLISTED_POLLS = 10  # a site may take a moment to list a new request; then it has lost it
-COPIES_PER_DRIVE = 4
 FULL_POLL_EVERY = 10  # the polls between stop at the oldest request that is still unfinished
 TOP_UP_SHARE = 0.25  # a short request waits until it would add this much to the site's queue
 INHERIT_S = 10.0  # from the first leader, until holds from before a restart are given up
@@ -75,7 +74,6 @@ class Gateway:
         for hold in self._holds.inherited:
             self._inherited.setdefault(hold.path, []).append(hold)
         self._jobs: dict[int, Job] = {}
-        self._copy_slots = asyncio.Semaphore(COPIES_PER_DRIVE * config.drives)
         self._discovered, self._greeted = asyncio.Event(), asyncio.Event()
         self._busy = 0  # stage calls and copies under way, which a stop waits for
         self._stopping = asyncio.Event()
@@ -436,8 +434,7 @@ class Gateway:
         """
         for tries in itertools.count(1):
             try:
-                async with self._copy_slots:
-                    self._copied(job, await self._copier.copy(job.read, job.path))
+                self._copied(job, await self._copier.copy(job.read, job.path))
                 break
             except SourceBroke as error:
                 broke = error
