@@ -234,6 +234,12 @@ class OutputsDelivered(Message):
     outage: str = ""  # the destination failed, and the rest were not tried
 
 
+class Readers(Message):
+    """The SHA-256 of each named token that is valid. Any of them may read outputs."""
+
+    digests: list[str]
+
+
 class ListCopies(Message):
     """Ask the node to compare its buffer folder with its own books."""
 
