@@ -1,5 +1,6 @@
 """Writes that survive a power cut, and the lock and marker of a data folder. All of it blocks."""
 
+import ctypes
 import fcntl
 import os
 import secrets
@@ -28,6 +29,16 @@ def sync(path: Path) -> None:
     descriptor = os.open(path, os.O_RDONLY)
     try:
         os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
+
+
+def sync_all(folder: Path) -> None:
+    """Flush the whole file system that has this folder: for many files, one call is quicker."""
+    descriptor = os.open(folder, os.O_RDONLY)
+    try:
+        if ctypes.CDLL(None, use_errno=True).syncfs(descriptor):
+            raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()), str(folder))
     finally:
         os.close(descriptor)
 

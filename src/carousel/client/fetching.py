@@ -74,6 +74,7 @@ class Fetch:
             await asyncio.gather(*(work() for _ in range(AT_ONCE)))
         finally:
             await storage.close()
+        await waits.in_thread(lambda: files.sync_all(self._folder))  # a delete may follow
         return self._result
 
     def _paths(self, row: Row, campaign: str | None = None) -> list[Path]:
