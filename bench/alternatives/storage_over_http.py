@@ -42,7 +42,7 @@ async def node(folder: Path, name: str) -> None:
 
     async def put_large(request: web.Request) -> web.Response:
         with FileIO(path(request), "w") as file:
-            sink = streams.writer(file, streams.Adler32().update)
+            sink = streams.PacedSink(file, streams.Adler32())
             await streams.consume(request.content.iter_any(), sink)
         if request.match_info["id"] != "hot":
             await asyncio.to_thread(path(request).unlink)

@@ -29,7 +29,7 @@ from OpenSSL import SSL
 from zlib_ng.zlib_ng import adler32
 
 from carousel.net import ports, security
-from carousel.net._records import read_all
+from carousel.net._bulk import read_all
 from carousel.site import init
 
 ffi, lib = _openssl.ffi, _openssl.lib

@@ -8,6 +8,7 @@ import uuid
 from collections.abc import AsyncIterable, AsyncIterator, Awaitable, Callable, Iterator, Sequence
 from io import FileIO
 from pathlib import Path
+from typing import Protocol
 
 from zlib_ng import zlib_ng
 
@@ -70,26 +71,42 @@ def write_new(path: str, data: bytes) -> None:
         write_all(file, data)
 
 
-def writer(file: FileIO, digest: Sink) -> Sink:
+class Digest(Protocol):
+    def update(self, data: bytes | memoryview, /) -> None: ...
+
+
+class FileSink:
+    """A sink whose parts a connection can see, and so fill without the interpreter."""
+
+    def __init__(self, file: FileIO, digest: Digest | None = None) -> None:
+        self.file, self.digest = file, digest
+
+    def __call__(self, data: bytes | memoryview) -> None:
+        if self.digest:
+            self.digest.update(data)
+        write_all(self.file, data)
+        self.wrote(len(data))
+
+    def wrote(self, size_bytes: int) -> None:
+        """Called after each write."""
+
+
+class PacedSink(FileSink):
     """Keeps the disk close behind. Left alone, the kernel lets gigabytes wait, and then every
     fsync and every other writer waits for them. What is written stays cached for its readers.
     """
-    written_bytes = started_bytes = synced_bytes = 0
 
-    def write(data: bytes | memoryview) -> None:
-        nonlocal written_bytes, started_bytes, synced_bytes
-        digest(data)
-        write_all(file, data)
-        written_bytes += len(data)
-        if written_bytes - synced_bytes >= MAX_DIRTY_BYTES:
-            os.fdatasync(file)
-            synced_bytes = started_bytes = written_bytes
-        elif written_bytes - started_bytes >= CHUNK_BYTES:
+    _written_bytes = _started_bytes = _synced_bytes = 0
+
+    def wrote(self, size_bytes: int) -> None:
+        self._written_bytes += size_bytes
+        if self._written_bytes - self._synced_bytes >= MAX_DIRTY_BYTES:
+            os.fdatasync(self.file)
+            self._synced_bytes = self._started_bytes = self._written_bytes
+        elif self._written_bytes - self._started_bytes >= CHUNK_BYTES:
             # On dirty pages, this only starts their writeback. `os` has no `sync_file_range`.
-            os.posix_fadvise(file.fileno(), started_bytes, 0, os.POSIX_FADV_DONTNEED)
-            started_bytes = written_bytes
-
-    return write
+            os.posix_fadvise(self.file.fileno(), self._started_bytes, 0, os.POSIX_FADV_DONTNEED)
+            self._started_bytes = self._written_bytes
 
 
 def pieces_of(source: Path | str | int) -> Iterator[bytes]:

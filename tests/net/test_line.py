@@ -3,11 +3,16 @@
 import http.client
 import random
 import socket
+import struct
+import time
+import zlib
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, contextmanager, suppress
+from io import FileIO
 
 import pytest
 
+from carousel import streams
 from carousel.net import line as lines
 from carousel.net import security
 from carousel.net.line import Broken, Line, Tls
@@ -26,7 +31,7 @@ def ends(files, request, monkeypatch):
     if request.param == "plain":
         return None, None
     if request.param != "native":
-        monkeypatch.setattr(lines, "_record_loop", lambda: lambda *_: 0)
+        monkeypatch.setattr(lines, "NATIVE", False)
     return Tls.server(files.certificate, files.key), Tls.client(files.authority)
 
 
@@ -94,3 +99,31 @@ def test_a_key_of_another_certificate_is_named(files, tmp_path):
     other = security.node_files(make_site(tmp_path / "other", tls=True), "s1")
     with pytest.raises(OSError, match=r"tls\.pem"):
         Tls.server(files.certificate, other.key)
+
+
+def test_a_file_is_written_and_summed_though_both_ends_time_out_on_the_way(ends, tmp_path):
+    (tmp_path / "sent").write_bytes(DATA * 6)
+
+    def answer(line):
+        line._socket.setsockopt(socket.SOL_SOCKET, socket.SO_SNDTIMEO, struct.pack("ll", 0, 1))
+        line._ticks = 10**6
+        with (tmp_path / "sent").open("rb") as file:
+            for offset in (0, 3 * len(DATA)):
+                line.send_file(file.fileno(), offset, 3 * len(DATA))
+                time.sleep(0.1)
+
+    checksum = streams.Adler32()
+    with talking(ends, answer) as line, FileIO(tmp_path / "got", "w") as file:
+        line._socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVTIMEO, struct.pack("ll", 0, 1))
+        line._ticks = 10**6
+        time.sleep(0.1)
+        line.pour(6 * len(DATA), streams.FileSink(file, checksum))
+    assert (tmp_path / "got").read_bytes() == DATA * 6
+    assert checksum.value == zlib.adler32(DATA * 6)
+
+
+def test_a_full_disk_is_not_blamed_on_the_line(ends):
+    with talking(ends, lambda line: line.sendall(DATA)) as line, FileIO("/dev/full", "w") as file:
+        with pytest.raises(OSError, match="No space") as raised:
+            line.pour(len(DATA), streams.FileSink(file, streams.Adler32()))
+        assert not isinstance(raised.value, Broken)

@@ -372,9 +372,9 @@ async def test_a_folder_serves_one_node_and_one_format(rig, monkeypatch):
 async def test_a_slow_source_is_waited_for_and_a_silent_sender_is_not(rig, monkeypatch):
     held, slow = await begin(rig, 1)
     monkeypatch.setattr(pipe, "TICK_S", 0.02)
-    silent, _ = await rig.worker._call("s1", wire.PutOutput(m.OutputKey(0, 0, 1), 10**6, bytes(32)))
-    await until(lambda: not silent._pipe.line.is_quiet())
-    silent.close()
+    async with rig.worker._call("s1") as silent:
+        await silent.run(lambda: silent.ask(wire.PutOutput(m.OutputKey(0, 0, 1), 10**6, bytes(32))))
+        await until(lambda: not silent.pipe.line.is_quiet())
     held.go.set()
     await slow
     assert (await rig.barrier()).buffer_bytes == len(LARGE)

@@ -60,7 +60,7 @@ async def unevenly(data: bytes) -> AsyncIterator[bytes]:
         data = data[size:]
 
 
-@pytest.mark.parametrize("size", [131_072, pipe.PIECE_BYTES + 1, len(DATA)])
+@pytest.mark.parametrize("size", [131_072, 2**20 + 1, len(DATA)])
 async def test_streams_side_by_side_arrive_whole_however_they_are_cut(rig, size):
     async def there_and_back(copy: int) -> None:
         data = DATA[-size:][::-1] if copy else DATA[:size]
@@ -77,9 +77,9 @@ async def test_a_byte_altered_on_the_way_breaks_the_transfer_and_costs_no_copy(r
 
     await rig.tape.deliver(read_of(1, DATA), DATA)
     async with relayed(rig, alter):
-        call, _ = await rig.worker._call("s1", wire.PutOutput(KEY, len(DATA), bytes(32)))
-        with contextlib.closing(call), pytest.raises(Unavailable):
-            await call.upload(DATA)
+        put = wire.PutOutput(KEY, len(DATA), bytes(32))
+        with pytest.raises(Unavailable):
+            await rig.worker._stream("s1", lambda call: call.upload(put, DATA))
         with pytest.raises(Unavailable, match="broke"):
             await rig.worker.fetch(input_of(1, DATA))
     await rig.barrier()
@@ -142,7 +142,7 @@ def test_a_writer_leaves_little_for_an_fsync_to_wait_for(tmp_path, monkeypatch):
     monkeypatch.setattr(streams, "CHUNK_BYTES", 100)
     monkeypatch.setattr(os, "fdatasync", lambda file: synced.append(file.tell()))
     with (tmp_path / "copy").open("xb", buffering=0) as file:
-        write = streams.writer(file, len)
+        write = streams.PacedSink(file, streams.Adler32())
         for start in range(0, 1_000, 50):
             write(DATA[start : start + 50])
             assert file.tell() - synced[-1] < 250

@@ -1,10 +1,11 @@
 """A blocking connection for bulk bytes, with or without TLS. One thread uses it at a time.
 
-It moves a megabyte a call without the interpreter lock, so the threads of one process spread over
+It moves megabytes a call without the interpreter lock, so the threads of one process spread over
 the cores. The TLS is OpenSSL's, through pyOpenSSL, whose build uses the processor's vector AES.
 """
 
 import contextlib
+import ctypes
 import functools
 import io
 import ipaddress
@@ -22,14 +23,25 @@ from typing import Any, Self, TypeVar
 from cryptography.hazmat.bindings._rust import _openssl
 from cryptography.hazmat.primitives.serialization import load_pem_private_key
 from OpenSSL import SSL
+from zlib_ng import zlib_ng
 
 from carousel.net import proxy as proxies
+from carousel.streams import Adler32, FileSink, Sink
+
+try:
+    from carousel.net import _bulk
+
+    NATIVE = True
+except ImportError:
+    NATIVE = False
 
 log = logging.getLogger(__name__)
 
 T = TypeVar("T")
 
 PIECE_BYTES = 1 << 20
+CACHED_BYTES = 1 << 18  # are read, checked and written while they are in a core's own cache
+SLICE_BYTES = 8 << 20  # of a native loop's, between two looks at whether to stop
 RECORD_BYTES = 1 << 14  # of TLS
 WAKE_BYTES = 1 << 18  # a receiver of a long stream sleeps until this much has come
 TIMEOUT_S = 30.0
@@ -62,14 +74,15 @@ def _address(pointer: Any) -> int:
     return int(_ffi.cast("uintptr_t", pointer))
 
 
+_SSL_READ = _address(_ffi.addressof(_lib, "SSL_read"))
+_SSL_WRITE = _address(_ffi.addressof(_lib, "SSL_write"))
+_ADLER32 = ctypes.cast(ctypes.CDLL(zlib_ng.__file__).zng_adler32, ctypes.c_void_p).value or 0
+
+
 @functools.cache
-def _record_loop() -> Callable[[int, memoryview], int]:
-    try:
-        from carousel.net._records import read_all
-    except ImportError:
+def _warn_if_slow() -> None:
+    if not NATIVE:
         log.warning("TLS is received 10 times too slowly: install again, with a C compiler")
-        return lambda *_: 0
-    return functools.partial(read_all, _address(_ffi.addressof(_lib, "SSL_read")))
 
 
 class Tls:
@@ -128,7 +141,10 @@ class Line:
         self._socket = connection
         self._tls = SSL.Connection(tls.context, connection) if tls else None
         self._expected_bytes = 0
-        self._dozing = False
+        self._dozing = self._stopped = False
+        # For the native loops.
+        self._read = _SSL_READ if self._tls else 0
+        self._handle = _address(self._tls._ssl) if self._tls else connection.fileno()
         connection.setblocking(True)
         connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, True)
         self.settimeout(TIMEOUT_S)
@@ -186,6 +202,7 @@ class Line:
 
     def shut(self, how: int = socket.SHUT_RDWR) -> None:
         """Safe from any thread. It ends the call that blocks."""
+        self._stopped = True
         with contextlib.suppress(OSError):
             self._socket.shutdown(how)
 
@@ -228,6 +245,17 @@ class Line:
         if self.read_into(space) < len(space):
             raise Broken("the other end hung up")
 
+    def pour(self, size_bytes: int, sink: Sink) -> None:
+        """Pass exactly so many bytes to `sink`."""
+        self.expect(size_bytes)
+        with piece() as space:
+            while left_bytes := self._expected_bytes - self.moved_bytes:
+                if self._stopped:  # bytes still arrive on a socket that is shut for reading
+                    raise Broken("it was stopped")
+                if not self._pour_natively(left_bytes, sink, space[:CACHED_BYTES]):
+                    self.fill(part := space[:left_bytes])
+                    sink(part)
+
     def sendall(self, data: bytes | bytearray | memoryview) -> None:
         with self._corked(len(data)):
             self._send(memoryview(data))
@@ -237,7 +265,7 @@ class Line:
         at, end = offset, offset + size_bytes
         with self._corked(size_bytes), piece() as space:
             while at < end:
-                if not (count := self._send_part(descriptor, at, space[: end - at])):
+                if not (count := self._send_part(descriptor, at, end - at, space)):
                     break
                 at += count
         return at - offset
@@ -248,16 +276,24 @@ class Line:
 
     def _read_much(self, space: memoryview) -> int:
         """It stops at any trouble, which the next `recv_into` then meets and names."""
+        if not NATIVE:
+            _warn_if_slow()
+            return 0
         self._doze(len(space))
-        count = 0
-        if self._tls:
-            count = _record_loop()(_address(self._tls._ssl), space)
-        else:
-            try:
-                count = self._socket.recv_into(space, 0, socket.MSG_WAITALL)
-            except OSError:
-                return 0
+        self.moved_bytes += (count := _bulk.read_all(self._read, self._handle, space))
+        return count
+
+    def _pour_natively(self, left_bytes: int, sink: Sink, space: memoryview) -> int:
+        if not (NATIVE and isinstance(sink, FileSink) and isinstance(sink.digest, Adler32)):
+            return 0
+        # The end goes apart, since only there must the reader be woken for each packet.
+        end_bytes = WAKE_BYTES + 2 * RECORD_BYTES if left_bytes > 2 * WAKE_BYTES else 0
+        self._doze(size := min(left_bytes - end_bytes, SLICE_BYTES))
+        count, sink.digest.value = _bulk.receive_file(
+            self._read, self._handle, space, sink.file.fileno(), size, _ADLER32, sink.digest.value
+        )
         self.moved_bytes += count
+        sink.wrote(count)
         return count
 
     def _doze(self, wanted_bytes: int) -> None:
@@ -267,15 +303,21 @@ class Line:
             least_bytes = WAKE_BYTES if dozing else 1
             self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, least_bytes)
 
-    def _send_part(self, descriptor: int, offset: int, space: memoryview) -> int:
-        if not self._tls and (not self.interruptible or self.is_quiet()):
-            # An error may be the file's or the line's. The way below then tells which.
+    def _send_part(self, descriptor: int, offset: int, left_bytes: int, space: memoryview) -> int:
+        """After trouble in a quick way, the plain one tells if it is the file's or the line's."""
+        size, space, count = min(left_bytes, SLICE_BYTES), space[:CACHED_BYTES], 0
+        if self.interruptible:
+            size = min(size, PIECE_BYTES) if self.is_quiet() else 0
+        if not self._tls:
             with contextlib.suppress(OSError):
-                count = os.sendfile(self._socket.fileno(), descriptor, offset, len(space))
-                self.moved_bytes += count
-                return count
-        count = os.preadv(descriptor, [space], offset)
-        self._send(space[:count])
+                count = os.sendfile(self._socket.fileno(), descriptor, offset, size)
+        elif NATIVE:
+            count = _bulk.send_file(_SSL_WRITE, self._handle, space, descriptor, offset, size)
+        self.moved_bytes += count
+        if not count:
+            # A write that timed out must be repeated with the same bytes, as it is here.
+            count = os.preadv(descriptor, [space[:left_bytes]], offset)
+            self._send(space[:count])
         return count
 
     def _send(self, data: memoryview) -> None:

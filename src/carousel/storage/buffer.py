@@ -216,7 +216,7 @@ class Buffer:
         try:
             async with asyncio.timeout(None) as entry.deadline:
                 with FileIO(self._path(entry), "x") as out:
-                    got = await source(streams.writer(out, checksum.update))
+                    got = await source(streams.PacedSink(out, checksum))
             if entry.state == "leaving":
                 raise TimeoutError
             self._check(entry, got, checksum.value, adler32)

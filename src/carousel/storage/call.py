@@ -1,14 +1,16 @@
 """The client's end of streams, and the connections that it keeps between them."""
 
-import asyncio
 import contextlib
+import functools
 import os
 import socket
-from collections import defaultdict
-from collections.abc import Callable, Iterator, Sequence
-from functools import partial
+import time
+from collections import defaultdict, deque
+from collections.abc import AsyncIterator, Callable, Iterator, Sequence
+from dataclasses import dataclass, field
 from io import FileIO
 from pathlib import Path
+from typing import Self, TypeVar
 from urllib.parse import urlsplit
 
 import msgspec
@@ -21,154 +23,139 @@ from carousel.net.line import Tls
 from carousel.storage import wire
 from carousel.storage.pipe import Pipe
 
-KEEP_S = 5.0  # an idle connection is closed after one or two of these
+T = TypeVar("T")
+
+KEEP_S = 10.0  # a connection that has been idle for longer is not used again
 
 
-class Caller:
-    def __init__(self, site: Site, role: Role) -> None:
-        self._token, self._proxy = security.token(site, role), site.proxy
+@dataclass(frozen=True, slots=True)
+class Access:
+    token: str = field(repr=False)
+    authority: Path | None  # none without TLS
+    proxy: str | None
+
+    @classmethod
+    def of(cls, site: Site, role: Role) -> Self:
         authority = security.authority_files(site, security.AUTHORITY).certificate
-        self._tls = Tls.client(authority) if site.cluster.tls else None
-        # By address. Those in `_stale` have been idle since before the last sweep.
-        self._fresh: defaultdict[str, list[Pipe]] = defaultdict(list)
-        self._stale: defaultdict[str, list[Pipe]] = defaultdict(list)
-        self._sweeping: asyncio.TimerHandle | None = None
-
-    async def open(self, node: str, url: str, ask: wire.StreamRequest) -> tuple["Call", wire.Reply]:
-        """The call, for the caller to close, and the node's first reply. Raises its refusal."""
-        pipe = self._take(url) or await self._dial(node, url)
-        call = Call(pipe, partial(self._keep, url))
-        opening = wire.Opening(protocol.VERSION, self._token, msgspec.Raw(wire.encode(ask)))
-        with contextlib.ExitStack() as on_failure:
-            on_failure.callback(call.close)
-            reply = await call.begin(opening)
-            on_failure.pop_all()
-        return call, reply
-
-    def close(self) -> None:
-        if self._sweeping:
-            self._sweeping.cancel()
-        while self._fresh or self._stale:
-            self._age()
-
-    async def _dial(self, node: str, url: str) -> Pipe:
-        address, peer = urlsplit(url), f"storage node {node}"
-        host, port = str(address.hostname), address.port or 0
-        return await Pipe.dial(host, port, self._tls, peer, self._proxy)
-
-    def _take(self, url: str) -> Pipe | None:
-        while idle := self._fresh.get(url) or self._stale.get(url):
-            if (pipe := idle.pop()).line.is_quiet():
-                return pipe
-            pipe.close()
-        return None
-
-    def _keep(self, url: str, pipe: Pipe) -> None:
-        self._fresh[url].append(pipe)
-        if not self._sweeping:
-            self._sweeping = asyncio.get_running_loop().call_later(KEEP_S, self._sweep)
-
-    def _sweep(self) -> None:
-        self._age()
-        later = asyncio.get_running_loop().call_later
-        self._sweeping = later(KEEP_S, self._sweep) if self._stale else None
-
-    def _age(self) -> None:
-        for pipes in self._stale.values():
-            for pipe in pipes:
-                pipe.close()
-        self._stale, self._fresh = self._fresh, defaultdict(list)
+        return cls(security.token(site, role), authority if site.cluster.tls else None, site.proxy)
 
 
 class Call:
-    def __init__(self, pipe: Pipe, keep: Callable[[Pipe], None]) -> None:
-        self._pipe, self._keep = pipe, keep
-        self._ended_well = self.closed = False
+    """A connection, lent for one stream. Its methods block, but for `run`."""
 
-    def close(self) -> None:
-        self.closed = True
-        if self._ended_well:
-            self._keep(self._pipe)
-        else:
-            self._pipe.close()
+    def __init__(self, pipe: Pipe, token: str) -> None:
+        self.pipe, self._token = pipe, token
+        self.run = pipe.run
 
-    def end(self) -> None:
-        """Close one whose first reply was all."""
-        self._ended_well = True
-        self.close()
+    def ask(self, request: wire.StreamRequest) -> wire.Reply:
+        """The node's first reply. Raises its refusal."""
+        encoded = msgspec.Raw(wire.encode(request))
+        self.pipe.send(wire.Opening(protocol.VERSION, self._token, encoded))
+        return self._reply()
 
-    async def begin(self, opening: wire.Opening) -> wire.Reply:
-        def begin() -> wire.Reply:
-            self._pipe.send(opening)
-            return self._reply()
-
-        return await self._pipe.run(begin)
-
-    async def download(self, size_bytes: int, sink: streams.Sink) -> None:
-        """All that the reply announced."""
-        await self._pipe.run(lambda: self._pipe.receive_file(size_bytes, sink))
-        self._ended_well = True
-
-    async def read(self, size_bytes: int, digest: streams.Sink) -> bytes:
-        def read() -> bytes:
-            digest(data := self._pipe.read(size_bytes))
-            return data
-
-        return await self._pipe.run(read)
-
-    async def upload(self, data: bytes) -> wire.Reply:
-        def pour() -> wire.Reply:
-            with self._speaking():
-                self._pipe.send_piece(data)
-            return self._end_upload(fits=True)
-
-        return await self._finish(pour)
-
-    async def upload_files(self, paths: Sequence[Path], size_bytes: int) -> wire.Reply:
-        """One thread reads and sends. The node judges the size."""
-
-        def pour() -> wire.Reply:
-            total_bytes = 0
-            for path in paths:
-                with FileIO(path) as file, self._speaking():
-                    total_bytes += (length := os.fstat(file.fileno()).st_size)
-                    if length:
-                        self._pipe.announce_piece(length)
-                    if not self._pipe.send_file(file, length):
-                        raise Corrupt(f"{path} has shrunk")
-                if total_bytes > size_bytes:
-                    break
-            return self._end_upload(total_bytes <= size_bytes)
-
-        return await self._finish(pour)
-
-    async def _finish(self, work: Callable[[], wire.Reply]) -> wire.Reply:
-        reply = await self._pipe.run(work)
-        self._ended_well = True
+    def download(self, request: wire.GetCopy | wire.GetOutput, sink: streams.Sink) -> wire.Reply:
+        reply = self.ask(request)
+        self.pipe.receive_file(reply.size, sink)
         return reply
 
-    def _end_upload(self, fits: bool) -> wire.Reply:
-        """The node has stopped listening to one that does not fit."""
-        if fits:
-            with self._speaking():
-                self._pipe.announce_piece(0)
+    def download_copy(self, request: wire.GetCopy, path: Path) -> tuple[wire.Reply, int]:
+        """Also returns the adler32 of what came."""
+        checksum = streams.Adler32()
+        with FileIO(path, "w") as file:
+            return self.download(request, streams.FileSink(file, checksum)), checksum.value
+
+    def upload(self, request: wire.PutOutput, body: bytes | Sequence[Path]) -> wire.Reply:
+        """The node judges the size."""
+        self.ask(request)
+        with self._speaking():
+            if isinstance(body, bytes):
+                self.pipe.send_piece(body)
+            elif not self._send_files(body, request.size):
+                return self._reply()  # the node has stopped listening
+            self.pipe.announce_piece(0)
         return self._reply()
+
+    def _send_files(self, paths: Sequence[Path], left_bytes: int) -> bool:
+        """False if they are more than was declared."""
+        for path in paths:
+            with FileIO(path) as file:
+                if length := os.fstat(file.fileno()).st_size:
+                    self.pipe.announce_piece(length)
+                if not self.pipe.send_file(file, length):
+                    raise Corrupt(f"{path} has shrunk")
+            if (left_bytes := left_bytes - length) < 0:
+                return False
+        return True
 
     @contextlib.contextmanager
     def _speaking(self) -> Iterator[None]:
-        self._pipe.line.interruptible = True
+        self.pipe.line.interruptible = True
         try:
             yield
         except Unavailable:
-            self._pipe.line.shut(socket.SHUT_RD)
+            self.pipe.line.shut(socket.SHUT_RD)
             self._reply()  # raises the node's reason for hanging up, if it gave one
             raise
         finally:
-            self._pipe.line.interruptible = False
+            self.pipe.line.interruptible = False
 
     def _reply(self) -> wire.Reply:
-        while (reply := self._pipe.receive(wire.Reply)).busy:
+        while (reply := self.pipe.receive(wire.Reply)).busy:
             pass
         if reply.error:
             raise from_code(reply.error, reply.message)
         return reply
+
+
+class Caller:
+    def __init__(self, access: Access) -> None:
+        self.access = access
+        self._tls = Tls.client(access.authority) if access.authority else None
+        self._idle: defaultdict[str, deque[tuple[float, Pipe]]] = defaultdict(deque)  # by address
+
+    @contextlib.asynccontextmanager
+    async def call(self, node: str, url: str) -> AsyncIterator[Call]:
+        """A block that raises nothing must have brought its stream to the end."""
+        pipe = self._take(url) or await Pipe.dial(*self._route(node, url))
+        with self._lending(url, pipe) as call:
+            yield call
+
+    def close(self) -> None:
+        self._hang_up(before_s=float("inf"))
+
+    @staticmethod
+    def alone(access: Access, node: str, url: str, work: Callable[[Call], T]) -> T:
+        """As `call`, in a process that has nothing else to do."""
+        caller = _of_this_process(access)
+        pipe = caller._take(url) or Pipe.dial_and_wait(*caller._route(node, url))
+        with caller._lending(url, pipe) as call:
+            return work(call)
+
+    def _route(self, node: str, url: str) -> tuple[str, int, Tls | None, str, str | None]:
+        address, peer = urlsplit(url), f"storage node {node}"
+        return str(address.hostname), address.port or 0, self._tls, peer, self.access.proxy
+
+    @contextlib.contextmanager
+    def _lending(self, url: str, pipe: Pipe) -> Iterator[Call]:
+        try:
+            yield Call(pipe, self.access.token)
+        except BaseException:
+            pipe.close()
+            raise
+        self._idle[url].append((time.monotonic(), pipe))
+
+    def _take(self, url: str) -> Pipe | None:
+        self._hang_up(before_s=time.monotonic() - KEEP_S)
+        while idle := self._idle[url]:
+            if (pipe := idle.pop()[1]).line.is_quiet():
+                return pipe
+            pipe.close()
+        return None
+
+    def _hang_up(self, before_s: float) -> None:
+        for idle in self._idle.values():
+            while idle and idle[0][0] < before_s:
+                idle.popleft()[1].close()
+
+
+_of_this_process = functools.cache(Caller)

@@ -13,8 +13,10 @@ import time
 import zlib
 from collections.abc import (
     AsyncGenerator,
+    AsyncIterator,
     Awaitable,
     Callable,
+    Iterator,
     Sequence,
 )
 from functools import partial
@@ -36,11 +38,12 @@ from carousel.errors import (
     Unavailable,
 )
 from carousel.net import http
+from carousel.net.process_pool import ProcessPool
 from carousel.protocol.storage import Address, Directory, OutputKey
 from carousel.protocol.tape import Read
 from carousel.protocol.worker import Input, OutputFile, OutputPart, Receipt
 from carousel.storage import probe, wire
-from carousel.storage.call import Call, Caller
+from carousel.storage.call import Access, Call, Caller
 from carousel.storage.channel import Channel
 from carousel.storage.lookout import Lookout
 from carousel.storage.patience import Patience
@@ -80,9 +83,10 @@ class Stored(msgspec.Struct):
 class StorageClient:
     """Create it inside the event loop. Until `update`, it knows the nodes of `cluster.toml`."""
 
-    def __init__(self, site: Site, role: Role) -> None:
+    def __init__(self, site: Site, role: Role, pool: ProcessPool | None = None) -> None:
+        """With a `pool`, files are fetched, hashed and stored there, and not in threads."""
         self._session = http.session(site, role)
-        self._caller = Caller(site, role)
+        self._caller, self._pool = Caller(Access.of(site, role)), pool
         self._urls = {node.name: site.url(node) for node in site.cluster.storage}
         self._channels: dict[str, Channel] = {}
         self._nodes: dict[str, Address] = {}
@@ -114,6 +118,7 @@ class StorageClient:
 
     async def close(self) -> None:
         self.lookout.close()
+        self._caller.close()
         for channel in self._channels.values():
             channel.close("is no longer wanted")
         if self._channels:
@@ -143,14 +148,13 @@ class StorageClient:
             read.copy, read.file, read.size, read.adler32, url, headers, trust.digest
         )
 
-        async def call() -> tuple[Call, wire.Reply]:
+        async def call() -> wire.Reply:
             with contextlib.suppress(NotFound):
-                return await self._call(read.node, order)
+                return await self._request(read.node, order)
             await self._ask(read.node, trust)
-            return await self._call(read.node, order)
+            return await self._request(read.node, order)
 
-        done, reply = await _patiently(call, patience_s)
-        done.end()
+        reply = await _patiently(call, patience_s)
         if reply.broke:
             raise SourceBroke(*reply.broke)
 
@@ -178,8 +182,11 @@ class StorageClient:
             return
 
         async def download(node: str) -> None:
-            with FileIO(path, "w") as file:
-                await self.fetch_into(source, partial(streams.write_all, file), node)
+            if source.part:
+                with FileIO(path, "w") as file:
+                    return await self.fetch_into(source, partial(streams.write_all, file), node)
+            work = partial(Call.download_copy, request=wire.GetCopy(source.copy), path=path)
+            await self._vet_copy(source, *await self._move(node, work))
 
         await _patiently(lambda: self._from_any(source.holders, download), patience_s)
 
@@ -193,12 +200,9 @@ class StorageClient:
             checksum.update(data)
             sink(data)
 
-        call, reply = await self._call(source.node, wire.GetCopy(source.copy))
-        with contextlib.closing(call):
-            if reply.size == source.size:
-                await call.download(reply.size, check_and_keep)
-        if reply.size != source.size or checksum.value != reply.adler32:
-            raise await self._doubt(source)
+        work = partial(Call.download, request=wire.GetCopy(source.copy), sink=check_and_keep)
+        reply = await self._stream(source.node, work)
+        await self._vet_copy(source, reply, checksum.value)
 
     async def store(
         self, key: OutputKey, name: str, data: bytes, earlier: Sequence[Receipt] = ()
@@ -216,7 +220,8 @@ class StorageClient:
         self, key: OutputKey, folder: Path, names: Sequence[str], earlier: Sequence[Receipt] = ()
     ) -> Stored:
         """As `store`, for files under `folder`. Raises Corrupt if they change meanwhile."""
-        sha256, files, data = await waits.in_thread(lambda: _survey(folder, names))
+        offload = self._pool.run if self._pool else waits.in_thread
+        sha256, files, data = await offload(partial(_survey, folder, names))
         size = sum(file.size for file in files)
         body = data if size <= SMALL_BYTES else [folder / name for name in names]
         return Stored(size, sha256, files, await self._store(key, size, sha256, body, earlier))
@@ -230,15 +235,18 @@ class StorageClient:
         if reply.size <= SMALL_BYTES:
             yield reply.data
         else:
-            call, _ = await self._call(node, wire.GetOutput(key))
-            with contextlib.closing(call):
-                for start in range(0, reply.size, streams.CHUNK_BYTES):
-                    yield await call.read(
-                        min(streams.CHUNK_BYTES, reply.size - start), digest.update
-                    )
+            async with self._call(node) as call:
+
+                def read(size_bytes: int) -> bytes:
+                    digest.update(data := call.pipe.read(size_bytes))
+                    return data
+
+                size = (await call.run(partial(call.ask, wire.GetOutput(key)))).size
+                for start in range(0, size, streams.CHUNK_BYTES):
+                    yield await call.run(partial(read, min(streams.CHUNK_BYTES, size - start)))
         if digest.digest() != (sha256 or reply.sha256):
             with contextlib.suppress(CarouselError):  # so that the node drops it, if it is bad
-                await self._check(node, wire.CheckOutput(key, reply.sha256))
+                await self._request(node, wire.CheckOutput(key, reply.sha256))
             raise Corrupt(f"the output of attempt {key.attempt} on {node} fails its checksum")
 
     async def save_output(
@@ -277,11 +285,11 @@ class StorageClient:
         if end <= SMALL_BYTES and (head := await self._ask(node, get)).size <= SMALL_BYTES:
             check_and_keep(head.data[part.offset : end])
         else:
-            call, head = await self._call(node, get)
-            with contextlib.closing(call):
-                await call.download(head.size, check_and_keep)
+            head = await self._stream(node, lambda call: call.download(get, check_and_keep))
         if digest.digest() != part.sha256:
-            await self._check(node, wire.CheckOutput(key, head.sha256))  # raises if its copy is bad
+            await self._request(
+                node, wire.CheckOutput(key, head.sha256)
+            )  # raises if its copy is bad
             raise Corrupt(f"a file of attempt {key.attempt}'s output on {node} fails its checksum")
 
     def _leave_silent_nodes(self) -> None:
@@ -310,27 +318,48 @@ class StorageClient:
         self.lookout.watch(node, reply.done)
         return reply
 
-    async def _call(self, node: str, request: wire.StreamRequest) -> tuple[Call, wire.Reply]:
-        call, opening = None, True
-        self.lookout.watch(node, lambda: call.closed if call else not opening)
+    @contextlib.contextmanager
+    def _watched(self, node: str) -> Iterator[None]:
+        ended = False
+        self.lookout.watch(node, lambda: ended)
         try:
-            call, reply = await self._caller.open(node, self._url(node), request)
+            yield
         except Unavailable:
             self.lookout.worry(node)
             raise
         finally:
-            opening = False
-        return call, reply
+            ended = True
 
-    async def _check(self, node: str, request: wire.CheckCopy | wire.CheckOutput) -> wire.Reply:
-        call, reply = await self._call(node, request)
-        call.close()
-        return reply
+    @contextlib.asynccontextmanager
+    async def _call(self, node: str) -> AsyncIterator[Call]:
+        with self._watched(node):
+            async with self._caller.call(node, self._url(node)) as call:
+                yield call
+
+    async def _stream(self, node: str, work: Callable[[Call], T]) -> T:
+        async with self._call(node) as call:
+            return await call.run(partial(work, call))
+
+    async def _move(self, node: str, work: Callable[[Call], T]) -> T:
+        """As `_stream`, for work that can be pickled."""
+        if not self._pool:
+            return await self._stream(node, work)
+        with self._watched(node):
+            alone = partial(Caller.alone, self._caller.access, node, self._url(node), work)
+            return await self._pool.run(alone)
+
+    async def _request(self, node: str, request: wire.StreamRequest) -> wire.Reply:
+        """One whose first reply is all."""
+        return await self._stream(node, lambda call: call.ask(request))
+
+    async def _vet_copy(self, source: Input, reply: wire.Reply, adler32: int) -> None:
+        if (reply.size, reply.adler32) != (source.size, adler32):
+            raise await self._doubt(source)
 
     async def _doubt(self, source: Input) -> CarouselError:
         """Have the node check its copy, and say whether the copy or the transfer was at fault."""
         try:
-            await self._check(source.node, wire.CheckCopy(source.copy))
+            await self._request(source.node, wire.CheckCopy(source.copy))
         except CarouselError as error:
             return error
         return Unavailable(f"an input from {source.node} was damaged on the way")
@@ -416,12 +445,9 @@ class StorageClient:
         async def upload() -> wire.Reply:
             if held:
                 with contextlib.suppress(NotFound, Corrupt):
-                    return await self._check(node, wire.CheckOutput(key, sha256))
-            call, _ = await self._call(node, wire.PutOutput(key, size, sha256))
-            with contextlib.closing(call):
-                if isinstance(body, bytes):
-                    return await call.upload(body)
-                return await call.upload_files(body, size)
+                    return await self._request(node, wire.CheckOutput(key, sha256))
+            put = wire.PutOutput(key, size, sha256)
+            return await self._move(node, partial(Call.upload, request=put, body=body))
 
         return asyncio.create_task(upload())
 

@@ -156,7 +156,7 @@ class Outputs:
         digest = hashlib.sha256()
         try:
             with FileIO(draft, "x") as file:
-                got = await source(streams.writer(file, digest.update))
+                got = await source(streams.PacedSink(file, digest))
             if got != size or digest.digest() != sha256:
                 raise _corrupt(key)
             await waits.in_thread(lambda: files.sync(draft))

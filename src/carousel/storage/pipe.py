@@ -14,7 +14,7 @@ from typing import TypeVar
 import msgspec
 
 from carousel.errors import BadInput, Corrupt, Unavailable
-from carousel.net.line import PIECE_BYTES, Broken, Line, Tls, piece
+from carousel.net.line import Broken, Line, Tls
 from carousel.storage import wire
 from carousel.streams import Sink
 
@@ -41,31 +41,35 @@ class Pipe:
     def __init__(self, line: Line, peer: str) -> None:
         self.line, self._peer = line, peer
         self._turn = asyncio.Lock()
-        self._cancelled = False
-        self._loop = asyncio.get_running_loop()
         line.settimeout(TICK_S * STALL_TICKS)
 
     @classmethod
     async def dial(
         cls, host: str, port: int, tls: Tls | None, peer: str, via: str | None = None
     ) -> "Pipe":
-        dialling = _threads.submit(Line.dial, host, port, tls, CONNECT_S, via, wire.STREAM_MARK)
+        dialling = _threads.submit(cls.dial_and_wait, host, port, tls, peer, via)
         try:
-            return cls(await asyncio.wrap_future(dialling), peer)
-        except OSError as error:
-            raise _broken(peer, error) from None
+            return await asyncio.wrap_future(dialling)
         except asyncio.CancelledError:
             dialling.add_done_callback(_hang_up)
             raise
 
+    @classmethod
+    def dial_and_wait(
+        cls, host: str, port: int, tls: Tls | None, peer: str, via: str | None
+    ) -> "Pipe":
+        try:
+            return cls(Line.dial(host, port, tls, CONNECT_S, via, wire.STREAM_MARK), peer)
+        except OSError as error:
+            raise _broken(peer, error) from None
+
     async def run(self, work: Callable[[], T], sever: int = socket.SHUT_RDWR) -> T:
         """If cancelled, it severs the connection and outlasts the thread, which may be writing."""
         async with self._turn:
-            future = self._loop.run_in_executor(_threads, work)
+            future = asyncio.get_running_loop().run_in_executor(_threads, work)
             try:
                 return await asyncio.shield(future)
             except asyncio.CancelledError:
-                self._cancelled = True
                 self.line.shut(sever)
                 while not future.done():
                     with contextlib.suppress(asyncio.CancelledError):
@@ -122,12 +126,8 @@ class Pipe:
         return size_bytes
 
     def receive_file(self, size_bytes: int, sink: Sink) -> None:
-        self.line.expect(size_bytes)
-        with piece() as space:
-            for start in range(0, size_bytes, PIECE_BYTES):
-                part = space[: size_bytes - start]
-                self._fill(part)
-                sink(part)
+        with self._on_line():
+            self.line.pour(size_bytes, sink)
 
     def send_file(self, file: FileIO, size_bytes: int, offset: int = 0) -> bool:
         """False if the file was short. The connection is then of no more use."""
@@ -151,11 +151,9 @@ class Pipe:
     def _fill(self, space: memoryview) -> None:
         with self._on_line():
             self.line.fill(space)
-            if self._cancelled:  # bytes still arrive on a socket that is shut for reading
-                raise Broken("it was cancelled")
 
 
-def _hang_up(dialling: Future[Line]) -> None:
+def _hang_up(dialling: Future[Pipe]) -> None:
     if not dialling.cancelled() and not dialling.exception():
         dialling.result().close()
 

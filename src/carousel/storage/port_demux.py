@@ -14,7 +14,7 @@ from carousel.storage import wire
 from carousel.storage.pipe import Pipe
 
 FIRST_BYTE_S = 10.0
-IDLE_S = 60.0  # clients keep a connection for less
+IDLE_S = 20.0  # clients keep a connection for less
 MAX_STREAMS = 2_000  # one more is hung up on, and its client tries again
 
 Carry = Callable[[Pipe], Awaitable[bool]]  # one transfer; true if another may follow

@@ -19,7 +19,7 @@ from yarl import URL
 
 from carousel import streams
 from carousel.errors import BadInput, Corrupt, NotFound
-from carousel.net.line import Line, Tls, piece
+from carousel.net.line import RECORD_BYTES, Broken, Line, Tls, piece
 from carousel.protocol.base import NO_CHECKSUM
 from carousel.storage import wire
 from carousel.storage.buffer import Buffer
@@ -213,14 +213,20 @@ async def _ask(pipe: Pipe, request: bytes) -> HTTPResponse:
 
 def _pour(line: Line, answer: HTTPResponse, order: wire.PullCopy, sink: streams.Sink) -> int:
     """No byte past the space that was set aside gets through."""
+    if answer.length:
+        try:
+            start = answer.read1(RECORD_BYTES)  # all that was read ahead with the headers
+            sink(start)
+            line.pour(answer.length, sink)
+        except Broken:
+            raise SourceBroke(f"GET {order.url} broke off", admitted=True) from None
+        answer.close()
+        return order.size
     size_bytes = 0
-    line.expect(answer.length or 0)
     with piece() as space:
         while not answer.isclosed():
             try:
                 count = answer.readinto(space)
-                if not count and answer.length:
-                    raise ConnectionError
             except (OSError, HTTPException, ValueError):
                 detail = f"GET {order.url} broke off after {size_bytes:,} bytes"
                 raise SourceBroke(detail, admitted=True) from None

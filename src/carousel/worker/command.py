@@ -7,16 +7,15 @@ from collections.abc import Mapping
 from functools import partial
 from pathlib import Path
 
-import msgspec
-
 from carousel.errors import BadInput
+from carousel.net.process_pool import ProcessPool
 from carousel.protocol.template import Invocation, Template, Values
 from carousel.protocol.worker import Input, log_name
 from carousel.storage.client import StorageClient
 from carousel.waits import in_thread
 from carousel.worker.cache import Cache
-from carousel.worker.collect import collect, empty_output
 from carousel.worker.endings import judge
+from carousel.worker.folder import Expected, clear_up, lay_out
 from carousel.worker.inputs import fetch_each
 from carousel.worker.job import INPUT_PATIENCE_S, Job, NoResult, Output
 from carousel.worker.live_log import LiveLog
@@ -43,7 +42,9 @@ class CommandRunner:
         cache_bytes: int,
         environment: Mapping[str, str],
         slot_cores: int = 1,
+        pool: ProcessPool | None = None,
     ) -> None:
+        self._offload = pool.run if pool else in_thread
         with using_scratch(scratch):
             self._root = Path(tempfile.mkdtemp(prefix="carousel-", dir=scratch.resolve()))
         self._environment, self._slot_cores = dict(environment), slot_cores
@@ -75,13 +76,19 @@ class CommandRunner:
             raise NoResult("failed", "bad command", str(error)) from error
         finally:
             if stored is None:
-                await in_thread(lambda: remove_tree(folder))
+                await self._remove(folder)
         return Output(stored, store, partial(self._discard, folder))
 
     def _discard(self, folder: Path) -> None:
-        removal = asyncio.get_running_loop().run_in_executor(None, remove_tree, folder)
+        removal = asyncio.create_task(self._remove(folder))
         self._removals.add(removal)
         removal.add_done_callback(self._removals.discard)
+
+    async def _remove(self, folder: Path) -> None:
+        try:
+            await self._offload(partial(remove_tree, folder))
+        except OSError:  # the pool has lost a process, or cannot start one
+            await in_thread(partial(remove_tree, folder))
 
     async def close(self) -> None:
         await asyncio.gather(*self._removals)
@@ -106,32 +113,18 @@ class CommandRunner:
             output=folder / "out",
         )
         call = template.fill(values)
-        await in_thread(lambda: _lay_out(folder, inputs, values))
+        await self._offload(partial(lay_out, folder, inputs, values))
         await fetch_each(
             job, lambda place: self._fetch(inputs[place], values.inputs[place], storage)
         )
         job.log, kept = LiveLog(), [log_name(values.attempt)] * job.payload.keep_logs
         answer = await self._processes.run(self._order(job, call, values), job.log)
         await judge(answer, job.attempt)
-
-        def clear_up() -> list[str]:
-            sizes = collect(values.output, call.required, answer.tail)
-            for name in kept:  # it is no result
-                del sizes[name]
-            # An empty file is a fair result of empty inputs.
-            fair = bool(sizes) and not any(wanted.size for wanted in inputs)
-            if not (any(sizes.values()) or fair or job.payload.allow_empty_output):
-                ours = {
-                    *values.inputs,
-                    values.inputs_file,
-                    *(values.output / name for name in kept),
-                }
-                raise empty_output(folder, ours, answer.tail)
-            remove_tree(folder / "in")
-            remove_tree(folder / "work")
-            return kept + sorted(sizes)
-
-        return await in_thread(clear_up)
+        allowed = job.payload.allow_empty_output
+        # An empty file is a fair result of empty inputs.
+        fair = allowed or not any(wanted.size for wanted in inputs)
+        expected = Expected(call.required, kept, may_have_no_file=allowed, may_have_no_byte=fair)
+        return await self._offload(partial(clear_up, folder, values, expected, answer.tail))
 
     async def _fetch(self, wanted: Input, path: Path, storage: StorageClient) -> None:
         async def load() -> Path:
@@ -142,7 +135,7 @@ class CommandRunner:
             # A site's cleaner may have removed a file that was not read for days.
             if cached is not None and cached.exists():
                 # A copy rather than a link: a command may write to its inputs.
-                await in_thread(lambda: shutil.copyfile(cached, path))
+                await self._offload(partial(shutil.copyfile, cached, path))
             else:
                 await storage.fetch_to(wanted, path, INPUT_PATIENCE_S)
 
@@ -187,17 +180,3 @@ def payload_environment(environment: Mapping[str, str], token: str) -> dict[str,
         for name, value in environment.items()
         if not name.startswith("CAROUSEL_") and token not in value
     }
-
-
-def _lay_out(folder: Path, inputs: list[Input], values: Values) -> None:
-    # A site's cleaner may have removed an idle worker's empty folder.
-    folder.parent.mkdir(mode=0o700, exist_ok=True)
-    for path in (folder, folder / "in", folder / "work", values.output):
-        path.mkdir()
-    for path in values.inputs:
-        path.parent.mkdir()
-    listing = [
-        {"name": wanted.path, "path": str(path), "size": wanted.size}
-        for wanted, path in zip(inputs, values.inputs, strict=True)
-    ]
-    values.inputs_file.write_bytes(msgspec.json.encode(listing))

@@ -13,12 +13,17 @@ from carousel.config import Site
 from carousel.errors import BadInput
 from carousel.eventlog import EventLog
 from carousel.net import security
+from carousel.net.process_pool import ProcessPool
 from carousel.storage.client import StorageClient
+from carousel.worker import folder
 from carousel.worker.command import CommandRunner, payload_environment
 from carousel.worker.node import Offer, Worker
 
 # Slurm kills 30 s after TERM. In this time the commands die and the last verdicts arrive.
 LEAVE_S = 5.0
+# That move files. They are started as they are needed, and share most of their memory.
+PROCESSES_A_SLOT = 4
+MOST_PROCESSES = 128
 
 log = logging.getLogger(__name__)
 
@@ -41,13 +46,15 @@ async def run(site: Site, settings: Settings) -> None:
         raise BadInput(f"the cluster has no pool named {offer.pool!r}; its pools are {pools}")
     environment = payload_environment(os.environ, security.token(site, "worker"))
     async with contextlib.AsyncExitStack() as stack:
+        pool = ProcessPool(min(PROCESSES_A_SLOT * offer.slots, MOST_PROCESSES), folder.__name__)
+        stack.push_async_callback(pool.close)
         slot_cores = max(offer.resources.cores // offer.slots, 1)
         runner = CommandRunner(
-            site.cluster.id, settings.scratch, settings.cache_bytes, environment, slot_cores
+            site.cluster.id, settings.scratch, settings.cache_bytes, environment, slot_cores, pool
         )
         stack.push_async_callback(runner.close)
         await runner.prepare(site.secrets if settings.hide_secrets else None)
-        storage = StorageClient(site, "worker")
+        storage = StorageClient(site, "worker", pool)
         stack.push_async_callback(storage.close)
         events = EventLog(settings.journal, f"worker-{offer.pool}")
         stack.callback(events.close)

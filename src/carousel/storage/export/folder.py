@@ -51,7 +51,7 @@ class Folder:
         part.unlink(missing_ok=True)
         try:
             with FileIO(part, "x") as file:
-                sink = streams.writer(file, lambda _: None)
+                sink = streams.PacedSink(file)
                 for piece in write.pieces(streams.CHUNK_BYTES):
                     sink(piece)
                 os.fsync(file.fileno())

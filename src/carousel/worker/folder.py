@@ -1,0 +1,47 @@
+"""The work on an attempt's folder. It all blocks, and runs outside the worker's own process."""
+
+from pathlib import Path
+
+import msgspec
+
+from carousel.protocol.template import Values
+from carousel.protocol.worker import Input
+from carousel.worker.collect import collect, empty_output
+from carousel.worker.warden import remove_tree
+
+
+def lay_out(folder: Path, inputs: list[Input], values: Values) -> None:
+    # A site's cleaner may have removed an idle worker's empty folder.
+    folder.parent.mkdir(mode=0o700, exist_ok=True)
+    for path in (folder, folder / "in", folder / "work", values.output):
+        path.mkdir()
+    for path in values.inputs:
+        path.parent.mkdir()
+    listing = [
+        {"name": wanted.path, "path": str(path), "size": wanted.size}
+        for wanted, path in zip(inputs, values.inputs, strict=True)
+    ]
+    values.inputs_file.write_bytes(msgspec.json.encode(listing))
+
+
+class Expected(msgspec.Struct):
+    """What an output must hold."""
+
+    required: list[str]
+    logs: list[str]  # these go first in the output, and are no result
+    may_have_no_file: bool
+    may_have_no_byte: bool
+
+
+def clear_up(folder: Path, values: Values, expected: Expected, log_tail: str) -> list[str]:
+    """Leaves only the output. Returns its files' names in order, or raises NoResult."""
+    sizes = collect(values.output, expected.required, log_tail)
+    for name in expected.logs:
+        del sizes[name]
+    allowed = expected.may_have_no_byte if sizes else expected.may_have_no_file
+    if not (any(sizes.values()) or allowed):
+        logs = (values.output / name for name in expected.logs)
+        raise empty_output(folder, {*values.inputs, values.inputs_file, *logs}, log_tail)
+    remove_tree(folder / "in")
+    remove_tree(folder / "work")
+    return expected.logs + sorted(sizes)
