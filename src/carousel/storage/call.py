@@ -16,7 +16,7 @@ from urllib.parse import urlsplit
 import msgspec
 
 from carousel import protocol, streams
-from carousel.config import Role, Site
+from carousel.config import Site
 from carousel.errors import Corrupt, Unavailable, from_code
 from carousel.net import security
 from carousel.net.line import Tls
@@ -35,7 +35,7 @@ class Access:
     proxy: str | None
 
     @classmethod
-    def of(cls, site: Site, role: Role) -> Self:
+    def of(cls, site: Site, role: security.Credential) -> Self:
         authority = security.authority_files(site, security.AUTHORITY).certificate
         return cls(security.token(site, role), authority if site.cluster.tls else None, site.proxy)
 

@@ -27,7 +27,7 @@ from typing import NamedTuple, Self, TypeVar
 import msgspec
 
 from carousel import streams, waits
-from carousel.config import Role, Site
+from carousel.config import Site
 from carousel.errors import (
     CarouselError,
     Conflict,
@@ -39,6 +39,7 @@ from carousel.errors import (
 )
 from carousel.net import http
 from carousel.net.process_pool import ProcessPool
+from carousel.net.security import Credential
 from carousel.protocol.storage import Address, Directory, OutputKey
 from carousel.protocol.tape import Read
 from carousel.protocol.worker import Input, OutputFile, OutputPart, Receipt
@@ -83,7 +84,7 @@ class Stored(msgspec.Struct):
 class StorageClient:
     """Create it inside the event loop. Until `update`, it knows the nodes of `cluster.toml`."""
 
-    def __init__(self, site: Site, role: Role, pool: ProcessPool | None = None) -> None:
+    def __init__(self, site: Site, role: Credential, pool: ProcessPool | None = None) -> None:
         """With a `pool`, files are fetched, hashed and stored there, and not in threads."""
         self._session = http.session(site, role)
         self._caller, self._pool = Caller(Access.of(site, role)), pool

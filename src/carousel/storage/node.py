@@ -25,6 +25,7 @@ from carousel.storage.client import StorageClient
 from carousel.storage.export import Exporter
 from carousel.storage.lease import DeleteLease
 from carousel.storage.outputs import Damaged, Outputs
+from carousel.storage.readers import Readers
 from carousel.storage.wire import SMALL_BYTES
 
 log = logging.getLogger(__name__)
@@ -67,7 +68,10 @@ class StorageNode:
         self._site, self._data, self._config = site, data, site.storage(name)
         self.incarnation = secrets.randbits(INCARNATION_BITS)
         events.add("start", time.time(), name, self.incarnation)
-        self._link = LeaderLink(site, "node", self._hello, self._receive, data / "epoch")
+        self._readers = Readers()
+        self._link = LeaderLink(
+            site, "node", self._hello, self._receive, data / "epoch", self._readers.cut_off
+        )
         self._link.heartbeat_ticks = 1
         self.buffer = Buffer(data / "buffer", self._config.buffer_bytes, events, self._link.send)
         self._lease = DeleteLease(name, self._link)
@@ -80,8 +84,12 @@ class StorageNode:
         self._failed: asyncio.Future[BaseException] = asyncio.get_running_loop().create_future()
 
     async def run(self) -> None:
-        plane = server.Server(self._site, self.buffer, self.outputs, self.incarnation)
-        app = http.application(self._site, server.roles_for)
+        plane = server.Server(
+            self._site, self.buffer, self.outputs, self.incarnation, self._readers
+        )
+        app = http.application(
+            self._site, server.roles_for, lambda _, token: self._readers.identify(token)
+        )
         app.add_routes([*plane.routes(), *witness.routes(self._site, self._data)])
         async with contextlib.AsyncExitStack() as stack:
             answerer = probe.Answerer(self._data / "probe")
@@ -156,6 +164,8 @@ class StorageNode:
                 self._lease.hear(message)
             case m.CollectOutputs(keys):
                 self._spawn(_logged(self.outputs.collect(keys)))
+            case m.Readers(digests):
+                self._readers.update(digests)
             case m.ListCopies(token):
                 self._answer(lambda: self.buffer.survey(token))
             case m.ListOutputs():

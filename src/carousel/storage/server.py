@@ -33,6 +33,7 @@ from carousel.storage.output_index import Output
 from carousel.storage.outputs import Outputs
 from carousel.storage.pipe import Pipe
 from carousel.storage.pull import Puller, SourceBroke
+from carousel.storage.readers import Readers
 
 T = TypeVar("T")
 
@@ -58,8 +59,10 @@ def roles_for(request: web.Request) -> Collection[Role]:
 
 
 class Server:
-    def __init__(self, site: Site, buffer: Buffer, outputs: Outputs, incarnation: int) -> None:
-        self._roles = security.roles_by_digest(site)
+    def __init__(
+        self, site: Site, buffer: Buffer, outputs: Outputs, incarnation: int, readers: Readers
+    ) -> None:
+        self._roles, self._readers = security.roles_by_digest(site), readers
         self._buffer, self._outputs = buffer, outputs
         self._puller = Puller(buffer)
         self._receipt = wire.Reply(incarnation=incarnation)
@@ -110,8 +113,10 @@ class Server:
             async for frame in socket:
                 if frame.type is not aiohttp.WSMsgType.BINARY:
                     break
+                if request[http.IDENTITY].person:  # a revocation ends open connections too
+                    self._readers.identify(request.headers["Authorization"].removeprefix("Bearer "))
                 await self._batch(wire.decode_requests(frame.data), request[http.ROLE], outbox)
-        except (msgspec.DecodeError, ConnectionError):
+        except (msgspec.DecodeError, ConnectionError, Forbidden, Unavailable):
             transport.close()
         finally:
             pump.cancel()
@@ -186,6 +191,9 @@ class Server:
 
     def _opened(self, opening: wire.Opening) -> wire.StreamRequest:
         role = self._roles.get(security.digest(opening.token))
+        if opening.token.startswith(security.PERSONAL_PREFIX):
+            self._readers.identify(opening.token)
+            role = "operator"
         if role is None:
             raise Forbidden("the token is not one of this cluster's")
         if opening.protocol != protocol.VERSION:
