@@ -19,6 +19,9 @@ from carousel.core.outputs import deletion
 from carousel.core.outputs.keeper import OutputKeeper
 from carousel.core.peers.presence import Kind, Presence, State
 from carousel.core.peers.roster import Roster
+from carousel.core.people.log_tails import LogTails
+from carousel.core.people.notices import HookCommand, Notices
+from carousel.core.people.tokens import Change, TokenCommand, Tokens
 from carousel.core.tasks.commits import Judge
 from carousel.errors import CarouselError
 from carousel.protocol import relay, storage, tape, worker
@@ -53,6 +56,9 @@ class Engine(Generic[S]):
         self.redos = Redos(context, self._intake)
         context.observers += [self.scheduler.applied, self.outputs.applied]
         context.observers.append(lambda record, _: self._intake.applied(record))
+        self.signer, self.log_tails = self._intake.signer, LogTails(context)
+        self.tokens, self.notices = Tokens(context), Notices(context, self.outputs.deliveries.owed)
+        context.observers.append(lambda record, _: self.tokens.applied(record))
         self._peers: dict[Peer, None] = {}  # ordered, so that a seeded run repeats
         self._dropped: set[Peer] = set()
         self._routes: dict[type, Callable[[Peer, Any], None]] = {
@@ -159,7 +165,20 @@ class Engine(Generic[S]):
     ) -> None:
         """`tasks` are the ids of those that the command names."""
         with self._answering(now, request):
-            self._controls.command(request, command, tasks)
+            if isinstance(command, TokenCommand):
+                self._carry_out(request, self.tokens.change(command), command.dry_run)
+            elif isinstance(command, HookCommand):
+                self._carry_out(request, self.notices.change(command), command.dry_run)
+            else:
+                self._controls.command(request, command, tasks)
+
+    def _carry_out(self, request: int, change: Change, dry_run: bool) -> None:
+        what, records = change
+        for record in () if dry_run else records:
+            self.context.record(record)
+        preface = "nothing to change: " if not records else "dry run: " * dry_run
+        outcome = Outcome(changed=bool(records), message=preface + what)
+        self.context.ready.replies.append((request, outcome))
 
     def withdraw(self, now: float, request: int, redo: Redo) -> None:
         """The first step of a redo."""
@@ -252,6 +271,8 @@ class Engine(Generic[S]):
     def _report(self, peer: Peer, report: worker.Report) -> None:
         if report.results or report.ended:
             self._judge.report(peer, report)
+        if report.logs:
+            self.log_tails.heard(report.logs)
         self.scheduler.receive(peer, report)
 
     def _worker_hello(self, peer: Peer, hello: worker.WorkerHello) -> None:
@@ -273,6 +294,7 @@ class Engine(Generic[S]):
             self.scheduler.receive(peer, hello)
             self._announce(changes)
             self.outputs.receive(peer, hello)
+        self.tokens.greet(peer)
 
     def _silence(self, peer: Peer, silence: storage.Silence) -> None:
         presences = self.context.presences

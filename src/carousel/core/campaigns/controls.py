@@ -80,9 +80,11 @@ class Controls:
                 self._answer(request, outcome)
 
     def _retry(self, request: int, campaign: Campaign, change: _Change, outcome: Outcome) -> None:
-        tasks = change.reopened
+        tasks, sign = change.reopened, self._intake.signer.for_later()
 
         def decided() -> None:
+            if outcome.changed:
+                sign()
             if waiting := int(np.count_nonzero(campaign.state[tasks] == TaskState.DEFERRED)):
                 outcome.message = (
                     f"{count(len(tasks), 'task')} of {campaign.name} will run again; "

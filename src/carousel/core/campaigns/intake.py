@@ -4,6 +4,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from functools import partial
 
+from carousel.core.campaigns.signer import Signer
 from carousel.core.catalog import records as r
 from carousel.core.catalog.bulk import TaskBatch
 from carousel.core.catalog.campaign import Campaign
@@ -24,6 +25,7 @@ class _Waiter:
 class Intake:
     def __init__(self, context: Context, scheduler: Scheduling) -> None:
         self._context, self._scheduler = context, scheduler
+        self.signer = Signer(context)
         self._waiters: list[_Waiter] = []
         for campaign in context.catalog.campaigns:
             if campaign.active and not campaign.facts.settled:
@@ -37,6 +39,7 @@ class Intake:
         first: Callable[[], None] | None = None,
     ) -> None:
         """Review the campaign and accept it. `first` makes records that go with it, or raises."""
+        signature, sign = self.signer.current, self.signer.for_later()
 
         def reviewed(refusal: CarouselError | None) -> None:
             context = self._context
@@ -59,6 +62,10 @@ class Intake:
                 record.needs_output = parent.facts.declared.needs_output
             context.catalog.attach(record.blob, tasks)
             context.record(record)
+            if signature and signature.person and record.parent is None:
+                number = context.catalog.campaigns[-1].id
+                context.record(r.OwnerChanged(context.now, number, signature.person))
+            sign()
             message = f"{record.spec.name} is accepted, with {count(tasks.count, 'task')}"
             outcome = Outcome(changed=True, message=message, tasks=tasks.count)
             self.answer_when_settled(request, context.catalog.campaigns[-1], outcome)

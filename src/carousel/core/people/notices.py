@@ -1,0 +1,157 @@
+"""Decides what each hook is to be told, by comparing the status with what it has been told.
+
+A notice is durable before it is sent, and leaves its queue only once it has arrived. So a new
+leader neither misses one nor makes it a second time.
+"""
+
+from collections.abc import Callable, Iterator
+from functools import partial
+from itertools import islice
+from typing import Any, get_args
+
+from msgspec.structs import replace
+
+from carousel.core.catalog import records as r
+from carousel.core.catalog.account import ENDED
+from carousel.core.catalog.campaign import Campaign
+from carousel.core.catalog.hooks import Hook
+from carousel.core.context import Context
+from carousel.core.people.tokens import Change
+from carousel.errors import BadInput, NotFound, TooLarge
+from carousel.protocol import commands as c
+from carousel.protocol.alarms import Alarm, AlarmKey, CampaignAlarmKind
+from carousel.protocol.people import Notice
+from carousel.protocol.status import CampaignStatus, Status
+from carousel.units import count
+
+MAX_HOOKS = 200
+MAX_QUEUED = 200  # for one hook. Past it, the hook later hears how things stand by then
+RAISE_AFTER_S = 5  # an alarm that passes sooner is no news
+CLEAR_AFTER_S = 10  # and one that is back sooner never left
+# A new leader finds most trouble anew, by timers that start with its term. Until the longest of
+# them has run, that it sees no such trouble says nothing.
+REDISCOVERY_S = 180
+_SEEN_AT_ONCE = ("outputs_lost", "redo_unfinished", "coordinator_missing")
+
+HookCommand = c.SetHook | c.RemoveHook | c.TestHook
+
+
+class Notices:
+    def __init__(self, context: Context, owed: Callable[[Campaign], int]) -> None:
+        self._context, self._owed = context, owed
+        self.hooks = context.catalog.site.hooks.by_name
+        self._seen_since: dict[AlarmKey, float] = {}  # those that stand now
+        self._last_seen: dict[AlarmKey, float] = {}  # in this term, until every hook has cleared it
+
+    def hook(self, name: str) -> Hook:
+        if name not in self.hooks:
+            raise NotFound(f"no hook is named {name!r}: `carousel notify list` has the names")
+        return self.hooks[name]
+
+    def change(self, command: HookCommand) -> Change:
+        now, name = self._context.now, command.name
+        match command:
+            case c.SetHook():
+                return self._set(replace(command, dry_run=False, on=sorted(set(command.on))))
+            case c.RemoveHook():
+                return f"there is no hook {name}", [r.HookRemoved(now, name)] * (name in self.hooks)
+            case c.TestHook():
+                what = f"a test notice is on its way to {name}"
+                if any(notice.event == "test" for notice in self.hook(name).queue):
+                    return what, []
+                notice = self._notice(event="test", text=f"This is a test of the hook {name}")
+                return what, [r.NoticesQueued(now, name, [notice])]
+
+    def _set(self, spec: c.SetHook) -> Change:
+        catalog, known = self._context.catalog, self.hooks.get(spec.name)
+        if (spec.url is None) == (spec.program is None):
+            raise BadInput("a hook is either a webhook's URL or a command")
+        if not known and len(self.hooks) >= MAX_HOOKS:
+            raise TooLarge(f"there are {MAX_HOOKS} hooks, which is the limit: remove one")
+        about = "every campaign" if spec.campaign is None else catalog.campaign(spec.campaign).name
+        what = f"{spec.name} is told of {' and '.join(spec.on)}, for {about}"
+        if known and known.spec == spec:
+            return what, []
+        # One that is named is told of its end even if it has come already: it may have been quick.
+        ended = [
+            campaign.name
+            for campaign in (catalog.campaigns if spec.campaign is None else ())
+            if not any(member.unfinished or self._owed(member) for member in _account(campaign))
+        ]
+        return what, [r.HookSet(self._context.now, spec, ended)]
+
+    def review(self, status: Status) -> None:
+        """Call this every second or so, with a status in which redos are folded."""
+        now, alarms = self._context.now, {alarm.key: alarm for alarm in status.alarm_details}
+        self._seen_since = {key: self._seen_since.get(key, now) for key in alarms}
+        told = {alarm.key for hook in self.hooks.values() for alarm in hook.alarms}
+        self._last_seen = {key: at for key, at in self._last_seen.items() if key in told}
+        self._last_seen |= dict.fromkeys(alarms, now)
+        for name, hook in self.hooks.items():
+            scope = self._scope(hook)
+            rows = [row for row in status.campaigns if scope is None or row.name in scope]
+            ended = set(hook.ended)
+            reopened = [row.name for row in rows if row.name in ended and row.state not in ENDED]
+            news = self._news(hook, alarms, [row for row in rows if row.name not in ended])
+            notices = list(islice(news, max(0, MAX_QUEUED - len(hook.queue))))
+            if notices or reopened:
+                self._context.record(r.NoticesQueued(now, name, notices, reopened))
+
+    def sent(self, name: str, notice: Notice) -> None:
+        """The hook may have been removed or replaced meanwhile."""
+        hook = self.hooks.get(name)
+        if hook and hook.queue and hook.queue[0].id == notice.id:
+            self._context.record(r.NoticeSent(self._context.now, name))
+
+    def _scope(self, hook: Hook) -> set[str] | None:
+        if hook.spec.campaign is None:
+            return None
+        campaign = self._context.catalog.campaign(hook.spec.campaign)
+        return {member.name for member in _account(campaign)}
+
+    def _news(
+        self, hook: Hook, alarms: dict[AlarmKey, Alarm], rows: list[CampaignStatus]
+    ) -> Iterator[Notice]:
+        now, scope, told = self._context.now, self._scope(hook), {a.key for a in hook.alarms}
+        for alarm in hook.alarms:
+            if alarm.key not in alarms and now >= self._clear_at(alarm):
+                yield self._notice(
+                    event="alarm_cleared", text=f"Cleared: {alarm.message}", alarm=alarm
+                )
+        for key, alarm in alarms.items() if "alarms" in hook.spec.on else ():
+            if scope is None:
+                wanted = key != ("hook_failing", hook.spec.name)
+            else:
+                wanted = alarm.kind in get_args(CampaignAlarmKind) and alarm.subject in scope
+            if wanted and key not in told and now >= self._seen_since[key] + RAISE_AFTER_S:
+                yield self._notice(event="alarm_raised", text=f"ALARM: {alarm.text}", alarm=alarm)
+        for row in rows if "ends" in hook.spec.on else ():
+            if row.state in ENDED:
+                ended = partial(self._notice, event="campaign_ended", campaign=row.name)
+                yield ended(text=_ending(row), state=row.state, complete=_complete(row))
+
+    def _clear_at(self, alarm: Alarm) -> float:
+        if alarm.key in self._last_seen:
+            return self._last_seen[alarm.key] + CLEAR_AFTER_S
+        at_once = alarm.kind in _SEEN_AT_ONCE
+        return self._context.started_at + (CLEAR_AFTER_S if at_once else REDISCOVERY_S)
+
+    def _notice(self, **fields: Any) -> Notice:
+        return Notice(id=str(self._context.new_id()), at=self._context.now, **fields)
+
+
+def _account(campaign: Campaign) -> list[Campaign]:
+    """The campaigns whose figures its status includes."""
+    return campaign.family if campaign is campaign.root else [campaign]
+
+
+def _complete(row: CampaignStatus) -> bool:
+    return row.committed == row.tasks and not (row.outputs_lost or row.undelivered)
+
+
+def _ending(row: CampaignStatus) -> str:
+    text = f"{row.name} is {row.state}: {row.committed:,} of {count(row.tasks, 'task')} committed"
+    for field in ("abandoned", "superseded", "undelivered", "outputs_lost"):
+        if number := getattr(row, field):
+            text += f", {number:,} {field.replace('_', ' ')}"
+    return text

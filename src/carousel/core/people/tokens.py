@@ -1,0 +1,92 @@
+"""Named tokens, and who owns which campaign."""
+
+from carousel.core.catalog import records as r
+from carousel.core.context import Context
+from carousel.core.interface import Peer
+from carousel.errors import BadInput, Conflict, NotFound, TooLarge
+from carousel.protocol import commands as c
+from carousel.protocol.people import Person
+from carousel.protocol.storage import Readers
+
+MAX_TOKENS = 1_000  # that are valid
+ROLE_TOKENS = ("operator", "viewer", "worker", "node")
+
+TokenCommand = c.IssueToken | c.RevokeToken | c.SetOwner
+Change = tuple[str, list[r.Record]]  # how things then stand, and the records that it takes
+
+
+class Tokens:
+    def __init__(self, context: Context) -> None:
+        self._context, self._people = context, context.catalog.site.people
+
+    def change(self, command: TokenCommand) -> Change:
+        match command:
+            case c.IssueToken():
+                return self._issue(command)
+            case c.RevokeToken():
+                return self._revoke(command.name)
+            case c.SetOwner():
+                return self._set_owner(command)
+
+    def greet(self, peer: Peer) -> None:
+        """Tell a storage node whose tokens may read outputs."""
+        if self._people.tokens:
+            self._context.send(peer, Readers(list(self._people.valid())))
+
+    def applied(self, record: r.Record) -> None:
+        if isinstance(record, r.TokenIssued | r.TokenRevoked):
+            for peer in self._context.node_at:
+                self.greet(peer)
+
+    def people(self) -> list[Person]:
+        """Each name once, with its latest token."""
+        campaigns, owners = self._context.catalog.campaigns, self._people.owners
+        latest = {token.name: token for token in self._people.tokens.values()}
+        return [
+            Person(
+                name=name,
+                role=token.role,
+                issued_at=token.issued_at,
+                revoked_at=token.revoked_at,
+                campaigns=[campaigns[its].name for its, owner in owners.items() if owner == name],
+            )
+            for name, token in sorted(latest.items())
+        ]
+
+    def _issue(self, issue: c.IssueToken) -> Change:
+        name, valid = issue.name, self._people.valid()
+        what = f"{name} has a token as {'a' if issue.role == 'reader' else 'an'} {issue.role}"
+        if name.lower() in ROLE_TOKENS:
+            raise BadInput(f"{name} is the name of a role: name the token after who will hold it")
+        if known := self._people.tokens.get(issue.sha256):
+            if known.revoked_at is not None:
+                raise Conflict(f"this token of {known.name} was revoked: make one in a new folder")
+            if (known.name, known.role) != (name, issue.role):
+                raise Conflict(f"this token is that of the {known.role} {known.name} already")
+            return what, []
+        if any(token.name.lower() == name.lower() for token in valid.values()):
+            raise Conflict(f"{name} has a token: revoke it first. They will keep their campaigns")
+        if len(valid) >= MAX_TOKENS:
+            raise TooLarge(f"{MAX_TOKENS:,} tokens are valid, which is the limit: revoke one")
+        return what, [r.TokenIssued(self._context.now, name, issue.role, issue.sha256)]
+
+    def _revoke(self, name: str) -> Change:
+        person = self._person(name)
+        theirs = [key for key, token in self._people.valid().items() if token.name == name]
+        kept = f"; their campaigns go on: {', '.join(person.campaigns)}" * bool(person.campaigns)
+        records: list[r.Record] = [r.TokenRevoked(self._context.now, key) for key in theirs]
+        return f"the token of {name} is revoked{kept}", records
+
+    def _set_owner(self, change: c.SetOwner) -> Change:
+        root, owner = self._context.catalog.campaign(change.campaign).root, change.owner
+        if owner is not None and self._person(owner).role == "reader":
+            raise Conflict(f"{owner} is a reader, and so could not steer {root.name}")
+        same = self._people.owners.get(root.id) == owner
+        what = f"{root.name} belongs to {owner or 'the operators'}"
+        return what, [] if same else [r.OwnerChanged(self._context.now, root.id, owner)]
+
+    def _person(self, name: str) -> Person:
+        for person in self.people():
+            if person.name == name:
+                return person
+        raise NotFound(f"no token is named {name!r}: `carousel token list` has the names")

@@ -1,0 +1,90 @@
+"""What hooks are told, in virtual time; and what a restore does to tokens."""
+
+from types import SimpleNamespace
+
+import pytest
+
+from carousel.core.catalog import records as r
+from carousel.core.catalog import snapshot
+from carousel.core.catalog.bulk import FileBatch
+from carousel.core.people.notices import MAX_QUEUED, REDISCOVERY_S
+from carousel.protocol import commands as c
+from carousel.protocol.alarms import Alarm
+from tests.core.harness import Harness, inventory
+
+DOWN = Alarm("tape_down", "", "the tape service is away")
+
+
+class Watched(Harness):
+    def look(self, seconds: int, *alarms: Alarm, **states: str) -> list[str]:
+        """The events that were queued, with a status that stays the same for so long."""
+        figures = dict.fromkeys(("abandoned", "superseded", "undelivered", "outputs_lost"), 0)
+        rows = [
+            SimpleNamespace(name=name, state=state, committed=1, tasks=1, **figures)
+            for name, state in states.items()
+        ]
+        before = len(self.queue)
+        for _ in range(seconds):
+            self.now += 1
+            status = SimpleNamespace(alarm_details=alarms, campaigns=rows)
+            self.engine.at(self.now).notices.review(status)
+        return [notice.event for notice in self.queue[before:]]
+
+    @property
+    def queue(self):
+        return self.engine.notices.hook("shift").queue
+
+    def successor(self) -> "Watched":
+        facts, pages = snapshot.take(self.catalog, whole=True)
+        catalog = snapshot.restore(facts, pages.items(), lambda _: FileBatch(inventory(50)))
+        return Watched(catalog, self.context.epoch + 1)
+
+
+@pytest.fixture
+def core():
+    core = Watched()
+    assert core.command(c.SetHook(name="shift", program=["true"])).changed
+    assert not core.command(
+        c.SetHook(name="shift", program=["true"], on=["ends", "alarms"])
+    ).changed
+    return core
+
+
+def test_an_alarm_that_flickers_is_told_once(core):
+    assert core.look(3, DOWN) + core.look(30) == []
+    assert core.look(7, DOWN) == ["alarm_raised"]
+    assert [event for _ in range(5) for event in core.look(8) + core.look(8, DOWN)] == []
+    assert core.look(60) == ["alarm_cleared"]
+
+
+def test_a_new_leader_that_is_slow_to_find_old_trouble_tells_nothing(core):
+    core.look(10, DOWN)
+    second = core.successor()
+    assert second.look(130) + second.look(300, DOWN) == []
+    third = second.successor()
+    assert third.look(REDISCOVERY_S + 1) == ["alarm_cleared"]
+    assert len({notice.id for notice in third.queue}) == 2
+
+
+def test_each_end_of_a_campaign_is_told_once(core):
+    assert core.look(3, reco="delivering") + core.look(3, reco="done") == ["campaign_ended"]
+    core = core.successor()
+    assert core.look(3, reco="done") + core.look(1, reco="running") == []
+    assert core.look(3, reco="cancelled") == ["campaign_ended"]
+
+
+def test_a_hook_that_fell_far_behind_still_hears_of_every_end(core):
+    ended, heard = {f"c{number}": "done" for number in range(2 * MAX_QUEUED + 5)}, []
+    while core.look(1, **ended):
+        assert len(core.queue) <= MAX_QUEUED
+        for notice in core.queue.copy():
+            heard.append(notice.campaign)
+            core.engine.notices.sent("shift", notice)
+    assert heard == list(ended)
+
+
+def test_a_restore_revokes_every_named_token(core):
+    core.command(c.IssueToken(name="calib", role="owner", sha256="a" * 64))
+    assert core.successor().catalog.site.people.valid()
+    core.catalog.apply(r.RestoredFromBackup(0, 1 << 41))
+    assert not core.catalog.site.people.valid()
