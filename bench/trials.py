@@ -19,6 +19,7 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).parent.parent))
 
+from tests.trials.changing import ChangingTrial
 from tests.trials.checks import Violation
 from tests.trials.nemesis import FAULTS
 from tests.trials.sites import TRAITS
@@ -27,10 +28,14 @@ from tests.trials.trial import Trial
 SEEDS_SHOWN = 12
 
 
+def trial(args: argparse.Namespace) -> type[Trial]:
+    return ChangingTrial if args.changing else Trial
+
+
 def attempt(args: argparse.Namespace, seed: int) -> tuple[Counter, str, str]:
     """What the seed reached, and its failure's kind and story. A crash of the core is a result."""
     try:
-        return Trial(seed, args.traits, args.faults).run(), "", ""
+        return trial(args)(seed, args.traits, args.faults).run(), "", ""
     except Exception as error:
         where = traceback.extract_tb(error.__traceback__)[-1]
         crash = f"{type(error).__name__} in {where.name} ({where.filename}:{where.lineno})"
@@ -46,10 +51,11 @@ def main() -> int:
     parser.add_argument("--first", type=int, default=0)
     parser.add_argument("--traits", nargs="*", choices=TRAITS, help="default: drawn for each seed")
     parser.add_argument("--faults", nargs="*", choices=FAULTS, help="default: drawn for each seed")
+    parser.add_argument("--changing", action="store_true", help="campaigns grow, and files change")
     parser.add_argument("--jobs", type=int, default=min(6, os.cpu_count() or 1))
     args = parser.parse_args()
     if args.count == 1:
-        print(dict(Trial(args.first, args.traits, args.faults).run()))
+        print(dict(trial(args)(args.first, args.traits, args.faults).run()))
         return 0
     seeds, began = range(args.first, args.first + args.count), time.monotonic()
     seen, failures = Counter(), defaultdict(dict)

@@ -86,6 +86,15 @@ def test_the_files_of_added_tasks_are_kept_for_them():
     assert set(site.reads.values()) == {1}
 
 
+def test_an_attempt_that_a_deposed_leader_began_for_an_unrecorded_task_cannot_win():
+    site = Site(tidy(20))
+    growing = Growing(site, each(range(20)), 1)
+    attempt = site.engine.context.new_id()
+    site.fail_over()
+    site._answer(growing.extend(20))
+    assert not growing.campaign.can_win(19, attempt)
+
+
 def test_a_task_that_can_never_fit_is_refused_and_changes_nothing():
     site = Site(tidy(80))
     growing = Growing(site, [[0], list(range(1, 80))], 1)

@@ -21,13 +21,24 @@ class Account:
     settled: bool = False
     winners: dict[int, int] = field(default_factory=dict)  # by task
     # Tasks whose claims are back but not yet promised, since a delete may still be on its way.
-    reopened: dict[int, r.TasksChanged] = field(default_factory=dict)
+    reopened: dict[int, r.TasksChanged | r.TasksAdded] = field(default_factory=dict)
     readers: dict[int, list[int]] = field(default_factory=dict)  # by file
+    growing: bool = False
+    waiting: str | None = None  # the blob of a longer task list
+
+    def take_in(self, declared: Declaration) -> range:
+        tasks, self.declared = range(len(self.states), len(declared.inputs)), declared
+        for task in tasks:
+            self.states.append(TaskState.OPEN)
+            for file in declared.inputs[task]:
+                self.readers.setdefault(file, []).append(task)
+        return tasks
 
     @property
     def over(self) -> bool:
         done = (TaskState.COMMITTED, TaskState.ABANDONED, TaskState.SUPERSEDED)
-        return self.phase == Phase.CANCELLED or all(state in done for state in self.states)
+        ended = all(state in done for state in self.states) and not (self.growing or self.waiting)
+        return self.phase == Phase.CANCELLED or ended
 
     def claimants(self, file: int) -> list[int]:
         if self.phase != Phase.ACTIVE:
@@ -39,6 +50,8 @@ class Books:
     def __init__(self, site: RandomSite) -> None:
         self.declarations = {declared.spec.name: declared for declared in site.campaigns}  # by blob
         self.deleted: set[int] = set()  # winners whose owners have deleted their outputs
+        self.corrected: dict[str, list[int]] = {}  # the files of each blob that corrects some
+        self.file_floors: dict[int, int] = {}  # copies below these have an old content
         self.accounts: list[Account] = []
         self.nodes: list[str] = []
         self.shares: Counter[str] = Counter()
@@ -80,11 +93,19 @@ class Books:
         match record:
             case r.Declared():
                 declared = self.declarations[record.blob]
-                account = Account(declared, [TaskState.OPEN] * len(declared.inputs))
-                for task, inputs in enumerate(declared.inputs):
-                    for file in inputs:
-                        account.readers.setdefault(file, []).append(task)
-                self.accounts.append(account)
+                self.accounts.append(Account(declared, [], growing=record.patterns is not None))
+                self.accounts[-1].take_in(declared)
+            case r.TasksListed():
+                self.accounts[record.campaign].waiting = record.blob
+            case r.TasksAdded():
+                account = self.accounts[record.campaign]
+                tasks = account.take_in(self.declarations[record.blob])
+                account.reopened |= dict.fromkeys(tasks if account.settled else (), record)
+                account.waiting = None if account.waiting == record.blob else account.waiting
+            case r.Closed():
+                self.accounts[record.campaign].growing = False
+            case r.FilesCorrected():
+                self.file_floors |= dict.fromkeys(self.corrected[record.blob], record.floor)
             case r.PhaseChanged():
                 account = self.accounts[record.campaign]
                 account.settled &= record.phase == Phase.ACTIVE

@@ -77,6 +77,7 @@ class Checker(Observer):
         self._told: defaultdict[int, dict[int, tuple[int, str]]] = defaultdict(dict)
         self._spares: set[int] = set()
         self._floors: Counter[str] = Counter()  # of write-offs, durable or not
+        self._outdated_below: Counter[int] = Counter()  # by file: of corrections, durable or not
         self._inputs: dict[int, list[int]] = {}  # the copies given to each attempt
         self._runs: dict[int, Run] = {}
         self._fates: defaultdict[tuple[str, int], Counter[str]] = defaultdict(Counter)
@@ -117,6 +118,8 @@ class Checker(Observer):
         # A campaign is accepted without waiting for the deletes sent to a written-off node.
         if not whole or name in books.written_off or copy.copy < books.destroyed_floors[name]:
             return
+        if copy.copy < books.file_floors.get(copy.file, 0):
+            return
         if reason == "lost" and copy.copy in self._spares:
             return
         task = books.promised_to(copy.file)
@@ -144,7 +147,8 @@ class Checker(Observer):
         self._runs[attempt.attempt] = run
         self._fates[run.script.name, attempt.task]["started"] += 1
         self.seen["runs"] += 1
-        if account := self.books.account(run.script.name):
+        account = self.books.account(run.script.name)
+        if account and attempt.task < len(account.states):
             wanted = account.declared.inputs[attempt.task]
             given = [wanted.file for wanted in attempt.inputs]
             require(given == wanted, "wrong inputs", f"{attempt} should read {wanted}")
@@ -192,6 +196,9 @@ class Checker(Observer):
         for stay in self._listed.pop(epoch, ()):
             stay.out_of_sight &= deposed
         for record in ready.records:
+            if isinstance(record, r.FilesCorrected):
+                for file in self.books.corrected[record.blob]:
+                    self._outdated_below[file] = record.floor
             if isinstance(record, r.WrittenOff) and record.node < len(self.books.nodes):
                 self._floors[self.books.nodes[record.node]] = record.floor
         for _, message in ready.eager + ready.sends:
@@ -295,6 +302,9 @@ class Checker(Observer):
         ran = run and (run.script.name, run.attempt.task) == (account.declared.spec.name, task)
         require(run and ran and not run.failing, "commit without a result", what)
         require(attempt not in self._refused, "winner refused", what)
+        floors = self.books.file_floors
+        fresh = all(read.copy >= floors.get(read.file, 0) for read in run.attempt.inputs)
+        require(fresh, "commit from an old content", what)
         stored = self.holders(attempt) or attempt in self.sole_copies_lost
         require(stored, "commit without an output", what)
         self.seen["commits"] += 1
@@ -318,6 +328,7 @@ class Checker(Observer):
             self._floors[name], self._replaceable[name]
         )
         gone |= copy in stay.node.arriving and not stay.node.alive
+        gone |= copy < self._outdated_below[stay.copy.file]
         return gone or stay.out_of_sight or copy in self._condemned or copy in self._doubted
 
     def check_releases(self, now: float, served: Callable[[Node], bool]) -> None:

@@ -140,6 +140,9 @@ class Destinations:
             work = self._checker.books.accounts[number].declared.work
             self._tasks.append(work.tasks["task"].to_pylist())
             self._roots.append(number if record.parent is None else self._roots[record.parent])
+        elif isinstance(record, r.TasksAdded):
+            work = self._checker.books.accounts[record.campaign].declared.work
+            self._tasks[record.campaign] = work.tasks["task"].to_pylist()
         elif isinstance(record, r.DestinationChanged):
             self._specs[record.campaign] = record.destination
         elif isinstance(record, r.OutputsFlagged) and record.flags & TaskFlag.DELIVERED:

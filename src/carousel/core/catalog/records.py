@@ -120,10 +120,14 @@ class TasksListed(Record):
 
 
 class TasksAdded(Record):
-    """A list that was waiting is now the campaign's own. The further tasks are OPEN."""
+    """A list that was waiting is now the campaign's own. The further tasks are OPEN.
+
+    Attempts below `floor` cannot win them: a deposed leader may have had other tasks in those rows.
+    """
 
     campaign: int
     blob: str
+    floor: int
 
 
 class Closed(Record):

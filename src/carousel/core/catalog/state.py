@@ -169,9 +169,12 @@ class Catalog:
         resized = self.files.size != before
         for campaign in self.campaigns:
             chosen = resized[campaign.tasks.inputs]
-            unread = campaign.state[campaign.tasks.tasks_at(chosen)] < COMMITTED
-            files = campaign.tasks.inputs[chosen][unread]
-            campaign.facts.input_bytes += int((self.files.size[files] - before[files]).sum())
+            state, facts = campaign.state[campaign.tasks.tasks_at(chosen)], campaign.facts
+            files = campaign.tasks.inputs[chosen]
+            more_bytes = self.files.size[files] - before[files]
+            facts.input_bytes += int(more_bytes.sum())
+            facts.committed_input_bytes += int(more_bytes[state >= COMMITTED].sum())
+            facts.superseded_input_bytes += int(more_bytes[state > COMMITTED].sum())
         self.site.inventory.append(record)
 
     def _task_list(self, blob: str) -> TaskBatch:
@@ -204,6 +207,8 @@ class Catalog:
         inputs = tasks.inputs[len(campaign.tasks.inputs) :]
         campaign.tasks, facts.grown_blob = tasks, record.blob
         campaign.fit_columns()
+        campaign.attempt[tasks.count - added :] = record.floor
+        campaign.touch(np.arange(tasks.count - added, tasks.count))
         if facts.waiting_blob == record.blob:
             campaign.waiting = facts.waiting_blob = None
         facts.counts[TaskState.OPEN] += added

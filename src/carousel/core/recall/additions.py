@@ -51,7 +51,7 @@ class Additions:
         for number, (blob, tasks) in self._lists.items():
             queue, before = self._queues.all[number], context.catalog.campaigns[number].tasks
             context.catalog.attach(blob, tasks)
-            context.record(r.TasksAdded(context.now, number, blob))
+            context.record(r.TasksAdded(context.now, number, blob, context.next_id))
             queue.fit_columns()
             self._queues.offer(queue, np.arange(before.count, tasks.count, dtype=np.int32))
             lacking |= bool(np.isin(tasks.inputs[len(before.inputs) :], gone).any())

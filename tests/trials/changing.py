@@ -1,0 +1,107 @@
+"""A trial whose campaigns are open, and whose inventory is corrected under them."""
+
+from dataclasses import replace
+from functools import partial
+from itertools import count
+from random import Random
+
+import pyarrow as pa
+
+from carousel.core.catalog import records as r
+from carousel.core.catalog.bulk import FileBatch, TaskBatch
+from carousel.core.outbox import Answer
+from carousel.errors import CarouselError
+from carousel.protocol.commands import ChangeCampaign, Outcome
+from tests.trials.leaders import Term
+from tests.trials.sites import Declaration
+from tests.trials.trial import Trial
+
+PATTERNS = r.Patterns("files", ["*"], None, None, [])
+
+
+class ChangingTrial(Trial):
+    def __init__(self, seed, *arguments) -> None:
+        super().__init__(seed, *arguments)
+        self._rng, self._corrections = Random(f"changes {seed}"), count()
+        self._command, self.owners.command = self.owners.command, self._command_on_known_tasks
+        self.owners.submit = self._submit
+        for _ in range(self._rng.choice([0, 1, 6])):
+            self.clock.at(self._rng.uniform(0, self.site.span_s), self._correct)
+
+    def _command_on_known_tasks(self, council, command, tasks=None) -> None:
+        """A coordinator finds no id for the name of a task that has yet to be let in."""
+        if tasks is not None:
+            account = self.checker.books.account(command.campaign)
+            tasks = [task for task in tasks if account and task < len(account.states)]
+        if tasks != []:
+            self._command(council, command, tasks)
+
+    def _part(self, declared: Declaration, tasks: int) -> tuple[str, TaskBatch]:
+        blob, table = f"{declared.spec.name}: {tasks}", declared.work.tasks.slice(0, tasks)
+        work = replace(declared.work, tasks=table, fails=declared.work.fails[:tasks])
+        part = replace(declared, inputs=declared.inputs[:tasks], work=work)
+        self.checker.books.declarations[blob] = part
+        return blob, self.council.log.blobs.setdefault(blob, TaskBatch(table))
+
+    def _submit(self, _, declared: Declaration) -> None:
+        total = len(declared.inputs)
+        first, *later = sorted({*self._rng.choices(range(1, total + 1), k=4), total})
+        blob, tasks = self._part(declared, first)
+
+        def submit(term: Term, request: int) -> None:
+            self.owners._add_files(self.council, term, 1 + int(tasks.inputs.max()))
+            term.engine.submit(
+                self.clock.now, request, declared.spec, blob, tasks, patterns=PATTERNS
+            )
+
+        def answered(answer: Answer) -> None:
+            if self.checker.books.account(declared.spec.name):
+                self._go_on(declared, later, None)
+            else:
+                self.owners.refused.add(declared.spec.name)
+
+        self.owners.ask(submit, answered)
+
+    def _go_on(self, declared: Declaration, later: list[int], answer: Answer | None) -> None:
+        if isinstance(answer, Outcome) and answer.changed:
+            account = self.checker.books.account(declared.spec.name)
+            # Promise 1 covers them from the answer on, if they had been let in by then.
+            if "once" not in answer.message:
+                added = account.reopened.items()
+                account.reopened = {t: x for t, x in added if not isinstance(x, r.TasksAdded)}
+        if not later or isinstance(answer, CarouselError):
+            self.owners.command(
+                self.council, ChangeCampaign(campaign=declared.spec.name, verb="close")
+            )
+            return
+        ask = partial(self._extend, declared, later[0]), partial(self._go_on, declared, later[1:])
+        pause_s = self._rng.choice([0, 0.02, 0.2]) * self.site.span_s
+        self.clock.after(pause_s, partial(self.owners.ask, *ask))
+
+    def _extend(self, declared: Declaration, total: int, term: Term, request: int) -> None:
+        context = term.engine.context
+        campaign, (blob, tasks) = (
+            context.catalog.campaign(declared.spec.name),
+            self._part(declared, total),
+        )
+        listed = (campaign.waiting or campaign.tasks).count
+        if listed >= total:
+            context.ready.replies.append((request, Outcome(changed=False, message="")))
+            return
+        self.owners._add_files(self.council, term, 1 + int(tasks.inputs.max()))
+        further = TaskBatch(declared.work.tasks.slice(listed, total - listed))
+        term.engine.extend(self.clock.now, request, campaign, blob, tasks, further)
+
+    def _correct(self) -> None:
+        term = self.council.leader
+        if not term or not (known := len(files := term.engine.context.catalog.files)):
+            return
+        ids = sorted(set(self._rng.choices(range(known), k=self._rng.choice([1, 5, 30]))))
+        sizes = [max(int(files.size[file]) // self._rng.choice([1, 1, 2]), 1) for file in ids]
+        table = self.site.inventory.take(ids).drop_columns("size")
+        for name, column in {"size": sizes, "id": ids, "retired": [False] * len(ids)}.items():
+            table = table.append_column(name, pa.array(column))
+        blob, batch = f"correction {next(self._corrections)}", FileBatch(table)
+        self.council.log.blobs[blob], self.checker.books.corrected[blob] = batch, ids
+        term.engine.add_files(self.clock.now, 0, None, None, (blob, batch))
+        term.stir()
