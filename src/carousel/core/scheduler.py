@@ -165,6 +165,11 @@ class Scheduler(Observed):
     def task_story(self, campaign: Campaign, task: int) -> str:
         return self.figures.task_story(self.queues.all[campaign.id], task)
 
+    def running(self, campaign: Campaign, task: int) -> list[tuple[int, str, Peer | None]]:
+        """The task's attempts, each with its worker's host and connection."""
+        runs = self.queues.all[campaign.id].runs.get(task, ())
+        return [(run.attempt, run.worker.host.name, run.worker.peer) for run in runs]
+
     def hosts(self) -> list[str]:
         """Those that have a worker connected."""
         return list(self.workforce.hosts)

@@ -281,4 +281,5 @@ def _payload(queue: TaskQueue) -> Payload:
         resources=queue.needs,
         allow_empty_output=not campaign.facts.declared.needs_output,
         trace_processes=spec.trace_processes,
+        keep_logs=spec.keep_logs,
     )
