@@ -12,24 +12,39 @@ from aiohttp.abc import AbstractStreamWriter
 
 from carousel.config import Role, Site
 from carousel.consensus.interface import BACKUP_PATH, Log
-from carousel.coordinator import audit, changes, detours, holdings, inquiries, inventory, tables
+from carousel.coordinator import (
+    access,
+    audit,
+    changes,
+    detours,
+    holdings,
+    inquiries,
+    inventory,
+    notifier,
+    tables,
+    task_logs,
+)
 from carousel.coordinator.callers import Caller
 from carousel.coordinator.context import LeaderContext
+from carousel.coordinator.leader import SIGNATURE
 from carousel.coordinator.watch import Watch
 from carousel.core.catalog.campaign import Campaign
 from carousel.errors import BadInput, Unavailable
 from carousel.net import http, hub, wire
 from carousel.net.forward import forward
 from carousel.net.relay import Relay
+from carousel.net.security import Access
 from carousel.protocol.api import InventoryQuery, InventoryRequest, ManifestPart, Submission, Upload
-from carousel.protocol.commands import AnyCommand
+from carousel.protocol.commands import AnyCommand, SetHook
 from carousel.protocol.status import CoordinatorStatus
 from carousel.web import metrics, page
 
 OPERATORS: tuple[Role, ...] = ("operator",)
 WORKERS: tuple[Role, ...] = ("worker",)
 NODES: tuple[Role, ...] = ("node",)
-READERS: tuple[Role, ...] = ("operator", "viewer")
+SUBMITTERS: tuple[Access, ...] = ("operator", "owner")
+PLANNERS: tuple[Access, ...] = (*SUBMITTERS, "reader")
+READERS: tuple[Access, ...] = (*PLANNERS, "viewer")
 OPERATOR_REQUESTS_PER_S = 200
 PARQUET = {"Content-Type": "application/vnd.apache.parquet"}
 
@@ -51,7 +66,7 @@ class Host(Protocol):
     async def wait_to_lead(self) -> None: ...
 
 
-def roles_for(request: web.Request) -> Collection[Role]:
+def roles_for(request: web.Request) -> Collection[Access]:
     path = request.path
     if request.method == "OPTIONS" and path in page.READS:
         return http.PUBLIC
@@ -61,8 +76,12 @@ def roles_for(request: web.Request) -> Collection[Role]:
         return hub.LINK_ROLES
     if path == wire.RELAY_PATH:
         return WORKERS
-    if path == BACKUP_PATH or path.startswith("/v1/uploads"):
+    if path == BACKUP_PATH:
         return OPERATORS
+    if path == "/v1/plan" or path.startswith("/v1/uploads"):
+        return PLANNERS
+    if path in ("/v1/campaigns", "/v1/commands"):
+        return SUBMITTERS
     if path.startswith("/v1/consensus/"):
         return NODES
     if path in ("/v1/member", "/v1/history"):
@@ -89,6 +108,10 @@ class Api:
             "/v1/campaigns/{name}/skipped": _skipped,
             "/v1/campaigns/{name}/manifest": _droppable(_manifest),
             "/v1/campaigns/{name}/outdated": _outdated,
+            "/v1/campaigns/{name}/log": _droppable(_log),
+            "/v1/people": _people,
+            "/v1/decisions": _decisions,
+            "/v1/hooks": _hooks,
             "/v1/uploads/{id}": _download,
         }
         writes: dict[str, Handler] = {
@@ -122,6 +145,7 @@ class Api:
                 self._host.watch.client_detoured_at = time.monotonic()
             if request.method == "POST":
                 self._changes.take()
+                SIGNATURE.set(access.signature(request, request.path.removeprefix("/v1/")))
             try:
                 answer = await handler(leading, request)
             except OSError as error:  # a full or failing disk, which soon costs it the lead too
@@ -283,6 +307,30 @@ async def _outdated(leading: LeaderContext, request: web.Request) -> object:
     return _SentOnce(path)
 
 
+async def _log(leading: LeaderContext, request: web.Request) -> object:
+    if "task" not in request.query:
+        raise BadInput("say which `task`")
+    return await task_logs.latest(leading, _campaign(leading, request), request.query["task"])
+
+
+async def _people(leading: LeaderContext, request: web.Request) -> object:
+    people = leading.engine.tokens.people()
+    await leading.leader.confirm()
+    return people
+
+
+async def _decisions(leading: LeaderContext, request: web.Request) -> object:
+    decisions = access.decisions(leading.catalog, request.query.get("campaign"))
+    await leading.leader.confirm()
+    return decisions
+
+
+async def _hooks(leading: LeaderContext, request: web.Request) -> object:
+    hooks = notifier.statuses(leading.leader)
+    await leading.leader.confirm()
+    return hooks
+
+
 async def _download(leading: LeaderContext, request: web.Request) -> object:
     return _parquet(leading.uploads.path(request.match_info["id"]))
 
@@ -294,11 +342,16 @@ async def _upload(leading: LeaderContext, request: web.Request) -> object:
 
 
 async def _inventory(leading: LeaderContext, request: web.Request) -> object:
-    return await inventory.change(leading, await _body(request, InventoryRequest), Caller(request))
+    change = await _body(request, InventoryRequest)
+    SIGNATURE.set(access.signature(request, f"inventory {change.verb}"))
+    return await inventory.change(leading, change, Caller(request))
 
 
 async def _submit(leading: LeaderContext, request: web.Request) -> object:
-    return await changes.submit(leading, await _body(request, Submission), Caller(request))
+    submission = await _body(request, Submission)
+    name = submission.spec.name
+    SIGNATURE.set(access.signature(request, f"submit {name}", name))
+    return await changes.submit(leading, submission, Caller(request))
 
 
 async def _plan(leading: LeaderContext, request: web.Request) -> object:
@@ -306,7 +359,12 @@ async def _plan(leading: LeaderContext, request: web.Request) -> object:
 
 
 async def _command(leading: LeaderContext, request: web.Request) -> object:
-    return await changes.command(leading, await _body(request, AnyCommand), Caller(request))
+    command = await _body(request, AnyCommand)
+    access.check_command(request, leading.catalog, command)
+    if isinstance(command, SetHook):
+        notifier.check(command)
+    SIGNATURE.set(access.command_signature(request, command))
+    return await changes.command(leading, command, Caller(request))
 
 
 async def _audit(leading: LeaderContext, request: web.Request) -> object:

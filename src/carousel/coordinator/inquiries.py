@@ -42,8 +42,18 @@ def detail(leading: LeaderContext, campaign: Campaign) -> CampaignDetail:
         redoes=None if parent is None else leading.catalog.campaigns[parent].name,
         active=facts.spans.copy(),
         active_sequences=leading.leader.replica.span_sequences.get(campaign.id, []).copy(),
-        history=[Moment(at=decision.at, what=decision.what) for decision in facts.decisions],
+        history=_signed(leading, [Moment(at=x.at, what=x.what) for x in facts.decisions]),
     )
+
+
+def _signed(leading: LeaderContext, moments: list[Moment]) -> list[Moment]:
+    """Add who asked for each, and why."""
+    wanted = {moment.at for moment in moments}
+    signed = {x.at: x for x in leading.catalog.site.people.decisions if x.at in wanted}
+    for moment in moments:
+        if decision := signed.get(moment.at):
+            moment.who, moment.reason = decision.who, decision.reason
+    return moments
 
 
 async def failures(leading: LeaderContext, campaign: Campaign) -> list[FailureGroup]:
@@ -209,6 +219,7 @@ async def _history(leading: LeaderContext, labels: dict[tuple[int, int], str]) -
         for decision in campaign.facts.decisions
         if decision.campaign_wide
     ]
+    moments = _signed(leading, moments)
     await leading.leader.confirm()
     pages = leading.ledger.pages(campaigns)
     if labels:

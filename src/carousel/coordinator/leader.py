@@ -6,6 +6,7 @@ import time
 from collections import defaultdict, deque
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from contextvars import ContextVar
 from functools import partial
 from typing import Any, TypeVar, TypeVarTuple
 
@@ -17,6 +18,7 @@ from carousel.coordinator.checkpoints import Checkpoints
 from carousel.coordinator.ledger import campaigns_in
 from carousel.coordinator.offload import Offload
 from carousel.coordinator.replica import Replica
+from carousel.core.campaigns.signer import Signature
 from carousel.core.catalog import records as r
 from carousel.core.catalog.state import Catalog
 from carousel.core.durations import Durations
@@ -34,6 +36,9 @@ from carousel.protocol.worker import Assign, Attempt, Input
 
 T = TypeVar("T")
 Arguments = TypeVarTuple("Arguments")
+
+# Of the API request that is being handled. It goes on the record with whatever `ask` changes.
+SIGNATURE: ContextVar[Signature | None] = ContextVar("signature", default=None)
 
 JOB_THREADS = 2
 # An append takes some turns of the loop for each reply. With a step in every turn, a busy leader's
@@ -129,7 +134,12 @@ class Leader:
         request = next(self._requests)
         reply: asyncio.Future[Outcome] = self._loop.create_future()
         self._replies[request] = reply
-        self.feed(call, request, *arguments)
+
+        def signed(now: float) -> None:
+            with self.engine.signer.signing(SIGNATURE.get()):
+                call(now, request, *arguments)
+
+        self.feed(signed)
         return await self._unless_ended(reply)
 
     async def confirm(self) -> None:

@@ -5,23 +5,28 @@ import gc
 import logging
 import sys
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 
 import aiohttp
+from aiohttp import web
 
 from carousel import files
 from carousel.config import Site
-from carousel.consensus.interface import Lost, Term
+from carousel.consensus.interface import BACKUP_PATH, Lost, Term
 from carousel.consensus.open import open_log
 from carousel.coordinator import api, memory
 from carousel.coordinator.context import LeaderContext
 from carousel.coordinator.leader import Leader
+from carousel.coordinator.notifier import Notifier
 from carousel.coordinator.offload import Offload
 from carousel.coordinator.replica import Replica
 from carousel.coordinator.uploads import Uploads
 from carousel.coordinator.watch import Watch
-from carousel.net import http
+from carousel.errors import Forbidden, Unavailable
+from carousel.net import http, security
 from carousel.net.relay import Relay
+from carousel.net.security import Identity
 from carousel.protocol.status import CoordinatorStatus
 from carousel.waits import first
 from carousel.web import page
@@ -58,6 +63,17 @@ class Coordinator:
             detail=waiting or "",
         )
 
+    def person(self, request: web.Request, token: str) -> Identity:
+        """A follower may be behind, so it leaves to the leader a new token, and any backup."""
+        known = self._replica.catalog.site.people.tokens.get(security.digest(token))
+        if known and known.revoked_at is not None:
+            raise Forbidden(f"the token of {known.name} has been revoked")
+        if not self.leading and (known is None or request.path == BACKUP_PATH):
+            raise Unavailable(f"{self._name} does not lead, and cannot vouch for this token")
+        if known is None:
+            raise Forbidden("the token is not one of this cluster's")
+        return Identity(known.role, known.name)
+
     async def wait_to_lead(self) -> None:
         """For a short while at most."""
         if not self._waiting_probes.locked():
@@ -79,7 +95,8 @@ class Coordinator:
             self.leading = LeaderContext(self.site, leader, self._offload, self._uploads)
             self._leading.set()
             chores = self.watch.record_history(leader), self.leading.growth.follow()
-            await first(leader.run(), *chores, memory.keep_pages_huge())
+            notifier = Notifier(leader, partial(self.watch.status, leader), self.site.folder)
+            await first(leader.run(), notifier.run(), *chores, memory.keep_pages_huge())
         finally:
             self.leading = None
             self._leading.clear()
@@ -98,7 +115,7 @@ async def run(site: Site, name: str, data: Path) -> None:
 async def _serve(site: Site, name: str, data: Path) -> None:
     async with http.session(site, "node") as session:
         coordinator = Coordinator(site, name, data, session)
-        app = http.application(site, api.roles_for)
+        app = http.application(site, api.roles_for, coordinator.person)
         app.add_routes([*api.Api(coordinator).routes(), *coordinator.log.routes()])
         page.add_to(app, {node.name: site.url(node) for node in site.cluster.coordinator})
         async with http.serve(app, site, site.coordinator(name)):

@@ -9,7 +9,7 @@ import msgspec
 from msgspec.structs import replace
 
 from carousel.config import CoordinatorConfig, Site
-from carousel.coordinator import detours
+from carousel.coordinator import access, detours
 from carousel.coordinator.leader import Leader
 from carousel.core.catalog import account
 from carousel.errors import CarouselError
@@ -39,6 +39,7 @@ class Watch:
         for row in status.campaigns:
             campaign = leader.catalog.campaign_ids[row.name]
             engine.outputs.deliveries.describe(row)
+            row.owner = access.owner_of(leader.catalog, row.name)
             row.outputs_lost = engine.outputs.lost(campaign)
             row.outputs_degraded = engine.outputs.degraded(campaign, doubted)
         account.fold(leader.catalog, status)

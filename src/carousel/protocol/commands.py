@@ -222,6 +222,7 @@ class TestHook(Command, frozen=True, kw_only=True):
 AnyCommand = (
     ChangeCampaign | ChangeTasks | Amend | Limit | HoldCartridge | DrainWorker | ChangeNode | Redo
     | DeleteOutputs
+    | IssueToken | RevokeToken | SetOwner | SetHook | RemoveHook | TestHook
 )  # fmt: skip
 
 

@@ -1,0 +1,91 @@
+"""What the holder of a named token may do, and the record of who asked for what."""
+
+import re
+from urllib.parse import unquote
+
+import msgspec
+from aiohttp import web
+
+from carousel.core.campaigns.signer import Signature
+from carousel.core.catalog.state import Catalog
+from carousel.errors import BadInput, Forbidden
+from carousel.net import http
+from carousel.protocol import commands as c
+from carousel.protocol.people import MAX_REASON_CHARACTERS, REASON_HEADER, Decision
+
+MAX_WHAT_CHARACTERS = 300
+_UNRECORDED = ("type", "sha256", "url", "program")  # a hook's may be secret, and all can read these
+_SUBJECTS = ("campaign", "name", "node", "cartridge", "host")
+
+
+def check_command(request: web.Request, catalog: Catalog, command: c.Command) -> None:
+    """An owner may steer their own campaigns, and nothing else."""
+    identity = request[http.IDENTITY]
+    if identity.role == "operator":
+        return
+    who, campaigns = identity.person, [getattr(command, "campaign", None)]
+    if isinstance(command, c.SetHook | c.RemoveHook | c.TestHook):
+        hook = catalog.site.hooks.by_name.get(command.name)
+        campaigns = campaigns * isinstance(command, c.SetHook)
+        campaigns += [hook.spec.campaign] if hook else []
+        if getattr(command, "program", None):
+            raise Forbidden("a hook's command runs on the coordinators, so it takes an operator")
+    if None in campaigns or isinstance(command, c.SetOwner):
+        raise Forbidden(f"{who} may steer their own campaigns only: this takes an operator")
+    for name in filter(None, campaigns):
+        require_owner(request, catalog, name)
+
+
+def require_owner(request: web.Request, catalog: Catalog, name: str) -> None:
+    identity, owner = request[http.IDENTITY], owner_of(catalog, name)
+    if identity.role != "operator" and owner != identity.person:
+        raise Forbidden(f"{name} belongs to {owner or 'the operators'}, not to {identity.person}")
+
+
+def owner_of(catalog: Catalog, name: str) -> str | None:
+    return catalog.site.people.owners.get(catalog.campaign(name).root.id)
+
+
+def signature(request: web.Request, what: str, campaign: str | None = None) -> Signature:
+    try:
+        reason = unquote(request.headers.get(REASON_HEADER, ""), errors="strict")
+        reason.encode()
+    except UnicodeError:
+        raise BadInput(f"{REASON_HEADER} must be percent-encoded UTF-8") from None
+    if len(reason) > MAX_REASON_CHARACTERS:
+        raise BadInput(f"a reason may have {MAX_REASON_CHARACTERS} characters at most")
+    if len(what) > MAX_WHAT_CHARACTERS:
+        what = what[: MAX_WHAT_CHARACTERS - 3] + "..."
+    return Signature(request[http.IDENTITY].person, what, reason, campaign)
+
+
+def command_signature(request: web.Request, command: c.Command) -> Signature:
+    """It is worded from the command's fields, such as `amend reco priority=3`."""
+    fields = {k: v for k, v in _given(command).items() if k not in _UNRECORDED}
+    kind = re.sub(r"(?<=.)([A-Z])", r" \1", type(command).__name__).lower()
+    words = [str(fields.pop("verb", kind))]
+    words += [str(fields.pop(key)) for key in _SUBJECTS if key in fields]
+    stated = str(fields.pop("reason", ""))
+    words += [f"{key}={msgspec.json.encode(value).decode()}" for key, value in fields.items()]
+    signed = signature(request, " ".join(words), getattr(command, "campaign", None))
+    signed.reason = signed.reason or stated[:MAX_REASON_CHARACTERS]
+    return signed
+
+
+def _given(value: msgspec.Struct) -> dict[str, object]:
+    """Its fields that are not at their defaults."""
+    return {
+        field.name: _given(x) if isinstance(x, msgspec.Struct) else x
+        for field in msgspec.structs.fields(value)
+        if (x := getattr(value, field.name)) != field.default
+    }
+
+
+def decisions(catalog: Catalog, campaign: str | None) -> list[Decision]:
+    """A campaign's include those about its redos."""
+    family = campaign and {member.name for member in catalog.campaign(campaign).family}
+    return [
+        Decision(at=x.at, who=x.who, what=x.what, reason=x.reason, campaign=x.campaign)
+        for x in catalog.site.people.decisions
+        if not x.continued and (not family or x.campaign in family)
+    ]

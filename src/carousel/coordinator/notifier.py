@@ -1,0 +1,188 @@
+"""Gives hooks their notices: a POST to a webhook, or a run of a command."""
+
+import asyncio
+import contextlib
+import os
+import shlex
+import shutil
+import signal
+import sys
+import tempfile
+from collections.abc import Awaitable, Callable
+from pathlib import Path
+from typing import NoReturn
+from urllib.parse import urlsplit
+
+import aiohttp
+import msgspec
+from msgspec.structs import replace
+
+from carousel.backoff import Backoff
+from carousel.consensus import die_with_parent
+from carousel.coordinator.leader import Leader
+from carousel.errors import BadInput, Unavailable
+from carousel.protocol.alarms import Alarm
+from carousel.protocol.commands import SetHook
+from carousel.protocol.people import HookStatus, Notice
+from carousel.protocol.status import Status
+
+REVIEW_EVERY_S = 1
+TIME_LIMIT_S = 60  # for a hook to take one notice
+PAUSES = Backoff(1, 300)
+ERROR_TAIL_BYTES = 300
+
+
+class _Refused(Exception):
+    """The hook has not taken the notice."""
+
+
+def check(spec: SetHook) -> None:
+    if spec.url is not None:
+        try:
+            parts = urlsplit(spec.url)
+            good = parts.scheme in ("http", "https") and parts.hostname and parts.port != 0
+        except ValueError:
+            good = False
+        if not good or not spec.url.isprintable() or " " in spec.url:
+            raise BadInput("a webhook's URL begins with http:// or https://, and names a host")
+    if any("\0" in word for word in spec.program or ()):
+        raise BadInput("a hook's command has a NUL in it")
+
+
+def statuses(leader: Leader) -> list[HookStatus]:
+    context = leader.engine.context
+    return [
+        HookStatus(
+            name=name,
+            target=_target(hook.spec),
+            campaign=hook.spec.campaign,
+            on=hook.spec.on,
+            waiting=len(hook.queue),
+            trouble=alarm.message if (alarm := context.alarms.get(("hook_failing", name))) else "",
+        )
+        for name, hook in sorted(leader.engine.notices.hooks.items())
+    ]
+
+
+def _target(spec: SetHook) -> str:
+    return spec.program[0] if spec.program else str(urlsplit(spec.url or "").hostname)
+
+
+class Notifier:
+    """For one term. Each hook gets its notices in order, and one that hangs holds up no other."""
+
+    def __init__(self, leader: Leader, status: Callable[[], Awaitable[Status]], cwd: Path) -> None:
+        self._leader, self._status, self._cwd = leader, status, cwd
+        self._notices = leader.engine.notices
+        self._senders: dict[str, tuple[SetHook, asyncio.Task[None]]] = {}
+        # The last leader may have sent these, and not lived to record it.
+        self._tried = {hook.queue[0].id for hook in self._notices.hooks.values() if hook.queue}
+
+    async def run(self) -> NoReturn:
+        # A session of its own: the cluster's would show its token to the webhook.
+        timeout = aiohttp.ClientTimeout(total=TIME_LIMIT_S)
+        jar, connector = aiohttp.DummyCookieJar(), aiohttp.TCPConnector(limit=0)
+        async with (
+            aiohttp.ClientSession(timeout=timeout, cookie_jar=jar, connector=connector) as session,
+            asyncio.TaskGroup() as group,
+        ):
+            while True:
+                await asyncio.sleep(REVIEW_EVERY_S)
+                if self._notices.hooks:
+                    status = await self._status()
+                    self._leader.feed(lambda _, now_is: self._notices.review(now_is), status)
+                self._keep_senders(group, session)
+        raise Unavailable("the notifier has stopped")
+
+    def _keep_senders(self, group: asyncio.TaskGroup, session: aiohttp.ClientSession) -> None:
+        hooks = self._notices.hooks
+        for name, (spec, task) in list(self._senders.items()):
+            if task.done() or name not in hooks or hooks[name].spec != spec:
+                task.cancel()
+                del self._senders[name]
+                self._leader.engine.context.clear_alarm("hook_failing", name)
+        for name, hook in hooks.items():
+            if hook.queue and name not in self._senders:
+                self._senders[name] = hook.spec, group.create_task(self._send(hook.spec, session))
+
+    async def _send(self, spec: SetHook, session: aiohttp.ClientSession) -> None:
+        leader, name, pause_s = self._leader, spec.name, 0.0
+        while (hook := self._notices.hooks.get(name)) and hook.spec == spec and hook.queue:
+            notice = replace(hook.queue[0], maybe_repeat=hook.queue[0].id in self._tried)
+            try:
+                await leader.confirm()  # the notice is durable, and no other leader will send it
+            except Unavailable:
+                return
+            self._tried.add(notice.id)
+            try:
+                await (self._run(spec, notice) if spec.program else _post(session, spec, notice))
+            except _Refused as refusal:
+                message = f"the hook {name} takes no notices, and is being tried again: {refusal}"
+                way_out = (f"carousel notify remove {shlex.quote(name)}",)
+                leader.engine.context.raise_alarm(Alarm("hook_failing", name, message, way_out))
+                await asyncio.sleep(pause_s := PAUSES.following(pause_s))
+            else:
+                leader.feed(lambda _, taken: self._notices.sent(name, taken), notice)
+                leader.engine.context.clear_alarm("hook_failing", name)
+                self._tried.discard(notice.id)
+                pause_s = 0
+
+    async def _run(self, spec: SetHook, notice: Notice) -> None:
+        """It ends with this coordinator, since the next leader will run it again."""
+        name, *words = spec.program or [""]
+        program = shutil.which(self._cwd / name if "/" in name else name)
+        if program is None:
+            raise _Refused(f"the leader has no program {name}")
+        told = {"ID": notice.id, "EVENT": notice.event, "TEXT": notice.text.replace("\0", "")}
+        try:
+            with tempfile.TemporaryFile() as errors:
+                process = await asyncio.create_subprocess_exec(
+                    *[sys.executable, "-I", "-S", die_with_parent.__file__, str(os.getpid())],
+                    *[program, *words],
+                    stdin=asyncio.subprocess.PIPE,
+                    stdout=asyncio.subprocess.DEVNULL,
+                    stderr=errors,
+                    cwd=self._cwd,
+                    env=os.environ | {f"CAROUSEL_NOTICE_{key}": x for key, x in told.items()},
+                    start_new_session=True,
+                )
+                status = await _feed(process, msgspec.json.encode(notice) + b"\n")
+                errors.seek(max(0, errors.seek(0, os.SEEK_END) - ERROR_TAIL_BYTES))
+                said = " ".join(errors.read().decode(errors="replace").split())
+        except TimeoutError:
+            raise _Refused(f"{name} did not end in {TIME_LIMIT_S} s") from None
+        except OSError as error:
+            raise _Refused(f"{name} cannot be run: {error.strerror}") from None
+        if status:
+            raise _Refused(f"{name} ended with status {status}" + f" ({said})" * bool(said))
+
+
+async def _feed(process: asyncio.subprocess.Process, data: bytes) -> int:
+    try:
+        async with asyncio.timeout(TIME_LIMIT_S):
+            with contextlib.suppress(RuntimeError):  # uvloop's word for a pipe that has closed
+                await process.communicate(data)
+            return await process.wait()
+    finally:
+        if process.returncode is None:
+            with contextlib.suppress(ProcessLookupError):
+                os.killpg(process.pid, signal.SIGKILL)
+
+
+async def _post(session: aiohttp.ClientSession, spec: SetHook, notice: Notice) -> None:
+    """No error quotes the URL, whose path is often a secret."""
+    headers, host = (
+        {"Content-Type": "application/json", "Idempotency-Key": notice.id},
+        _target(spec),
+    )
+    body = msgspec.json.encode(notice)
+    try:
+        async with session.post(
+            spec.url or "", data=body, headers=headers, allow_redirects=False
+        ) as reply:
+            if not 200 <= reply.status < 300:
+                raise _Refused(f"{host} answers {reply.status}")
+    except aiohttp.ClientConnectorError as error:
+        raise _Refused(f"{host} cannot be reached: {error.os_error}") from None
+    except (aiohttp.ClientError, TimeoutError, ValueError) as error:
+        raise _Refused(f"no answer from {host}: {type(error).__name__}") from None
