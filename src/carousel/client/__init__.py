@@ -8,5 +8,6 @@ with Client("cluster") as client:
 
 from carousel.client.blocking import Client
 from carousel.client.calls import AsyncClient
+from carousel.client.reasons import because
 
-__all__ = ["AsyncClient", "Client"]
+__all__ = ["AsyncClient", "Client", "because"]

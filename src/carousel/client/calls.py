@@ -16,13 +16,14 @@ import aiohttp
 import msgspec
 
 from carousel import files, waits
-from carousel.client import answers
+from carousel.client import answers, reasons, tokens
 from carousel.client.transport import Transport
-from carousel.config import Role, Site
+from carousel.config import Site
 from carousel.errors import (
     BadInput,
     CarouselError,
     Conflict,
+    Forbidden,
     NoRoom,
     NotFound,
     TooLarge,
@@ -30,7 +31,15 @@ from carousel.errors import (
 )
 from carousel.net import security
 from carousel.protocol import api
-from carousel.protocol.commands import AnyCommand, CampaignSpec, DeleteOutputs, Outcome
+from carousel.protocol.commands import (
+    AnyCommand,
+    CampaignSpec,
+    DeleteOutputs,
+    IssueToken,
+    Outcome,
+    PersonRole,
+)
+from carousel.protocol.people import Decision, HookStatus, Person, TaskLog
 from carousel.protocol.status import CampaignStatus, CartridgeMap, Sample, Status
 
 if TYPE_CHECKING:
@@ -40,6 +49,7 @@ log = logging.getLogger(__name__)
 
 T = TypeVar("T")
 
+_CREDENTIALS: tuple[security.Credential, ...] = ("personal", "operator")
 PATIENCE_S = 30
 BREAKER_PATIENCE_S = 30  # a probe may yet show that the cause has passed
 FIRST_POLL_S = 0.1
@@ -51,13 +61,13 @@ DEFAULT_PATH = "{task}/{file}"
 class AsyncClient:
     """Create it inside the event loop. Errors are the classes of `carousel.errors`.
 
-    It uses the operator's token, or the viewer's if the cluster's folder has only that.
+    It uses the folder's named token, or else the operator's, or else the viewer's.
     """
 
     def __init__(self, site: Site | Path | str, patience_s: float = PATIENCE_S) -> None:
         self.site = site if isinstance(site, Site) else Site(Path(site))
-        has_operator = security.token_path(self.site, "operator").exists()
-        self._role: Role = "operator" if has_operator else "viewer"
+        held = [each for each in _CREDENTIALS if security.token_path(self.site, each).exists()]
+        self._role: security.Credential = held[0] if held else "viewer"
         self._transport = Transport(self.site, self._role, patience_s)
 
     async def __aenter__(self) -> Self:
@@ -73,10 +83,11 @@ class AsyncClient:
         return await self._get("/v1/status", Status)
 
     async def page_url(self) -> str:
-        """Of the live page. It holds the viewer's token after a #, which browsers never send."""
+        """Of the live page. It holds a token after a #, which browsers never send."""
         members = (await self.status()).coordinators
         leader = self.site.coordinator(next(m.name for m in members if m.role == "leader"))
-        return f"{self.site.url(leader)}/#token={security.token(self.site, 'viewer')}"
+        token = security.token(self.site, "personal" if self._role == "personal" else "viewer")
+        return f"{self.site.url(leader)}/#token={token}"
 
     async def campaign(self, name: str) -> CampaignStatus:
         return named(await self.status(), name)
@@ -118,6 +129,33 @@ class AsyncClient:
         if through is None and not dry_run:
             through = (await self.command(ask(dry_run=True))).through
         return await self.command(ask(dry_run=dry_run, through=through))
+
+    async def task_log(self, campaign: str, task: str) -> TaskLog:
+        """The end of a running or failed task's log, or the log that a committed one has kept."""
+        answer = await self._get(f"{_campaign_path(campaign)}/log", api.LogAnswer, task=task)
+        if answer.kept:
+            from carousel.client import kept_logs
+
+            if self._role == "viewer":
+                raise Forbidden("a kept log is part of an output, which the viewer may not read")
+            answer.log.text = await kept_logs.read(self.site, self._role, answer.kept)
+        return answer.log
+
+    async def issue_token(self, name: str, role: PersonRole, folder: Path | str) -> Outcome:
+        """Make a folder with a named token, for its holder to use as the cluster's folder."""
+        with tokens.personal_folder(self.site, Path(folder)) as digest:
+            return await self.command(IssueToken(name=name, role=role, sha256=digest))
+
+    async def people(self) -> list[Person]:
+        return await self._get("/v1/people", list[Person])
+
+    async def decisions(self, campaign: str | None = None) -> list[Decision]:
+        """Who changed what, and why: see `because`."""
+        query = {} if campaign is None else {"campaign": campaign}
+        return await self._get("/v1/decisions", list[Decision], **query)
+
+    async def hooks(self) -> list[HookStatus]:
+        return await self._get("/v1/hooks", list[HookStatus])
 
     async def audit(self) -> api.Audit:
         return await self._post("/v1/audit", api.Audit, {})
@@ -365,7 +403,7 @@ class AsyncClient:
 
     async def _post_to(self, url: str, kind: type[T], body: object) -> T:
         data = aiohttp.BytesPayload(msgspec.json.encode(body), content_type="application/json")
-        return await self._transport.json("POST", url, kind, data=data)
+        return await self._transport.json("POST", url, kind, data=data, headers=reasons.headers())
 
     async def _send(self, url: str, path: Path) -> str:
         with path.open("rb") as file:

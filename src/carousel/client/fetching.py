@@ -12,8 +12,9 @@ import pyarrow.parquet as pq
 
 from carousel import files, waits
 from carousel.client.answers import Fetched
-from carousel.config import Role, Site
+from carousel.config import Site
 from carousel.errors import BadInput, CarouselError, Conflict, Forbidden
+from carousel.net.security import Credential
 from carousel.protocol.destination import PLACEHOLDERS, render
 from carousel.protocol.status import NodeStatus
 from carousel.protocol.storage import Address, Directory, OutputKey
@@ -44,14 +45,14 @@ class Fetch:
     async def run(
         self,
         site: Site,
-        role: Role,
+        role: Credential,
         nodes: Sequence[NodeStatus],
         manifest: Path,
         superseded: Path,
         watch: Callable[[Fetched], object],
     ) -> Fetched:
-        if role != "operator":
-            raise Forbidden("fetching outputs needs the operator's token")
+        if role == "viewer":
+            raise Forbidden("fetching outputs needs a named token, or the operator's")
         self._refuse_clashes(manifest)
         files.make_folder(self._folder)
         await waits.in_thread(lambda: self._deal_with_superseded(manifest, superseded))

@@ -10,10 +10,11 @@ from typing import Any, NamedTuple, TypeVar
 import aiohttp
 import msgspec
 
-from carousel.config import Role, Site
+from carousel.config import Site
 from carousel.errors import CarouselError, TooFast, Unavailable
 from carousel.net import http, wire
 from carousel.net.search import DETOUR_AFTER_S, jittered
+from carousel.net.security import Credential
 from carousel.protocol.status import CoordinatorStatus
 from carousel.waits import first
 
@@ -46,7 +47,7 @@ class _NoLeader(Unavailable):
 
 
 class Transport:
-    def __init__(self, site: Site, role: Role, patience_s: float) -> None:
+    def __init__(self, site: Site, role: Credential, patience_s: float) -> None:
         self._session = http.session(site, role)
         self._members = {node.name: site.url(node) for node in site.cluster.coordinator}
         self._patience_s = patience_s
