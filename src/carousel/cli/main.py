@@ -9,7 +9,7 @@ from typing import Annotated
 import typer
 
 from carousel import cli
-from carousel.cli import common
+from carousel.cli import common, reasons
 from carousel.errors import BadInput, CarouselError
 
 
@@ -46,6 +46,7 @@ def build() -> typer.Typer:
         module = importlib.import_module(f"{cli.__name__}.{found.name}")
         if hasattr(module, "register"):
             module.register(app)
+    reasons.offer(app)
     app.registered_commands.sort(
         key=lambda command: common.PANELS.index(str(command.rich_help_panel))
     )

@@ -53,7 +53,7 @@ REPLACE_HELP = "Take the files of superseded outputs from the destination as the
 WITHDRAWING = ("suspend", "cancel", "abandon", "defer")
 
 
-def _send(cluster: Path, command: AnyCommand, as_json: bool, ask: bool = False) -> None:
+def send(cluster: Path, command: AnyCommand, as_json: bool, ask: bool = False) -> None:
     try:
         msgspec.convert(msgspec.to_builtins(command), type(command))
     except msgspec.ValidationError as error:
@@ -96,7 +96,7 @@ def _campaign_verb(verb: Literal["pause", "resume", "suspend", "cancel"]) -> Cal
         as_json: JsonOption = False,
     ) -> None:
         command = commands.ChangeCampaign(campaign=campaign, verb=verb, dry_run=dry_run)
-        _send(cluster, command, as_json, ask=verb in WITHDRAWING and not yes)
+        send(cluster, command, as_json, ask=verb in WITHDRAWING and not yes)
 
     return run
 
@@ -113,7 +113,7 @@ def _task_verb(verb: Literal["retry", "abandon", "defer"]) -> Callable[..., None
     ) -> None:
         names = _task_names(tasks, from_file)
         command = commands.ChangeTasks(campaign=campaign, verb=verb, tasks=names, dry_run=dry_run)
-        _send(cluster, command, as_json, ask=verb in WITHDRAWING and not yes)
+        send(cluster, command, as_json, ask=verb in WITHDRAWING and not yes)
 
     return run
 
@@ -131,7 +131,7 @@ def close(
     command = commands.ChangeCampaign(
         campaign=campaign, verb="close", leave_out=leave_out, dry_run=dry_run
     )
-    _send(cluster, command, as_json)
+    send(cluster, command, as_json)
 
 
 def amend(
@@ -177,7 +177,7 @@ def amend(
     )
     if change == commands.Amend(campaign=campaign, dry_run=dry_run):
         raise BadInput("give --priority, a setting of the destination, or a new command after --")
-    _send(cluster, change, as_json)
+    send(cluster, change, as_json)
 
 
 def _destination_url(text: str | None) -> str | None:
@@ -227,7 +227,7 @@ def redo(
         replace_superseded=replace_superseded,
         dry_run=dry_run,
     )
-    _send(cluster, change, as_json, ask=not yes)
+    send(cluster, change, as_json, ask=not yes)
 
 
 def limit(
@@ -243,7 +243,7 @@ def limit(
     """Lend drives, or shrink the buffer, while campaigns run. With no option, show the limits."""
     buffer_bytes = None if buffer is None else units.parse_size(buffer)
     command = commands.Limit(drives=drives, buffer_bytes=buffer_bytes, lift=lift, dry_run=dry_run)
-    _send(cluster, command, as_json)
+    send(cluster, command, as_json)
 
 
 def hold(
@@ -255,7 +255,7 @@ def hold(
 ) -> None:
     """Keep a cartridge out of the drives. Tasks that need it wait."""
     command = commands.HoldCartridge(cartridge=cartridge, held=not undo, reason=reason)
-    _send(cluster, command, as_json)
+    send(cluster, command, as_json)
 
 
 def drain(
@@ -266,7 +266,7 @@ def drain(
     as_json: JsonOption = False,
 ) -> None:
     """Give a host's workers no new task. For a storage node, see `node drain`."""
-    _send(cluster, commands.DrainWorker(host=host, drained=not undo, reason=reason), as_json)
+    send(cluster, commands.DrainWorker(host=host, drained=not undo, reason=reason), as_json)
 
 
 NodeArgument = Annotated[str, typer.Argument(help="The storage node's name.")]
@@ -308,7 +308,7 @@ def node_drain(
 ) -> None:
     """Move a node's outputs and its share to the others. Stop it once `status` says drained."""
     command = commands.ChangeNode(node=name, verb="undrain" if undo else "drain", dry_run=dry_run)
-    _send(cluster, command, as_json)
+    send(cluster, command, as_json)
 
 
 def node_write_off(
@@ -318,7 +318,7 @@ def node_write_off(
     as_json: JsonOption = False,
 ) -> None:
     """Go on without an absent node until it returns. While most are away, none is unless asked."""
-    _send(cluster, commands.ChangeNode(node=name, verb="write_off", dry_run=dry_run), as_json)
+    send(cluster, commands.ChangeNode(node=name, verb="write_off", dry_run=dry_run), as_json)
 
 
 def node_destroyed(
@@ -330,7 +330,7 @@ def node_destroyed(
 ) -> None:
     """Declare that a node's disk is gone for good, so that its share can go to the others."""
     command = commands.ChangeNode(node=name, verb="destroyed", dry_run=dry_run)
-    _send(cluster, command, as_json, ask=not yes)
+    send(cluster, command, as_json, ask=not yes)
 
 
 def register(app: typer.Typer) -> None:

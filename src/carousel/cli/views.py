@@ -198,6 +198,7 @@ def campaign(now: CampaignStatus, detail: CampaignDetail) -> str:
         *[f"Redos     {', '.join(now.redos)}, with {count(now.redone, 'task')}"] * bool(now.redos),
         *[f"Redoes    {now.redoes}, whose figures include these"] * bool(now.redoes),
         f"Priority  {now.priority}",
+        *[f"Owner     {now.owner}"] * bool(now.owner),
         *[f"Delivery  {detail.destination}"] * bool(detail.destination),
         "",
         why(now),
@@ -233,8 +234,12 @@ def ending(now: CampaignStatus) -> str:
 
 
 def _history(moments: Sequence[Moment]) -> str:
-    lines = [f"{moment(event.at)}  {event.what}".replace("\n", "\n    | ") for event in moments]
-    return "\n".join(lines)
+    lines = [
+        f"{moment(event.at)}  {event.what}"
+        + f" ({': '.join(filter(None, (event.who, event.reason)))})" * bool(event.who)
+        for event in moments
+    ]
+    return "\n".join(line.replace("\n", "\n    | ") for line in lines)
 
 
 def story(told: Story) -> str:
