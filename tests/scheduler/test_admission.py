@@ -156,7 +156,7 @@ def test_refusals_give_the_numbers():
 def test_a_late_campaign_that_would_trap_a_full_buffer_waits_for_it_to_drain():
     site = Site(tidy(400), shares=(30,), pools={"grid": (7, 4)})
     site.submit("first", each(range(400)), seconds=400)
-    site.until(lambda: site.used_bytes == site.cap_bytes)
+    site.until(lambda: site.used_bytes > 0.9 * site.cap_bytes)
     apart = [[file, *range(400 - 9 * file - 9, 400 - 9 * file)] for file in range(40)]
     on_disk = {copy.file for copy in site.nodes.storage["s1"].staged.values()}
     apart = [[file, *task[1:]] for file, task in zip(sorted(on_disk), apart, strict=False)]

@@ -82,7 +82,7 @@ def test_probes_of_a_hopeless_campaign_thin_out_and_resuming_it_sends_one_at_onc
 
 
 def test_quick_failures_among_long_tasks_do_not_trip_the_breaker():
-    site = Site(tidy(300), (100, 100, 100), drives=15, pools={"grid": (10, 30)})
+    site = Site(tidy(300), (200, 200, 200), drives=15, pools={"grid": (10, 30)})
     failing = Random(1).sample(range(300), 60)
     seconds = [1 if task in failing else 5_000 for task in range(300)]
     site.submit("all", each(range(300)), seconds, fails=dict.fromkeys(failing, FOR_GOOD))

@@ -191,22 +191,3 @@ def test_a_read_that_one_step_hears_of_as_broken_and_as_queued_is_settled_once()
     tape.drives.fail(site.now, tape.drives.visit_in(0), ReadFailure(read.copy, "media", "short"))
     site.finish()
     assert site.status("all").committed == 40
-
-
-def test_plans_that_each_change_what_is_in_the_way_are_not_made_in_turn_for_ever():
-    """As when one plan's need puts a campaign over budget, and the next one's takes it back."""
-    site = Site(tidy(40))
-    site.submit("all", each(range(40)))
-    scheduler, plans = site.engine.scheduler, []
-    follow = scheduler.admission.follow
-
-    def follow_into_an_obstacle(itinerary):
-        follow(itinerary)
-        plans.append(itinerary)
-        assert len(plans) < 10
-        scheduler.admission.rescues, scheduler.admission.obstructed = len(plans) % 2, True
-
-    scheduler.admission.follow = follow_into_an_obstacle
-    scheduler.replanner.replan()
-    site.wait(1)
-    assert len(plans) > 1

@@ -1,6 +1,5 @@
 """The buffer cannot gridlock: on paper, and then for each kind of event that could bring it on."""
 
-import math
 from dataclasses import replace
 from random import Random
 
@@ -11,7 +10,7 @@ from carousel.core.buffer import copy_snapshot
 from carousel.core.plan import guard
 from carousel.core.plan.guard import find_fallback
 from carousel.core.plan.joins import Joins
-from carousel.core.recall.admission import Admission
+from carousel.core.recall.course import Course
 from carousel.errors import TooLarge
 from carousel.protocol.commands import Limit
 from carousel.protocol.storage import Copy
@@ -64,8 +63,9 @@ def test_a_fallback_outlasts_any_loss_of_copies_and_tasks_and_any_placement():
 
 
 @pytest.mark.parametrize("seed", range(12))
-def test_a_tight_site_finishes_even_if_the_drives_ignore_the_plan(seed, monkeypatch):
-    monkeypatch.setattr(Admission, "_slack", lambda *_: math.inf)
+def test_a_tight_site_finishes_even_if_the_tasks_start_with_no_room_booked(seed, monkeypatch):
+    for limit in ("room_bytes", "joined_bytes"):
+        monkeypatch.setattr(Course, limit, lambda *_: 2.0**62)
     seen = Trial(seed, ["joins", "strays", "tiny", "late"], ["node_wipe", "failover"]).run()
     assert seen["commits"] or seen["refusals"]
 
@@ -195,7 +195,7 @@ def test_copies_that_no_census_has_as_gone_are_kept_even_then_and_why_names_the_
 
 
 @pytest.mark.parametrize("seed", range(2))
-def test_a_campaign_that_no_fixed_order_fits_finishes_through_faults(seed, monkeypatch):
+def test_a_campaign_that_only_the_order_of_the_tape_fits_finishes_through_faults(seed, monkeypatch):
     monkeypatch.setattr(guard, "MAX_IMPROVISING_STEPS", 0)  # as for a large campaign
     rng = Random(seed)
     files = rng.sample(range(1_600), 1_600)
@@ -207,7 +207,7 @@ def test_a_campaign_that_no_fixed_order_fits_finishes_through_faults(seed, monke
     rng.shuffle(tasks)
     site = Site(inventory((np.argsort(files) // 40).tolist()), shares=(60,) * 4, drives=3)
     site.submit("shuffled", tasks)
-    assert site.status("shuffled").state == "running" and not site.engine.scheduler.admission.guard
+    assert site.status("shuffled").state == "running" and site.engine.scheduler.admission.guard
     for node in site.nodes.storage.values():
         site.wait(rng.uniform(100, 1_000))
         node.kill(site.now)

@@ -1,4 +1,4 @@
-"""Plans, checked by following them on paper."""
+"""Plans, checked on paper and by the mounts that they lead to."""
 
 import itertools
 from random import Random
@@ -10,7 +10,7 @@ from carousel.core.catalog.bulk import FileBatch, TaskBatch
 from carousel.core.plan.certificate import gap_bytes
 from carousel.core.plan.demand import Demand, Want
 from carousel.core.plan.planner import least_buffer_bytes, make_plan, shortfall
-from tests.scheduler.rig import FILE_BYTES, each, groups, inventory, task_table, tidy
+from tests.scheduler.rig import FILE_BYTES, Site, each, groups, inventory, task_table, tidy
 
 
 def demand(table, campaigns, shares, **more):
@@ -23,20 +23,31 @@ def demand(table, campaigns, shares, **more):
     return Demand(wants, files.size, files.first.cartridge, files.first.position, shares, **more)
 
 
-def can_follow(plan, tasks, rng):
-    """Read the joined files in order onto any nodes with room, running each task when it can."""
-    size, free = plan.demand.size.tolist(), list(plan.demand.shares)
-    waiting, where = [set(task) for task in tasks if len(task) > 1], {}
-    for file in plan.files[plan.joined[plan.files]].tolist():
-        nodes = [node for node, room in enumerate(free) if room >= size[file]]
-        if not nodes:
-            return False
-        where[file] = rng.choice([rng.choice(nodes), max(nodes, key=free.__getitem__)])
-        free[where[file]] -= size[file]
-        waiting = [task for task in waiting if not task <= where.keys()]
+def can_follow(plan, campaigns, rng):
+    """Run the joined tasks in the guard's order, placing their files on any nodes with room."""
+    size, free, where = plan.demand.size.tolist(), list(plan.demand.shares), {}
+    order = zip(plan.fallback.campaign.tolist(), plan.fallback.task.tolist(), strict=True)
+    waiting = [campaigns[campaign][task] for campaign, task in order]
+    while waiting:
+        for file in set(waiting.pop(0)) - where.keys():
+            nodes = [node for node, room in enumerate(free) if room >= size[file]]
+            if not nodes:
+                return False
+            where[file] = rng.choice([rng.choice(nodes), max(nodes, key=free.__getitem__)])
+            free[where[file]] -= size[file]
         for done in where.keys() - set().union(*waiting):
             free[where.pop(done)] += size[done]
-    return not waiting
+    return True
+
+
+def mounts(table, campaigns, room, drives=1):
+    site = Site(table, (room,), drives, {"grid": (4, 10)})
+    for number, tasks in enumerate(campaigns):
+        site.offer(f"c{number}", tasks, seconds=5)
+    site.wait(1)
+    site.finish()
+    assert set(site.reads.values()) == {1}
+    return len(site.mounts)
 
 
 def striped(files, stripe, per_cartridge):
@@ -58,10 +69,9 @@ def test_a_certified_plan_can_be_followed_however_its_files_are_placed():
         shares = [rng.uniform(6, 24) / nodes for _ in range(nodes)]
         plan = make_plan(demand(table, campaigns, shares))
         assert sorted(plan.files.tolist()) == list(range(count)), seed
-        if plan.certified:
+        if plan.certified and plan.fallback:
             certified += 1
-            tasks = campaigns[0] + campaigns[1]
-            assert all(can_follow(plan, tasks, rng) for _ in range(5)), seed
+            assert all(can_follow(plan, campaigns, rng) for _ in range(5)), seed
     assert 100 < certified < 290
 
 
@@ -74,22 +84,13 @@ def test_the_gap_is_the_most_that_can_be_free_while_a_file_fits_nowhere():
 
 
 def test_overlapping_campaigns_share_one_mount_of_each_cartridge():
-    plan = make_plan(demand(tidy(200), [each(range(200)), each(range(50, 120))], [5]))
-    assert sorted(plan.cartridge.tolist()) == list(range(10))
-    assert plan.certified and plan.pinned_bytes == 0
-
-
-def test_what_only_a_later_campaign_wants_comes_last():
-    plan = make_plan(demand(tidy(200), [each(range(100, 200)), each(range(200))], [5]))
-    assert sorted(plan.cartridge[:5].tolist()) == [5, 6, 7, 8, 9]
+    assert mounts(tidy(200), [each(range(200)), each(range(10, 190, 2))], 20) == 10
 
 
 def test_striped_cartridges_are_taken_together_whatever_their_names():
     names = Random(1).sample(range(40), 40)
     table = inventory([names[cartridge] for cartridge in striped(800, 4, 20)])
-    plan = make_plan(demand(table, [groups(range(800), 4)], [400]))
-    assert len(plan.cartridge) == 40
-    assert plan.pinned_bytes <= 80 * FILE_BYTES
+    assert mounts(table, [groups(range(800), 4)], 400) == 40
 
 
 def test_spare_room_saves_the_mounts_that_strays_cost():
@@ -97,15 +98,11 @@ def test_spare_room_saves_the_mounts_that_strays_cost():
     for file in rng.sample(range(2_000), 150):
         cartridges[file] = rng.randrange(80)
     table, tasks = inventory(cartridges), groups(range(2_000), 5)
-    roomy, cramped = (make_plan(demand(table, [tasks], [room])) for room in (600, 40))
-    assert roomy.certified and cramped.certified
-    assert len(roomy.cartridge) < 180 < len(cramped.cartridge)
-    assert can_follow(cramped, tasks, rng)
+    assert mounts(table, [tasks], 600) < 180 < mounts(table, [tasks], 40)
 
 
 def test_a_cartridge_larger_than_the_buffer_is_still_read_in_one_mount():
-    plan = make_plan(demand(tidy(300, 100), [groups(range(300), 2)], [10]))
-    assert plan.certified and len(plan.cartridge) == 3
+    assert mounts(tidy(300, 100), [groups(range(300), 2)], 10) == 3
 
 
 def test_a_chain_of_overlapping_tasks_fits_in_whatever_order_it_is_listed():
@@ -113,7 +110,17 @@ def test_a_chain_of_overlapping_tasks_fits_in_whatever_order_it_is_listed():
     tasks = rng.sample([[file, file + 1] for file in range(299)], 299)
     table = inventory([rng.randrange(10) for _ in range(300)])
     plan = make_plan(demand(table, [tasks], [6]))
-    assert plan.certified and can_follow(plan, tasks, rng)
+    assert plan.certified and can_follow(plan, [tasks], rng)
+
+
+def test_files_that_each_night_shares_decide_the_order_however_the_tasks_are_listed():
+    """Each exposure needs the calibrations from dusk and dawn, and names say nothing of time."""
+    rng, nights, each_night = Random(5), 60, 40
+    ids = rng.sample(range(nights * each_night + nights + 1), nights * each_night + nights + 1)
+    flats, exposures = ids[: nights + 1], ids[nights + 1 :]
+    tasks = [[f, *flats[n // each_night :][:2]] for n, f in enumerate(exposures)]
+    rng.shuffle(tasks)
+    assert least_buffer_bytes(demand(tidy(len(ids)), [tasks], [1_000])) <= 6 * FILE_BYTES
 
 
 def test_a_hot_file_costs_only_its_own_size():
@@ -136,16 +143,14 @@ def test_files_on_disk_count_until_their_last_task():
     assert make_plan(demand(tidy(40), [tasks], [11], on_disk=halves)).certified
 
 
-def test_a_hundred_campaigns_each_have_a_bit_of_their_own():
-    asked = demand(tidy(100), [each([file]) for file in range(100)], [5])
-    plan = make_plan(asked)
-    for file, gate in zip(plan.files.tolist(), plan.gates, strict=True):
-        assert int.from_bytes(gate.tobytes(), "little") == asked.bits[file]
+def test_a_hundred_campaigns_each_have_a_column_of_their_own():
+    plan = make_plan(demand(tidy(100), [each([file]) for file in range(100)], [5]))
+    readers = plan.kinds.readers[plan.lot_kind[plan.lot]]
+    assert (readers == np.eye(100, dtype=bool)).all()
 
 
 def test_a_large_joined_campaign_keeps_its_sweep_when_it_comes_after_a_small_one():
     rng = Random(4)
     table = inventory(striped(4_000, 4, 25))
     small = [task for task in groups(range(4_000), 5) if rng.random() < 0.25]
-    plan = make_plan(demand(table, [small, groups(range(4_000), 8)], [400], drives=2))
-    assert len(plan.cartridge) <= 200
+    assert mounts(table, [small, groups(range(4_000), 8)], 400, drives=2) <= 200

@@ -35,7 +35,7 @@ def test_a_new_leader_calls_no_campaign_queued_before_it_has_heard_the_library()
 def test_a_campaign_for_which_the_buffer_drains_within_the_grace_is_not_called_queued():
     site = with_grace(Site(tidy(400), shares=(30,), pools={"grid": (7, 4)}), 1_000)
     site.submit("first", each(range(400)), seconds=400)
-    site.until(lambda: site.used_bytes == site.cap_bytes)
+    site.until(lambda: site.used_bytes > 0.9 * site.cap_bytes)
     on_disk = sorted(copy.file for copy in site.nodes.storage["s1"].staged.values())
     apart = [[file, *range(391 - 9 * n, 400 - 9 * n)] for n, file in enumerate(on_disk)]
     outcome = site.submit("late", apart)
@@ -47,7 +47,7 @@ def test_a_campaign_is_not_called_queued_while_a_drain_waits_for_one_more_read()
     """The buffer is full of files whose tasks all lack one shared input."""
     site = with_grace(Site(tidy(400), shares=(30,), pools={"grid": (7, 4)}), 10_000)
     site.submit("first", each(range(1, 400)), seconds=400)
-    site.until(lambda: site.used_bytes == site.cap_bytes)
+    site.until(lambda: site.used_bytes > 0.9 * site.cap_bytes)
     on_disk = sorted(copy.file for copy in site.nodes.storage["s1"].staged.values())[:24]
     shared = site.offer("shared", [[file, 0] for file in on_disk])
     site.until(lambda: shared in site.replies)

@@ -222,7 +222,7 @@ def any_plan_counts_as_certified(patch):
         for queue in replanner._queues.all:
             if queue.campaign.facts.phase == r.Phase.QUEUED:
                 replanner._context.set_phase(queue.id, r.Phase.ACTIVE)
-                replanner.replan(incomplete=True)
+                replanner.replan()
 
     patch.setattr(Replanner, "review", lambda _, spec, tasks, then: then(None))
     wrap(patch, Replanner, "_planned", propose)

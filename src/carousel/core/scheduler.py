@@ -225,8 +225,8 @@ class Scheduler(Observed):
 
     def _tape_hello(self, peer: Peer, hello: tape.TapeHello) -> None:
         self.visits.hello(peer, hello)
-        itinerary = self.admission.itinerary
-        if self.replanner.busy or (itinerary and itinerary.plan.demand.drives != len(hello.drives)):
+        progress = self.admission.progress
+        if self.replanner.busy or (progress and progress.plan.demand.drives != len(hello.drives)):
             self.replanner.replan()
 
     def _await_workers(self) -> None:
@@ -266,16 +266,16 @@ class Scheduler(Observed):
                 self.buffer.fit_inventory()
             case r.FilesMoved():
                 self.media.forget()
-                self.replanner.replan(incomplete=True)
+                self.replanner.replan()
             case r.FilesCorrected():
                 self.buffer.give_up_outdated()
                 self.media.forget()
-                self.replanner.replan(incomplete=True)
+                self.replanner.replan()
             case r.WrittenOff():
                 self.buffer.write_off(self.buffer.store(record.node))
             case r.Limited() | r.CartridgeHeld():
                 self.admission.enforce_limits()
-                if isinstance(record, r.CartridgeHeld) and record.reason is None:
+                if isinstance(record, r.CartridgeHeld):
                     self.replanner.replan()
             case r.HostDrained():
                 self.workforce.review_host(record.host)
@@ -307,6 +307,8 @@ class Scheduler(Observed):
         self.queues.close(queue, tasks)
         self.workforce.cancel_hopeless(queue, few or queue.runs)
         self.replanner.tasks_withdrawn()
+        if few is None:
+            self.replanner.replan()
         if record.state == TaskState.DEFERRED:
             self.preemption.deferred(queue, by_owner=record.reason == BY_THE_OWNER)
 
@@ -327,7 +329,7 @@ class Scheduler(Observed):
         if record.reason == LATER_SWEEP:
             self.preemption.sweep_begun(queue)
         elif not self.buffer.servable[queue.campaign.tasks.inputs_of(tasks)].all():
-            self.replanner.replan(incomplete=True)
+            self.replanner.replan()
 
     def _amended(self, record: r.Paused | r.Amended) -> None:
         queue = self.queues.all[record.campaign]
@@ -377,5 +379,5 @@ class Scheduler(Observed):
                 self.queues.weigh_held(queue)
             queue.review_cramped()
         self._review_stranded()
-        self.replanner.review_postponed()
+        self.admission.review()
         self.figures.mark()

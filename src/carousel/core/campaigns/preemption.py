@@ -6,7 +6,8 @@ from carousel.core.buffer.copies import Buffer
 from carousel.core.catalog import records as r
 from carousel.core.catalog.records import Phase, TaskState
 from carousel.core.context import Context
-from carousel.core.recall.admission import Admission, Lack
+from carousel.core.recall.admission import Admission
+from carousel.core.recall.orders import Lack
 from carousel.core.recall.replanning import Replanner
 from carousel.core.recall.visits import Visits
 from carousel.core.tasks.attempts import TaskQueue
@@ -100,15 +101,13 @@ class Preemption:
         )
 
     def _consider_stepping_aside(self, queue: TaskQueue, elapsed_s: float) -> None:
-        admission, itinerary = self._admission, self._admission.itinerary
-        if itinerary is None or not admission.drives:
+        admission = self._admission
+        if not admission.drives:
             return
         in_the_way = (
             queue.id in admission.budgets.soft
             and admission.lack is not Lack.NOTHING
-            and itinerary.shared_steps(
-                itinerary.bits([queue.id]), itinerary.bits(o.id for o in self._healthy(queue))
-            )
+            and any(admission.holds_up(queue.id, other.id) for other in self._healthy(queue))
         )
         idle_share = 1 - len(self._visits.open) / admission.drives if in_the_way else 0
         waste_s = max(self._waste_s.get(queue.id, 0) + (idle_share - IDLE_SHARE) * elapsed_s, 0)

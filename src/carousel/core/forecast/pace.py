@@ -15,16 +15,18 @@ import numpy as np
 import polars as pl
 from numpy.typing import NDArray
 
-from carousel.core.plan.demand import Demand, Flags, Ints, Want, run_starts
-from carousel.core.plan.itinerary import LAST_ROUNDS
+from carousel.core.plan.demand import Demand, Flags, Ints, Want, run_starts, sorting_order
 from carousel.core.plan.planner import Plan
-from carousel.core.recall.admission import FEW_READS, FILLER_SHARE, START_SHARE
+from carousel.core.recall.orders import START_SHARE
+from carousel.core.recall.routes import LAST_ROUNDS
+from carousel.core.recall.visits import FEW_READS
 from carousel.protocol.status import Limiter
 from carousel.protocol.tape import Timing
 from carousel.protocol.travel import travel_s
 
 Floats = NDArray[np.float64]
 
+FILLER_SHARE = 1 / 2  # of the drives: the most that go on with the sweep beside urgent work
 MAX_STRETCHES = 10_000
 PART_FILES = 2**18  # whose reads are timed at once, which bounds the memory
 CRAMPED_SHARE = 1 / 3  # of the buffer, held by running tasks and by inputs that wait for others
@@ -89,7 +91,9 @@ def pace(plan: Plan, loads: list[Load], timing: Timing, slots: Mapping[str, int]
         for load, last, work in zip(loads, drawn_out_s, work_s, strict=True)
     }
     limit = list(needs_s)[np.bincount(table.argmax(axis=0), length_s).argmax()]
-    used_share = (running_byte_s / edges_s[-1] + plan.pinned_bytes) / buffer_bytes
+    used_share = (
+        running_byte_s / edges_s[-1] + (plan.fallback.need_bytes if plan.fallback else 0)
+    ) / buffer_bytes
     return Pace(finish_s, limit, bool(used_share > CRAMPED_SHARE))
 
 
@@ -172,24 +176,25 @@ def _visits_s(
 
 
 def _in_turn(plan: Plan) -> tuple[Ints, int]:
-    """The plan's files. Those of a higher priority go ahead, unless a join fixes their place.
+    """The unread files in the order of the sweep. Those of a higher priority go ahead.
 
     Also how many must keep their turn: all up to the last that is joined or goes ahead.
     """
     wants = sorted(plan.demand.wants, key=lambda want: want.priority)
-    files, fixed = plan.files, plan.joined
+    files = plan.files[~np.isin(plan.files, plan.demand.on_disk, kind="table")]
+    files = files[sorting_order(plan.rank[plan.demand.cartridge[files]])]
+    fixed = plan.starts.readers > 0 if plan.starts else np.zeros(len(plan.lot), np.bool_)
     if wants[0].priority != wants[-1].priority:
-        priority = np.zeros(len(plan.joined), np.int16)
+        priority = np.zeros(len(fixed), np.int16)
         for want in wants:
             priority[open_inputs(want)] = want.priority
-        priority[plan.joined] = wants[0].priority
         files = files[np.argsort(-priority[files], kind="stable")]
         fixed = fixed | (priority > wants[0].priority)
     return files, int(np.flatnonzero(fixed[files]).max(initial=-1)) + 1
 
 
 def _last_rounds(visit_bytes: Ints, first: int, drives: int) -> Iterator[int]:
-    """The visits from `first` on, in the order of `Itinerary.steps`: longest first near the end."""
+    """The visits from `first` on, longest first near the end."""
     left = dict(enumerate(visit_bytes[first:].tolist(), first))
     in_order, by_length = deque(left), deque(sorted(left, key=lambda visit: -left[visit]))
     left_bytes = sum(left.values())

@@ -1,9 +1,4 @@
-"""The proof that an order of reads cannot gridlock.
-
-Follow the order, and let every task run once it has its inputs. What is then left on disk is
-pinned: it waits for a later read. If each read fits beside what is pinned at its turn, the order
-can always be followed to its end.
-"""
+"""Whether the tasks can run one by one in a given order, however their files lie on the nodes."""
 
 from dataclasses import dataclass
 
@@ -25,16 +20,6 @@ class Certificate:
     @property
     def peak_bytes(self) -> int:
         return int(self.need_bytes.max(initial=0))
-
-
-def certify(joins: Joins, order: Ints, splits: list[Split]) -> Certificate:
-    """`order` lists the joined files still to be read. Needs are in terms of the first split."""
-    place = np.full(len(joins.files), -1, np.int32)
-    place[order] = np.arange(len(order), dtype=np.int32)
-    until = joins.latest(np.maximum.reduceat(place[joins.inputs], joins.starts))
-    kept = np.flatnonzero(until >= 0)
-    spans = np.maximum(place[kept], 0), until[kept], joins.size[kept]
-    return _fit(*spans, joins.size[order], splits)
 
 
 def fit_by_turn(joins: Joins, turn: Ints, splits: list[Split]) -> tuple[NDArray[np.int64], bool]:

@@ -1,6 +1,5 @@
 """What the planner is asked: a still picture of the campaigns, the tapes and the buffer."""
 
-from collections.abc import Iterable
 from dataclasses import dataclass, field, replace
 from typing import Any
 
@@ -11,9 +10,8 @@ from carousel.core.catalog.bulk import TaskBatch
 
 Ints = NDArray[np.signedinteger[Any]]
 Flags = NDArray[np.bool_]
+Floats = NDArray[np.float64]
 Masks = NDArray[np.uint8]  # sets of campaigns: a row a set, a bit a campaign
-
-JOINED = 1  # the lowest bit of a mask: the file waits for other inputs of some task
 
 
 @dataclass(frozen=True, slots=True)
@@ -25,8 +23,6 @@ class Want:
     open: Flags  # by task: it is to be planned for
     priority: int = 0
     held: Flags | None = None  # of the open tasks, those that wait for their owner
-    postponed: bool = False  # over its budget, so whatever touches it should come last
-    stalled: bool = False  # and not catching up
 
     @property
     def joined(self) -> bool:
@@ -47,8 +43,6 @@ class Demand:
     closed: frozenset[int] = frozenset()  # cartridges that may not be mounted now
     # Campaigns that have no open task now, but had a part in the fixed orders in force.
     past: list[Want] = field(default_factory=list)
-    idle_bytes: int = 0  # on disk for tasks that are held or stalled, and so not about to go
-    lean: bool = False  # a campaign is waiting for room, so keep little ahead of its time
 
     @property
     def splits(self) -> list[tuple[int, ...]]:
@@ -59,29 +53,28 @@ class Demand:
         return replace(self, on_disk=self.on_disk[:0], leaving=self.leaving[:0])
 
     @property
-    def bits(self) -> dict[int, int]:
-        """Each campaign's bit in a mask."""
-        return {want.campaign: JOINED << (n + 1) for n, want in enumerate(self.wants)}
-
-    @property
-    def mask_bytes(self) -> int:
-        return len(self.wants) // 8 + 1
-
-    def mask(self, wants: Iterable[Want]) -> Masks:
-        bits = self.bits
-        return mask_row(sum(bits[want.campaign] for want in wants), self.mask_bytes)
+    def cartridges(self) -> int:
+        return int(self.cartridge.max(initial=0)) + 1
 
 
-def mask_row(bits: int, width: int) -> Masks:
-    return np.frombuffer(bits.to_bytes(width, "little"), np.uint8)
+def dense_ids(keys: Ints) -> tuple[NDArray[np.int32], Ints]:
+    """Number the distinct keys, none negative, from 0. Return each one's number, and the keys."""
+    span = int(keys.max(initial=0)) + 1
+    if span > 4 * len(keys):  # a table would be mostly empty
+        distinct, numbers = np.unique(keys, return_inverse=True)
+        return numbers.astype(np.int32), distinct
+    seen = np.zeros(span, np.bool_)
+    seen[keys] = True
+    return (np.cumsum(seen, dtype=np.int32) - np.int32(1))[keys], np.flatnonzero(seen)
 
 
-def meets(masks: Masks, row: Masks) -> Flags:
-    """Which of the sets have a member in common with `row`."""
-    hit: Flags = (masks[:, 0] & row[0]) != 0
-    for column in range(1, len(row)):
-        hit |= (masks[:, column] & row[column]) != 0
-    return hit
+def spans(first: Ints, counts: Ints) -> Ints:
+    """The runs of so many numbers from each of `first`, one after the other."""
+    ends = np.cumsum(counts)
+    runs: Ints = np.repeat(first - (ends - counts), counts) + np.arange(
+        ends[-1] if len(ends) else 0
+    )
+    return runs
 
 
 def sums(groups: Ints, values: Ints, count: int) -> NDArray[np.int64]:

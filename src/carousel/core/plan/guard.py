@@ -38,6 +38,9 @@ class Fallback:
     spare_bytes: NDArray[np.int64]  # left for files that are not yet due
     due: Ints  # by file id: the turn of its first task, or -1
     on_disk: Ints
+    need_bytes: int  # the most that it takes from an empty buffer
+    early_bytes: int  # of what is on disk, the files that the first turn does not need
+    least_spare_bytes: int
 
 
 def find_fallback(demand: Demand, joins: Joins) -> Fallback | None:
@@ -86,7 +89,9 @@ def _best(
             due[joins.files[joins.wanted]] = joins.earliest(turn)[joins.wanted]
             order, on_disk = np.argsort(turn), joins.files[joins.maybe_on_disk]
             campaign, task = joins.campaign[order], joins.task_id[order]
-            return Fallback(splits, fixed, turn, campaign, task, spare_bytes, due, on_disk)
+            early_bytes = int(demand.size[on_disk[due[on_disk] > 0]].sum())
+            sizes = peak_bytes, early_bytes, int(spare_bytes.min())
+            return Fallback(splits, fixed, turn, campaign, task, spare_bytes, due, on_disk, *sizes)
     return None
 
 
@@ -97,7 +102,7 @@ class Guard:
 
     def __init__(self, fallback: Fallback, catalog: Catalog, on_disk: Ints) -> None:
         self._fallback, self._campaigns, self._files = fallback, catalog.campaigns, catalog.files
-        self._due, self._least_bytes = fallback.due.data, int(fallback.spare_bytes.min())
+        self._due, self._least_bytes = fallback.due.data, fallback.least_spare_bytes
         self._head = 0  # no earlier turn is unfinished
         self._seen = min(FRONT_TURNS, len(fallback.task))
         self._front: Ints = np.arange(self._seen)  # holds all unfinished turns before `_seen`
@@ -116,6 +121,17 @@ class Guard:
             return True
         before = self._front[self._front < due]
         return due <= self._seen and self._early_bytes + size <= int(spare_bytes[before].min())
+
+    @property
+    def need_bytes(self) -> int:
+        """The room that the fixed order keeps for itself, and what is on disk ahead of its turn."""
+        return sum(self._fallback.splits[0]) - self._least_bytes + self._early_bytes
+
+    def headroom_bytes(self, wanted_bytes: float) -> int:
+        """How much more is sure to be granted. Work it out afresh if it seems less than wanted."""
+        if self._least_bytes - self._early_bytes < wanted_bytes:
+            self.first_task()
+        return self._least_bytes - self._early_bytes
 
     def count(self, file: int, size: int) -> None:
         if self._is_new_and_early(file):

@@ -1,7 +1,6 @@
 """The tasks with several inputs, as a graph. Only they can gridlock the buffer."""
 
 from collections.abc import Iterator
-from functools import cached_property
 from typing import Any
 
 import numpy as np
@@ -9,6 +8,7 @@ from scipy.sparse import coo_array
 from scipy.sparse.csgraph import connected_components, reverse_cuthill_mckee
 
 from carousel.core.plan.demand import Demand, Flags, Ints, middles, ranks
+from carousel.core.plan.layout import Layout
 
 # A file is hot if it has this many times the readers of the typical file. Hot files tie
 # everything to everything, so they say nothing about which tasks belong together.
@@ -30,6 +30,7 @@ class Joins:
         inputs = (np.cumsum(used, dtype=np.int32) - np.int32(1))[inputs]
         readers = np.bincount(inputs, minlength=len(self.files))
         self.hot: Flags = readers > HOT_FACTOR * np.median(readers)
+        self._declared, self._readers, self._demand = (counts, inputs), readers, demand
         task = np.repeat(np.arange(len(counts), dtype=np.int32), counts)
         first_reader = np.full(len(self.files), len(counts), np.int32)
         np.minimum.at(first_reader, inputs, task)
@@ -57,13 +58,9 @@ class Joins:
         self.wanted: Flags = np.zeros(len(self.files), np.bool_)
         self.wanted[self.inputs] = True
 
-    @cached_property
-    def to_read(self) -> Ints:
-        return np.flatnonzero(self.wanted & ~self.on_disk).astype(np.int32)
-
     def fixed_orders(self) -> Iterator[Ints]:
-        """Each open task's turn: by cluster, by cluster with its band narrowed, as listed, and by
-        where most of its inputs are in the inventory.
+        """Each open task's turn: by cluster, by cluster with its band narrowed, as listed, by
+        where most of its inputs are in the inventory, by the band of the hot files, and as on tape.
         """
         yield self._turns(np.lexsort((self._cluster, self._family)))
         if self._links.nnz:
@@ -73,6 +70,29 @@ class Joins:
         cold = ~self.hot[self.inputs]
         middle = middles(self.task[cold], self.files[self.inputs[cold]], len(self.counts))
         yield ranks(np.argsort(middle, kind="stable"))
+        if self.hot.any():
+            yield self._turns(self._by_hot_files())
+        yield self._turns(self._as_on_tape())
+
+    def _by_hot_files(self) -> Ints:
+        """Hot files that are alike, such as each night's calibrations, do say what belongs
+        together. Only those that stand out even among them are left out.
+        """
+        counts, inputs = self._declared
+        tasks = len(counts)
+        linking = (self._readers <= HOT_FACTOR * np.median(self._readers[self.hot]))[inputs]
+        linking &= self._readers[inputs] > 1
+        task = np.repeat(np.arange(tasks, dtype=np.int32), counts)
+        links = _graph(task[linking], tasks + inputs[linking], tasks + len(self.files))
+        order: Ints = reverse_cuthill_mckee((links + links.T).tocsr(), True)
+        return order[order < tasks]
+
+    def _as_on_tape(self) -> Ints:
+        counts, inputs = self._declared
+        nothing, demand = np.zeros(len(self.files), np.bool_), self._demand
+        layout = Layout(counts, inputs, self.size, self.cartridge, nothing, demand.cartridges)
+        position = demand.position[self.files][inputs] * layout.leads
+        return np.lexsort((np.maximum.reduceat(position, np.cumsum(counts) - counts), layout.turn))
 
     def earliest(self, turn: Ints) -> Ints:
         """For each file, the first turn of a task that reads it."""

@@ -8,37 +8,34 @@ import numpy as np
 
 from carousel.core.plan.demand import Demand, Want
 from carousel.core.plan.guard import Fallback, find_fallback
-from carousel.core.plan.itinerary import Itinerary
 from carousel.core.plan.joins import Joins, has_joins
 from carousel.core.plan.planner import (
     Plan,
-    Planner,
     least_buffer_bytes,
+    make_plan,
     shortfall,
-    sweep_is_sure,
 )
+from carousel.core.plan.progress import Progress
 from carousel.errors import CarouselError, TooLarge
 from carousel.units import size
 
 
 @dataclass(frozen=True, slots=True)
 class Proposal:
-    itinerary: Itinerary
+    progress: Progress
     joiners: list[int]  # the waiting campaigns that it includes
     crowded_out: list[int]  # those that it leaves out, and would even if the buffer were empty
     drain: bool  # an emptier buffer would let in one that it leaves out, or might give it a proof
 
 
-def propose(
-    planner: Planner, demand: Demand, waiting: list[Want], full_shares: tuple[int, ...]
-) -> Proposal:
+def propose(demand: Demand, waiting: list[Want], full_shares: tuple[int, ...]) -> Proposal:
     """Plan for the active campaigns, and for as many of the waiting ones as fit beside them.
 
     If the live nodes are too few for any plan, it is made for `full_shares`: following that as far
     as room allows leaves a way to finish once the other nodes are back.
     """
     demand = replace(demand, cartridge=demand.cartridge.copy())  # a repack writes to this column
-    trial = partial(_trial, planner, demand)
+    trial = partial(_trial, demand)
     plan, drain = trial(waiting) if waiting else (None, False)
     joiners = waiting if plan else []
     crowded_out = [] if plan or drain else [want.campaign for want in waiting]
@@ -51,14 +48,14 @@ def propose(
                 plan, joiners = larger, [*joiners, want]
             elif not if_drained:
                 crowded_out.append(want.campaign)
-    plan = plan or planner(replace(demand, lean=drain))
+    plan = plan or make_plan(demand)
     if not plan.certified and sum(full_shares) > sum(demand.shares):
-        plan = planner(replace(demand, shares=full_shares))
+        plan = make_plan(replace(demand, shares=full_shares))
     drain |= not (plan.certified or plan.fallback) and len(demand.leaving) > 0
-    return Proposal(Itinerary(plan), [want.campaign for want in joiners], crowded_out, drain)
+    return Proposal(Progress(plan), [want.campaign for want in joiners], crowded_out, drain)
 
 
-def _trial(planner: Planner, demand: Demand, joiners: list[Want]) -> tuple[Plan | None, bool]:
+def _trial(demand: Demand, joiners: list[Want]) -> tuple[Plan | None, bool]:
     """A plan that lets them in. Failing that, whether a drained buffer would."""
     wants = list({want.campaign: want for want in demand.wants + joiners}.values())
     demand, from_empty = replace(demand, wants=wants), None
@@ -67,9 +64,9 @@ def _trial(planner: Planner, demand: Demand, joiners: list[Want]) -> tuple[Plan 
         empty = demand.emptied()
         from_empty = find_fallback(empty, Joins(empty)) if has_joins(empty) else None
         alone = sum(want.joined for want in wants) == 1  # its review has found it a way
-        if not (from_empty or alone or sweep_is_sure(empty)):
+        if not (from_empty or alone):
             return None, False
-    plan = planner(demand)
+    plan = make_plan(demand)
     if plan.certified and _splits(plan.fallback) >= _splits(from_empty):
         return plan, False
     return None, not shortfall(demand.emptied())

@@ -11,8 +11,6 @@ import numpy as np
 from carousel.core.catalog import records as r
 from carousel.core.catalog.campaign import Campaign
 from carousel.core.context import Context
-from carousel.core.plan.demand import Ints
-from carousel.core.plan.planner import Plan
 from carousel.core.plan.proposals import Proposal
 from carousel.core.tasks.queues import TaskQueues
 from carousel.core.tasks.readers import Readers
@@ -39,21 +37,15 @@ class Additions:
             self._readers = Readers(self._batches | longer, self._size)
         return proposal
 
-    def let_in(self, plan: Plan, on_disk: Ints) -> bool:
-        """Also for a campaign that was withdrawn meanwhile, since the plan names its tasks.
-
-        Say whether the plan counted on a file for them that has left the buffer since.
-        """
+    def let_in(self) -> None:
+        """Also for a campaign that was withdrawn meanwhile, since the plan names its tasks."""
         if self._readers is None:
-            return False
-        context, lacking = self._context, False
-        gone = np.setdiff1d(plan.demand.on_disk, on_disk)
+            return
+        context = self._context
         for number, (blob, tasks) in self._lists.items():
             queue, before = self._queues.all[number], context.catalog.campaigns[number].tasks
             context.catalog.attach(blob, tasks)
             context.record(r.TasksAdded(context.now, number, blob, context.next_id))
             queue.fit_columns()
             self._queues.offer(queue, np.arange(before.count, tasks.count, dtype=np.int32))
-            lacking |= bool(np.isin(tasks.inputs[len(before.inputs) :], gone).any())
         self._queues.use(self._readers)
-        return lacking

@@ -1,70 +1,212 @@
-"""How much of the buffer a campaign may fill with work that is not running.
+"""Who may hold how much of the buffer.
 
-The budgets share a pool of half the room that the plan leaves, and each is in proportion to
-what is left of the pool. However many campaigns stall, the other half keeps the drives streaming.
+A campaign is *charged* every byte that it claims and that is owed, on order or on disk, whether its
+task waits or runs, and whoever else claims it too. Three limits apply.
+
+- Its *backlog*, the part that waits for a slot or for its owner, comes from a pool that all share.
+- Its *window* bounds the whole charge. Any campaign may fall sick and keep what it holds, so it
+  earns its window by committing, and the more slowly the more that sick campaigns hold already.
+- Its *reserve* is what it needs to keep the drives streaming. While it is healthy, no other
+  campaign may take that.
 """
 
-from carousel.core.tasks.queues import MAX_READY, TaskQueues
+import math
+from dataclasses import dataclass
 
-POOL_SHARE = 1 / 2
-# Times what is left of the pool. Past the first, no new visit reads for the campaign. Visits that
-# are under way go on until the second, so that a busy campaign does not cost mounts.
-SOFT_FACTOR = 1 / 2
-HARD_FACTOR = 4
-# When the pool is spent, the campaigns that are running split this much of the rest of the room.
-FLOOR_SHARE = 1 / 8
-CONGESTED_SHARE = 1 / 16  # of the pool: with more work than this waiting, slots set the pace
-CHURN_SHARE = 1 / 128  # of the pool: the budgets are worked out again after so much change
+import numpy as np
+
+from carousel.core.buffer.copies import Buffer
+from carousel.core.catalog.campaign import LAST_CLAIMING
+from carousel.core.plan.demand import Floats
+from carousel.core.plan.progress import Progress
+from carousel.core.plan.shares import FED_SHARE, backlog_limits
+from carousel.core.recall.outlook import Outlook
+from carousel.core.tasks.attempts import TaskQueue
+from carousel.core.tasks.queues import MAX_READY, WIDE_READERS, TaskQueues
+
+RESERVED_SHARE = 1 / 2  # of the buffer: the most for all reserves, split by the campaigns' sizes
+# To earn half of what sick campaigns have left, a campaign must commit this many times what they
+# hold. It starts with a credit, and the sick with a little, so that none ever has the whole buffer.
+CAUTION, CREDIT_SHARE, DOUBT_SHARE = 4, 1 / 4, 1 / 128
+LEAST_WINDOW_SHARE = 1 / 8  # of what they have left: it gets this much if it needs it to stream
+STREAMING_FILES = 4  # for each drive: on order, being read, waiting and running
+SPILL_SHARE = 3 / 4  # of the room that nobody holds or needs: for files shared with the crowded
+
+
+@dataclass(slots=True)
+class Account:
+    """In bytes, but for `fullness`."""
+
+    queue: TaskQueue
+    unread: float  # owed files included
+    charge: float
+    starved: bool  # it could run, and has nothing under way: no limit may keep it from starting
+    soft_limit: float = 0
+    fullness: float = 0  # its backlog, in parts of what keeps its slots busy
+    window: float = 0
+    reserve: float = 0
 
 
 class Budgets:
-    def __init__(self, queues: TaskQueues) -> None:
-        self._queues = queues
-        self._pool_bytes = 0.0
-        self._draining: frozenset[int] = frozenset()  # to look at again when their queues run dry
-        self.soft: frozenset[int] = frozenset()  # campaigns over each limit
-        self.hard: frozenset[int] = frozenset()
+    def __init__(self, queues: TaskQueues, buffer: Buffer, outlook: Outlook) -> None:
+        self._queues, self._buffer, self._outlook = queues, buffer, outlook
+        self.accounts: dict[int, Account] = {}  # of the live campaigns that the plan covers
+        self.soft: frozenset[int] = frozenset()  # campaigns that get no new visit
+        self.hard: frozenset[int] = frozenset()  # that get no new read
         self.stalled: frozenset[int] = frozenset()  # over the hard limit, and not draining
         self.standing: frozenset[int] = frozenset()  # over either, until an owner or a pool acts
-        self.congested = False
-        self.idle_bytes = 0.0  # pinned by held tasks and stalled campaigns
+        self.barring: frozenset[tuple[int, int]] = frozenset()  # the first holds up the second
+        self.shared: Floats = np.zeros((0, 0))  # by column and column: see Progress.shared_bytes
+        self.sick_bytes = self.running_bytes = self.owed_bytes = 0.0
+        self._kept_bytes = 0.0  # of the free room: for reserves
+        self._all_starved = False  # or stalled, so that no reserve is of use to anyone
+        self._base: dict[int, float] = {}
+        self._booked_bytes = self._used_bytes = 0  # at the last update
 
-    def update(self, room_bytes: int) -> bool:
-        """Say whether the set of campaigns over either limit has changed."""
-        queues, pool_bytes = self._queues, POOL_SHARE * max(room_bytes, 0)
-        if (
-            queues.churn_bytes <= CHURN_SHARE * pool_bytes
-            and pool_bytes == self._pool_bytes
-            and self._draining <= queues.waiting.keys()
+    def recount(self, progress: Progress) -> None:
+        """Until the next count, a charge is its base less what is unread or has been committed."""
+        queues, sizes, on_disk = self._queues, progress.plan.demand.size, self._buffer.files()
+        claimed = progress.by_campaign(progress.unread_by_kind + progress.owed_by_kind).tolist()
+        self._base = {
+            campaign: unread_bytes + _committed_bytes(queues.all[campaign])
+            for campaign, unread_bytes in zip(progress.campaigns, claimed, strict=True)
+        }
+        readers, known = queues.readers, on_disk[on_disk < len(sizes)]
+        for campaign, files, tasks in readers.of(known, WIDE_READERS) if readers else ():
+            if campaign in self._base:
+                files = files[queues.all[campaign].campaign.state[tasks] <= LAST_CLAIMING]
+                self._base[campaign] += float(sizes[files[np.diff(files, prepend=-1) != 0]].sum())
+        self.reshare(progress)
+
+    def reshare(self, progress: Progress) -> None:
+        self.shared = progress.shared_bytes()
+
+    def churn_bytes(self, progress: Progress) -> float:
+        """How much has been booked, ordered or removed since the last update."""
+        booked_bytes = abs(progress.booked_bytes - self._booked_bytes)
+        return booked_bytes + abs(self._buffer.used_bytes - self._used_bytes)
+
+    def room_bytes(self, campaign: int, progress: Progress) -> float:
+        """What may be booked now on its behalf. All since the last update is put down to it."""
+        account = self.accounts.get(campaign)
+        if account is None:
+            return 0
+        since_bytes = max(progress.booked_bytes - self._booked_bytes, 0)
+        ordered_bytes = max(self._buffer.used_bytes - self._used_bytes, 0)
+        free_bytes = self._buffer.free_bytes - self.owed_bytes - max(since_bytes - ordered_bytes, 0)
+        charge_bytes = account.charge + since_bytes
+        unreserved_bytes = max(free_bytes - self._kept_bytes, account.reserve - charge_bytes)
+        room_bytes = min(unreserved_bytes, account.window - charge_bytes)
+        if account.starved:  # one task at least, and a batch if that is all that goes on
+            most_bytes = max(progress.plan.largest_task_bytes, self._all_starved * free_bytes / 2)
+            most_bytes = most_bytes if self._all_starved else min(most_bytes, unreserved_bytes)
+            room_bytes = max(room_bytes, most_bytes - since_bytes)
+        return min(room_bytes, free_bytes)
+
+    def update(self, progress: Progress, inflow: Floats, rate: float, *, spill: bool) -> bool:
+        """Say whether what may be read has changed. `inflow` is by column, and `rate` is one
+        drive's. Without `spill`, a campaign that is over budget holds up all that it shares.
+        """
+        before = self.soft, self.hard, self.stalled, self.barring
+        self._booked_bytes, self._used_bytes = progress.booked_bytes, self._buffer.used_bytes
+        self._open_accounts(progress, inflow)
+        soft, hard = self._limit_backlogs()
+        self._set_windows(rate)
+        hard |= {c for c, a in self.accounts.items() if a.charge > a.window and not a.starved}
+        self.soft, self.hard = frozenset(soft | hard), frozenset(hard)
+        self.stalled = frozenset(c for c in hard if self.accounts[c].queue.stalled)
+        self.standing = frozenset(c for c in self.soft if self.accounts[c].queue.standing)
+        self.owed_bytes = 0
+        if progress.debts:
+            payable = progress.plan.kinds.readers @ ~progress.flags(self.stalled)
+            self.owed_bytes = float(progress.owed_by_kind @ payable)
+        self.barring = self._bar(progress, spill) if self.soft else frozenset()
+        return before != (self.soft, self.hard, self.stalled, self.barring)
+
+    def _open_accounts(self, progress: Progress, inflow: Floats) -> None:
+        unread = progress.by_campaign(progress.unread_by_kind).tolist()
+        owed = progress.by_campaign(progress.owed_by_kind).tolist()
+        self.accounts = {}
+        for campaign, unread_bytes, owed_bytes, drives in zip(
+            progress.campaigns, unread, owed, inflow.tolist(), strict=True
         ):
-            return False
-        queues.reset_churn()
-        self._pool_bytes = pool_bytes
-        live = queues.live.values()
-        pinned_bytes = sum([queue.pinned_bytes for queue in live])
-        left_bytes = pool_bytes - pinned_bytes
-        running = max(sum([not queue.stalled for queue in live]), 1)
-        floor_bytes = FLOOR_SHARE * max(room_bytes - pinned_bytes, 0) / running
-        soft, hard, flowing_bytes, self.idle_bytes = [], [], 0.0, 0.0
-        for queue in live:
-            backlog_bytes = queue.backlog_bytes
-            least_bytes = -1 if queue.stalled else floor_bytes
-            if (
-                queue.pinned_bytes > max(HARD_FACTOR * left_bytes, least_bytes)
-                or len(queue.ready) >= MAX_READY
-            ):
-                hard.append(queue.id)
-            elif backlog_bytes > max(SOFT_FACTOR * left_bytes, least_bytes):
-                soft.append(queue.id)
-            self.idle_bytes += queue.held_bytes
-            if queue.stalled:
-                self.idle_bytes += backlog_bytes
-            else:
-                flowing_bytes += backlog_bytes
-        self.congested = flowing_bytes > CONGESTED_SHARE * pool_bytes
-        before = (self.soft, self.hard, self.stalled)
-        self.stalled = frozenset(other for other in hard if queues.live[other].stalled)
-        self.soft, self.hard = frozenset(soft + hard), frozenset(hard)
-        self.standing = frozenset(other for other in self.soft if queues.live[other].standing)
-        self._draining = self.soft & queues.waiting.keys()
-        return (self.soft, self.hard, self.stalled) != before
+            queue = self._queues.live.get(campaign)
+            if queue and (queue.open_tasks or queue.held):
+                charge = self._base[campaign] - unread_bytes - _committed_bytes(queue)
+                if campaign in self.stalled:  # its debts are not being paid
+                    charge -= owed_bytes
+                starved = not (queue.runs or queue.ready or owed_bytes or drives or queue.stalled)
+                account = Account(queue, unread_bytes + owed_bytes, max(charge, 0), starved)
+                self.accounts[campaign] = account
+        self._all_starved = all(a.starved or a.queue.stalled for a in self.accounts.values())
+
+    def _limit_backlogs(self) -> tuple[set[int], set[int]]:
+        accounts, soft, hard = self.accounts.values(), set(), set()
+        backlogs = [a.charge if a.queue.stalled else a.queue.pinned_bytes for a in accounts]
+        total_bytes, running = sum(backlogs), sum([not a.queue.stalled for a in accounts])
+        running_bytes = sum([a.queue.running_bytes for a in accounts if not a.queue.stalled])
+        self.running_bytes = max(min(running_bytes, self._buffer.used_bytes - total_bytes), 0)
+        room_bytes = self._buffer.room_bytes - self.running_bytes
+        limits = [
+            backlog_limits(room_bytes, total_bytes, running, stalled=s) for s in (False, True)
+        ]
+        for account, backlog_bytes in zip(accounts, backlogs, strict=True):
+            queue = account.queue
+            account.soft_limit, hard_limit = limits[queue.stalled]
+            account.fullness = queue.backlog_bytes / max(FED_SHARE * account.soft_limit, 1)
+            if backlog_bytes > hard_limit or len(queue.ready) >= MAX_READY:
+                hard.add(queue.id)
+            elif backlog_bytes - queue.held_bytes > account.soft_limit:
+                soft.add(queue.id)
+        return soft, hard
+
+    def _set_windows(self, rate: float) -> None:
+        room_bytes, accounts = self._buffer.room_bytes, self.accounts.values()
+        sick = [a.queue.stalled or a.queue.id in self._outlook.slow for a in accounts]
+        stuck = [a.charge if s else a.queue.held_bytes for a, s in zip(accounts, sick, strict=True)]
+        self.sick_bytes = min(sum(stuck), self._buffer.used_bytes)
+        sizes = [a.queue.campaign.facts.input_bytes * a.queue.distinct for a in accounts]
+        reserve_share, self._kept_bytes = RESERVED_SHARE * room_bytes / max(sum(sizes), 1), 0
+        for account, is_sick, own_bytes, size in zip(accounts, sick, stuck, sizes, strict=True):
+            others_bytes = max(self.sick_bytes - own_bytes, 0)
+            rest_bytes = max(room_bytes - others_bytes, 0)
+            proof_bytes = _committed_bytes(account.queue) + CREDIT_SHARE * rest_bytes + 1
+            doubt_bytes = CAUTION * (others_bytes + DOUBT_SHARE * room_bytes)
+            least_bytes = STREAMING_FILES * self._outlook.drives * account.queue.task_bytes
+            account.window = max(
+                rest_bytes * proof_bytes / (proof_bytes + doubt_bytes),
+                min(LEAST_WINDOW_SHARE * rest_bytes, least_bytes),
+            )
+            if not is_sick and account.queue.id in self._outlook.loads:
+                need_bytes = self._need_bytes(account.queue, rate)
+                most_bytes = min(account.window, account.charge + account.unread)
+                account.reserve = min(reserve_share * size, need_bytes, most_bytes)
+                self._kept_bytes += max(account.reserve - account.charge, 0)
+
+    def _need_bytes(self, queue: TaskQueue, rate: float) -> float:
+        """What its running tasks hold, by Little's law, and as much again for what is coming."""
+        outlook = self._outlook
+        run_s, appetite = outlook.loads[queue.id].run_s, outlook.shares[queue.id].appetite
+        if not (queue.single and run_s):
+            return math.inf
+        each_bytes = 2 * rate * run_s + STREAMING_FILES * queue.task_bytes
+        return min(appetite, outlook.drives) * each_bytes
+
+    def _bar(self, progress: Progress, spill: bool) -> frozenset[tuple[int, int]]:
+        """A campaign that is over budget holds up another unless all the files that they share
+        fit. Reading only a part of them would free nobody.
+        """
+        over, others = progress.flags(self.soft), progress.flags(self.accounts.keys() - self.hard)
+        shared = self.shared * over[:, None] * others
+        np.fill_diagonal(shared, 0)
+        one, other = np.nonzero(shared)
+        reserved_bytes = sum([account.reserve for account in self.accounts.values()])
+        spare_bytes = spill * (self._buffer.room_bytes - self.sick_bytes - reserved_bytes)
+        order = np.argsort(shared[one, other], kind="stable")
+        beyond = order[np.cumsum(shared[one, other][order]) > SPILL_SHARE * spare_bytes]
+        name = progress.campaigns
+        return frozenset((name[one[pair]], name[other[pair]]) for pair in beyond)
+
+
+def _committed_bytes(queue: TaskQueue) -> float:
+    return queue.campaign.facts.committed_input_bytes * queue.distinct

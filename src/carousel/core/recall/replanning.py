@@ -2,7 +2,6 @@
 
 from collections.abc import Callable
 from functools import partial
-from typing import NamedTuple
 
 import numpy as np
 
@@ -16,11 +15,10 @@ from carousel.core.context import Context
 from carousel.core.peers.shares import targets
 from carousel.core.plan.demand import Demand, Ints, Want
 from carousel.core.plan.guard import Guard
-from carousel.core.plan.itinerary import Itinerary
-from carousel.core.plan.planner import Plan, make_plan
+from carousel.core.plan.planner import Plan
 from carousel.core.plan.proposals import Proposal, propose, refusal
 from carousel.core.recall.additions import Additions
-from carousel.core.recall.admission import Admission, Lack
+from carousel.core.recall.admission import Admission
 from carousel.core.recall.media import Media
 from carousel.core.recall.visits import Visits
 from carousel.core.tasks.attempts import TaskQueue
@@ -35,16 +33,6 @@ LATER_SWEEP = "a later sweep has begun"
 BY_THE_OWNER = "by the owner"
 RETRY_SHARE = 1 / 50  # a campaign that must wait is tried again after so much of the open work
 CROWDED_RETRY_SHARE = 1 / 8
-IDLE_STEPS = 16  # what stalled work pins counts as changed in so many steps of the buffer
-
-
-class _Asked(NamedTuple):
-    """How things stood when a plan was begun."""
-
-    incomplete: bool
-    quiet: bool
-    at_a_stop: bool
-    answers: int
 
 
 class Replanner:
@@ -63,23 +51,17 @@ class Replanner:
         self._answers: list[Callable[[], None]] = []  # to those retries, after the next plan
         self.busy = False
         self._stale = True
-        self._incomplete = False  # the plan in force lacks files that are claimed
         self._storage_known = False
         # An earlier leader's reads may be queued, and no joined task comes in until they count.
         self._tape_known = not any(c.facts.spans for c in context.catalog.campaigns)
         self._copies_known = False  # all that earlier leaders ordered
         self._retry_below: int | None = None  # open tasks
         self._drain_to_bytes = 0
-        # Planned around since a task last ended. A plan can itself change what is in the way.
-        self._tried_obstacles: set[object] = set()
-        self._planned_obstacles: object = None
-        self._planned_tasks = 0
         context.barrier(self._storage_is_known)
 
-    def replan(self, *, incomplete: bool = False) -> None:
+    def replan(self) -> None:
         self._stale, self.crowded_out = True, []
-        self._incomplete |= incomplete
-        self._admission.search_again()
+        self._admission.review(recount=True)
 
     def advance(self) -> None:
         if self.busy:
@@ -87,7 +69,7 @@ class Replanner:
         admission, queues = self._admission, self._queues
         if self._media.rerouted:
             self._media.rerouted = False
-            self.replan(incomplete=True)
+            self.replan()
         self._copies_known |= self._visits.trusted
         if self._visits.trusted and not self._tape_known:
             self._tape_known = True
@@ -97,12 +79,6 @@ class Replanner:
             self._stale = True
         if admission.frozen:
             self._stale |= self._buffer.used_bytes <= self._drain_to_bytes or admission.quiet
-        self._stale |= self._incomplete and self._at_a_stop()
-        if admission.budgets.standing and (itinerary := admission.itinerary):
-            self._stale |= itinerary.would_strand(admission.budgets.standing)
-        if admission.obstructed:
-            admission.obstructed = False
-            self._stale |= self._has_new_obstacles()
         if not self._stale:
             return
         batches = {queue.id: queue.campaign.tasks for queue in queues.all if _may_read(queue)}
@@ -160,16 +136,7 @@ class Replanner:
 
     def tasks_withdrawn(self) -> None:
         self._stale |= self._retry_below is not None
-        self._admission.search_again()
-
-    def review_postponed(self) -> None:
-        """A campaign that was moved to the end of the plan moves back once it has caught up."""
-        if itinerary := self._admission.itinerary:
-            for want in itinerary.plan.demand.wants:
-                queue = self._queues.all[want.campaign]
-                caught_up = queue.live and not queue.stalled and not queue.ready
-                if want.postponed and caught_up and queue.id not in self._admission.budgets.soft:
-                    self._stale = True
+        self._admission.review(recount=True)
 
     def review(
         self, spec: CampaignSpec, tasks: TaskBatch, then: Callable[[CarouselError | None], None]
@@ -184,22 +151,19 @@ class Replanner:
         self._context.run(lambda: next(filter(None, reasons), None), then)
 
     def review_buffer_limit(self, buffer_bytes: int) -> None:
-        itinerary = self._admission.itinerary
+        progress, guard = self._admission.progress, self._admission.guard
         shares = self._nominal_shares(draining=False, limit_bytes=buffer_bytes)
-        if itinerary is None or not itinerary.todo.any():
+        if progress is None or not progress.state.any():
             return
-        plan = itinerary.plan
-        largest_bytes = int(plan.demand.size[plan.files[itinerary.todo]].max())
+        plan = progress.plan
+        largest_bytes = int(plan.demand.size[progress.state > 0].max())
         if largest_bytes > max(shares, default=0):
             raise Conflict(
                 f"a buffer of {size(buffer_bytes)} leaves each node at most "
                 f"{size(max(shares, default=0))}, and a file of {size(largest_bytes)} is still "
                 "to be read"
             )
-        need_bytes = itinerary.need_bytes + itinerary.early_bytes
-        if reserve_bytes := sum(plan.demand.shares) - plan.room_bytes:  # what a fixed order needs
-            pinned_bytes = itinerary.joined_bytes(self._buffer.files())
-            need_bytes = min(need_bytes, pinned_bytes + reserve_bytes)
+        need_bytes = guard.need_bytes if guard else 0
         if need_bytes > buffer_bytes and buffer_bytes < sum(plan.demand.shares):
             raise Conflict(
                 f"the running campaigns need {size(need_bytes)} of buffer to finish, which is more "
@@ -221,24 +185,6 @@ class Replanner:
 
     def _open_tasks(self) -> int:
         return sum([queue.open_tasks for queue in self._queues.live.values()])
-
-    def _obstacles(self) -> object:
-        """What a new plan would put last, or work around."""
-        held = sum([len(queue.held) for queue in self._queues.live.values()])
-        budgets = self._admission.budgets
-        idle = IDLE_STEPS * budgets.idle_bytes // max(self._buffer.room_bytes, 1)
-        owed = bool(self._admission.itinerary and self._admission.itinerary.owed_bytes)
-        return budgets.soft, self._admission.closed, held, idle, owed, self._admission.rescues
-
-    def _has_new_obstacles(self) -> bool:
-        if self._planned_tasks == self._open_tasks():
-            return self._obstacles() not in self._tried_obstacles
-        return self._obstacles() != self._planned_obstacles
-
-    def _at_a_stop(self) -> bool:
-        """Whether the plan in force has no more to give, and not for want of drives or slots."""
-        admission = self._admission
-        return admission.lack is not Lack.NOTHING and not admission.budgets.soft and admission.quiet
 
     def _indexed(self, readers: Readers) -> None:
         self.busy = False
@@ -274,21 +220,16 @@ class Replanner:
             on_disk=self._buffer.files(),
             leaving=self._buffer.leaving(),
             closed=admission.closed,
-            idle_bytes=int(admission.budgets.idle_bytes),
             past=[self._past(queue) for queue in self._cast() if queue not in active],
         )
         joiners = [self._want(queue, joining=True) for queue in waiting]
-        if self._planned_tasks != self._open_tasks():
-            self._tried_obstacles.clear()
-        self._planned_obstacles, self._planned_tasks = self._obstacles(), self._open_tasks()
-        self._tried_obstacles.add(self._planned_obstacles)
-        asked = _Asked(self._incomplete, admission.quiet, self._at_a_stop(), len(self._answers))
-        self.busy, self._stale, self._incomplete, self._retry_below = True, False, False, None
+        self.busy, self._stale, self._retry_below = True, False, None
         full_shares = self._nominal_shares(draining=False)
-        work = partial(propose, make_plan, demand, joiners, full_shares)
+        work = partial(propose, demand, joiners, full_shares)
         additions = Additions(self._context, queues, [queue.campaign for queue in waiting])
         self._context.run(
-            partial(additions.index_after, work), partial(self._planned, asked, additions)
+            partial(additions.index_after, work),
+            partial(self._planned, admission.quiet, len(self._answers), additions),
         )
 
     def _cast(self) -> list[TaskQueue]:
@@ -324,51 +265,39 @@ class Replanner:
             open=is_open,
             priority=campaign.facts.priority,
             held=held,
-            postponed=queue.id in self._admission.budgets.soft,
-            stalled=queue.id in self._admission.budgets.standing,
         )
 
-    def _planned(self, asked: _Asked, additions: Additions, proposal: Proposal) -> None:
+    def _planned(self, quiet: bool, answers: int, additions: Additions, proposal: Proposal) -> None:
+        """When it was begun, the buffer was `quiet` or not, and so many `answers` were due."""
         self.busy, self.crowded_out = False, [] if self._stale else proposal.crowded_out
-        admission, queues, itinerary = self._admission, self._queues, proposal.itinerary
-        plan, old = itinerary.plan, admission.itinerary
+        admission, queues, plan = self._admission, self._queues, proposal.progress.plan
         on_disk = np.r_[self._buffer.files(), self._buffer.leaving()]
         guard = Guard(plan.fallback, self._catalog, on_disk) if plan.fallback else None
         if not (plan.certified or guard) and self._evict_returned(plan):
             admission.frozen = self._stale = True
-            self._incomplete |= asked.incomplete
             return
-        safe = self._catch_up(itinerary)
-        overtaken = (plan.certified and not safe) or bool(guard and not guard.catch_up(on_disk))
+        overtaken = bool(guard and not guard.catch_up(on_disk))
         if proposal.joiners:
-            overtaken |= not itinerary.proven(self._buffer.shares) or not self._covers(plan)
-        # An unproven plan could lead to a dead end, so the old one goes on while it can.
-        at_its_end = asked.incomplete and asked.at_a_stop
-        if safe or old is None or at_its_end or admission.unsure or _is_closer(itinerary, old):
-            admission.follow(itinerary)
-        else:
-            self._incomplete |= asked.incomplete
+            overtaken |= not plan.fits(self._buffer.shares) or not self._covers(plan)
+        admission.follow(proposal.progress)
         if not overtaken:
             if proposal.joiners:
-                if additions.let_in(plan, self._buffer.files()):
-                    self.replan(incomplete=True)
+                additions.let_in()
                 self._let_in(proposal.joiners, plan)
             # Where no order can be found again, the one in force is still good.
-            if guard or proposal.joiners or admission.unsure or not plan.joined.any():
+            if guard or proposal.joiners or admission.unsure or not plan.starts:
                 admission.obey(guard)
             if plan.fallback and plan.fallback.fixed and self._copies_known:
                 copy_snapshot.take(self._context, self._buffer)
-            for _ in range(asked.answers):
+            for _ in range(answers):
                 self._answers.pop(0)()
-        # Files that are pinned now may be all that rules out a better order, and they will go.
-        pinned_bytes = itinerary.joined_bytes(plan.demand.on_disk)
-        improvised = plan.pinned_bytes and not (plan.fallback and plan.fallback.fixed)
-        if not safe or any(self._waits(queue) for queue in queues.all):
+        if not plan.certified or any(self._waits(queue) for queue in queues.all):
             self._retry_after(RETRY_SHARE)
-        elif improvised or 2 * pinned_bytes > plan.room_bytes == sum(plan.demand.shares):
+        elif plan.fallback and not plan.fallback.fixed:
+            # Files that are pinned now may be all that rules out a fixed order, and they will go.
             self._retry_after(CROWDED_RETRY_SHARE)
         # Admission stops while the buffer drains, or while a plan that was overtaken is made again.
-        admission.frozen = overtaken or (proposal.drain and not asked.quiet)
+        admission.frozen = overtaken or (proposal.drain and not quiet)
         self._drain_to_bytes = self._buffer.used_bytes // 2
         self._stale |= overtaken
         admission.reconsider()
@@ -376,7 +305,7 @@ class Replanner:
     def _evict_returned(self, plan: Plan) -> bool:
         """No order fits. Say whether copies that were counted as gone are back, and in the way."""
         returned = copy_snapshot.returned(self._context, self._buffer)
-        returned = [c for c in returned if c.file < len(plan.joined) and plan.joined[c.file]]
+        returned = [c for c in returned if plan.is_joined(c.file)]
         for copy in returned:
             self._buffer.evict(copy)
         return bool(returned)
@@ -421,46 +350,6 @@ class Replanner:
         if len(tasks):
             reason = LATER_SWEEP if swept else BY_THE_OWNER
             self._context.set_tasks(queue.id, tasks, TaskState.OPEN, reason)
-
-    def _catch_up(self, itinerary: Itinerary) -> bool:
-        """Allow for what was ordered and deleted while the plan was made. Is it still proven?"""
-        plan, buffer, sizes = itinerary.plan, self._buffer, self._catalog.files.size.data
-        on_disk = buffer.files()
-        places = plan.place[on_disk[on_disk < len(plan.place)]]
-        places = places[places >= 0]
-        steps = np.searchsorted(plan.starts, places, "right") - 1
-        for place, file, step in np.c_[places, plan.files[places], steps].tolist():
-            if itinerary.joined_todo[place]:
-                itinerary.count_early(file, sizes[file], step)
-            itinerary.strike(place)
-            itinerary.touch(step)
-        gone = plan.demand.on_disk[~np.isin(plan.demand.on_disk, on_disk, kind="table")]
-        for file in _still_wanted(plan, gone, self._queues).tolist():
-            itinerary.give_back(file, sizes[file], self._media.cartridge(file))
-        total_bytes, safe = sum(plan.demand.shares), plan.certified
-        if itinerary.early_bytes:
-            safe &= itinerary.need_bytes + itinerary.early_bytes <= total_bytes
-        if itinerary.owed_bytes:
-            safe &= itinerary.joined_bytes(on_disk) + plan.gap_bytes <= total_bytes
-        return safe
-
-
-def _still_wanted(plan: Plan, files: Ints, queues: TaskQueues) -> Ints:
-    """Those of the files that a task of the plan reads, unless it has committed since."""
-    wants = {want.campaign: want for want in plan.demand.wants}
-    found = [files[:0]]
-    for campaign, file, tasks in queues.readers.of(files) if queues.readers else ():
-        if campaign in wants:
-            unfinished = queues.all[campaign].campaign.state[tasks] <= TaskState.DEFERRED
-            found.append(file[wants[campaign].open[tasks] & unfinished])
-    return np.unique(np.concatenate(found))
-
-
-def _is_closer(new: Itinerary, old: Itinerary) -> bool:
-    """Where neither plan is proven for the nodes that will be there, which asks for less room."""
-    old_bytes = old.need_bytes + old.early_bytes + old.owed_bytes
-    new_bytes = new.need_bytes + new.early_bytes + new.owed_bytes
-    return not old.proven(new.plan.demand.shares) and new_bytes < old_bytes
 
 
 def _may_read(queue: TaskQueue) -> bool:

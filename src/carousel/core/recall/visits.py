@@ -20,6 +20,7 @@ from carousel.protocol.tape import (
     Timing,
 )
 
+FEW_READS = 3  # a visit keeps so many on order, if it has the room
 LINGER_MOUNTS = 2  # a visit with no room keeps its drive for about what coming back would cost
 
 
@@ -28,16 +29,14 @@ class Visit:
 
     def __init__(self, number: int, cartridge: int, now: float) -> None:
         self.id, self.cartridge, self.since = number, cartridge, now
-        self.step = -1  # in the plan; -1 for files that are owed
-        self.files: list[int] = []  # yet to be ordered, the next one last
-        self.places: list[int] = []  # of those, in the plan
+        self.more = False  # further reads may follow
         self.pending: dict[int, Copy] = {}  # ordered and not yet staged
         self.pending_bytes = 0
+        self.low_bytes = 0.0  # with less than this on order it is hungry
         self.read_files = self.read_bytes = 0
         self.last_file = -1
         self.mounted = False
         self.ended = False
-        self.filler = True  # opened without regard to priorities
 
 
 class Visits:
@@ -55,8 +54,6 @@ class Visits:
         self.feeding: dict[int, Visit] = {}  # of the open ones, those that may get more reads
         self.hungry: dict[int, Visit] = {}  # of those, the ones to look at
         self.changed = False  # so that a new visit might be possible
-        self.low_bytes = 0.0  # a visit with less than this on order is hungry
-        self.low_reads = 0
         # A read that rests on a record which is then lost could leave the next leader no room. Once
         # set this stays, since an order that did not wait would overtake those that do.
         self.wait_for_log = False
@@ -144,8 +141,8 @@ class Visits:
         if visit.ended:
             if not visit.pending:
                 self._draining.pop(visit.id, None)
-        elif visit.files and (
-            visit.pending_bytes < self.low_bytes or len(visit.pending) < self.low_reads
+        elif visit.more and (
+            visit.pending_bytes < visit.low_bytes or len(visit.pending) < FEW_READS
         ):
             self.hungry[visit.id] = visit
 
@@ -153,7 +150,7 @@ class Visits:
         """Send a visit's next reads. With none left to order, it gives up its drive after them."""
         if self.peer is None or self.timing is None:
             return
-        last = not visit.files
+        last = not visit.more
         self.open[visit.id] = self.feeding[visit.id] = visit
         if last:
             self._stop_feeding(visit)
@@ -163,7 +160,7 @@ class Visits:
 
     def close(self, visit: Visit) -> None:
         if visit.id in self.feeding:
-            visit.files, visit.places = [], []
+            visit.more = False
             self.order(visit, [])
 
     def withdraw(self, visit: Visit) -> None:
@@ -252,7 +249,7 @@ class Visits:
             self._revive(self._draining[number])
         if visit := self.open.get(number):
             visit.mounted = True
-            if visit.files:
+            if visit.more:
                 self.hungry[number] = visit
 
     def _failed(self, failure: ReadFailure) -> None:
@@ -275,7 +272,7 @@ class Visits:
         self.changed = True
 
     def _stop_feeding(self, visit: Visit) -> None:
-        visit.files, visit.places = [], []
+        visit.more = False
         self.feeding.pop(visit.id, None)
         self.hungry.pop(visit.id, None)
         self.changed = True

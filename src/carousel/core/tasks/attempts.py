@@ -52,6 +52,7 @@ class TaskQueue(Backlog):
         self.assigned = 0  # attempts of the others
         self.slots = 0  # on the workers that can take its tasks, those briefly away included
         self.hosts = 0
+        self.slot_weight = 1.0
         self.breaker = Breaker()
         self.times = RunTimes(spec.estimate_s)
 
@@ -71,6 +72,15 @@ class TaskQueue(Backlog):
     def backlog_bytes(self) -> float:
         """About what its ready and resting tasks pin."""
         return (self.ready_bytes + self.resting_bytes) * self.distinct
+
+    @property
+    def task_bytes(self) -> float:
+        """What one of its tasks pins, on average."""
+        return self.distinct * self.campaign.facts.input_bytes / max(self.campaign.tasks.count, 1)
+
+    @property
+    def running_bytes(self) -> float:
+        return len(self.runs) * self.task_bytes
 
     @property
     def pinned_bytes(self) -> float:

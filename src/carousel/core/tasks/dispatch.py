@@ -1,4 +1,6 @@
-"""Hands ready tasks to workers: by priority, and then those that have pinned the buffer longest."""
+"""Hands ready tasks to workers. Campaigns share the slots by weight, and each runs first the tasks
+that have pinned the buffer longest.
+"""
 
 import math
 from itertools import islice
@@ -55,6 +57,8 @@ class Dispatcher:
                 and queue.campaign.may_run
                 and (not queue.breaker.tripped or queue.breaker.probes)
             ]
+            if not queues:
+                continue
             if pool.passed and any(queue.id not in pool.refused for queue in queues):
                 self._workforce.recall_passed(pool)
             if pool.idle:
@@ -200,7 +204,6 @@ class Dispatcher:
             if not (most and ready):
                 turn += 1
                 continue
-            since = ready[0][0]
             if given := self._attempts(queue, worker, most):
                 attempts += given
                 if breaker.probes:
@@ -212,7 +215,7 @@ class Dispatcher:
                 self._queues.settle(queue)
             if not (ready or queue.again):
                 del queues[turn]
-            elif not turn and len(queues) > 1 and (not ready or ready[0][0] != since):
+            elif not turn and len(queues) > 1:
                 queues.sort(key=_urgency)
         if attempts:
             self._allowance -= len(attempts)
@@ -263,9 +266,8 @@ def _late(runs: list[Run], times: RunTimes, now: float) -> list[tuple[Run, float
     return [(runs[row], lateness[row]) for row in np.flatnonzero(lateness > 1).tolist()]
 
 
-def _urgency(queue: TaskQueue) -> tuple[int, float]:
-    since = -math.inf if queue.again or not queue.ready else queue.ready[0][0]
-    return -queue.campaign.facts.priority, since
+def _urgency(queue: TaskQueue) -> float:
+    return (len(queue.runs) + 1) / queue.slot_weight
 
 
 def _payload(queue: TaskQueue) -> Payload:

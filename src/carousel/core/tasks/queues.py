@@ -50,6 +50,10 @@ class TaskQueues:
         for queue in self._indexed:
             queue.distinct = readers.distinct[queue.id]
 
+    def share_slots(self, weights: dict[int, float]) -> None:
+        for campaign, weight in weights.items():
+            self.all[campaign].slot_weight = weight
+
     def start(self, queue: TaskQueue) -> None:
         queue.live, self.live[queue.id] = True, queue
         self.churn_bytes = math.inf

@@ -8,7 +8,7 @@ from numpy.typing import NDArray
 
 SAMPLES = 256
 MIN_SAMPLES = 5
-REFIT_AFTER = 1_024  # new samples, once there are enough
+REFIT_AFTER = SAMPLES  # new samples, once there are enough
 # An attempt is overdue when it is both this many deviations and this many times over its forecast.
 OVERDUE_DEVIATIONS = 3
 OVERDUE_FACTOR = 2
@@ -27,6 +27,8 @@ class RunTimes:
         self._ebbing = False
         self._tide = (-math.inf, 0)  # when the number running was last steady, and that number
         self.typical_s = estimate_s
+        self.mean_s = estimate_s or 0.0
+        self.s_per_byte = 0.0  # once there are enough samples
         self.least_overdue_s = math.inf
         self._scale = math.inf
         self._power = 0.0
@@ -52,8 +54,10 @@ class RunTimes:
         self.unseen = 0
         input_bytes, seconds = np.array(self.samples).T
         self.typical_s = float(np.median(seconds))
+        self.mean_s = float(seconds.mean())
         if len(seconds) < MIN_SAMPLES:
             return
+        self.s_per_byte = float(seconds.sum() / (input_bytes.sum() + 1))
         x, y = np.log(input_bytes + 1), np.log(np.maximum(seconds, 1e-9))
         spread = x - x.mean()
         self._power = min(max(float(spread @ y / max(spread @ spread, 1e-9)), 0), 1)

@@ -59,8 +59,8 @@ def _of_nodes(context: Context, of: Observed, status: Status) -> Iterator[Alarm]
 def _of_work(context: Context, of: Observed, status: Status) -> Iterator[Alarm]:
     yield from context.alarms.values()
     yield from of.blame.retries.alarms()
-    itinerary, names = of.admission.itinerary, context.catalog.files.cartridge_names
-    if itinerary and not itinerary.proven(of.buffer.shares) and itinerary.todo.any():
+    progress, names = of.admission.progress, context.catalog.files.cartridge_names
+    if progress and not progress.plan.fits(of.buffer.shares) and progress.state.any():
         message = (
             f"the live buffer of {size(sum(of.buffer.shares))} is too small to prove that the "
             "campaigns can finish: bring storage back, or suspend a campaign"

@@ -14,8 +14,8 @@ from carousel.core.catalog.records import Phase, TaskState
 from carousel.core.context import Context
 from carousel.core.interface import Job
 from carousel.core.peers.node import LiveNode
-from carousel.core.plan.demand import Ints, meets, sums
-from carousel.core.plan.itinerary import Itinerary
+from carousel.core.plan.demand import Ints, sums
+from carousel.core.plan.progress import Progress
 from carousel.core.tasks.attempts import NOT_STARTED, Pool, TaskQueue
 from carousel.core.tasks.runtimes import OVERDUE_FACTOR
 from carousel.core.views.alarms import alarms
@@ -96,7 +96,7 @@ class Figures:
 
     def status(self) -> s.Status:
         context, files, count = self._context, self._catalog.files, self._counted()
-        left = self._left_by_step()
+        left = self._left_by_cartridge()
         self.stalls.observe()
         unstarted = self._unstarted()
         campaigns = [
@@ -139,7 +139,7 @@ class Figures:
         )
 
     def cartridge_map(self) -> s.CartridgeMap:
-        files, itinerary = self._catalog.files, self._of.admission.itinerary
+        files, progress = self._catalog.files, self._of.admission.progress
         count, version = len(files.cartridge_names), len(self._catalog.site.inventory)
         if self._totals[0] != version:
             self._totals = (version, sums(files.cartridge, files.size, count))
@@ -148,9 +148,10 @@ class Figures:
         staged = self._of.buffer.servable[on_disk]
         where, sizes = files.cartridge[on_disk], files.size[on_disk]
         to_read = sums(where[~staged], sizes[~staged], count)
-        if itinerary:
-            to_read += sums(itinerary.plan.cartridge, self._left_by_step(), count)
-            self._follow_plan(itinerary)
+        if progress:
+            left = self._left_by_cartridge()
+            to_read[: len(left)] += left
+            self._follow_plan(progress)
         order = self._order
         return s.CartridgeMap(
             names=[files.cartridge_names[cartridge] for cartridge in order.tolist()],
@@ -181,12 +182,12 @@ class Figures:
             return f"on {name}, which is {'held' if held else 'unreadable'}"
         if of.queues.readers and not of.queues.wanted(file):
             return f"on {name}, and read only by held tasks, so it waits for a retry"
-        itinerary = of.admission.itinerary
-        if itinerary and file < len(itinerary.plan.place) and itinerary.plan.place[file] >= 0:
-            place = int(itinerary.plan.place[file])
-            if itinerary.todo[place]:
-                ahead_bytes = int(self._left_by_step()[: itinerary.step_of(place)].sum())
-                return f"on {name}, with {size(ahead_bytes)} of other cartridges planned before it"
+        progress = of.admission.progress
+        if progress and progress.has(file) and progress.state_at[file]:
+            rank = progress.plan.rank
+            before = rank < rank[progress.plan.demand.cartridge[file]]
+            ahead_bytes = int(self._left_by_cartridge()[before].sum())
+            return f"on {name}, with {size(ahead_bytes)} of other cartridges planned before it"
         return f"on {name}, waiting to be read"
 
     def task_story(self, queue: TaskQueue, task: int) -> str:
@@ -211,19 +212,18 @@ class Figures:
             f"{staged} of its {count(len(inputs), 'input')} {'is' if staged == 1 else 'are'} staged"
         )
 
-    def _follow_plan(self, itinerary: Itinerary) -> None:
+    def _follow_plan(self, progress: Progress) -> None:
         """Put the plan's cartridges in its order. Those that it lacks keep their places."""
-        plan = itinerary.plan
-        if self._ordered_for is not plan.cartridge:
-            self._ordered_for = plan.cartridge
-            by_size = np.argsort(np.diff(plan.starts), kind="stable")
-            main_step = np.full(len(self._order), -1)
-            main_step[plan.cartridge[by_size]] = by_size
-            self._order = self._order[np.argsort(main_step[self._order], kind="stable")]
+        plan = progress.plan
+        if self._ordered_for is not plan.rank:
+            self._ordered_for = plan.rank
+            rank = np.full(len(self._order), -1)
+            rank[: len(plan.rank)] = np.where(np.diff(plan.first_file), plan.rank, -1)
+            self._order = self._order[np.argsort(rank[self._order], kind="stable")]
 
-    def _left_by_step(self) -> Ints:
-        itinerary = self._of.admission.itinerary
-        return itinerary.left_bytes() if itinerary else np.zeros(0, np.int64)
+    def _left_by_cartridge(self) -> Ints:
+        progress = self._of.admission.progress
+        return progress.left_bytes().astype(np.int64) if progress else np.zeros(0, np.int64)
 
     def slow_count(self) -> Job | None:
         """Counting a large buffer would stall a busy leader, so it may do that beforehand."""
@@ -352,7 +352,7 @@ class Figures:
             return obstacle.message
         if self._settling():
             return "the leader is new, and has yet to hear from every node"
-        if not of.admission.itinerary:
+        if not of.admission.progress:
             return "the leader is still making its plan"
         if not queue.slots:
             return "no worker can take its tasks"
@@ -367,19 +367,18 @@ class Figures:
 
     def _forecast(self, queue: TaskQueue, left: Ints) -> float:
         """The later of when the drives reach its last file and when its slots can be through."""
-        of, itinerary, timing = self._of, self._of.admission.itinerary, self._of.timing
+        of, progress, timing = self._of, self._of.admission.progress, self._of.timing
         run_s = mean_run_s(queue) or 0
-        if not (itinerary and timing and of.drives):  # so all its files are staged
+        if not (progress and timing and of.drives):  # so all its files are staged
             return self._context.now + run_s * max(queue.open_tasks / queue.slots, 1)
-        its = meets(itinerary.union, itinerary.row(itinerary.bits([queue.id]))) & (left > 0)
-        before = left[: np.flatnonzero(its)[-1] + 1] if its.any() else left[:0]
+        before = left[progress.left_bytes(queue.id) > 0]
         priority = queue.campaign.facts.priority
         rivals = [o for o in of.queues.live.values() if o.open_tasks and o is not queue]
         tape_bytes = float(before.sum())
         if any(other.campaign.facts.priority < priority for other in rivals):
             facts = queue.campaign.facts
             own_bytes = (facts.input_bytes - facts.committed_input_bytes) * queue.distinct
-            tape_bytes = min(tape_bytes, own_bytes * (2 if of.admission.budgets.congested else 1))
+            tape_bytes = min(tape_bytes, own_bytes)
         mounts_s = int(np.count_nonzero(before)) * (timing.mount_s + timing.unmount_s)
         tape_s = (tape_bytes / timing.drive_bytes_per_s + mounts_s) / of.drives
         # Each task that shares a file with one of its own runs in the same stretch of the sweep.

@@ -7,7 +7,7 @@ from carousel.core.catalog.records import Phase, TaskState
 from carousel.core.context import Context
 from carousel.core.outputs import deletion
 from carousel.core.peers.node import LiveNode
-from carousel.core.recall.admission import Lack
+from carousel.core.recall.orders import Lack
 from carousel.core.tasks.attempts import NOT_STARTED, Run, TaskQueue
 from carousel.core.tasks.retries import outlasting_alarm
 from carousel.core.views.observed import Observed
@@ -200,10 +200,10 @@ def _from_alarm(alarm: Alarm) -> Why:
 
 def tape_obstacle(context: Context, of: Observed, queue: TaskQueue) -> Why | None:
     """An outage, if the campaign still has files to read."""
-    outage, itinerary = tape_outage(context, of), of.admission.itinerary
+    outage, progress = tape_outage(context, of), of.admission.progress
     if outage is None or queue.ready_tasks() + len(queue.runs) >= queue.open_tasks:
         return None
-    unread = not itinerary or itinerary.owed or itinerary.cartridges_for(itinerary.bits([queue.id]))
+    unread = not progress or progress.left_bytes(queue.id).any()
     return outage if unread or of.visits.reading else None
 
 
@@ -265,16 +265,15 @@ def _no_worker(context: Context, of: Observed, queue: TaskQueue) -> tuple[str, l
 
 
 def _by_others(context: Context, of: Observed, queue: TaskQueue) -> Why | None:
-    admission, itinerary = of.admission, of.admission.itinerary
-    if itinerary is None or admission.lack is Lack.NOTHING:
+    admission = of.admission
+    if admission.lack is Lack.NOTHING:
         return None
-    own = itinerary.bits([queue.id])
     blockers = [
         of.queues.all[other]
         for other, since in sorted(admission.over_budget_since.items())
         if other != queue.id
         and _lasting(context, of.queues.all[other], since)
-        and itinerary.shared_steps(own, itinerary.bits([other]))
+        and admission.holds_up(other, queue.id)
     ]
     if not blockers:
         return None
@@ -319,11 +318,11 @@ def _lasting(context: Context, queue: TaskQueue, since: float) -> bool:
 
 
 def _by_tape(context: Context, of: Observed, queue: TaskQueue) -> Why:
-    admission, site, itinerary = of.admission, context.catalog.site, of.admission.itinerary
+    admission, site, progress = of.admission, context.catalog.site, of.admission.progress
     lift, limited = ["carousel limit --lift"], site.buffer_limit_bytes is not None
-    if itinerary is None:
+    if progress is None:
         return Why(limit="buffer", message="the storage nodes have yet to report what they hold")
-    cartridges = itinerary.cartridges_for(itinerary.bits([queue.id]))
+    cartridges = set(progress.left_bytes(queue.id).nonzero()[0].tolist())
     if not cartridges and not of.visits.reading:
         return Why(limit="none", message="all its files are staged, and its last tasks are running")
     if of.visits.peer is None:
@@ -342,14 +341,14 @@ def _by_tape(context: Context, of: Observed, queue: TaskQueue) -> Why:
             commands=[shlex.join(["carousel", "hold", name, "--undo"]) for name in names],
             blocked=True,
         )
-    if not itinerary.proven(of.buffer.shares) and admission.lack is not Lack.NOTHING:
+    if not progress.plan.fits(of.buffer.shares) and admission.lack is not Lack.NOTHING:
         live = f"{size(sum(of.buffer.shares))}, on {count(len(of.buffer.shares), 'node')}"
         message = f"the live buffer of {live}, is too small for the campaigns that are running"
         suspend = [f"carousel suspend {queue.campaign.name}"]
         return Why(limit="buffer", message=message, commands=lift * limited + suspend)
     if admission.frozen:
         return Why(limit="buffer", message="reads wait while the buffer drains for a new plan")
-    if admission.lack in (Lack.ROOM, Lack.SLACK):
+    if admission.lack is Lack.ROOM:
         message = (
             f"drives wait for room: {size(of.buffer.used_bytes)} of {size(of.buffer.room_bytes)} "
             "is in use"

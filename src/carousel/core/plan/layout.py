@@ -1,0 +1,175 @@
+"""Where the tasks with several inputs lie on tape, and an order that keeps them whole.
+
+A task's *home* is the cartridge with most of its input. An input *leads* the task if a drive that
+reaches it should start the task. The others are *minor*: small or much-read files, and strays that
+lie far from the rest.
+"""
+
+import numpy as np
+from scipy.sparse import coo_array
+
+from carousel.core.plan.demand import Flags, Floats, Ints, dense_ids, ranks, run_starts
+
+GOLDEN = (5**0.5 - 1) / 2
+# An input is minor if its bytes for each reader are this much less than those of the task's main
+# input, or if it has this many times the readers. A tie this much weaker than usual is a stray's.
+MINOR_FACTOR = 8
+NEAR_RANKS = 8  # cartridges this close in the sweep are read at about the same time
+LEAST_TIES = 3  # tasks: fewer may span two cartridges by chance
+
+
+def spread(count: int) -> Floats:
+    """A shuffle of the cartridges in which those that come close together lie far apart."""
+    return np.modf(np.arange(count, dtype=np.float64) * GOLDEN)[0]
+
+
+class Layout:
+    """Task `t` has `counts[t]` inputs, one task's after another's in `inputs`. `size`, `cartridge`
+    and `on_disk` are by file. Each pair of a task and an input is an *edge*.
+    """
+
+    def __init__(
+        self, counts: Ints, inputs: Ints, size: Ints, cartridge: Ints, on_disk: Flags, count: int
+    ) -> None:
+        self._inputs, self._size, self._count = inputs, size + 1.0, count
+        self._starts = np.cumsum(counts) - counts
+        self._task = task = np.repeat(np.arange(len(counts), dtype=np.int32), counts)
+        self._readers = np.bincount(inputs, minlength=len(size))
+        self._part = (self._size / np.maximum(self._readers, 1))[inputs]
+        self._on = cartridge[inputs]
+        major = self._major()
+        self.home, strong = self._homes(major)  # by task
+        home = self.home[task]
+        awaits = self._awaits(major, home)
+        self._far: Flags = np.logical_or.reduceat(awaits, self._starts)
+        self.awaits: Flags = awaits  # by edge. Such a task starts once these files are in.
+        self.rank = self._ranks(major, home, on_disk)  # by cartridge
+        near = np.abs(self.rank[self._on] - self.rank[home]) <= NEAR_RANKS
+        near |= np.isin(_pair(self._on, home, count), strong)
+        self.leads: Flags = major & near & ~self._far[task]  # by edge
+        self.turn = self._turns(home)  # by task: the rank at which the drives come to it
+
+    def entangled_bytes(self) -> tuple[Floats, Floats]:
+        """For each cartridge, its bytes that wait for leads on others, and the bytes of those."""
+        part, on = self._part * self.leads, self._on
+        away = np.add.reduceat(part * (on != self.home[self._task]), self._starts)
+        whole = np.add.reduceat(part, self._starts)
+        here = np.bincount(on, part * (away > 0)[self._task], self._count)
+        mean = np.bincount(self.home, whole * (away > 0), self._count)
+        return here.astype(np.float64), np.maximum(np.bincount(self.home, away, self._count), mean)
+
+    def _major(self) -> Flags:
+        """A small file among large ones on its cartridge is no different from them."""
+        inputs, task, part = self._inputs, self._task, self._part
+        top = np.maximum.reduceat(part, self._starts)[task]
+        usual = np.bincount(inputs, top, len(self._size)) / np.maximum(self._readers, 1)
+        readers = self._readers[inputs]
+        few = readers < MINOR_FACTOR * np.minimum.reduceat(readers, self._starts)[task]
+        edges = np.maximum(np.bincount(self._on, minlength=self._count), 1)
+        typical = np.maximum(part, (np.bincount(self._on, part, self._count) / edges)[self._on])
+        major: Flags = few & (MINOR_FACTOR * typical >= usual[inputs])
+        lacking = ~np.logical_or.reduceat(major, self._starts)
+        major |= lacking[task] & (part == top)
+        return major
+
+    def _homes(self, major: Flags) -> tuple[Ints, Ints]:
+        """Each task's home, and the pairs of cartridges that were written side by side."""
+        count = self._count
+        keys = self._task[major].astype(np.int64) * count + self._on[major]
+        order = np.argsort(keys, kind="stable")
+        keys = keys[order]
+        groups = run_starts(keys)  # a group is a task's inputs on one cartridge
+        weight = np.add.reduceat(self._part[major][order], groups)
+        task, cartridge = np.divmod(keys[groups], count)
+        firsts = run_starts(task)
+
+        def heaviest(weight: Floats) -> tuple[Ints, Flags, Ints]:
+            most = np.flatnonzero(weight == np.maximum.reduceat(weight, firsts)[task])
+            home = np.empty(len(firsts), np.int32)
+            home[task[most]] = cartridge[most]
+            return home, cartridge != home[task], _pair(home[task], cartridge, count)
+
+        home, away, pairs = heaviest(weight)
+        strong = _strong(pairs[away], np.bincount(home, minlength=count))
+        # A good part of a cartridge is no stray, even if only one task reads it.
+        bulky = 2 * MINOR_FACTOR * weight > np.bincount(cartridge, weight)[cartridge]
+        strong = np.union1d(strong, pairs[away & bulky])
+        tied = np.bincount(task, weight * (np.isin(pairs, strong) | ~away))
+        # The heaviest input may itself be a stray. Then another has more of the task beside it.
+        for _ in range(2):
+            weight_away = weight * (away & ~np.isin(pairs, strong))
+            other, away, pairs = heaviest(weight_away)
+            beside = np.bincount(task, weight * (np.isin(pairs, strong) | ~away))
+            home, tied = np.where(beside > tied, other, home), np.maximum(beside, tied)
+        return home, strong
+
+    def _awaits(self, major: Flags, home: Ints) -> Flags:
+        """The edges to a large shared file whose other readers are gathered elsewhere. Starting
+        such a task at its own home would keep that file on disk until the drives get there.
+        """
+        own = np.add.reduceat(self._part * major, self._starts)
+        large = np.flatnonzero(~major & (self._size[self._inputs] > own[self._task]))
+        file = self._inputs[large]
+        place, keys = dense_ids(file.astype(np.int64) * self._count + home[large])
+        peers = np.bincount(place, minlength=len(keys))
+        most = np.zeros(len(self._size), np.int64)
+        np.maximum.at(most, keys // self._count, peers)
+        awaits = np.zeros(len(major), np.bool_)
+        awaits[large] = 2 * MINOR_FACTOR * peers[place] < most[file]
+        return awaits
+
+    def _ranks(self, major: Flags, home: Ints, on_disk: Flags) -> Ints:
+        """Tie two cartridges by the bytes that stay on disk between their visits."""
+        count, near = self._count, ~self._far[self._task]
+        there = on_disk[self._inputs]
+        away = near & (there | (major & (self._on != home)))
+        one, other = home[away], np.where(there[away], count, self._on[away])
+        shared = near & ~major & ~there
+        keys = np.unique(self._inputs[shared].astype(np.int64) * count + home[shared])
+        file, where = np.divmod(keys, count)
+        same = file[1:] == file[:-1]
+        each = (self._size[file] / np.bincount(file)[file])[1:][same]
+        edges = np.r_[one, where[1:][same]], np.r_[other, where[:-1][same]]
+        return ranks(_by_adjacency(edges, np.r_[self._part[away], each], count))
+
+    def _turns(self, home: Ints) -> Ints:
+        turn = self.rank[self.home]
+        if self._far.any():
+            near = ~self._far[self._task]
+            first = np.full(len(self._size), self._count, np.int32)
+            np.minimum.at(first, self._inputs[near], self.rank[home[near]])
+            last = np.maximum.reduceat(first[self._inputs] * self.awaits, self._starts)
+            turn = np.where(self._far, last, turn)
+        return turn
+
+
+def _pair(one: Ints, other: Ints, count: int) -> Ints:
+    return np.minimum(one, other).astype(np.int64) * count + np.maximum(one, other)
+
+
+def _strong(pairs: Ints, homed: Ints) -> Ints:
+    """The pairs of cartridges that more tasks span than would by chance, or that most tasks do."""
+    pairs, ties = np.unique(pairs, return_counts=True)
+    low, high = np.divmod(pairs, len(homed))
+    degree = np.bincount(low, ties, len(homed)) + np.bincount(high, ties, len(homed))
+    by_chance = degree[low] * degree[high] / max(degree.sum(), 1)
+    usual = np.minimum(
+        LEAST_TIES * by_chance + LEAST_TIES - 1, np.maximum(homed[low], homed[high]) / 2
+    )
+    return pairs[(ties >= usual) & (ties >= LEAST_TIES)]
+
+
+def _by_adjacency(edges: tuple[Ints, Ints], weight: Floats, count: int) -> Ints:
+    """Always take the cartridge with the largest part of its ties leading to those taken."""
+    ties = coo_array((weight, edges), (count + 1, count + 1)).tocsr()
+    ties = (ties + ties.T).tocsr()
+    pull = ties.data / ties.sum(axis=0)[ties.indices]
+    score = np.r_[-1e-6 * spread(count), -np.inf]
+    order = np.empty(count, np.int64)
+    taken = count  # the buffer stands for a cartridge that has been read
+    for place in range(count):
+        row = slice(ties.indptr[taken], ties.indptr[taken + 1])
+        score[ties.indices[row]] += pull[row]
+        order[place] = taken = int(score.argmax())
+        score[taken] = -np.inf
+    return order

@@ -1,0 +1,193 @@
+"""Whom the drives and the slots should work for, from what each campaign has left to do.
+
+Drives go by weight, and the shortest campaign weighs most: that ends the most campaigns soonest,
+and costs the last one nothing. The exception is a campaign that its slots hold back. Time that its
+pool stands idle is lost for good, so it is fed first once it could be the last to end.
+
+All of this is pure and on plain numbers, so that the forecast can reason as the scheduler does.
+"""
+
+import math
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+# The weight of a step of priority. It is not endless, so that a campaign which needs every slot
+# leaves a few to the one that keeps the drives busy.
+PRIORITY_FACTOR = 16.0
+MAX_RANK = 64  # steps of priority that are told apart, so that weights stay finite
+# A campaign is critical once its slots need this much of the time that the drives do. It is less
+# than all of it, since run times are only estimates.
+CRITICAL_SHARE = 2 / 3
+CRITICAL_SIZE = 1 / 32  # of all the work: a critical campaign weighs as much as one this short
+DEADLINE_MARGIN = 2  # a campaign goes first while its deadline is within so many times its work
+# A favoured campaign gets visits that read only its own files, which costs the others a second
+# mount of those cartridges. The shorter it is, the more it gains. So its share of the work, times
+# the share of the drives' time that those mounts take, may be this much.
+FAVOUR_PRICE = 3e-4
+BACKLOG_SHARE = 1 / 2  # of the room that running tasks leave: the pool for all backlogs
+# Times what is left of the pool. Past the first, no new visit reads for the campaign. Visits that
+# are under way go on until the second, so that a busy campaign does not cost mounts.
+SOFT_FACTOR, HARD_FACTOR = 1 / 2, 2
+FLOOR_SHARE = 1 / 8  # of the rest of the room: running campaigns split it when the pool is spent
+FED_SHARE = 1 / 4  # of the soft limit: such a backlog keeps a campaign's slots busy
+
+
+@dataclass(frozen=True, slots=True)
+class Load:
+    """What one campaign has left to do."""
+
+    priority: int
+    pools: frozenset[str]
+    drive_s: float  # of one drive, for its unread files and their mounts
+    sweep_s: float  # the same, with all else that its visits read
+    unread_share: float  # of the bytes that its unfinished tasks read
+    slot_s: float  # of one slot; 0 while no run time is known
+    buffer_s: float  # the least that it takes if its running tasks have the whole buffer
+    run_s: float  # of one task
+    slots: float  # that can take its tasks now
+    usual_slots: float  # over its life so far
+    deadline_s: float = math.inf  # from now
+    favoured: bool = False
+
+
+@dataclass(frozen=True, slots=True)
+class Share:
+    drive_weight: float
+    slot_weight: float
+    appetite: float  # the drives that its slots can keep up with
+    urgent: bool  # it outranks another campaign, by priority or by deadline
+    critical: bool
+    favoured: bool
+
+    @property
+    def express(self) -> bool:
+        """Whether it goes its own way, instead of riding with the campaigns around it."""
+        return self.urgent or self.critical or self.favoured
+
+    def served(self, drives: float) -> float:
+        """How well it would be served with so many drives."""
+        return drives / self.drive_weight
+
+
+@dataclass(frozen=True, slots=True)
+class Supply:
+    """How a campaign is being fed."""
+
+    inflow: float  # in drives
+    fullness: float  # its backlog, in parts of what keeps its slots busy
+    crowded: bool  # past its soft limit
+    riders_fed: bool  # most of its files go to a campaign that has enough too
+
+
+def shares(loads: Sequence[Load], drives: int, drive_s: float) -> list[Share]:
+    """`drive_s` is what one drive would need for all of them together."""
+    levels, due = sorted({load.priority for load in loads}), _due(loads, drives)
+    appetites, least_s = [_appetite(load) for load in loads], max(1e-6 * drive_s, 1e-9)
+    by_pools: dict[frozenset[str], float] = {}
+    for load, appetite in zip(loads, appetites, strict=True):
+        by_pools[load.pools] = by_pools.get(load.pools, 0) + load.slot_s * (appetite < drives)
+    found = []
+    for number, (load, appetite) in enumerate(zip(loads, appetites, strict=True)):
+        # Campaigns that the same pools hold back wait for each other, so their work adds up.
+        slot_s = sum([work_s for pools, work_s in by_pools.items() if pools <= load.pools])
+        needs_s = max(slot_s / max(load.usual_slots, 1), load.buffer_s) + load.run_s
+        critical = appetite < drives and needs_s > CRITICAL_SHARE * drive_s / drives
+        rank = levels.index(load.priority)
+        size_s = load.drive_s if rank or load.favoured else load.sweep_s
+        if critical:
+            size_s = min(load.drive_s, CRITICAL_SIZE * drive_s)
+        if number in due:
+            rank, size_s = len(levels) + len(due) - due.index(number), 0
+        weight = PRIORITY_FACTOR ** min(rank, MAX_RANK)
+        # Slots that keep many drives busy are well spent, whoever has them.
+        thrift = min(max(appetite / drives, 1), PRIORITY_FACTOR) if load.slot_s else 1
+        drive_weight = weight / max(size_s, least_s) ** 2
+        found.append(
+            Share(drive_weight, weight * thrift, appetite, rank > 0, critical, load.favoured)
+        )
+    return found
+
+
+def is_hungry(share: Share, supply: Supply) -> bool:
+    """With no backlog it wants twice its appetite, so that its slots fill; with enough, nothing."""
+    if supply.crowded or supply.fullness >= 1 or (supply.riders_fed and not share.express):
+        return False
+    return supply.inflow < 2 * share.appetite * (1 - supply.fullness)
+
+
+def precedence(load: Load, share: Share, supply: Supply) -> tuple[int, float]:
+    """The next drive is offered in this order: to the hungry by weight, and then to the others.
+    Of those, the longest comes first, since its cartridges are shared least and load slots least.
+    """
+    if is_hungry(share, supply):
+        return 0, share.served(supply.inflow + 1)
+    if supply.crowded or not load.slots:
+        return 3 + (not load.slots), 0
+    return (1, share.served(supply.inflow + 1)) if share.express else (2, -load.drive_s)
+
+
+def goes_narrow(share: Share, supply: Supply) -> bool:
+    """Whether its next visit may leave out other campaigns' files. When the readers that its own
+    files bring along have enough, those other files are what keeps the drives busy.
+    """
+    return is_hungry(share, supply) and share.express and (share.favoured or not supply.riders_fed)
+
+
+def favours(
+    drive_s: Sequence[float], mounts_s: Sequence[float], all_s: float, spare_s: float
+) -> list[bool]:
+    """Who is favoured, the shortest first. `mounts_s` is what each would cost the others, and
+    together they may cost `spare_s`.
+    """
+    favoured = [False] * len(drive_s)
+    for number in sorted(range(len(drive_s)), key=drive_s.__getitem__):
+        own_s, cost_s = drive_s[number], mounts_s[number]
+        if cost_s * own_s <= FAVOUR_PRICE * all_s**2 and cost_s <= spare_s and 2 * own_s < all_s:
+            favoured[number], spare_s = True, spare_s - cost_s
+    return favoured
+
+
+def backlog_limits(
+    room_bytes: float, backlog_bytes: float, running: int, *, stalled: bool
+) -> tuple[float, float]:
+    """A campaign's soft and hard limits. `backlog_bytes` is that of all campaigns, of which so
+    many are `running`, and `room_bytes` is what their running tasks leave.
+    """
+    left_bytes = BACKLOG_SHARE * room_bytes - backlog_bytes
+    floor_bytes = FLOOR_SHARE * max(room_bytes - backlog_bytes, 0) / max(running, 1)
+    least_bytes = -1 if stalled else floor_bytes
+    return max(SOFT_FACTOR * left_bytes, least_bytes), max(
+        HARD_FACTOR * left_bytes, 2 * least_bytes
+    )
+
+
+def _alone_s(load: Load) -> float:
+    """How long its slots, or the room for its running tasks, make it take."""
+    return max(load.slot_s / load.slots if load.slots else math.inf, load.buffer_s)
+
+
+def _appetite(load: Load) -> float:
+    if not load.slots:
+        return 0
+    alone_s = _alone_s(load) * load.unread_share
+    return load.drive_s / alone_s if alone_s > 0 else math.inf
+
+
+def _due(loads: Sequence[Load], drives: int) -> list[int]:
+    """The campaigns that must go first to meet a deadline, the earliest first. One that could
+    not meet its deadline even then is left out.
+    """
+    timed = sorted(
+        (n for n, load in enumerate(loads) if load.deadline_s < math.inf and load.slots),
+        key=lambda n: loads[n].deadline_s,
+    )
+    able, pressed, before_s = [], 0, 0.0
+    for number in timed:
+        load = loads[number]
+        work_s = max(before_s + load.drive_s / drives, _alone_s(load))
+        if work_s <= load.deadline_s:
+            before_s += load.drive_s / drives
+            able.append(number)
+            if DEADLINE_MARGIN * (work_s + load.run_s) > load.deadline_s:
+                pressed = len(able)
+    return able[:pressed]

@@ -1,0 +1,104 @@
+"""The campaigns' claims to the next drive, and the visits that should give way to them."""
+
+import numpy as np
+
+from carousel.core.buffer.copies import Buffer
+from carousel.core.plan.demand import Floats
+from carousel.core.plan.planner import LEAD
+from carousel.core.plan.shares import Supply, goes_narrow, is_hungry, precedence
+from carousel.core.recall.budgets import Budgets
+from carousel.core.recall.course import Course
+from carousel.core.recall.outlook import Outlook
+from carousel.core.recall.routes import Claim, Route
+
+PRESSED_SHARE = 0.3  # of the buffer: with less room than this, debts are not put off
+UNFAIR_FACTOR = 4  # an express campaign takes a drive from one that is so much better served
+
+
+class Claims:
+    """As things stand, with `inflow` drives feeding each column."""
+
+    def __init__(
+        self, course: Course, parts: tuple[Buffer, Outlook, Budgets], inflow: Floats
+    ) -> None:
+        self._course, self._progress, self._inflow = course, course.progress, inflow
+        self._buffer, self._outlook, self._budgets = parts
+        budgets, shares, column = self._budgets, self._outlook.shares, course.progress.column
+        # A critical campaign is meant to have enough, and more files for it help no drive.
+        fed = course.progress.flags(
+            campaign
+            for campaign, account in budgets.accounts.items()
+            if account.fullness >= 1
+            and not account.queue.stalled
+            and not (campaign in shares and shares[campaign].critical)
+        )
+        riders_fed = (2 * budgets.shared[:, fed] > budgets.shared.diagonal()[:, None]).sum(axis=1)
+        self._supply = {
+            campaign: Supply(
+                inflow.item(column[campaign]),
+                account.fullness,
+                campaign in budgets.soft,
+                bool(riders_fed[column[campaign]]),
+            )
+            for campaign, account in budgets.accounts.items()
+            if account.unread and campaign in shares
+        }
+        loads = self._outlook.loads
+        self.order = sorted(
+            self._supply, key=lambda c: precedence(loads[c], shares[c], self._supply[c])
+        )
+
+    def hungry(self, campaign: int) -> bool:
+        return is_hungry(self._outlook.shares[campaign], self._supply[campaign])
+
+    def wants_more(self, campaign: int) -> bool:
+        """A backlog is no use beyond what a drive or two can bring, and costs mounts."""
+        supply, appetite = self._supply[campaign], self._outlook.shares[campaign].appetite
+        return not supply.crowded and (not supply.fullness or supply.inflow < max(2 * appetite, 1))
+
+    def has_only_minor_files(self, campaign: int) -> bool:
+        kinds, column = self._progress.plan.kinds, self._progress.column[campaign]
+        return not self._progress.unread_by_kind @ (kinds.readers[:, column] & (kinds.role == LEAD))
+
+    def claim(self, campaign: int, room_bytes: float, *, fresh: bool) -> Claim:
+        progress, budgets, shares = self._progress, self._budgets, self._outlook.shares
+        share, column, own = shares[campaign], progress.column[campaign], progress.flags([campaign])
+        kin = own | (budgets.shared[column] > 0)
+        narrow = None
+        if goes_narrow(share, self._supply[campaign]):
+            narrow = own | progress.flags(c for c, other in shares.items() if other.favoured)
+        free = fresh and self.hungry(campaign) and all(c != campaign for _, c in budgets.barring)
+        return Claim(
+            campaign=campaign,
+            fresh=fresh,
+            pressed=room_bytes < PRESSED_SHARE * self._buffer.room_bytes,
+            # One that rides with older campaigns must not tear their sweep apart.
+            follows=own if share.express else kin & (np.arange(len(kin)) <= column),
+            helps=own if share.express else kin,
+            kin=own if share.express and free else kin,
+            narrow=narrow,
+            enough=np.inf if share.urgent or share.favoured else 1.5 * share.appetite,
+        )
+
+    def victim(self, campaign: int, routes: dict[int, Route]) -> int | None:
+        """The visit that should end early for a hungry campaign: one that works only for crowded
+        campaigns, or one that is far better served while the hungry one's slots run dry.
+        """
+        progress, shares, supply = self._progress, self._outlook.shares, self._supply[campaign]
+        share, column = shares[campaign], progress.column[campaign]
+        pressing = goes_narrow(share, supply) and 2 * supply.fullness < 1
+        pressing &= supply.inflow < share.appetite
+        bar, open_ = (
+            UNFAIR_FACTOR * share.served(supply.inflow + 1),
+            ~progress.flags(self._budgets.soft),
+        )
+        found = []
+        for number, route in routes.items():
+            if route.campaign == campaign or 2 * route.feeds[column] >= 1:
+                continue
+            its = progress.column[route.campaign]
+            useful = open_[its] or 2 * route.feeds[open_].max(initial=0) >= 1
+            other = shares.get(route.campaign)
+            if not useful or (pressing and (not other or other.served(self._inflow[its]) > bar)):
+                found.append((useful, route.feeds[column], -number))
+        return -min(found)[2] if found else None

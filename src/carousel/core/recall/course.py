@@ -1,0 +1,194 @@
+"""A plan in force: its progress, and what may be read and booked under it at this moment."""
+
+import math
+from collections.abc import Iterable
+
+import numpy as np
+
+from carousel.core.buffer.copies import Buffer
+from carousel.core.plan.demand import Floats
+from carousel.core.plan.guard import Guard
+from carousel.core.plan.planner import MINOR, NEVER, PLAIN
+from carousel.core.plan.progress import Progress
+from carousel.core.recall.budgets import Budgets
+from carousel.core.recall.gates import Gates
+from carousel.core.recall.outlook import Outlook
+from carousel.core.recall.routes import RIPE_TOLLS, Router
+from carousel.core.recall.starter import Starter
+from carousel.core.tasks.queues import TaskQueues
+from carousel.protocol.tape import Timing
+
+CHURN_SHARE = 1 / 32  # of the buffer: the budgets are worked out again after so much movement
+RECOUNT_SHARE = 1 / 4  # and the charges, which are estimated in between, are counted afresh
+WHOLE_SHARE = 0.8  # of the room that is not running or sick: for reading cartridges whole
+STAKE_SHARE = 0.45  # of the same room: past this, stakes are settled before new tasks start
+BATCH_SHARE = 1 / 8  # of the buffer: what may be owed meanwhile
+SLACK_SHARE = 0.1  # of the buffer: reading early leaves this much for the sweep itself
+# A file is read early if its bytes times its wait are below a price that falls as the stakes near
+# their limit. With this factor they settle at about four fifths of it.
+EARLY_FACTOR = 16
+
+
+class Course:
+    def __init__(
+        self,
+        progress: Progress,
+        timing: Timing,
+        parts: tuple[Buffer, TaskQueues, Outlook, Budgets],
+    ) -> None:
+        self.progress, self.plan, self._rate = progress, progress.plan, timing.drive_bytes_per_s
+        self._buffer, self._queues, self._outlook, self._budgets = parts
+        starts = self.plan.starts
+        self.starter = Starter(progress, starts, self._queues) if starts else None
+        self.guard: Guard | None = None
+        for file in np.setdiff1d(self.plan.demand.on_disk, self._buffer.files()).tolist():
+            if progress.has(file):
+                progress.give_back(file)
+        self.catch_up(self._buffer.by_file if starts else self._not_struck())
+        self.survey = self._outlook.survey(progress, timing)
+        self.router = Router(progress, self.survey.toll_bytes)
+        self._budgets.recount(progress)
+        self._budgets.update(progress, np.zeros(len(progress.campaigns)), self._rate, spill=True)
+        self.gates = Gates(progress, self._budgets, frozenset())
+        self.spare_stakes_bytes = math.inf  # below their limit
+        self._tangled: frozenset[int] = frozenset()
+        self._draining: frozenset[int] = frozenset()  # to look at again when their queues run dry
+        self._counted_bytes, self._settled = progress.booked_bytes, (-1, -1)
+        self._stakes_bytes = self._least_stakes_bytes = self._early_price = 0.0
+        if starts:
+            early = (self.plan.kinds.role == MINOR)[self.plan.lot_kind[self.plan.lot]]
+            early &= starts.turn != NEVER
+            cartridges = int(np.count_nonzero(progress.left_bytes()))
+            self._early_price = EARLY_FACTOR * cartridges / max(int(early.sum()), 1)
+
+    def catch_up(self, files: Iterable[int] | None = None) -> None:
+        """Allow for copies that this plan did not order."""
+        for file in self._not_struck() if files is None else files:
+            if self.progress.has(file):
+                self.ordered(file)
+
+    def ordered(self, file: int) -> None:
+        self.progress.strike(file)
+        if self.starter:
+            self.starter.ordered(file)
+
+    def lost(self, file: int, size: int) -> None:
+        """A task with several inputs has the others on disk, so its file is wanted at once."""
+        progress = self.progress
+        if progress.has(file) and not progress.state_at[file]:
+            progress.give_back(file)
+            if self.starter and self.plan.kinds.role[progress.kind_of(file)] != PLAIN:
+                self.starter.gone([file])
+                progress.owe(file, int(RIPE_TOLLS * self.survey.toll_bytes) + size)
+
+    def review(self, drives: int, *, recount: bool) -> None:
+        """Work out the shares again."""
+        self._outlook.review(self.progress, self.survey, drives, self._buffer.room_bytes)
+        if recount:
+            self._recount()
+        elif self._budgets.soft:
+            self._budgets.reshare(self.progress)
+
+    def stale(self) -> bool:
+        churn_bytes = self._queues.churn_bytes + self._budgets.churn_bytes(self.progress)
+        drained = not self._draining <= self._queues.waiting.keys()
+        return drained or churn_bytes > CHURN_SHARE * self._buffer.room_bytes
+
+    def refresh(self, inflow: Floats) -> bool:
+        """Work out the budgets again, and say whether the gates have changed."""
+        progress, budgets, room_bytes = self.progress, self._budgets, self._buffer.room_bytes
+        if abs(progress.booked_bytes - self._counted_bytes) > RECOUNT_SHARE * room_bytes:
+            self._recount()
+        self._queues.reset_churn()
+        changed = budgets.update(progress, inflow, self._rate, spill=self.spare_stakes_bytes >= 0)
+        self._draining = budgets.soft & self._queues.waiting.keys()
+        idle_bytes = budgets.sick_bytes + budgets.running_bytes
+        self.router.resize(WHOLE_SHARE * (room_bytes - idle_bytes), self._outlook.drives)
+        if starter := self.starter:
+            tangled = frozenset(
+                campaign
+                for campaign, kept_bytes in starter.barred_bytes.items()
+                if campaign in budgets.accounts
+                and kept_bytes > budgets.accounts[campaign].soft_limit / 2
+            )
+            tangled |= self._tangled & {other for _, other in budgets.barring}
+            changed, self._tangled = changed or tangled != self._tangled, tangled
+        if changed:
+            self.gates = Gates(progress, budgets, self._tangled)
+        if starter:
+            if changed:
+                starter.gates_changed()
+            self._weigh_stakes(starter, idle_bytes)
+        return changed
+
+    def room_bytes(self, campaign: int) -> float:
+        return self._budgets.room_bytes(campaign, self.progress)
+
+    def window_bytes(self, campaign: int) -> float:
+        account = self._budgets.accounts.get(campaign)
+        return account.window if account else 0
+
+    def joined_bytes(self, room_bytes: float) -> float:
+        """Of that room, what tasks with several inputs may book, since the guard will grant it."""
+        if not self.guard or room_bytes <= 0:
+            return room_bytes
+        owed_bytes = self._owed_bytes()
+        headroom_bytes = self.guard.headroom_bytes(owed_bytes + room_bytes) - owed_bytes
+        # With nothing owed one task may try its luck, since those near the guard's turn get more.
+        return min(
+            room_bytes, max(headroom_bytes, 0 if owed_bytes else self.plan.largest_task_bytes)
+        )
+
+    def may_lead(self) -> bool:
+        """Whether a drive may come upon new tasks, or those that are due must go first."""
+        clogged = self.spare_stakes_bytes < 0 and self._owed_bytes() > 0
+        return not (self.starter and (self.starter.due or clogged))
+
+    def start_due(self) -> None:
+        if self.starter and self.starter.due:
+            accounts = self._budgets.accounts.items()
+            able = [c for c, a in accounts if c not in self.gates.closed and not a.queue.single]
+            room_bytes = max(map(self.room_bytes, able), default=0)
+            if self.spare_stakes_bytes < 0:
+                batch_bytes = BATCH_SHARE * self._buffer.room_bytes - self._owed_bytes()
+                room_bytes = min(room_bytes, batch_bytes)
+            self.starter.start_due(self.gates, self.joined_bytes(room_bytes))
+
+    def worth_reading_early(self, file: int, size: int, room_bytes: float) -> bool:
+        """Whether to read a minor file in passing, which saves the mount that it would cost."""
+        turn = self.plan.starts.turn.item(file) if self.plan.starts else NEVER
+        optional_bytes = max(2 * self._stakes_bytes - self._least_stakes_bytes, 0)
+        slack_bytes = min(SLACK_SHARE * self._buffer.room_bytes, optional_bytes)
+        if turn == NEVER or size > min(room_bytes - slack_bytes, self.spare_stakes_bytes):
+            return False
+        return size * abs(turn - self.router.turn) <= self._early_price * self.spare_stakes_bytes
+
+    def stake(self, size: int) -> None:
+        """A minor file has been ordered before any task asked for it."""
+        self._stakes_bytes += size
+        self.spare_stakes_bytes -= size
+
+    def _not_struck(self) -> list[int]:
+        files = self._buffer.files()
+        files = files[files < len(self.progress.state)]
+        return list(files[self.progress.state[files] > 0].tolist())
+
+    def _owed_bytes(self) -> float:
+        return float(self.progress.owed_by_kind @ self.gates.debt) if self.progress.debts else 0
+
+    def _recount(self) -> None:
+        self._budgets.recount(self.progress)
+        self._counted_bytes = self.progress.booked_bytes
+
+    def _weigh_stakes(self, starter: Starter, idle_bytes: float) -> None:
+        """Those of stalled campaigns cannot be settled, and count as sick instead."""
+        fallback, room_bytes = self.plan.fallback, self._buffer.room_bytes
+        spare_bytes = min(fallback.least_spare_bytes, room_bytes) if fallback else room_bytes
+        self._least_stakes_bytes = min(fallback.need_bytes, spare_bytes) if fallback else 0
+        self._stakes_bytes = float(starter.stakes_by_kind @ ~self.gates.stalled)
+        limit_bytes = self._least_stakes_bytes / 2 + STAKE_SHARE * max(spare_bytes - idle_bytes, 0)
+        self.spare_stakes_bytes = limit_bytes - self._stakes_bytes
+        seen = self.progress.booked_bytes, self._buffer.used_bytes
+        if self.spare_stakes_bytes < 0 and not starter.due and seen != self._settled:
+            self._settled = seen
+            starter.settle(self.gates, self.survey.toll_bytes, BATCH_SHARE / 2 * spare_bytes)

@@ -1,0 +1,183 @@
+"""A visit's next reads: room is set aside for each a little before the drive gets there."""
+
+from enum import Enum, auto
+
+from carousel.core.buffer.copies import Buffer
+from carousel.core.context import Context
+from carousel.core.plan.demand import Flags, Ints
+from carousel.core.plan.planner import MINOR
+from carousel.core.plan.progress import OWED, UNREAD
+from carousel.core.recall import mount_rule
+from carousel.core.recall.course import Course
+from carousel.core.recall.media import Media
+from carousel.core.recall.routes import Route
+from carousel.core.recall.visits import FEW_READS, Visit, Visits
+from carousel.core.tasks.queues import TaskQueues
+from carousel.protocol.tape import Read
+
+# Reads on order hold room, so they take only this much of what is free. That is hours of work at
+# a real site, and keeps the drives streaming through any failover.
+AHEAD_SHARE = 1 / 8
+UNMOUNTED_SHARE = 1 / 4  # of that, for a visit that waits for a drive
+# A visit keeps a few reads on order in any case, and a new one needs room for a fair start, as
+# long as all drives together take no more than this much of the campaign's window for it.
+START_SHARE = 1 / 4
+FEW_MOUNTS = 2
+MAX_READS_AHEAD = 10_000  # of one visit: as many as CTA wants for a mount
+MAX_READS_ORDERED = 256  # in one step: a burst of orders, and then of arrivals, holds up commits
+
+
+class Lack(Enum):
+    NOTHING = auto()
+    FILES = auto()  # none that may be read
+    ROOM = auto()
+
+
+class Orders:
+    def __init__(
+        self, context: Context, buffer: Buffer, queues: TaskQueues, visits: Visits, media: Media
+    ) -> None:
+        self._context, self._files = context, context.catalog.files
+        self._buffer, self._queues, self._visits, self._media = buffer, queues, visits, media
+        self._drives = 1
+        self._start_bytes = self._few_bytes = self._ahead_bytes = 0.0  # for the visit in hand
+        self.allowance = 0  # files that may yet be dealt with in this step
+
+    def begin_step(self, drives: int) -> None:
+        self._drives, self.allowance = drives, MAX_READS_ORDERED
+
+    def start_bytes(self, course: Course, campaign: int) -> float:
+        return START_SHARE * course.window_bytes(campaign) / self._drives
+
+    def _size_order(self, course: Course, visit: Visit, route: Route) -> None:
+        self._start_bytes = self.start_bytes(course, route.campaign)
+        if timing := self._visits.timing:
+            mount_bytes = (timing.mount_s + timing.unmount_s) * timing.drive_bytes_per_s
+            few_bytes = max(FEW_MOUNTS * mount_bytes, mount_rule.least_order_bytes(timing))
+            self._few_bytes = min(few_bytes, self._start_bytes)
+        free_bytes = min(self._buffer.free_bytes, course.window_bytes(route.campaign))
+        ahead_bytes = max(AHEAD_SHARE * free_bytes / self._drives, self._few_bytes)
+        self._ahead_bytes = ahead_bytes * (1 if visit.mounted else UNMOUNTED_SHARE)
+        visit.low_bytes = max(ahead_bytes * 2 / 3, self._few_bytes)
+
+    def admit(self, course: Course, visit: Visit, route: Route) -> tuple[list[Read], Lack]:
+        """Go on along the cartridge. Debts elsewhere on it are paid at its end, or when the drive
+        would otherwise run dry. Say why the visit has too little on order, if it has.
+        """
+        progress, plan, reads = course.progress, course.plan, list[Read]()
+        self._size_order(course, visit, route)
+        ahead = route.shelf[route.cursor :]
+        state, kind = progress.state[ahead], plan.lot_kind[plan.lot[ahead]]
+        takes = route.takes & course.gates.open_visit
+        hopeful = takes[kind]
+        if course.starter:
+            hopeful = (takes | ~course.router.anything)[kind] | (state == OWED)
+        places = route.cursor + (hopeful & (state > 0)).nonzero()[0]
+        lack, done, last = self._take(course, visit, route, places, takes, reads)
+        route.cursor, visit.more = max(route.cursor, last + 1), not done
+        if progress.debts and (done or (lack is Lack.ROOM and len(visit.pending) < FEW_READS)):
+            owed = (progress.state[route.shelf] == OWED).nonzero()[0]
+            debts_lack, done, _ = self._take(course, visit, route, owed, takes, reads)
+            visit.more |= not done
+            lack = lack if debts_lack is Lack.NOTHING else debts_lack
+        if not visit.more and self._waits_for_its_campaign(course, route):
+            visit.more, lack = True, Lack.FILES
+        return reads, lack
+
+    def _waits_for_its_campaign(self, course: Course, route: Route) -> bool:
+        """One that is over budget and catching up is worth waiting for, rather than remounting."""
+        campaign, plan = route.campaign, course.plan
+        if campaign not in course.gates.closed or self._queues.all[campaign].stalled:
+            return False
+        ahead = route.shelf[route.cursor :]
+        unread = ahead[course.progress.state[ahead] == UNREAD]
+        return bool(route.takes[plan.lot_kind[plan.lot[unread]]].any())
+
+    def _take(
+        self,
+        course: Course,
+        visit: Visit,
+        route: Route,
+        places: Ints,
+        takes: Flags,
+        reads: list[Read],
+    ) -> tuple[Lack, bool, int]:
+        """Also return whether all the places were dealt with, and the last that was taken."""
+        lack, last, progress, gates = Lack.NOTHING, -1, course.progress, course.gates
+        if not len(places):
+            return lack, True, last
+        sizes, state, starter = self._files.size.data, progress.state_at, course.starter
+        shelf, roles, taken = route.shelf.data, course.plan.kinds.role.data, takes.data
+        lot_at, kind_at = progress.lot_at, progress.kind_at
+        room_bytes = course.room_bytes(route.campaign)
+        joined_bytes = course.joined_bytes(room_bytes) if starter and course.may_lead() else 0
+        largest_bytes = max(self._buffer.shares, default=0)
+        doubtful = bool(self._media.detours) or any(q.held for q in self._queues.live.values())
+        for place in places.data:
+            file = shelf[place]
+            size, kind, owed = sizes[file], kind_at[lot_at[file]], state[file] == OWED
+            role = roles[kind]
+            if owed and not gates.debt[kind]:
+                continue
+            if not (owed or taken[kind]) and not (
+                role == MINOR
+                and gates.due_task[kind]
+                and course.worth_reading_early(file, size, joined_bytes)
+            ):
+                continue
+            if visit.pending_bytes >= self._ahead_bytes and self._has_few(visit):
+                return Lack.NOTHING, False, last
+            if not self.allowance or len(visit.pending) >= MAX_READS_AHEAD:
+                return Lack.NOTHING, False, last
+            if size > largest_bytes or self._is_off(file, route, doubtful):
+                self.allowance -= 1
+                progress.strike(file)  # whatever changes that also makes a new plan
+                continue
+            if not owed and (joined_bytes if role else room_bytes) < max(size, 1):
+                return Lack.ROOM, False, last
+            if not owed and role == MINOR and course.spare_stakes_bytes < 0 and self._visits.open:
+                return Lack.ROOM, False, last
+            if role and course.guard and not course.guard.grant(file, size):
+                lack = Lack.ROOM
+                continue
+            if not self._order(course, visit, file, size, reads):
+                return Lack.ROOM, False, last
+            last, booked_bytes = place, progress.booked_bytes
+            progress.strike(file)
+            if role and starter:
+                if role == MINOR and not owed:
+                    course.stake(size)
+                starter.ordered(file)
+                if starter.due and joined_bytes > 0:
+                    starter.start_due(gates, joined_bytes - size * (not owed))
+                    joined_bytes *= not starter.due
+            room_bytes -= progress.booked_bytes - booked_bytes
+            joined_bytes -= progress.booked_bytes - booked_bytes
+        return lack, True, last
+
+    def _is_off(self, file: int, route: Route, doubtful: bool) -> bool:
+        """Whether it is no longer claimed, is only for held tasks, or is to be read elsewhere."""
+        if not self._files.claims_at[file]:
+            return True
+        return doubtful and not (
+            self._queues.wanted(file) and self._media.cartridge(file) == route.cartridge
+        )
+
+    def _order(self, course: Course, visit: Visit, file: int, size: int, reads: list[Read]) -> bool:
+        if file not in self._buffer.by_file:
+            copy = self._buffer.reserve(file, size)
+            if copy is None:
+                return False
+            if course.guard:
+                course.guard.count(file, size)
+            self._visits.expect(copy, visit)
+            visit.last_file = file
+            reads.append(Read(copy.id, file, size, self._files.adler32.item(file), copy.store.name))
+        self.allowance -= 1
+        return True
+
+    def _has_few(self, visit: Visit) -> bool:
+        reads = len(visit.pending)
+        if visit.pending_bytes >= self._start_bytes:
+            return reads >= 1 + visit.mounted
+        return reads >= FEW_READS and visit.pending_bytes >= self._few_bytes

@@ -1,0 +1,104 @@
+"""What the scheduler has seen of each campaign, and the shares that follow from it."""
+
+import math
+from dataclasses import dataclass
+
+from carousel.core.catalog.records import TaskState
+from carousel.core.context import Context
+from carousel.core.plan.progress import Progress
+from carousel.core.plan.shares import Load, Share, shares
+from carousel.core.plan.survey import Survey
+from carousel.core.tasks.attempts import TaskQueue
+from carousel.core.tasks.queues import TaskQueues
+from carousel.protocol.tape import Timing
+
+SLOW_FACTOR = 3  # times its best run time for each byte: a slower campaign is sick
+LEAST_UPTIME = 1 / 4  # a pool that has mostly been down is still counted on for this much
+
+
+@dataclass(slots=True)
+class _History:
+    since: float
+    seen_at: float
+    slot_s: float = 0  # that it has had to run on
+    best_s_per_byte: float = math.inf
+
+
+class Outlook:
+    def __init__(self, context: Context, queues: TaskQueues) -> None:
+        self._context, self._queues = context, queues
+        self._histories: dict[int, _History] = {}
+        self.loads: dict[int, Load] = {}  # this and the next are by campaign
+        self.shares: dict[int, Share] = {}
+        self.slow: set[int] = set()
+        self.drives = 1
+        self._longest_s = self._favours_s = 0.0
+
+    def survey(self, progress: Progress, timing: Timing) -> Survey:
+        survey = Survey(progress, timing, self._longest_s, self._favours_s)
+        self._longest_s = survey.longest_s
+        return survey
+
+    def count_favour(self, survey: Survey) -> None:
+        self._favours_s += survey.toll_s
+
+    def review(self, progress: Progress, survey: Survey, drives: int, room_bytes: int) -> None:
+        left = progress.unread_by_kind + progress.owed_by_kind
+        unread = progress.by_campaign(left)
+        self.drives, self.loads, drive_s = drives, {}, survey.drive_s(unread).tolist()
+        for column, unread_bytes in enumerate(unread.tolist()):
+            queue = self._queues.live.get(progress.campaigns[column])
+            if queue and queue.open_tasks:
+                tape = drive_s[column], survey.dilution[column], survey.favoured[column]
+                self.loads[queue.id] = self._load(queue, unread_bytes, room_bytes, *tape)
+        found = shares(list(self.loads.values()), drives, survey.all_s(float(left.sum())))
+        self.shares = dict(zip(self.loads, found, strict=True))
+        self._queues.share_slots({c: share.slot_weight for c, share in self.shares.items()})
+
+    def _load(
+        self,
+        queue: TaskQueue,
+        unread_bytes: float,
+        room_bytes: int,
+        drive_s: float,
+        dilution: float,
+        favoured: bool,
+    ) -> Load:
+        now, facts, run_s = self._context.now, queue.campaign.facts, queue.times.mean_s
+        slots = 0 if queue.stalled else queue.slots
+        usual_slots = self._observe(queue, slots)
+        if not queue.times.s_per_byte and queue.runs:  # they take at least as long as the oldest
+            started = next(iter(queue.runs.values()))[0].started
+            run_s = max(run_s, now - started if started > -math.inf else 0)
+        left_bytes = max((facts.input_bytes - facts.committed_input_bytes) * queue.distinct, 1)
+        deadline = queue.campaign.spec.deadline
+        return Load(
+            priority=facts.priority,
+            pools=queue.pools,
+            drive_s=drive_s,
+            sweep_s=drive_s * dilution,
+            unread_share=min(unread_bytes / left_bytes, 1),
+            slot_s=run_s * queue.open_tasks,
+            buffer_s=run_s * left_bytes / max(room_bytes, 1),
+            run_s=run_s,
+            slots=slots,
+            usual_slots=min(max(usual_slots, LEAST_UPTIME * slots), slots or math.inf),
+            deadline_s=math.inf if deadline is None else deadline - now,
+            favoured=favoured,
+        )
+
+    def _observe(self, queue: TaskQueue, slots: int) -> float:
+        """Note whether it has slowed down, and return the slots that it usually has."""
+        now, facts = self._context.now, queue.campaign.facts
+        history = self._histories.setdefault(queue.id, _History(now, now))
+        history.slot_s += slots * (now - history.seen_at)
+        history.seen_at = now
+        # The first tasks to end are the quick ones, so their pace sets no standard.
+        if facts.committed_input_bytes and facts.counts[TaskState.COMMITTED] >= len(queue.runs):
+            s_per_byte = facts.committed_seconds / facts.committed_input_bytes
+            history.best_s_per_byte = min(history.best_s_per_byte, s_per_byte)
+        if queue.times.s_per_byte > SLOW_FACTOR * history.best_s_per_byte:
+            self.slow.add(queue.id)
+        else:
+            self.slow.discard(queue.id)
+        return history.slot_s / (now - history.since) if now > history.since else slots

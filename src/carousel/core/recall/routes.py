@@ -1,0 +1,203 @@
+"""Where a drive should go for a campaign, and what it should read there."""
+
+from collections.abc import Iterator
+from dataclasses import dataclass
+
+import numpy as np
+
+from carousel.core.plan.demand import Flags, Floats, Ints
+from carousel.core.plan.layout import NEAR_RANKS, spread
+from carousel.core.plan.planner import LEAD, MINOR
+from carousel.core.plan.progress import OWED, Progress
+from carousel.core.recall.gates import Gates
+
+RIPE_TOLLS = 64  # a debt that holds up so many mounts' worth of reading is not worth putting off
+LAST_ROUNDS = 3  # the end is near when each drive has so many of the longest visit's worth to read
+MAX_TRIES = 8  # cartridges of one sort, for one campaign and one drive
+
+
+@dataclass(slots=True)
+class Route:
+    """A visit reads whatever is owed on its cartridge, and the unread files of some kinds."""
+
+    cartridge: int
+    campaign: int
+    takes: Flags  # by kind
+    feeds: Floats  # by column: its part of the bytes
+    shelf: Ints
+    errand: bool  # it takes nothing, and is there for debts alone
+    narrow: bool = False  # it leaves out other campaigns' files
+    cursor: int = 0  # in the shelf
+    resting: bool = False  # it has more to read and may not now, and its drive is running dry
+
+
+@dataclass(frozen=True, slots=True)
+class Claim:
+    """A campaign's claim to one more drive. Sets of campaigns are flags by column."""
+
+    campaign: int
+    fresh: bool  # it may begin new work, and not only pay debts
+    pressed: bool  # room is getting short, so debts can be put off no longer
+    follows: Flags  # whose fronts it keeps going, its own included
+    helps: Flags  # whose debts it pays when pressed
+    kin: Flags  # whose debts it pays when it has nothing else to do
+    narrow: Flags | None  # whose files it reads, if it may leave out the rest
+    enough: float  # drives: it leaves nothing out if whole cartridges can feed it so well
+
+
+class Router:
+    """Where the buffer has room for each drive to read a cartridge whole, they are taken in the
+    order of the sweep. Where it is *tight*, cartridges that were written side by side must be read
+    side by side. That needs no plan: one drive starts tasks, the others follow its debts and start
+    more, and together they make a *front*.
+    """
+
+    def __init__(self, progress: Progress, toll_bytes: float) -> None:
+        self._progress, self._plan, self._toll_bytes = progress, progress.plan, toll_bytes
+        self._count, kinds = len(self._plan.rank), self._plan.kinds
+        self._oldest = (kinds.readers.cumsum(axis=1) == 0).sum(axis=1)  # reader of each kind
+        self._spread, self._longest_bytes = spread(self._count), progress.left_bytes().max()
+        self.nothing: Flags = np.zeros(len(kinds.role), np.bool_)
+        self.anything: Flags = kinds.role != MINOR
+        self._room_bytes, self._drives = np.inf, 1
+        self.turn = 0  # the rank that the sweep has come to
+
+    def resize(self, room_bytes: float, drives: int) -> None:
+        self._room_bytes, self._drives = room_bytes, drives
+
+    def routes(self, claim: Claim, gates: Gates, busy: Flags) -> Iterator[Route]:
+        """The best first. Debts are put off while there is room, since one mount may then pay
+        several, or the sweep come by. Those of a tight front cannot be.
+        """
+        progress, plan = self._progress, self._plan
+        if not progress.debts:
+            if claim.fresh:
+                yield from self._fresh(claim, gates, busy, plan.first_lot[:0])
+                yield from self._alone(claim, gates, busy)
+            return
+        lots = np.flatnonzero(progress.owed > 0)
+        lots = lots[gates.debt[plan.lot_kind[lots]] & ~busy[plan.lot_cartridge[lots]]]
+        kind, cartridge = plan.lot_kind[lots], plan.lot_cartridge[lots]
+        readers, tight = plan.kinds.readers[kind], self._tight(cartridge)
+        soon = plan.rank[cartridge] - self.turn < 2 * (self._drives + NEAR_RANKS)
+        leads, followed = plan.kinds.role[kind] == LEAD, readers @ claim.follows
+        is_front = np.zeros(self._count, np.bool_)
+        is_front[cartridge[followed & leads & (tight | soon)]] = True
+        fronts = np.flatnonzero(is_front)
+        errands = ~is_front[cartridge] | (tight & ~leads)
+        if claim.pressed:
+            yield from self._debts(claim, lots[errands & (readers @ claim.helps)], is_front)
+        if claim.fresh:
+            ripe_bytes = RIPE_TOLLS * self._toll_bytes
+            yield from self._debts(claim, lots[errands & followed], is_front, ripe_bytes)
+            yield from self._debts(claim, lots[followed & leads & tight], is_front)
+            yield from self._fresh(claim, gates, busy, fronts)
+        if len(roomy := fronts[~self._tight(fronts)]):
+            yield self._visit(claim, int(roomy[plan.rank[roomy].argmin()]), gates)
+        yield from self._debts(claim, lots[readers @ claim.kin], is_front)
+        if claim.fresh:
+            yield from self._alone(claim, gates, busy)
+
+    def route(self, cartridge: int, campaign: int, takes: Flags, gates: Gates | None) -> Route:
+        progress, lots = self._progress, self._progress.lots_on(cartridge)
+        kind = self._plan.lot_kind[lots]
+        passing = takes[kind] & (gates.open_visit[kind] if gates else True)
+        volume = progress.owed[lots] + progress.unread[lots] * passing
+        feeds = volume @ self._plan.kinds.readers[kind] / max(volume.sum(), 1)
+        return Route(cartridge, campaign, takes, feeds, progress.shelf(cartridge), not takes.any())
+
+    def takes(self, campaign: int, only: Flags | None) -> Flags:
+        """A later campaign's second reads are left for its own visits."""
+        kinds = self._plan.kinds
+        if only is not None:
+            wanted: Flags = kinds.readers @ only
+        else:
+            wanted = ~kinds.again | (self._oldest <= self._progress.column[campaign])
+        return self.anything & wanted
+
+    def _visit(self, claim: Claim, cartridge: int, gates: Gates | None) -> Route:
+        campaign = claim.campaign
+        route = self.route(cartridge, campaign, self.takes(campaign, None), gates)
+        share = route.feeds[self._progress.column[campaign]]
+        if claim.narrow is not None and share < 1 and share * self._drives < claim.enough:
+            route = self.route(cartridge, campaign, self.takes(campaign, claim.narrow), gates)
+            route.narrow = True
+        return route
+
+    def _tight(self, cartridges: Ints) -> Flags:
+        if self._plan.starts is None:
+            return np.zeros(len(cartridges), np.bool_)
+        return self._plan.starts.whole_bytes[cartridges] > self._room_bytes
+
+    def _debts(
+        self, claim: Claim, lots: Ints, is_front: Flags, least_bytes: float = 0
+    ) -> Iterator[Route]:
+        """First where a second of a drive frees the most."""
+        if not len(lots):
+            return
+        progress, plan = self._progress, self._plan
+        cartridges, of_lot = np.unique(plan.lot_cartridge[lots], return_inverse=True)
+        holds_up = np.bincount(of_lot, progress.holds_up[lots])
+        gain = holds_up / (self._toll_bytes + np.bincount(of_lot, progress.owed[lots]))
+        order = np.argsort(-gain, kind="stable")
+        for cartridge in cartridges[order[holds_up[order] >= least_bytes][:MAX_TRIES]].tolist():
+            if not is_front[cartridge]:
+                yield self.route(cartridge, claim.campaign, self.nothing, None)
+                continue
+            route = self._visit(claim, cartridge, None)
+            if self._tight(np.array([cartridge]))[0]:  # it joins the front where that is
+                leads = plan.kinds.role[plan.lot_kind[plan.lot[route.shelf]]] == LEAD
+                route.cursor = int((leads & (progress.state[route.shelf] == OWED)).argmax())
+            yield route
+
+    def _fresh(self, claim: Claim, gates: Gates, busy: Flags, fronts: Ints) -> Iterator[Route]:
+        """First where older campaigns are served too, so that second reads wait for any campaign
+        that may yet come. Then where least must be left out, and then in the order of the sweep.
+        New fronts begin far apart, so that one does not soon run into another's tracks.
+        """
+        progress, plan = self._progress, self._plan
+        lots = progress.lots_of(progress.column[claim.campaign])
+        lots = lots[(progress.unread[lots] > 0) & ~busy[plan.lot_cartridge[lots]]]
+        lots = lots[(gates.new_visit & self.anything)[plan.lot_kind[lots]]]
+        oldest = self._oldest[plan.lot_kind[lots]]
+        lots = lots[oldest == oldest.min(initial=len(progress.campaigns))]
+        cartridges = np.concatenate([fronts, plan.lot_cartridge[lots]])
+        if not len(cartridges):
+            return
+        tight = self._tight(cartridges)
+        score = np.where(tight, self._spread[cartridges], plan.rank[cartridges] / self._count)
+        rounds_bytes = float(progress.unread_by_kind.sum()) / (LAST_ROUNDS * self._drives)
+        gated = not gates.new_visit[progress.unread_by_kind > 0].all()
+        if gated or rounds_bytes <= self._longest_bytes:
+            passing = progress.unread * gates.new_visit[plan.lot_kind]
+            volume = np.bincount(plan.lot_cartridge, passing, self._count)[cartridges]
+            if not len(fronts) and rounds_bytes <= volume.max():
+                score = -volume  # the longest first, so that the drives end together
+            elif claim.narrow is None:
+                whole = np.bincount(plan.lot_cartridge, progress.unread, self._count)[cartridges]
+                quarters_left_out = np.ceil(4 - 4 * volume / np.maximum(whole, 1))
+                score[len(fronts) :] += quarters_left_out[len(fronts) :]
+        for _ in range(MAX_TRIES):
+            if score[best := score.argmin()] == np.inf:
+                return
+            cartridge = int(cartridges[best])
+            score[cartridges == cartridge] = np.inf
+            if not tight[best] and claim.narrow is None:
+                self.turn = int(plan.rank[cartridge])
+            yield self._visit(claim, cartridge, gates)
+
+    def _alone(self, claim: Claim, gates: Gates, busy: Flags) -> Iterator[Route]:
+        """A file that is minor to one task may be another's only input. A campaign that has
+        nothing else left does not wait for others to fetch those.
+        """
+        progress, plan = self._progress, self._plan
+        column = progress.column[claim.campaign]
+        takes = plan.kinds.alone[:, column] & ~self.anything
+        if not progress.unread_by_kind @ takes:
+            return
+        lots = progress.lots_of(column)
+        lots = lots[(takes & gates.new_visit)[plan.lot_kind[lots]]]
+        volume = np.bincount(plan.lot_cartridge[lots], progress.unread[lots], self._count) * ~busy
+        for cartridge in np.argsort(-volume, kind="stable")[:MAX_TRIES].tolist():
+            if volume[cartridge]:
+                yield self.route(cartridge, claim.campaign, takes, gates)

@@ -1,0 +1,174 @@
+"""Starting the tasks with several inputs. Room is booked for all of a task's inputs, or for none.
+
+A task is *due* once a file that leads it has been ordered, since that file now waits for the rest.
+A *stake* is a file on order or on disk that waits for a task which has not started. Stakes are what
+can clog the buffer, and starting their tasks is what frees them.
+"""
+
+import heapq
+from collections.abc import Iterable
+
+import numpy as np
+
+from carousel.core.plan.demand import Flags, Floats, Ints, spans
+from carousel.core.plan.planner import Starts
+from carousel.core.plan.progress import UNREAD, Progress
+from carousel.core.recall.gates import Gates
+from carousel.core.tasks.queues import TaskQueues
+
+MAX_AT_ONCE = 4_096  # tasks of a list, or of one file, that are looked at in one go
+NO_ROOM, BARRED = -1, -2
+
+
+class Starter:
+    """Tasks are numbered as in `starts`."""
+
+    def __init__(self, progress: Progress, starts: Starts, queues: TaskQueues) -> None:
+        self._progress, self._starts, self._queues = progress, starts, queues
+        fallback = progress.plan.fallback
+        self._turns = fallback.turn if fallback else np.arange(len(starts.task))
+        self._awaited, self._readers = starts.awaited.copy().data, starts.readers.copy().data
+        self._first, self._triggered = starts.triggers.first.data, starts.triggers.tasks.data
+        self._campaign, self._task = starts.campaign.data, starts.task.data
+        self._offsets, self._inputs = starts.offsets.data, starts.inputs.data
+        self._leads, self._size = starts.leads.data, progress.plan.demand.size.data
+        self._started: Flags = ~starts.able
+        self._started_at = self._started.data
+        # By the guard's turn. When room is short, one front then gets it all and sweeps up the
+        # others' stakes, where taking them as they come would widen every front at once.
+        self.due: list[tuple[int, int]] = []
+        self._barred: list[int] = []  # due, with an input that may not be read
+        self.barred_bytes: dict[int, float] = {}  # by campaign: what those keep on disk
+        self._stakes: dict[int, int] = {}  # file: its kind
+        self.stakes_by_kind: Floats = np.zeros(len(progress.plan.kinds.role))
+        self._staked = self.stakes_by_kind.data
+        self._lists = dict(starts.listed)
+        self._next = dict.fromkeys(self._lists, 0)
+        self._passed: dict[int, int] = {}  # where a list has its first task that was left out
+
+    def ordered(self, file: int) -> None:
+        awaited = self._awaited
+        if self._readers[file] and file not in self._stakes:
+            self._stakes[file] = kind = self._progress.kind_of(file)
+            self._staked[kind] += self._size[file]
+        for task in self._triggered[self._first[file] : self._first[file + 1]]:
+            awaited[task] -= 1
+            if not awaited[task]:
+                self._make_due(task)
+
+    def gone(self, files: Iterable[int]) -> None:
+        for file in files:
+            if file in self._stakes:
+                self._staked[self._stakes.pop(file)] -= self._size[file]
+
+    def gates_changed(self) -> None:
+        for task in self._barred:
+            self._make_due(task)
+        self._next |= self._passed
+        self._barred, self.barred_bytes, self._passed = [], {}, {}
+
+    def start_due(self, gates: Gates, room_bytes: float) -> float:
+        """Return the room that is left."""
+        while self.due:
+            task = self.due[0][1]
+            cost_bytes = self._start(task, gates, gates.due_task, room_bytes)
+            if cost_bytes == NO_ROOM:
+                break
+            heapq.heappop(self.due)
+            if cost_bytes == BARRED:
+                self._bar(task)
+            else:
+                room_bytes -= cost_bytes
+        return room_bytes
+
+    def list_the_rest(self, campaign: int) -> None:
+        """For when no drive will come upon the campaign's remaining tasks by itself."""
+        if campaign not in self._lists:
+            tasks = np.flatnonzero(~self._started & (self._starts.campaign == campaign))
+            self._lists[campaign], self._next[campaign] = tasks[np.argsort(self._turns[tasks])], 0
+
+    def has_list(self, campaign: int) -> bool:
+        return campaign in self._lists and self._next[campaign] < len(self._lists[campaign])
+
+    def start_listed(self, campaign: int, gates: Gates, room_bytes: float) -> bool:
+        """Say whether there is room for more."""
+        first = self._next[campaign]
+        for task in self._lists[campaign][first : first + MAX_AT_ONCE].tolist():
+            cost_bytes = self._start(task, gates, gates.open_visit, room_bytes)
+            if cost_bytes == NO_ROOM:
+                return False
+            if cost_bytes == BARRED:
+                self._passed.setdefault(campaign, self._next[campaign])
+            else:
+                room_bytes -= cost_bytes
+            self._next[campaign] += 1
+        return True
+
+    def settle(self, gates: Gates, toll_bytes: float, most_bytes: float) -> None:
+        """Make due the tasks that free the most stakes for the least reading."""
+        starts, size = self._starts, self._progress.plan.demand.size
+        files, task = self._waiters()
+        if not len(task):
+            return
+        counts = starts.offsets[task + 1] - starts.offsets[task]
+        inputs = starts.inputs[spans(starts.offsets[task], counts)]
+        lacking = size[inputs] * (self._progress.state[inputs] == UNREAD)
+        cost = np.add.reduceat(lacking, np.cumsum(counts) - counts).astype(float)
+        cost[np.isin(starts.campaign[task], list(gates.closed))] = np.inf
+        files, of_pair = np.unique(files, return_inverse=True)
+        cost = np.bincount(of_pair, cost)
+        order = np.argsort((cost + toll_bytes) / (size[files] + 1))
+        before = np.r_[0, np.cumsum(cost[order])[:-1]]
+        chosen = order[(before < most_bytes) & (cost[order] < np.inf)]
+        for number in np.unique(task[np.isin(of_pair, chosen)]).tolist():
+            if self._awaited[number] > 0:
+                self._awaited[number] = 0
+                self._make_due(number)
+
+    def _waiters(self) -> tuple[Ints, Ints]:
+        """Pairs of a stake and a task that it waits for. A file with very many is left out."""
+        waiters, files = self._starts.waiters, np.fromiter(self._stakes, np.int32)
+        counts = waiters.first[files + 1] - waiters.first[files]
+        counts[counts > MAX_AT_ONCE] = 0
+        task = waiters.tasks[spans(waiters.first[files], counts)]
+        waits = ~self._started[task]
+        return np.repeat(files, counts)[waits], task[waits]
+
+    def _make_due(self, task: int) -> None:
+        heapq.heappush(self.due, (self._turns.item(task), task))
+
+    def _start(self, task: int, gates: Gates, passes: Flags, room_bytes: float) -> int:
+        """Return the bytes booked, or why not."""
+        if self._started_at[task]:
+            return 0
+        progress, size, state = self._progress, self._size, self._progress.state_at
+        queue = self._queues.all[self._campaign[task]]
+        edges = range(self._offsets[task], self._offsets[task + 1])
+        inputs = [(self._inputs[edge], self._leads[edge]) for edge in edges]
+        is_open = queue.live and not queue.campaign.state_at[self._task[task]]
+        lacking = [(file, leads) for file, leads in inputs if state[file] and is_open]
+        unread = [file for file, _ in lacking if state[file] == UNREAD]
+        cost_bytes = sum([size[file] for file in unread])
+        if unread:
+            if queue.id in gates.closed or not all(passes[progress.kind_of(f)] for f in unread):
+                return BARRED
+            if cost_bytes > room_bytes:
+                return NO_ROOM
+        # The leads will come with the sweep, and are then held up by the other inputs.
+        minors = sum([not leads for _, leads in lacking])
+        lead_bytes = sum([size[file] for file, leads in inputs if leads]) if minors else 0
+        for file, leads in lacking:
+            progress.owe(file, size[file] + (0 if leads else lead_bytes // minors))
+        self._started_at[task] = True
+        for file, _ in inputs:
+            self._readers[file] -= 1
+            if not self._readers[file] and file in self._stakes:
+                self._staked[self._stakes.pop(file)] -= size[file]
+        return cost_bytes
+
+    def _bar(self, task: int) -> None:
+        files = self._inputs[self._offsets[task] : self._offsets[task + 1]]
+        kept_bytes = sum([self._size[f] / self._readers[f] for f in files if f in self._stakes])
+        campaign = self._campaign[task]
+        self.barred_bytes[campaign] = self.barred_bytes.get(campaign, 0) + kept_bytes
+        self._barred.append(task)
