@@ -1,0 +1,91 @@
+"""What a caller makes of late calls and of probes."""
+
+import asyncio
+
+import pytest
+
+from carousel.errors import Unavailable
+from carousel.protocol.storage import Address, Directory
+from carousel.storage import lookout as module
+from carousel.storage.lookout import Lookout
+
+NAMES = ["s1", "s2", "s3", "s4", "s5"]
+
+
+class Rig:
+    """The test makes the ticks, and each node's probes take so many of them."""
+
+    def __init__(self, doubted=()):
+        self.ticks, self.took, self.probed, self.changes = 0, dict.fromkeys(NAMES, 0), [], []
+        self.lookout = lookout = Lookout(self.probe)
+        lookout.watchers.append(lambda: self.changes.append((self.ticks, lookout.complaints.nodes)))
+        lookout.hear(Directory([Address(n, n, 1, True, True, False, n in doubted) for n in NAMES]))
+
+    async def probe(self, name):
+        self.probed.append(name)
+        if self.took[name] is None:
+            raise Unavailable("refused")
+        due = self.ticks + self.took[name]
+        while self.ticks < due:
+            await asyncio.sleep(0)
+
+    async def run(self, ticks):
+        for _ in range(ticks):
+            self.ticks += 1
+            self.lookout._tick()
+            for _ in range(3):
+                await asyncio.sleep(0)
+
+    def silent(self):
+        return [node.name for node in self.lookout.view().nodes if node.silent]
+
+
+@pytest.fixture(autouse=True)
+def no_timer(monkeypatch):
+    monkeypatch.setattr(Lookout, "_keep_ticking", lambda _: None)
+
+
+async def test_calls_that_end_in_time_cost_no_probe():
+    rig = Rig()
+    for _ in range(20):
+        rig.lookout.watch("s1", lambda began=rig.ticks: rig.ticks > began)
+        await rig.run(1)
+    assert not rig.probed
+
+
+async def test_a_long_transfer_from_a_sound_node_is_no_fault():
+    rig = Rig()
+    rig.lookout.watch("s1", lambda: False)
+    await rig.run(60)
+    assert not rig.changes and len(rig.probed) <= 60 / module.SOUND_GAP_TICKS
+
+
+@pytest.mark.parametrize("took", [10**6, 4, None], ids=["hung", "slow", "refusing"])
+async def test_a_bad_node_is_faulted_within_two_seconds_and_cleared_when_it_is_well(took):
+    rig = Rig()
+    rig.took["s2"] = took
+    rig.lookout.watch("s2", lambda: rig.ticks > 8)
+    await rig.run(40)
+    ((at, nodes),) = rig.changes
+    assert nodes == rig.silent() == ["s2"] and at * module.TICK_S <= 2
+    rig.took["s2"] = 0
+    await rig.run(8)
+    assert not rig.silent()
+    rig.lookout.close()
+
+
+async def test_nodes_that_are_all_slow_alike_stay_in_use():
+    rig = Rig(doubted=NAMES)
+    rig.took = dict.fromkeys(NAMES, 6)
+    await rig.run(200)
+    assert not rig.changes
+    rig.lookout.close()
+
+
+async def test_a_caller_that_reaches_no_node_says_so_and_avoids_none():
+    rig = Rig()
+    rig.took = dict.fromkeys(NAMES)
+    for name in NAMES[:3]:
+        rig.lookout.worry(name)
+    await rig.run(20)
+    assert len(rig.lookout.complaints.nodes) >= 3 and not rig.silent()
