@@ -171,6 +171,7 @@ class Nemesis:
         """
         first, second = self._rng.sample(list(self._nodes.storage.values()), 2)
         clock = self._clock
+        lost_s, back_s = self._rng.choice([(15, 25), (7, 9)])  # the other is down by then, or not
 
         def hold_down(node: StorageNode) -> None:
             node.kill(clock.now)
@@ -180,8 +181,8 @@ class Nemesis:
             if first in self._repairs:
                 hold_down(second)
                 clock.after(2, partial(self._repair, first))
-                clock.after(15, lambda: first.lose(list(first.staged), clock.now))
-                clock.after(25, partial(self._repair, second))
+                clock.after(lost_s, lambda: first.lose(list(first.staged), clock.now))
+                clock.after(back_s, partial(self._repair, second))
 
         hold_down(first)
         clock.after(self._rng.uniform(70, 300), swap)

@@ -32,7 +32,7 @@ class _Node:
     worrying: bool = False
     probes: dict[asyncio.Task[None], int] = field(default_factory=dict)  # with when each began
     probed_at: int = -SOUND_GAP_TICKS
-    took_ticks: int | None = None  # its last probe that was answered
+    took_ticks: int | None = None  # its last probe, until it was answered or given up
     misses: int = 0  # in a row
     passes: int = 0
     faulted: bool = False
@@ -125,8 +125,14 @@ class Lookout:
             node.probes[asyncio.create_task(self._run_probe(name, node))] = self._ticks
 
     def _judge_probes(self, name: str, node: _Node) -> None:
-        others = [n.took_ticks for n in self._nodes.values() if n is not node]
-        usual_ticks = statistics.median([t for t in others if t is not None] or [0])
+        others = [
+            max(
+                other.took_ticks or 0, self._ticks - min(other.probes.values(), default=self._ticks)
+            )
+            for other in self._nodes.values()
+            if other is not node and (other.probes or other.took_ticks is not None)
+        ]
+        usual_ticks = statistics.median_low(others or [0])
         patience_ticks = min(
             max(SLOWER_FACTOR * usual_ticks, LEAST_PATIENCE_TICKS), MOST_PATIENCE_TICKS
         )
