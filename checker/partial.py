@@ -12,8 +12,8 @@ from checker.machines import CLIENTS, Machine
 
 NAMES = [*(f"s{number + 1}" for number in range(12)), "tape", "w1", "w2", "w3"]
 FILES = 3_000
-CAP = "--cap=36MB"
-DRIVE_BYTES_PER_S = 1_000  # 400 kB/s on the wall clock, so that tape and slots are about even
+CAP = "--cap=24MB"
+DRIVE_BYTES_PER_S = 2_500  # 1 MB/s on the wall clock, so that tape is a little ahead of the slots
 FAULTS = 10
 CALM_S = 10
 BRIEF_S, LASTING_S = 7, 30
