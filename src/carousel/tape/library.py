@@ -1,6 +1,7 @@
 """The simulated library as the leader's tape service. It has no call that writes to a cartridge."""
 
 import asyncio
+from collections import Counter
 from collections.abc import Iterable
 from pathlib import Path
 
@@ -22,6 +23,7 @@ from carousel.tape.server import Servers
 # A drive runs this far ahead of its receivers, and then waits for them.
 DRIVE_BUFFER_BYTES = 32 * CHUNK_BYTES
 LEAST_BUFFER_FILES, MOST_BUFFER_FILES = 4, 2_048
+SHUN_S, SHUN_FILES = 30.0, 100  # a server that has failed counts as that busy, for that long
 _NOWHERE = Extent("", 0, 0, 0, 0, NO_CHECKSUM)  # on a cartridge whose mount will fail
 
 
@@ -66,6 +68,7 @@ class Library(Machine):
         self._courier, self._send, self._tasks = courier, send, tasks
         self._servers = servers
         self._transfers: dict[int, _Transfer] = {}
+        self._load: Counter[str] = Counter()  # files on their way, by server
         self._backlogs = [_Backlog() for _ in range(config.drives)]
 
     def hello(self) -> TapeHello:
@@ -178,11 +181,20 @@ class Library(Machine):
                 return await self._courier.deliver(read, damage(transfer.extent.read(), how))
             except Corrupt as error:
                 return ReadFailure(read.copy, "media", str(error))
-        for source in self._servers.sources(transfer.drive, transfer.cartridge, read.path, how):
+        for server in sorted(self._servers.urls, key=self._load.__getitem__):
+            source = self._servers.source(server, transfer.cartridge, read.path, how)
+            self._load[server] += 1
             try:
                 return await self._courier.deliver(read, source)
             except SourceBroke as error:
                 broke = broke or str(error)
+                # With nothing to do, a server that is down would draw every file.
+                self._load[server] += SHUN_FILES
+                asyncio.get_running_loop().call_later(
+                    SHUN_S, self._load.subtract, {server: SHUN_FILES}
+                )
+            finally:
+                self._load[server] -= 1
         return ReadFailure(read.copy, "drive", broke)
 
     def _relieve(self, transfer: _Transfer) -> bool:

@@ -42,13 +42,10 @@ class Servers(NamedTuple):
     token: str
     trust: wire.Trust
 
-    def sources(self, drive: int, label: str, name: str, how: str | None) -> list[Source]:
-        """The drive's own server first."""
+    def source(self, url: str, label: str, name: str, how: str | None) -> Source:
         path = f"/{quote(label, safe='')}/{quote(name, safe='')}"
         headers = {"Authorization": f"Bearer {self.token}"} | ({DAMAGE_HEADER: how} if how else {})
-        first = drive % len(self.urls)
-        urls = self.urls[first:] + self.urls[:first]
-        return [Source(url + path, headers, self.trust) for url in urls]
+        return Source(url + path, headers, self.trust)
 
 
 async def run(site: Site, name: str) -> None:
