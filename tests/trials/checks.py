@@ -77,7 +77,6 @@ class Checker(Observer):
         self._told: defaultdict[int, dict[int, tuple[int, str]]] = defaultdict(dict)
         self._spares: set[int] = set()
         self._floors: Counter[str] = Counter()  # of write-offs, durable or not
-        self._outdated_below: Counter[int] = Counter()  # by file: of corrections, durable or not
         self._inputs: dict[int, list[int]] = {}  # the copies given to each attempt
         self._runs: dict[int, Run] = {}
         self._fates: defaultdict[tuple[str, int], Counter[str]] = defaultdict(Counter)
@@ -196,9 +195,6 @@ class Checker(Observer):
         for stay in self._listed.pop(epoch, ()):
             stay.out_of_sight &= deposed
         for record in ready.records:
-            if isinstance(record, r.FilesCorrected):
-                for file in self.books.corrected[record.blob]:
-                    self._outdated_below[file] = record.floor
             if isinstance(record, r.WrittenOff) and record.node < len(self.books.nodes):
                 self._floors[self.books.nodes[record.node]] = record.floor
         for _, message in ready.eager + ready.sends:
@@ -302,8 +298,8 @@ class Checker(Observer):
         ran = run and (run.script.name, run.attempt.task) == (account.declared.spec.name, task)
         require(run and ran and not run.failing, "commit without a result", what)
         require(attempt not in self._refused, "winner refused", what)
-        floors = self.books.file_floors
-        fresh = all(read.copy >= floors.get(read.file, 0) for read in run.attempt.inputs)
+        copies = zip(self._inputs[attempt], account.declared.inputs[task], strict=True)
+        fresh = all(copy >= self.books.file_floors.get(file, 0) for copy, file in copies)
         require(fresh, "commit from an old content", what)
         stored = self.holders(attempt) or attempt in self.sole_copies_lost
         require(stored, "commit without an output", what)
@@ -328,7 +324,7 @@ class Checker(Observer):
             self._floors[name], self._replaceable[name]
         )
         gone |= copy in stay.node.arriving and not stay.node.alive
-        gone |= copy < self._outdated_below[stay.copy.file]
+        gone |= copy < self.books.file_floors.get(stay.copy.file, 0)
         return gone or stay.out_of_sight or copy in self._condemned or copy in self._doubted
 
     def check_releases(self, now: float, served: Callable[[Node], bool]) -> None:

@@ -20,4 +20,4 @@ def test_a_copy_of_the_old_content_would_be_noticed(monkeypatch):
     monkeypatch.setattr(Files, "correct", lambda files, batch, floor: correct(files, batch, 0))
     with pytest.raises(Violation, match="old content"):
         for seed in range(200):
-            ChangingTrial(seed, ["joins", "hot"], ["node_cut"]).run()
+            ChangingTrial(seed, ["stalls"], []).run()
