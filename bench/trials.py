@@ -3,6 +3,7 @@
 
 bench/trials.py 10000                    random sites under random faults
 bench/trials.py 10000 --faults cancel    random sites with no fault but cancels
+bench/trials.py 10000 --steps            productions of several steps
 bench/trials.py 1 --first 417            one seed again, with its traceback
 """
 
@@ -22,6 +23,7 @@ sys.path.insert(0, str(Path(__file__).parent.parent))
 from tests.trials.changing import ChangingTrial
 from tests.trials.checks import Violation
 from tests.trials.nemesis import FAULTS
+from tests.trials.production import ProductionTrial
 from tests.trials.sites import TRAITS
 from tests.trials.trial import Trial
 
@@ -29,6 +31,8 @@ SEEDS_SHOWN = 12
 
 
 def trial(args: argparse.Namespace) -> type[Trial]:
+    if args.steps:
+        return ProductionTrial
     return ChangingTrial if args.changing else Trial
 
 
@@ -48,6 +52,7 @@ def main() -> int:
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
     parser.add_argument("count", type=int)
+    parser.add_argument("--steps", action="store_true", help="add steps, and redos of them")
     parser.add_argument("--first", type=int, default=0)
     parser.add_argument("--traits", nargs="*", choices=TRAITS, help="default: drawn for each seed")
     parser.add_argument("--faults", nargs="*", choices=FAULTS, help="default: drawn for each seed")

@@ -133,9 +133,7 @@ def test_no_folder_of_the_core_imports_from_a_later_one():
 
 
 def test_the_core_has_no_import_cycle():
-    imports = core_imports()
-    imports[CORE / "catalog" / "steps.py"].discard(CORE / "catalog" / "campaign.py")
-    TopologicalSorter(imports).prepare()
+    TopologicalSorter(core_imports()).prepare()
 
 
 def test_the_manual_s_map_of_the_core_is_whole_and_true():

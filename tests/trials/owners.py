@@ -185,14 +185,14 @@ class Owners:
                 order(c.Amend(campaign=alarm.subject, destination=c.DestinationChange(**cure)))
         states = {view.name: view.state for view in term.engine.scheduler.status().campaigns}
         for campaign, account in zip(catalog.campaigns, self._checker.books.accounts, strict=False):
-            if account.over:
+            if account.over and campaign.ended:
                 continue
             if campaign.facts.paused or account.phase == Phase.SUSPENDED:
                 order(c.ChangeCampaign(campaign=campaign.name, verb="resume"))
             held = np.isin(campaign.state, (TaskState.HELD, TaskState.UNREADABLE))
             if states[campaign.name] == "held":  # its deferred tasks have had their later sweep
                 held |= campaign.state == int(TaskState.DEFERRED)
-            doomed = account.declared.work.fails == FOR_GOOD
+            doomed = account.declared.work.fails[: len(held)] == FOR_GOOD
             if (tasks := np.flatnonzero(held & doomed)).size:
                 order(c.ChangeTasks(campaign=campaign.name, verb="abandon"), tasks.tolist())
             if (tasks := np.flatnonzero(held & ~doomed)).size:

@@ -124,7 +124,7 @@ class Releases:
             state = engine.context.catalog.campaigns[part.campaign].state[part.tasks]
             part.output_bytes = int(np.count_nonzero(state == TaskState.COMMITTED))
         rows = [origins[part.campaign][task] for part in parts for task in part.tasks]
-        declared = _subset(self._books.account(root), redo.name, rows)
+        declared = subset(self._books.account(root), redo.name, rows)
         blob, batch = f"{redo.name} in epoch {term.epoch}", TaskBatch(declared.work.tasks)
         council.log.blobs[blob], self._books.declarations[blob] = batch, declared
         farm = self._nodes.farm
@@ -163,7 +163,7 @@ class Releases:
         self._owners.ask(make, answered)
 
 
-def _subset(root: Account, name: str, rows: list[int]) -> Declaration:
+def subset(root: Account, name: str, rows: list[int]) -> Declaration:
     whole = root.declared
     work = whole.work
     return Declaration(

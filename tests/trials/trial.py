@@ -32,6 +32,8 @@ MAX_TURNS = 300_000
 class Trial:
     """Traits and faults that are not given are drawn from the seed."""
 
+    checker_kind = Checker
+
     def __init__(
         self,
         seed: int,
@@ -45,7 +47,7 @@ class Trial:
         self.traits = drawn_traits if traits is None else traits
         self.faults = drawn_faults if faults is None else faults
         self.site = site = sites.draw(rng, self.traits)
-        self.clock, self.checker = Clock(), Checker(site)
+        self.clock, self.checker = Clock(), self.checker_kind(site)
         shares = site.shares + [0] * (3 - len(site.shares))  # so that outputs outlive one node
         self.nodes = nodes = Nodes(
             site.scenario, FileBatch(site.inventory), self.checker, shares, keeps_outputs=True
@@ -182,7 +184,8 @@ class Trial:
     def _check_the_end(self) -> None:
         checker, log = self.checker, self.council.log
         self.council.destinations.check_the_end()
-        roots = [account for account in checker.books.accounts if not account.declared.root]
+        declared = [account.declared for account in checker.books.accounts]
+        roots = [each for each in declared if not (each.root or each.spec.outputs_of)]
         decided = len(roots) + len(self.owners.refused)
         require(decided == len(self.site.campaigns), "campaign lost", f"{decided} were decided")
         for row in self._check_status(self.council.terms[-1]).campaigns:

@@ -115,6 +115,7 @@ def _from_files(
     read = [campaign.read(toml) for toml in campaigns]
     table, declared = inventory.read(path), []
     for spec, selection in read:
+        campaign.require_tape(spec)
         resolved = resolve.resolve(selection, table, skip_unknown)
         if len(resolved.unknown) and not skip_unknown:
             raise BadInput(resolve.describe_unknown(resolved.unknown))

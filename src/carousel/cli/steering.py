@@ -8,7 +8,7 @@ import msgspec
 import typer
 
 from carousel import units
-from carousel.cli import common
+from carousel.cli import common, settings
 from carousel.cli.common import (
     DEFAULT_CLUSTER,
     CampaignArgument,
@@ -153,11 +153,24 @@ def amend(
     no_destination: Annotated[
         bool, typer.Option("--no-destination", help="Deliver no more.")
     ] = False,
+    time_limit: settings.TimeLimit = None,
+    cores: settings.Cores = None,
+    memory: settings.Memory = None,
+    scratch: settings.Scratch = None,
+    env: settings.Env = None,
+    unset_env: settings.UnsetEnv = None,
+    pools: settings.Pools = None,
+    retries: settings.Retries = None,
+    final_exit_codes: settings.FinalCodes = None,
+    temporary_exit_codes: settings.TemporaryCodes = None,
+    memory_growth: settings.MemoryGrowth = None,
+    time_growth: settings.TimeGrowth = None,
+    intermediate: settings.Intermediate = None,
     dry_run: DryRunOption = False,
     cluster: ClusterOption = DEFAULT_CLUSTER,
     as_json: JsonOption = False,
 ) -> None:
-    """Change a campaign's priority or destination, or replace its command after a bad release.
+    """Change a campaign's priority, settings or destination, or its command after a bad release.
 
     Example: `carousel amend reco -- reduce-2.1 {input} {output}`
     """
@@ -168,15 +181,21 @@ def amend(
         replace_superseded=replace_superseded,
         remove=no_destination,
     )
+    running = settings.change(
+        (time_limit, memory, scratch), (env, unset_env), pools,
+        (final_exit_codes, temporary_exit_codes), cores=cores, retries=retries,
+        intermediate=intermediate, memory_growth=memory_growth, time_growth=time_growth,
+    )  # fmt: skip
     change = commands.Amend(
         campaign=campaign,
         priority=priority,
         command=_checked(command),
         destination=None if delivery == commands.DestinationChange() else delivery,
+        settings=running,
         dry_run=dry_run,
     )
     if change == commands.Amend(campaign=campaign, dry_run=dry_run):
-        raise BadInput("give --priority, a setting of the destination, or a new command after --")
+        raise BadInput("give --priority, a setting, or a new command after --")
     send(cluster, change, as_json)
 
 
@@ -203,6 +222,9 @@ def redo(
     ] = None,
     task: Annotated[list[str] | None, typer.Option(help="Or this task's; repeatable.")] = None,
     from_file: TasksFileOption = None,
+    missing_inputs: Annotated[
+        bool, typer.Option("--missing-inputs", help="Or, for a step, the inputs that are gone.")
+    ] = False,
     replace_superseded: Annotated[
         bool, typer.Option("--replace-superseded", help=REPLACE_HELP)
     ] = False,
@@ -216,13 +238,14 @@ def redo(
     Without a new command, it uses the campaign's current one.
     """
     names = _task_names(task, from_file)
-    if (revision is None) == (names is None):
+    if (revision is not None) + (names is not None) + missing_inputs != 1:
         raise BadInput("say which outputs are bad: either --revision, or --task or --from-file")
     change = commands.Redo(
         campaign=campaign,
         name=name,
         revision=revision,
         tasks=names,
+        missing_inputs=missing_inputs,
         command=_checked(command),
         replace_superseded=replace_superseded,
         dry_run=dry_run,

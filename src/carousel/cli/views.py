@@ -196,6 +196,7 @@ def campaign(now: CampaignStatus, detail: CampaignDetail) -> str:
         f"Outputs   {size(now.output_bytes)}",
         f"Command   {shlex.join(detail.commands[-1])} (revision {now.revision})",
         *[f"Redos     {', '.join(now.redos)}, with {count(now.redone, 'task')}"] * bool(now.redos),
+        *[f"Reads     the outputs of {now.reads}"] * bool(now.reads),
         *[f"Redoes    {now.redoes}, whose figures include these"] * bool(now.redoes),
         f"Priority  {now.priority}",
         *[f"Owner     {now.owner}"] * bool(now.owner),
@@ -223,7 +224,9 @@ def ending(now: CampaignStatus) -> str:
     for state in (*states, "undelivered", "outputs_lost"):
         if tasks := getattr(now, state):
             text += f", {tasks:,} {state.replace('_', ' ')}"
-    if now.redone:
+    if now.redone and now.reads:
+        text += f"; {now.redone:,} were run again after a redo"
+    elif now.redone:
         text += f"; {now.redone:,} went to its {'redo' if len(now.redos) == 1 else 'redos'} "
         text += ", ".join(now.redos)
     if now.skipped:
@@ -299,9 +302,10 @@ def books(name: str, held: "Books") -> str:
     return (
         f"{name}: {held.declared:,} declared = {' + '.join(terms)}"
         f"; {size(held.output_bytes)} of outputs."
-        + f"\nThis includes its redos, which took over {count(held.redone, 'task')}."
+        + f"\nEach task counts once, as it stands now: {held.redone:,} were redone."
         * bool(held.redone)
-        + f"\nIts owner has deleted {held.deleted:,} of the outputs." * bool(held.deleted)
+        + f"\n{held.deleted:,} of the outputs have been deleted from the nodes."
+        * bool(held.deleted)
         + f"\nNot delivered yet: {count(held.undelivered, 'output')}." * bool(held.undelivered)
         + f"\nLOST: no copy is left of {count(held.lost, 'committed output')}." * bool(held.lost)
     )

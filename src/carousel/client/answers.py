@@ -58,6 +58,10 @@ def ending(campaign: CampaignStatus) -> Ending | None:
         return None
     # What a later redo took over from a redo is its root's to answer for.
     whole = campaign.committed + campaign.superseded * bool(campaign.redoes) == campaign.tasks
+    if campaign.reads:
+        whole &= campaign.tasks > 0 and not (
+            campaign.inputs_missing or campaign.state == "cancelled"
+        )
     return "complete" if whole and not campaign.outputs_lost else "incomplete"
 
 

@@ -245,7 +245,9 @@ class AsyncClient:
         campaign, pools = _as_path(campaign), self.site.cluster.pools
         spec, selection = read(campaign, pools) if isinstance(campaign, Path) else campaign
         if sample is not None:
-            spec = submission.as_sample(spec, {c.name for c in (await self.status()).campaigns})
+            spec = submission.as_sample(
+                spec, {c.name for c in (await self.status()).campaigns}, sample
+            )
 
         def body(upload: str) -> api.Submission:
             return api.Submission(
@@ -350,7 +352,11 @@ class AsyncClient:
 
         exports.require_known_format(path := Path(path))
         skipped = None
-        if (await self.campaign(campaign)).skipped:
+        if (now := await self.campaign(campaign)).reads:
+            raise BadInput(
+                f"{campaign} reads no file from tape: `carousel retry` runs what it has left"
+            )
+        if now.skipped:
             skipped = await self._table(f"{_campaign_path(campaign)}/skipped")
         async with self._downloaded(_manifest_path(campaign, True, "left")) as manifest:
             return await asyncio.to_thread(exports.write_remainder, manifest, skipped, path)

@@ -17,7 +17,7 @@ SAMPLE_PRIORITY = 1_000
 SAMPLE_PREFIX_LENGTH = 50  # leaves room for the suffix in a campaign's name
 
 
-def as_sample(spec: CampaignSpec, taken: Collection[str]) -> CampaignSpec:
+def as_sample(spec: CampaignSpec, taken: Collection[str], tasks: int) -> CampaignSpec:
     """Each trial is a campaign of its own, since what changed may be the program, not the file."""
     names = (f"{spec.name[:SAMPLE_PREFIX_LENGTH]}-sample-{n}" for n in itertools.count(1))
     return msgspec.structs.replace(
@@ -28,6 +28,8 @@ def as_sample(spec: CampaignSpec, taken: Collection[str]) -> CampaignSpec:
         out_of_retries="hold",
         deadline=None,
         destination=None,
+        intermediate=False,
+        outputs_of=spec.outputs_of and msgspec.structs.replace(spec.outputs_of, sample=tasks),
     )
 
 

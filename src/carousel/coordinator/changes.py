@@ -10,11 +10,13 @@ from dataclasses import replace
 from functools import partial
 from pathlib import Path
 
-from carousel.coordinator import preparation, superseding, tables
+from carousel.coordinator import preparation, steps, superseding, tables
 from carousel.coordinator.callers import Caller
 from carousel.coordinator.context import LeaderContext
 from carousel.core import forecast
 from carousel.errors import BadInput
+from carousel.inputs.campaign import require_tape
+from carousel.inputs.resolve import TASKS_SCHEMA
 from carousel.protocol import destination, template
 from carousel.protocol.api import Submission, Submitted
 from carousel.protocol.commands import (
@@ -25,6 +27,7 @@ from carousel.protocol.commands import (
     DeleteOutputs,
     DrainWorker,
     Outcome,
+    Reading,
     Redo,
 )
 from carousel.protocol.forecast import Forecast
@@ -37,6 +40,10 @@ async def _resolve(
     template.check(submission.spec.command, submission.spec.required_outputs)
     if submission.spec.destination:
         destination.check(submission.spec.destination)
+    if reading := submission.spec.outputs_of:
+        await _check_reading(leading, submission.spec.name, reading)
+        tables.write(TASKS_SCHEMA.empty_table(), tasks)
+        return Submitted(accepted=True, outcome=Outcome(changed=False, message=""))
     upload, unknown = leading.uploads.path(submission.upload), leading.uploads.fresh()
     rows = tables.upload_rows(upload) + len(leading.catalog.files)
     work = leading.inventory_paths(), upload, submission, tasks, unknown, left
@@ -49,6 +56,14 @@ async def _resolve(
     )
 
 
+async def _check_reading(leading: LeaderContext, name: str, reading: Reading) -> None:
+    known = leading.catalog.campaign_ids
+    if reading.files and reading.campaign in known and name not in known:  # the core refuses others
+        await leading.leader.confirm()
+        pages = leading.ledger.pages(leading.catalog.campaign(reading.campaign).family)
+        await leading.offload.run(pages.rows, steps.require_a_match, pages, reading)
+
+
 async def submit(leading: LeaderContext, submission: Submission, caller: Caller) -> Submitted:
     with leading.scratch() as tasks, leading.scratch() as left:
         answer = await caller.awaits(_resolve(leading, submission, tasks, left))
@@ -58,7 +73,8 @@ async def submit(leading: LeaderContext, submission: Submission, caller: Caller)
         skipped = tables.upload_rows(left) if left.exists() else 0
         skipped_blob = await leading.blobs.publish(left) if skipped else None
     news, upload = answer.outcome.message, leading.uploads.path(submission.upload)
-    patterns = None if submission.sample else await asyncio.to_thread(preparation.patterns, upload)
+    fixed = submission.sample or submission.spec.outputs_of
+    patterns = None if fixed else await asyncio.to_thread(preparation.patterns, upload)
     answer.outcome = await leading.leader.ask(
         leading.engine.submit, submission.spec, blob, batch, skipped, skipped_blob, patterns
     )
@@ -69,6 +85,7 @@ async def submit(leading: LeaderContext, submission: Submission, caller: Caller)
 
 async def plan(leading: LeaderContext, submission: Submission) -> Forecast:
     """What `submit` would lead to."""
+    require_tape(submission.spec)
     with leading.scratch() as path, leading.scratch() as left:
         answer = await _resolve(leading, submission, path, left)
         if not answer.accepted:

@@ -10,7 +10,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from carousel.config import Site
-from carousel.coordinator import preparation, tables
+from carousel.coordinator import preparation, steps, tables
 from carousel.coordinator.growth import Growth
 from carousel.coordinator.leader import Leader
 from carousel.coordinator.offload import Offload
@@ -52,6 +52,8 @@ class LeaderContext:
         return [self.blobs.path(x.blob) for x in records if moves or isinstance(x, FilesAdded)]
 
     async def task_ids(self, campaign: Campaign, names: list[str]) -> NDArray[np.int32]:
+        if campaign.step:
+            return steps.rows_named(campaign, campaign.step, names)
         paths = [self.blobs.path(campaign.blob)]
         return await self._find(paths, campaign.tasks.count, "task", names, campaign.name)
 

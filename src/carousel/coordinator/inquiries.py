@@ -11,10 +11,12 @@ import polars as pl
 from carousel.coordinator import manifest
 from carousel.coordinator.context import LeaderContext
 from carousel.coordinator.ledger import Pages
-from carousel.core.catalog.campaign import LAST_CLAIMING, NO_NODE, Campaign
+from carousel.core.catalog.campaign import LAST_CLAIMING, NO_NODE, Campaign, Step
 from carousel.core.catalog.records import TaskFlag, TaskState
 from carousel.core.catalog.state import OTHERS
+from carousel.core.catalog.steps import NONE
 from carousel.core.outputs import deletion
+from carousel.core.steps.cascade import source_of
 from carousel.errors import NotFound
 from carousel.protocol.api import (
     CampaignDetail,
@@ -115,11 +117,12 @@ async def write_manifest(
     books = manifest.Books.of(
         leading.catalog, campaign, leading.engine.outputs.doubted(), leading.blobs.path
     )
-    members, tasks = deletion.scope(campaign).copy(), leading.blobs.path(campaign.blob)
+    source = source_of(campaign) if campaign.step else campaign
+    members, tasks = deletion.scope(campaign).copy(), leading.blobs.path(source.blob)
     await leading.leader.confirm()
     pages = leading.ledger.pages(members)
     inventory = leading.inventory_paths(moves=False) if with_inputs else []
-    rows = pages.rows + campaign.tasks.count + len(campaign.tasks.inputs) * with_inputs
+    rows = pages.rows + campaign.tasks.count + len(source.tasks.inputs) * with_inputs
     await leading.offload.run(rows, manifest.write, books, part, pages, tasks, inventory, path)
 
 
@@ -143,6 +146,11 @@ async def task_story(leading: LeaderContext, campaign: Campaign, name: str) -> S
     if len(inputs) > MAX_STORY_LINES:
         now.append(f"and {count(len(inputs) - MAX_STORY_LINES, 'more input')}")
     labels = {(campaign.id, task): ""}
+    if step := campaign.step:
+        now += _what_it_reads(leading, step, task)
+        earlier = task
+        while (earlier := int(step.previous.values[earlier])) != NONE:
+            labels[campaign.id, earlier] = "before a redo: "
     for redo in campaign.family[campaign.family.index(campaign) + 1 :]:
         with suppress(NotFound):
             its = int((await leading.task_ids(redo, [name]))[0])
@@ -150,6 +158,17 @@ async def task_story(leading: LeaderContext, campaign: Campaign, name: str) -> S
             labels[redo.id, its] = f"in {redo.name}: "
     history = await _history(leading, labels)
     return Story(subject=f"task {name} of {campaign.name}", now=now, history=history)
+
+
+def _what_it_reads(leading: LeaderContext, step: Step, task: int) -> list[str]:
+    parent, sources = step.parent, step.sources_of(step.key.values[task : task + 1])[0]
+    lines = [
+        f"reads task {member.tasks.names[row]} of {parent.name}: {_task_now(leading, member, row)}"
+        for member, _, rows in parent.versions.locate(sources[:MAX_STORY_LINES])
+        for row in rows.tolist()
+    ]
+    more = len(sources) - MAX_STORY_LINES
+    return lines + [f"and {count(more, 'more output')}"] * (more > 0)
 
 
 async def file_story(leading: LeaderContext, name: str) -> Story:

@@ -280,7 +280,8 @@ def _add_names(catalog: Catalog, sends: list[tuple[Peer, Message]]) -> None:
         if type(message) is Assign:
             for attempt in message.attempts:
                 attempts[attempt.campaign].append(attempt)
-                files += attempt.inputs
+                if attempt.inputs[0].part is None:  # the core names a step's inputs itself
+                    files += attempt.inputs
         elif type(message) is Recall:
             files += message.reads
     for campaign, its in attempts.items():

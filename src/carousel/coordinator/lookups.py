@@ -2,6 +2,7 @@
 files of the outputs that they supersede.
 """
 
+from collections.abc import Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -13,7 +14,9 @@ from carousel.coordinator import tables
 from carousel.coordinator.ledger import Pages
 from carousel.coordinator.offload import Offload
 from carousel.coordinator.replica import Replica
+from carousel.core.catalog.campaign import Step
 from carousel.core.catalog.state import COMMITTED
+from carousel.core.catalog.steps import NONE
 from carousel.core.interface import Commit, Lookup
 from carousel.core.outputs.needs import Tasks
 from carousel.errors import Unavailable
@@ -34,9 +37,13 @@ class _Member:
 async def commits(replica: Replica, offload: Offload, wanted: Lookup) -> list[Commit] | str:
     """The commits must be durable: the ledger has no others."""
     campaign = replica.catalog.campaigns[wanted.campaign]
-    family = [campaign] if campaign.facts.declared.parent is None else campaign.root.family
+    redo = wanted.superseded and campaign.facts.declared.parent is not None
+    family = campaign.root.family if redo else [campaign]
+    earlier = (
+        _earlier_rows(campaign.step, wanted.tasks) if campaign.step and wanted.superseded else []
+    )
     templates = {old.path for member in family for old in member.destinations}
-    sharing = len(family) > 1 and any(map(destination.may_clash, templates))
+    sharing = (len(family) > 1 or bool(earlier)) and any(map(destination.may_clash, templates))
     members = [
         _Member(
             member.id,
@@ -47,12 +54,31 @@ async def commits(replica: Replica, offload: Offload, wanted: Lookup) -> list[Co
     ]
     pages = replica.ledger.pages(family)
     try:
-        return await offload.run(pages.rows, read, pages, campaign.id, wanted.tasks, members)
+        return await offload.run(
+            pages.rows, read, pages, campaign.id, wanted.tasks, members, earlier
+        )
     except (Unavailable, OSError) as error:
         return f"the leader cannot read its ledger: {error}"
 
 
-def read(pages: Pages, campaign: int, tasks: Tasks, members: list[_Member]) -> list[Commit]:
+def _earlier_rows(step: Step, tasks: Tasks) -> list[tuple[int, int]]:
+    """A step is redone in place. Each of these rows, with each row that it supersedes."""
+    pairs: list[tuple[int, int]] = []
+    rows = tasks
+    while len(rows):
+        rows = step.previous.values[rows]
+        tasks, rows = tasks[rows != NONE], rows[rows != NONE]
+        pairs += zip(tasks.tolist(), rows.tolist(), strict=True)
+    return pairs
+
+
+def read(
+    pages: Pages,
+    campaign: int,
+    tasks: Tasks,
+    members: list[_Member],
+    in_place: Sequence[tuple[int, int]] = (),
+) -> list[Commit]:
     ledger = pages.commits()
     found = _commits(ledger, campaign, tasks)
     earlier = [member for member in members if member.id < campaign]
@@ -65,6 +91,10 @@ def read(pages: Pages, campaign: int, tasks: Tasks, members: list[_Member]) -> l
             for task, row in zip(tasks.tolist(), rows.tolist(), strict=True):
                 if task in found and row in old:
                     found[task].superseded.append(old[row])
+    replaced = _commits(ledger, campaign, np.array([row for _, row in in_place]))
+    for task, row in in_place:
+        found[task].superseded.append(replaced[row])
+    if earlier or in_place:
         _spare_shared(ledger, members, found)
     return list(found.values())
 
@@ -75,10 +105,12 @@ def _commits(ledger: pl.LazyFrame, campaign: int, tasks: Tasks) -> dict[int, Com
     task = pl.col("task_id")
     wanted = task.is_between(int(tasks.min()), int(tasks.max())) & task.is_in(tasks.tolist())
     rows = ledger.filter((pl.col("campaign") == campaign) & wanted)
-    columns = rows.select("task_id", "attempt", "revision", "files").collect()
+    columns = rows.select("task_id", "attempt", "revision", "files", "sha256").collect()
     return {
-        task_id: Commit(campaign, task_id, attempt, revision, [OutputFile(**f) for f in files])
-        for task_id, attempt, revision, files in columns.iter_rows()
+        task_id: Commit(
+            campaign, task_id, attempt, revision, [OutputFile(**f) for f in files], [], sha256
+        )
+        for task_id, attempt, revision, files, sha256 in columns.iter_rows()
     }
 
 

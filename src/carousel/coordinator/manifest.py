@@ -12,6 +12,7 @@ from numpy.typing import NDArray
 
 from carousel.coordinator import tables
 from carousel.coordinator.ledger import Pages
+from carousel.coordinator.steps import Lineage
 from carousel.core.catalog.campaign import NO_NODE, Campaign
 from carousel.core.catalog.records import Phase, TaskFlag, TaskState
 from carousel.core.catalog.state import Catalog
@@ -35,6 +36,7 @@ class Books:
     name: str = ""
     is_redo: bool = False
     redos: Sequence[tuple["Books", Path]] = ()  # each with its task list, the earliest first
+    lineage: Lineage | None = None  # for a step, whose task list is then that of its source
 
     @classmethod
     def of(
@@ -56,6 +58,7 @@ class Books:
                 (cls.of(catalog, redo, doubted, path), path(redo.blob))
                 for redo in ([] if is_redo else campaign.family[1:])
             ],
+            Lineage.of(campaign.step) if campaign.step else None,
         )
 
     def places(self, holders: NDArray[np.int16]) -> NDArray[np.int16]:
@@ -132,9 +135,17 @@ def _pages(
     """There is at least one."""
     declared = tables.read(tasks)
     latest = _Latest.of(books, declared)
-    chosen = books.rows(part)
-    for start in range(0, max(len(declared), 1), PAGE_ROWS):
-        rows = np.flatnonzero(chosen[start : start + PAGE_ROWS]).astype(np.int32) + start
+    chosen, lineage = books.rows(part), books.lineage
+    if lineage and part != "superseded":
+        chosen = chosen & lineage.latest
+    page_rows = PAGE_ROWS // (lineage.width if lineage else 1) + 1
+    for start in range(0, max(len(chosen), 1), page_rows):
+        rows = np.flatnonzero(chosen[start : start + page_rows]).astype(np.int32) + start
+        listed = (
+            lineage.declared(rows, tasks, bool(names))
+            if lineage
+            else declared.select(["task", "files"][: 1 + bool(names)]).take(rows)
+        )
         made = rows[books.state[rows] >= TaskState.COMMITTED]
         wanted = [commits.head(0)]
         for place in np.flatnonzero(np.bincount(latest.member[made])).tolist():
@@ -142,7 +153,7 @@ def _pages(
             near = pl.col("task_id").is_between(int(its.min()), int(its.max()))
             wanted.append(commits.filter(near, campaign=latest.members[place].campaign))
         found = pl.concat(wanted).rename({"campaign": "made_by_id", "task_id": "made_by_task_id"})
-        yield _with_outputs(_tasks(latest, declared, rows, names), found.collect()).to_arrow()
+        yield _with_outputs(_tasks(latest, listed, rows, names), found.collect()).to_arrow()
 
 
 def _tasks(
@@ -157,15 +168,17 @@ def _tasks(
     ]
     nodes = pl.Series([*books.nodes, None], dtype=pl.String)
     columns = {
-        "task": pl.Series(declared["task"].take(rows)),
+        "task": pl.Series(declared["task"]),
         "task_id": rows,
         "state": pl.Series(words).gather(member.astype(np.int32) * len(TaskState) + state),
     }
     if names:
-        files = declared["files"].take(rows).combine_chunks()
+        files = declared["files"].combine_chunks()
         offsets = files.offsets.to_numpy()
         inputs = _take(names, files.flatten().to_numpy())
         columns["inputs"] = pl.Series(pa.LargeListArray.from_arrays(offsets - offsets[0], inputs))
+    if "reads" in declared.column_names:
+        columns["reads"] = pl.Series(declared["reads"])
     return pl.DataFrame(columns).with_columns(
         made=pl.Series(state >= TaskState.COMMITTED),
         made_by=pl.Series([its.name for its in latest.members]).gather(member),
@@ -217,7 +230,9 @@ def _with_outputs(rows: pl.DataFrame, commits: pl.DataFrame) -> pl.DataFrame:
         "delivered": pl.col("delivered"),
         **{name: pl.col(name) for name in ("made_by", "made_by_id", "made_by_task_id")},
     }
-    kept = [name for name in ("task", "task_id", "state", "inputs") if name in rows.columns]
+    kept = [
+        name for name in ("task", "task_id", "state", "inputs", "reads") if name in rows.columns
+    ]
     return rows.join(
         commits, on=["made_by_id", "made_by_task_id"], how="left", maintain_order="left"
     ).select(*kept, **{name: pl.when("made").then(value) for name, value in output.items()})

@@ -32,13 +32,18 @@ async def redo(leading: LeaderContext, command: Redo, caller: Caller) -> Outcome
             await leading.leader.confirm()
             return repeat
         withdrawal = await leading.leader.ask(leading.engine.withdraw, command)
-        parts = await asyncio.to_thread(redos.select, command, named)  # checked again in the core
+        if redos.in_production(command):
+            parts = redos.select(command, named)
+        else:  # the core checks them again
+            parts = await asyncio.to_thread(redos.select, command, named)
         if not parts:
             await leading.leader.confirm()
             withdrawal.message += f". It has no output to supersede, so there is no {command.name}"
             return withdrawal
         if command.dry_run:
             outcome = await asyncio.to_thread(redos.forecast, command, parts)
+        elif all(part.in_place for part in parts):
+            outcome = await leading.leader.ask(leading.engine.redo_in_place, command, parts)
         else:
             outcome = await _declare(leading, command, parts)
     if withdrawal.changed:
@@ -47,7 +52,9 @@ async def redo(leading: LeaderContext, command: Redo, caller: Caller) -> Outcome
 
 
 async def _find(leading: LeaderContext, parent: Campaign, names: list[str]) -> Named:
-    await leading.task_ids(parent, names)  # which names the first that it lacks
+    own = await leading.task_ids(parent, names)  # which names the first that it lacks
+    if parent.step:
+        return {parent.id: np.unique(own)}
     found = {}
     for member in parent.family.copy():
         rows = await leading.offload.run(
@@ -61,7 +68,8 @@ async def _find(leading: LeaderContext, parent: Campaign, names: list[str]) -> N
     return found
 
 
-async def _declare(leading: LeaderContext, command: Redo, parts: list[Part]) -> Outcome:
+async def _declare(leading: LeaderContext, command: Redo, every: list[Part]) -> Outcome:
+    parts = [part for part in every if not part.in_place]
     members = [leading.catalog.campaigns[part.campaign] for part in parts]
     await leading.leader.confirm()  # the ledger has only durable commits
     pages = leading.ledger.pages(members)
@@ -72,12 +80,18 @@ async def _declare(leading: LeaderContext, command: Redo, parts: list[Part]) -> 
         blob, batch = await leading.publish_tasks(path)
     for part, output_bytes in zip(parts, sizes, strict=True):
         part.output_bytes = output_bytes
-    return await leading.leader.ask(leading.engine.redo, command, parts, blob, batch)
+    return await leading.leader.ask(leading.engine.redo, command, every, blob, batch)
 
 
 def _copy_tasks(pages: Pages, parts: list[Part], sources: list[Path], target: Path) -> list[int]:
     """Write the redo's task list. Return the size of each part's outputs."""
-    taken = [tables.read(path).take(part.tasks) for part, path in zip(parts, sources, strict=True)]
+    taken = [
+        tables.read(path)
+        .select(["task", "files"])
+        .take(part.tasks)
+        .append_column("origin", [part.keys])
+        for part, path in zip(parts, sources, strict=True)
+    ]
     tables.write(pa.concat_tables(taken), target)
     outputs = _outputs(pages, [part.campaign for part in parts], None)
     return [

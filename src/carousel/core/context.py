@@ -70,6 +70,9 @@ class Scheduling(Part, Protocol):
     def staged(self, files: NDArray[np.int32]) -> NDArray[np.int32]:
         """Those of these files that take space in the buffer now."""
 
+    def spare_outputs(self, root: Campaign, until: float) -> None:
+        """Remove none of its outputs for having been read, nor any of the steps that follow it."""
+
     def crowded_out(self, campaign: int) -> bool:
         """Whether a queued campaign would not fit beside the others even in an empty buffer."""
 

@@ -53,7 +53,7 @@ class Engine(Generic[S]):
         self._controls = Controls(context, self.scheduler, self._intake, self.outputs.deliveries)
         self.corrections = Corrections(context, self.scheduler, self._intake)
         self._growth = Growth(context, self.scheduler, self._intake)
-        self.redos = Redos(context, self._intake)
+        self.redos = Redos(context, self.scheduler, self._intake)
         context.observers += [self.scheduler.applied, self.outputs.applied]
         context.observers.append(lambda record, _: self._intake.applied(record))
         self.signer, self.log_tails = self._intake.signer, LogTails(context)
@@ -191,6 +191,11 @@ class Engine(Generic[S]):
         """The second. `parts` are from `redos.select`, and `batch` has their tasks in turn."""
         with self._answering(now, request):
             self.redos.declare(request, redo, parts, blob, batch)
+
+    def redo_in_place(self, now: float, request: int, redo: Redo, parts: list[Part]) -> None:
+        """The second step, if every part is a step's."""
+        with self._answering(now, request):
+            self.context.ready.replies.append((request, self.redos.in_place(redo, parts)))
 
     def delete_outputs(
         self, now: float, request: int, command: DeleteOutputs, outputs: list[deletion.Outputs]

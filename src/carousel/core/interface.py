@@ -44,6 +44,7 @@ class Commit:
     revision: int
     files: list[OutputFile]  # each with its checksum
     superseded: list["Commit"] = field(default_factory=list)  # earlier outputs of the same task
+    sha256: bytes = b""  # of the whole output
 
 
 @dataclass(slots=True)

@@ -7,6 +7,7 @@ from carousel.core.recall.admission import Admission
 from carousel.core.recall.media import Media
 from carousel.core.recall.replanning import Replanner
 from carousel.core.recall.visits import Visits
+from carousel.core.steps.production import Production
 from carousel.core.tasks.blame import Blame
 from carousel.core.tasks.dispatch import Dispatcher
 from carousel.core.tasks.queues import TaskQueues
@@ -25,6 +26,7 @@ class Parts:
         self.blame = Blame(context, queues)
         self.workforce = self.blame.workforce
         self.dispatcher = Dispatcher(context, buffer, queues, self.workforce)
+        self.production = Production(context, queues)
         # Until the workers are back, a task whose inputs an earlier leader staged may be running.
         self.awaits_workers = any(c.active and c.unfinished for c in context.catalog.campaigns)
 

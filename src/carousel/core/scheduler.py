@@ -18,6 +18,7 @@ from carousel.core.interface import Peer
 from carousel.core.peers.presence import DOWN, EXPIRED, UP, Kind, Presence, State
 from carousel.core.recall.replanning import BY_THE_OWNER, LATER_SWEEP
 from carousel.core.tasks import silence, stranded
+from carousel.core.tasks.attempts import TaskQueue
 from carousel.core.views.figures import Figures
 from carousel.core.views.observed import Observed
 from carousel.errors import CarouselError
@@ -93,6 +94,7 @@ class Scheduler(Observed):
             record, r.Failed | r.Blamed | r.Absent | r.OutputsMoved | r.OutputsFlagged
         ):
             self._decided(record)
+        self.production.applied(record)
 
     def advance(self) -> None:
         """Each phase comes after those whose changes it must see within the step."""
@@ -122,6 +124,11 @@ class Scheduler(Observed):
         self.replanner.review_buffer_limit(buffer_bytes)
 
     def retry(self, campaign: Campaign, tasks: NDArray[np.int32], then: Callable[[], None]) -> None:
+        if campaign.step:  # it needs no room in the buffer
+            if len(tasks):
+                self._context.set_tasks(campaign.id, tasks, TaskState.OPEN, BY_THE_OWNER)
+            then()
+            return
         queue = self.queues.all[campaign.id]
 
         def decided() -> None:
@@ -138,13 +145,18 @@ class Scheduler(Observed):
         on_disk[self.buffer.files()] = True
         return files[on_disk[files]]
 
+    def spare_outputs(self, root: Campaign, until: float) -> None:
+        self.production.spare(root, until)
+
     def crowded_out(self, campaign: int) -> bool:
         return campaign in self.replanner.crowded_out
 
     def deleting_for(self, campaign: int) -> set[int]:
         readers, queue = self.queues.readers, self.queues.all[campaign]
         nodes: set[int] = set()
-        for copy in self.buffer.doomed() if queue.campaign.unfinished else ():
+        for copy in (
+            self.buffer.doomed() if queue.campaign.unfinished and not queue.campaign.step else ()
+        ):
             node = copy.store.node.facts.id
             if node not in nodes and (not readers or readers.may_read(campaign, copy.file)):
                 nodes.add(node)
@@ -186,6 +198,7 @@ class Scheduler(Observed):
 
     def _settle_failures(self) -> None:
         self.blame.advance()
+        self.production.advance(workers_known=not self.awaits_workers)
         self.media.hold_tasks(self.buffer.by_file)
         if self.workforce.changed:
             self.workforce.count_slots()
@@ -260,6 +273,14 @@ class Scheduler(Observed):
                 self._tasks_changed(record)
             case r.Paused() | r.Amended():
                 self._amended(record)
+            case r.TasksFormed() | r.TasksRepeated() | r.Growing():
+                queue = self.queues.all[record.campaign]
+                queue.fit_columns()
+                if not isinstance(record, r.TasksFormed):
+                    self.workforce.recount()
+            case r.Reconfigured():
+                self.workforce.reconfigured(self.queues.all[record.campaign])
+                self._mended(self.queues.all[record.campaign])
             case r.RevisionWithdrawn():
                 self._revision_withdrawn(record)
             case r.FilesAdded():
@@ -285,7 +306,8 @@ class Scheduler(Observed):
         if record.phase == Phase.ACTIVE:
             self.queues.start(queue)
             self.queues.scan([queue])
-            self.preemption.activated(queue)
+            if not queue.campaign.step:
+                self.preemption.activated(queue)
             queue.probe_at(record.at)
             self.media.check_again()
         else:
@@ -309,7 +331,7 @@ class Scheduler(Observed):
         self.replanner.tasks_withdrawn()
         if few is None:
             self.replanner.replan()
-        if record.state == TaskState.DEFERRED:
+        if record.state == TaskState.DEFERRED and not queue.campaign.step:
             self.preemption.deferred(queue, by_owner=record.reason == BY_THE_OWNER)
 
     def _revision_withdrawn(self, record: r.RevisionWithdrawn) -> None:
@@ -341,20 +363,23 @@ class Scheduler(Observed):
             return
         if record.command is not None:
             self.workforce.cancel_waiting(queue)
-            self.blame.reset(queue)
-            self.preemption.mended(queue)
+            self._mended(queue)
         if record.priority is not None:
             self.replanner.replan()
 
+    def _mended(self, queue: TaskQueue) -> None:
+        self.blame.reset(queue)
+        self.preemption.mended(queue)
+
     def _in_motion(self) -> bool:
-        running = any(queue.runs or queue.again for queue in self.queues.live.values())
+        running = any(queue.runs or queue.again for queue in self.queues.running.values())
         return running or self.visits.reading or self.blame.unsettled
 
     def _round_s(self) -> float:
         durations = self._context.durations
         known = [
             queue.times.typical_s
-            for queue in self.queues.live.values()
+            for queue in self.queues.running.values()
             if queue.times.typical_s is not None and queue.open_tasks
         ]
         if not known:
@@ -371,7 +396,7 @@ class Scheduler(Observed):
             silence.review(self._context, self.queues, self.workforce, least_s)
         self.dispatcher.rebalance()
         self.blame.review(tape_idle=not self.visits.reading)
-        for queue in list(self.queues.live.values()):
+        for queue in list(self.queues.running.values()):
             queue.times.observe(self._context.now, len(queue.runs))
             if (queue.runs or queue.times.unseen) and not self.awaits_workers:
                 self.dispatcher.duplicate_stragglers(queue, least_s)

@@ -74,7 +74,8 @@ def _visits(visits: Visits) -> None:
 
 
 def _queues(queues: TaskQueues) -> None:
-    _same("live campaigns", set(queues.live), {queue.id for queue in queues.all if queue.live})
+    _same("live campaigns", set(queues.running), {queue.id for queue in queues.all if queue.live})
+    _same("those that read tape", set(queues.live), {q.id for q in queues.on_tape if q.live})
     waiting = {queue.id for queue in queues.all if queue.ready or queue.again}
     _same("campaigns with tasks to run", set(queues.waiting), waiting)
     for queue in queues.all:

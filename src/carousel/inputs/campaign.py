@@ -10,6 +10,7 @@ from typing import Annotated, Any
 import msgspec
 import polars as pl
 import pyarrow as pa
+from msgspec.structs import replace
 
 from carousel import units
 from carousel.errors import BadInput
@@ -18,7 +19,7 @@ from carousel.inputs.document import Document, Keys
 from carousel.inputs.selection import BytesPerTask, FilesPerTask, Rules
 from carousel.inputs.source import Source, shown
 from carousel.protocol import destination, shell, template
-from carousel.protocol.commands import CampaignSpec, Destination, Strict
+from carousel.protocol.commands import CampaignSpec, Destination, Name, Reading, Strict
 
 Names = Annotated[list[str], msgspec.Meta(min_length=1)]
 
@@ -29,13 +30,14 @@ _WITH_UNITS: dict[str, tuple[str, Callable[[str], float]]] = {
     "memory": ("memory_bytes", units.parse_size),
     "scratch": ("scratch_bytes", units.parse_size),
 }
-_TOP_KEYS = (*CampaignSpec.__struct_fields__, *_WITH_UNITS, "inputs")
+_SPEC_KEYS = [key for key in CampaignSpec.__struct_fields__ if key != "outputs_of"]
+_TOP_KEYS = (*_SPEC_KEYS, *_WITH_UNITS, "inputs")
 _FILE_READERS = {
     "list": listings.read_plain,
     "rucio": listings.read_rucio,
     "dirac": listings.read_dirac,
 }
-_SOURCES = (*_FILE_READERS, "tasks", "datasets", "files")
+_SOURCES = (*_FILE_READERS, "tasks", "datasets", "files", "outputs_of")
 ANY_FOLDER = "*/"
 # An earlier number is a date without its dashes, or a count of days.
 _EARLIEST_UNIX_TIME = 10**9
@@ -49,6 +51,7 @@ class _Inputs(Strict, frozen=True, kw_only=True):
     rucio: str | None = None
     dirac: str | None = None
     tasks: str | None = None
+    outputs_of: Name | None = None
     path: str | None = None
     open: bool = False
     files_per_task: FilesPerTask | None = None
@@ -66,7 +69,18 @@ def read(path: Path, pools: Collection[str] | None = None) -> tuple[CampaignSpec
         if pools is not None and pool not in pools:
             cause = f"unknown pool {shown(pool)}; the site has {', '.join(pools)}"
             raise document.error(("pools",), cause)
+    if inputs.outputs_of:
+        limits = {"files_per_task": inputs.files_per_task, "bytes_per_task": inputs.bytes_per_task}
+        reading = Reading(campaign=inputs.outputs_of, files=inputs.files or [], **limits)
+        return replace(spec, outputs_of=reading), pa.table({"name": pa.array([], pa.string())})
     return spec, _select(document, inputs)
+
+
+def require_tape(spec: CampaignSpec) -> None:
+    if reading := spec.outputs_of:
+        raise BadInput(
+            f"{spec.name} needs no tape, and goes at the pace of {reading.campaign}: plan that"
+        )
 
 
 def _section(document: Document, name: str, known: Collection[str]) -> dict[str, Any]:
@@ -130,6 +144,9 @@ def _read_words(document: Document, table: dict[str, Any]) -> None:
             raise document.error(keys, cause)
         return str(value) if isinstance(value, int) else value
 
+    for key in ("final_exit_codes", "temporary_exit_codes"):
+        if type(table.get(key)) is int:
+            table[key] = [table[key]]
     for key in ("pools", "required_outputs"):
         if isinstance(table.get(key), str):
             table[key] = [table[key]]
@@ -184,12 +201,15 @@ def _read_inputs(document: Document) -> _Inputs:
         raise document.error((), f"missing table [inputs], with one of: {choices}")
     table = _section(document, "inputs", _Inputs.__struct_fields__)
     given = [key for key in table if key in _SOURCES]
+    if "outputs_of" in given and "files" in given:  # they are then patterns within an output
+        given.remove("files")
     if len(given) != 1:
         raise document.error(("inputs", *given[1:2]), f"[inputs] needs exactly one of: {choices}")
     needless: Mapping[str, Collection[str]] = {
         "tasks": ("files_per_task", "bytes_per_task"),
         "datasets": ("path",),
         "files": ("path",),
+        "outputs_of": ("path", "shared", "open"),
     }
     for key in needless.get(given[0], ()):
         if key in table:

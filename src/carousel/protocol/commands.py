@@ -234,5 +234,6 @@ class Outcome(msgspec.Struct, kw_only=True):
     tasks: int = 0
     freed_files: int = 0  # staged now, and claimed by nothing else
     freed_bytes: int = 0
-    through: int | None = None  # this and the next are for DeleteOutputs
+    through: int | None = None  # this and the next two are for DeleteOutputs
     undelivered: int = 0  # outputs that are kept for their destination
+    unread: int = 0  # and for a step

@@ -13,10 +13,10 @@ CampaignState = Literal[
 ]  # fmt: skip
 Limiter = Literal[
     "none", "drives", "slots", "buffer", "campaign", "held", "cartridge", "breaker", "outputs",
-    "owner", "delivery", "task",
+    "owner", "delivery", "task", "parent",
 ]  # fmt: skip
 ENDED = ("done", "cancelled")
-ORDINARY_LIMITS = ("none", "drives", "slots", "buffer")
+ORDINARY_LIMITS = ("none", "drives", "slots", "buffer", "parent")
 
 
 class View(msgspec.Struct, kw_only=True):
@@ -79,6 +79,8 @@ class CampaignStatus(View, kw_only=True):
     outputs_deleted: int = 0  # of the committed, by their owner
     redone: int = 0  # tasks that were handed to a redo, whatever has become of them there
     redos: list[str] = []
+    reads: str | None = None  # for a step: the campaign whose outputs it reads
+    inputs_missing: int = 0  # for a step: tasks before it that ended with no output
     redoes: str | None = None  # the campaign whose figures include this one's
     takes_in: bool = False  # it is open: files that are added to the inventory become tasks
     waiting: int = 0  # such tasks that wait for room, and are not among `tasks` yet

@@ -150,6 +150,9 @@ class Baseline:
     def review_buffer_limit(self, buffer_bytes: int) -> None:
         """Nothing is checked in advance."""
 
+    def spare_outputs(self, root: Campaign, until: float) -> None:
+        pass
+
     def crowded_out(self, campaign: int) -> bool:
         return False
 

@@ -51,6 +51,7 @@ class StorageNode(Node):
         self.share_bytes = self.used_bytes = self._output_bytes = 0
         self.staged: dict[int, Copy] = {}
         self.arriving: dict[int, Copy] = {}
+        self.output_limit_bytes = OUTPUT_LIMIT_BYTES
         self.keeps_outputs = keeps_outputs
         self.outputs: dict[int, OutputKey] = {}  # by attempt
         self._refused: set[int] = set()
@@ -73,7 +74,7 @@ class StorageNode(Node):
                 list(self.staged.values()),
                 list(self.arriving.values()),
                 self._output_bytes,
-                OUTPUT_LIMIT_BYTES,
+                self.output_limit_bytes,
             )
         )
         if missing := [key for key in self._rotten if key.attempt not in self.outputs]:
@@ -177,8 +178,8 @@ class StorageNode(Node):
         self.send(OutputsLost([key]))
 
     def set_full(self, full: bool) -> None:
-        self._output_bytes = OUTPUT_LIMIT_BYTES * full
-        self.send(OutputSpace(self._output_bytes, OUTPUT_LIMIT_BYTES, full))
+        self._output_bytes = self.output_limit_bytes * full
+        self.send(OutputSpace(self._output_bytes, self.output_limit_bytes, full))
 
     def kill(self, now: float) -> None:
         """The process dies. Its partial files stay on disk until it starts again."""

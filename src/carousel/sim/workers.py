@@ -2,7 +2,7 @@
 
 from array import array
 from collections import deque
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from typing import Literal
 
 import msgspec
@@ -17,6 +17,7 @@ from carousel.protocol.worker import (
     Held,
     Input,
     OutputFile,
+    OutputPart,
     Payload,
     Report,
     Resources,
@@ -47,6 +48,7 @@ class Script:
         self.straggle: Sequence[float] = work.straggle.data
         self.fails: Sequence[int] = work.fails.data
         self.broken = [(e.from_s, e.to_s) for e in events if e.campaign == name]
+        self.files: Callable[[int], list[OutputFile]] | None = None  # of an attempt; else one byte
         self.starts = array("i", bytes(4 * len(work.seconds)))
 
 
@@ -191,6 +193,9 @@ class Worker(Node):
         result = Result(
             number, a.campaign, a.task, a.revision, seconds, 1, _SHA256, _OUTPUT, receipts
         )
+        if run.script.files:
+            result.files = run.script.files(number)
+            result.size = sum(file.size for file in result.files)
         self.finished[number] = run, result
         return result if receipts else None
 
@@ -202,13 +207,18 @@ class Worker(Node):
             attempt, report = waiting.popleft(), report or self._news()
             for wanted in attempt.inputs:
                 node = storage[wanted.node]
-                if wanted.copy not in node.staged or not node.reachable:
+                staged = wanted.copy in node.staged and node.reachable
+                if not (staged or (wanted.part and self._can_read(wanted.part))):
                     cause = "an input could not be fetched"
                     report.ended.append(_ended(attempt, 0, "input", cause))
                     break
             else:
                 self._start(attempt, now)
                 report.started.append(attempt.attempt)
+
+    def _can_read(self, part: OutputPart) -> bool:
+        nodes = [self._farm.storage[name] for name in part.nodes]
+        return any(node.reachable and part.attempt in node.outputs for node in nodes)
 
     def _start(self, a: Attempt, now: float) -> None:
         script, number, task = self._scripts[a.campaign], a.attempt, a.task

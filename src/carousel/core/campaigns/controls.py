@@ -4,10 +4,12 @@ from dataclasses import dataclass, field
 from functools import partial
 
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from carousel.core.campaigns.intake import Intake
 from carousel.core.campaigns.redo import revision_for
+from carousel.core.campaigns.settings import reconfigure
 from carousel.core.catalog import records as r
 from carousel.core.catalog.campaign import Campaign
 from carousel.core.catalog.records import Phase, TaskState
@@ -58,7 +60,7 @@ class Controls:
         change = self._change(command, tasks)
         outcome = self._outcome(change, command.dry_run)
         if isinstance(command, c.ChangeCampaign | c.ChangeTasks) or (
-            isinstance(command, c.Amend) and not command.destination
+            isinstance(command, c.Amend) and not (command.destination or command.settings)
         ):
             outcome.message += _redos_under_way(self._catalog.campaign(command.campaign))
         if isinstance(command, c.ChangeTasks) and command.verb == "retry" and not command.dry_run:
@@ -190,7 +192,17 @@ class Controls:
     def _amend(self, amend: c.Amend) -> _Change:
         """A cancelled campaign still delivers what it committed, so its destination may change."""
         changes = []
-        if amend.destination is None or (amend.priority, amend.command) != (None, None):
+        if amend.settings is not None:
+            campaign = self._catalog.campaign(amend.campaign)
+            changes.append(_Change(*reconfigure(self._context, campaign, amend, amend.settings)))
+            if any(
+                isinstance(x, r.Amended) and x.campaign == campaign.id for x in changes[0].records
+            ):
+                amend = replace(amend, command=None)  # that revision has it
+        if not (amend.destination or amend.settings) or (amend.priority, amend.command) != (
+            None,
+            None,
+        ):
             changes.append(self._amend_work(self._live(amend.campaign), amend))
         if amend.destination is not None:
             campaign, now = self._catalog.campaign(amend.campaign), self._context.now

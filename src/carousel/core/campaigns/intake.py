@@ -1,9 +1,13 @@
 """Whatever adds claims: new and resumed campaigns, from their review to their acknowledgement."""
 
+import difflib
 from collections.abc import Callable
 from dataclasses import dataclass
 from functools import partial
 
+import numpy as np
+
+from carousel.core.campaigns import settings
 from carousel.core.campaigns.signer import Signer
 from carousel.core.catalog import records as r
 from carousel.core.catalog.bulk import TaskBatch
@@ -67,12 +71,17 @@ class Intake:
                 context.record(r.OwnerChanged(context.now, number, signature.person))
             sign()
             message = f"{record.spec.name} is accepted, with {count(tasks.count, 'task')}"
+            if step := context.catalog.campaigns[-1].step:
+                message = _accepted_step(record.spec.name, step.parent)
             outcome = Outcome(changed=True, message=message, tasks=tasks.count)
             self.answer_when_settled(request, context.catalog.campaigns[-1], outcome)
 
         if not self._answered_as_repeat(request, record):
             self._check(record, tasks)
-            self._scheduler.review(record.spec, tasks, reviewed)
+            if record.spec.outputs_of:  # it takes no room in the buffer
+                reviewed(None)
+            else:
+                self._scheduler.review(record.spec, tasks, reviewed)
 
     def answer_when_settled(self, request: int, campaign: Campaign, outcome: Outcome) -> None:
         """Hold the answer until the campaign's claims bind every node, or it is known to wait."""
@@ -142,14 +151,46 @@ class Intake:
         return True
 
     def _check(self, record: r.Declared, tasks: TaskBatch) -> None:
-        pools = self._context.settings.pools
-        for pool in record.spec.pools:
-            if pool not in pools:
-                raise BadInput(f"there is no pool named {pool!r}; the pools are {', '.join(pools)}")
-        if not tasks.count:
+        settings.check(record.spec, self._context.settings.pools)
+        if reading := record.spec.outputs_of:
+            self._check_parent(record.spec.name, reading.campaign)
+        elif not tasks.count:
             raise BadInput(f"{record.spec.name} has no tasks")
         self.require_room()
+
+    def _check_parent(self, name: str, wanted: str) -> None:
+        """A parent must exist first, so the only cycle to refuse is that of one campaign."""
+        catalog = self._context.catalog
+        if wanted == name:
+            raise BadInput(f"{name} cannot read its own outputs")
+        if wanted not in catalog.campaign_ids:
+            close = difflib.get_close_matches(wanted, catalog.campaign_ids, 1)
+            hint = f"is it {close[0]}?" if close else "submit that first"
+            raise BadInput(
+                f"there is no campaign {wanted!r} whose outputs {name} could read: {hint}"
+            )
+        parent = catalog.campaign(wanted)
+        if parent is not parent.root:
+            raise BadInput(
+                f"{wanted} is a redo: read the outputs of {parent.root.name}, which include its"
+            )
+        made = any(member.facts.counts[r.TaskState.COMMITTED] for member in parent.family)
+        if not made and all(member.ended for member in parent.family):
+            raise BadInput(f"{wanted} has ended with no output for {name} to read")
 
     def require_room(self) -> None:
         if sum(not c.ended for c in self._context.catalog.campaigns) >= MAX_OPEN_CAMPAIGNS:
             raise TooLarge(f"{MAX_OPEN_CAMPAIGNS} campaigns are unfinished, which is the limit")
+
+
+def _accepted_step(name: str, parent: Campaign) -> str:
+    message = f"{name} is accepted, and forms its tasks from the outputs of {parent.name}"
+    dropped = np.uint8(r.TaskFlag.DROPPED)
+    gone = sum(
+        np.count_nonzero((member.flags & dropped > 0) & (member.state == r.TaskState.COMMITTED))
+        for member in parent.family
+    )
+    return message + (
+        f". {gone:,} of those are no longer on the nodes, and the tasks that need them are held "
+        f"until `carousel redo {name} --name NEW --missing-inputs` makes them again"
+    ) * bool(gone)

@@ -61,7 +61,7 @@ class Preemption:
         elapsed_s, self._reviewed_at = now - self._reviewed_at, now
         while self._asked:
             self._context.record(r.Noted(now, _note(self._queues.all[self._asked.pop()]), b""))
-        for queue in self._queues.all:
+        for queue in self._queues.on_tape:
             facts = queue.campaign.facts
             if facts.phase == Phase.ASIDE:
                 self._consider_return(queue)
@@ -113,7 +113,9 @@ class Preemption:
         waste_s = max(self._waste_s.get(queue.id, 0) + (idle_share - IDLE_SHARE) * elapsed_s, 0)
         self._waste_s[queue.id] = waste_s
         stuck = queue.stalled or (queue.id in admission.budgets.hard and not queue.runs)
-        queued = any(o.campaign.facts.phase == Phase.QUEUED and o.slots for o in self._queues.all)
+        queued = any(
+            o.campaign.facts.phase == Phase.QUEUED and o.slots for o in self._queues.on_tape
+        )
         queued &= queue.stalled and bool(queue.open_tasks) and not self._replanner.busy
         if (in_the_way and stuck) or queued or waste_s > IDLE_SHARE * self._fill_s():
             if queue.slots and not queue.campaign.facts.paused:  # nothing will tell when it is well
@@ -128,7 +130,7 @@ class Preemption:
             return
         due = self._context.now >= self._back_at.get(queue.id, 0) or not any(
             other.open_tasks or other.campaign.facts.phase == Phase.QUEUED
-            for other in self._queues.all
+            for other in self._queues.on_tape
             if other.live or other.campaign.facts.phase == Phase.QUEUED
         )
         able = bool(queue.slots) and not queue.campaign.facts.paused

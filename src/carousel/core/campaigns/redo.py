@@ -6,9 +6,12 @@ valid output, or may yet commit it.
 
 A redo by revision has two steps. `withdraw` closes the revision, so that the set of its outputs
 cannot grow. The caller then builds their task list off the loop, and `declare` supersedes them.
+
+A step needs no linked campaign, since it has no tape to plan: it runs its tasks again in place.
 """
 
 import shlex
+from collections import Counter
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 
@@ -18,11 +21,13 @@ from numpy.typing import NDArray
 
 from carousel.core.campaigns.intake import Intake
 from carousel.core.catalog import records as r
+from carousel.core.catalog.account import REDO_PATIENCE_S
 from carousel.core.catalog.bulk import TaskBatch
 from carousel.core.catalog.campaign import Campaign
 from carousel.core.catalog.records import Phase, TaskFlag, TaskState
-from carousel.core.context import Context
+from carousel.core.context import Context, Scheduling
 from carousel.core.outputs.redirect import destination_of_redo, redo_warning
+from carousel.core.steps import cascade
 from carousel.errors import BadInput, Conflict
 from carousel.protocol.commands import Outcome, Redo
 from carousel.units import count, size
@@ -37,13 +42,21 @@ class Part:
 
     campaign: int
     tasks: Tasks
+    keys: Tasks  # the same tasks' rows in the root
+    in_place: bool  # the member is a step, which runs them again itself
     output_bytes: int = 0  # of their outputs; only the ledger knows
+
+    @classmethod
+    def of(cls, member: Campaign, tasks: NDArray[np.integer]) -> "Part":
+        rows = tasks.astype(np.int32)
+        return cls(member.id, rows, member.root.versions.keys(member, rows), bool(member.step))
 
 
 def revision_for(campaign: Campaign, command: list[str], above: int) -> int:
     """The number under which a member of this family runs `command` from now on."""
     for member in _numbered_alike(campaign):
-        if member.facts.commands[-1] == command and member.revision > above:
+        same = member.facts.commands[-1] == command and member.spec.env == campaign.spec.env
+        if same and member.revision > above:
             return member.revision
     return max(member.revision for member in campaign.family) + 1
 
@@ -69,21 +82,28 @@ def _open_to_redo(member: Campaign, tasks: Tasks) -> NDArray[np.bool_]:
 
 
 class Redos:
-    def __init__(self, context: Context, intake: Intake) -> None:
+    def __init__(self, context: Context, scheduler: Scheduling, intake: Intake) -> None:
+        self._scheduler = scheduler
         self._context, self._catalog, self._intake = context, context.catalog, intake
 
     def repeat(self, redo: Redo, named: Named | None) -> Outcome | None:
         """The answer, if this was done before. Any other use of the name is refused."""
-        if (redo.revision is None) == (named is None):
+        if (redo.revision is not None) + (named is not None) + redo.missing_inputs != 1:
             raise BadInput("name either a revision or some tasks to redo")
         parent = self._catalog.campaign(redo.campaign)
+        if parent.step:
+            return self._repeat_in_place(parent, redo, named)
+        if redo.missing_inputs:
+            raise BadInput(f"{parent.name} reads tape: only a step can lack another's outputs")
         if redo.name not in self._catalog.campaign_ids:
             return None
         known = self._catalog.campaign(redo.name)
         declared = known.facts.declared
         same = declared.parent == parent.id and redo.command in (None, known.spec.command)
         if named is not None:
-            same &= len(named[parent.root.id]) == len(named.get(known.id, ())) == known.tasks.count
+            asked = len(named[parent.root.id])
+            same &= asked == len(named.get(known.id, ()))
+            same &= asked == known.tasks.count or bool(parent.root.readers)  # who may need more
         elif declared.first_revision is not None:
             same &= declared.redone_revision == redo.revision
         if not same:
@@ -95,9 +115,43 @@ class Redos:
         message = f"{redo.name} redoes {count(known.tasks.count, 'task')} of {parent.name} already"
         return Outcome(changed=False, message=message, tasks=known.tasks.count)
 
+    def _repeat_in_place(self, step: Campaign, redo: Redo, named: Named | None) -> Outcome | None:
+        done = next((x for x in step.facts.redone_as if x.name == redo.name), None)
+        if done is None and redo.name not in self._catalog.campaign_ids:
+            return None
+        count_differs = done and named is not None and done.tasks != len(named[step.id])
+        if done is None or done.revision != redo.revision or count_differs:
+            raise Conflict(f"the name {redo.name!r} has been used otherwise: use a new one")
+        message = f"{step.name} has been redone as {redo.name} already"
+        return Outcome(changed=False, message=message, tasks=done.tasks)
+
+    def in_production(self, redo: Redo) -> bool:
+        """If so, `select` reads columns that grow, and must not run on another thread."""
+        root = self._catalog.campaign(redo.campaign).root
+        return bool(root.step or root.readers)
+
     def select(self, redo: Redo, named: Named | None) -> list[Part]:
-        """What the redo would take over now. For a revision, it may be nothing."""
+        """What the redo would take over now, in the whole production. It may be nothing."""
         parent = self._catalog.campaign(redo.campaign)
+        if not self.in_production(redo):
+            return self._select_own(parent, redo, named)
+        if redo.missing_inputs:
+            keys = parent.versions.keys(
+                parent, np.flatnonzero(parent.state == TaskState.UNREADABLE)
+            )
+            seeds = list(cascade.missing_inputs(self._context, parent, keys))
+        else:
+            seeds = self._seeds(self._select_own(parent, redo, named))
+        return [
+            Part.of(member, np.sort(rows))
+            for root, marked in cascade.widen(self._context, seeds, to_tape=True).items()
+            for member, _, rows in root.versions.locate(np.flatnonzero(marked))
+        ]
+
+    def _seeds(self, parts: Sequence[Part]) -> list[tuple[Campaign, Tasks]]:
+        return [(self._catalog.campaigns[part.campaign].root, part.keys) for part in parts]
+
+    def _select_own(self, parent: Campaign, redo: Redo, named: Named | None) -> list[Part]:
         if redo.revision is None:
             return _select_named(parent, named or {})
         parts = []
@@ -106,15 +160,17 @@ class Redos:
             if member.facts.declared.redone_revision == redo.revision:
                 chosen |= _left_undone(member, slice(None))
             if chosen.any():
-                parts.append(Part(member.id, np.flatnonzero(chosen).astype(np.int32)))
+                parts.append(Part.of(member, np.flatnonzero(chosen)))
         return parts
 
     def withdraw(self, redo: Redo) -> Outcome:
         """No attempt of the revision can win from now on. Whoever still runs it gets a new one."""
         context, parent = self._context, self._catalog.campaign(redo.campaign)
         revision, command = redo.revision, redo.command or parent.facts.commands[-1]
+        if self.in_production(redo) and not redo.dry_run:
+            self._scheduler.spare_outputs(cascade.source_of(parent), context.now + REDO_PATIENCE_S)
         if revision is None:
-            return Outcome(changed=False, message="")
+            return Outcome(changed=False, message="nothing to change")
         members = [m for m in _running(parent, revision) if revision not in m.facts.withdrawn]
         if not redo.dry_run:
             self._intake.require_room()
@@ -132,9 +188,13 @@ class Redos:
         files, campaigns = self._catalog.files, self._catalog.campaigns
         wanted = np.zeros(len(files), np.bool_)
         outputs = tasks = delivered = 0
+        named = self._catalog.campaign(redo.campaign)
         for part in parts:
             member = campaigns[part.campaign]
-            wanted[member.tasks.inputs_of(part.tasks)] = True
+            if not part.in_place:
+                wanted[member.tasks.inputs_of(part.tasks)] = True
+            if member.root is not named.root:
+                continue
             outputs += int(np.count_nonzero(member.state[part.tasks] == TaskState.COMMITTED))
             tasks += len(part.tasks)
             flags = member.flags[part.tasks] & np.uint8(TaskFlag.DELIVERED)
@@ -148,33 +208,76 @@ class Redos:
         )
         parent = self._catalog.campaign(redo.campaign)
         command = redo.command or parent.facts.commands[-1]
+        message += self._elsewhere(named, parts)
         message += f". It would run `{shlex.join(command)}`"
         if redo.command is None and redo.revision == parent.revision:
             message += f", as revision {redo.revision} did"
         message += redo_warning(parent, redo, delivered)
         return Outcome(changed=True, message=message, tasks=tasks)
 
+    def _elsewhere(self, named: Campaign, parts: Sequence[Part]) -> str:
+        counts: Counter[str] = Counter()
+        for part in parts:
+            if (root := self._catalog.campaigns[part.campaign].root) is not named.root:
+                counts[root.name] += len(part.tasks)
+        others = " and ".join(f"{count(n, 'output')} of {name}" for name, n in counts.items())
+        return f". With them go {others}" * bool(counts)
+
+    def in_place(self, redo: Redo, parts: Sequence[Part]) -> Outcome:
+        """For a redo that has no task to read from tape."""
+        named = self._catalog.campaign(redo.campaign)
+        self._supersede_steps(redo, parts)
+        tasks = sum(len(part.tasks) for part in parts if part.campaign == named.id)
+        message = f"{named.name} runs {count(tasks, 'task')} again{self._elsewhere(named, parts)}"
+        return Outcome(changed=True, message=message, tasks=tasks)
+
+    def _supersede_steps(self, redo: Redo, parts: Sequence[Part]) -> None:
+        """Steps have gone on since `parts` were selected, so their share is worked out again."""
+        context, named = self._context, self._catalog.campaign(redo.campaign)
+        marks = cascade.widen(context, self._seeds(parts), to_tape=False)
+        if named.step:
+            if redo.command and redo.command != named.facts.commands[-1]:
+                context.record(
+                    r.Amended(context.now, named.id, None, redo.command, context.next_id)
+                )
+            own = sum(len(part.tasks) for part in parts if part.campaign == named.id)
+            tasks = own if redo.tasks is None else len(set(redo.tasks))
+            context.record(r.StepRedone(context.now, named.id, redo.name, redo.revision, tasks))
+        for root in marks:
+            if root.step and (destination := destination_of_redo(root, redo)) != root.destination:
+                context.record(r.DestinationChanged(context.now, root.id, destination))
+        cascade.supersede(context, marks, redo.name)
+        self._scheduler.spare_outputs(cascade.source_of(named), context.now)
+
     def declare(
         self, request: int, redo: Redo, parts: Sequence[Part], blob: str, batch: TaskBatch
     ) -> None:
+        """`batch` has the tasks of those parts that are not redone in place."""
         context, campaigns = self._context, self._catalog.campaigns
-        parent = self._catalog.campaign(redo.campaign)
+        named = self._catalog.campaign(redo.campaign)
+        parent, listed = named, [part for part in parts if not part.in_place]
+        own_command, revision = redo.command, redo.revision
+        if named.step:  # its inputs are made again, as they are made now
+            parent, own_command, revision = cascade.source_of(named), None, None
         record = r.Declared(context.now, parent.spec, blob, parent=parent.id)
-        record.redone_revision = redo.revision
+        record.redone_revision = revision
 
         def follow_parent() -> None:
-            command = redo.command or parent.facts.commands[-1]
+            command = own_command or parent.facts.commands[-1]
             priority = parent.facts.priority
             destination = destination_of_redo(parent, redo)
             spec = replace(parent.spec, priority=priority, destination=destination)
             record.spec = replace(spec, name=redo.name, command=command)
-            record.first_revision = revision_for(parent.root, command, above=0)
+            like = parent if parent in _numbered_alike(parent.root) else parent.root
+            record.first_revision = revision_for(like, command, above=0)
 
         def supersede() -> None:
-            if not all(_open_to_redo(campaigns[p.campaign], p.tasks).all() for p in parts):
+            if not all(_open_to_redo(campaigns[p.campaign], p.tasks).all() for p in listed):
                 raise Conflict(f"another redo has just taken some of these tasks of {parent.name}")
             follow_parent()  # its command may have been withdrawn during the review
-            for part in parts:
+            if self.in_production(redo):
+                self._supersede_steps(redo, parts)
+            for part in listed:
                 self._take_over(campaigns[part.campaign], part, redo.name)
 
         follow_parent()
@@ -229,7 +332,7 @@ def _select_named(parent: Campaign, named: Named) -> list[Part]:
     for member in parent.family:
         tasks = named.get(member.id)
         if tasks is not None and len(tasks := tasks[_open_to_redo(member, tasks)]):
-            parts.append(Part(member.id, np.sort(tasks).astype(np.int32)))
+            parts.append(Part.of(member, np.sort(tasks)))
     wanted = len(named[parent.root.id])
     if not wanted:
         raise Conflict(f"{parent.name} has no such outputs to redo")

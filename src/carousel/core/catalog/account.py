@@ -2,7 +2,7 @@
 
 from msgspec.structs import replace
 
-from carousel.core.catalog.campaign import Campaign
+from carousel.core.catalog.campaign import Campaign, Step
 from carousel.core.catalog.records import Phase
 from carousel.core.catalog.state import Catalog
 from carousel.protocol.alarms import Alarm
@@ -37,8 +37,10 @@ def fold(catalog: Catalog, status: Status) -> None:
                 status.add_alarms([_hold_for_redo(campaign, row, revision)])
         if campaign is not campaign.root:
             row.redoes = campaign.root.name
-    for campaign in catalog.campaigns:
-        if campaign is campaign.root and len(campaign.family) > 1:
+    for campaign in catalog.campaigns:  # a parent comes before its steps
+        if step := campaign.step:
+            _fold_step(step, rows[campaign.id], rows[step.parent.id], campaign)
+        elif campaign is campaign.root and len(campaign.family) > 1:
             _fold_family(campaign, rows[campaign.id], [rows[m.id] for m in campaign.family[1:]])
 
 
@@ -55,6 +57,36 @@ def _show_growth(campaign: Campaign, row: CampaignStatus) -> None:
     else:
         message, commands = "it is open, and waits for new files", [f"carousel close {row.name}"]
         row.state, row.why = "idle", Why(limit="none", message=message, commands=commands)
+
+
+def _fold_step(step: Step, row: CampaignStatus, parent: CampaignStatus, campaign: Campaign) -> None:
+    """A task that was redone has a further row, and a step can get no further than its parent."""
+    repeated = step.count - step.keys
+    row.tasks, row.superseded, row.redone = step.keys, row.superseded - repeated, repeated
+    row.reads = parent.name
+    sample = campaign.spec.outputs_of and campaign.spec.outputs_of.sample
+    if parent.state in ENDED and not sample:
+        row.inputs_missing = parent.tasks - parent.committed + parent.inputs_missing
+    starved = row.why.limit == "parent" and not (row.ready or row.running)
+    if starved and parent.state in ("held", "idle"):
+        message = f"it waits for {parent.name}, where {parent.why.message}"
+        row.state, row.why = (
+            parent.state,
+            replace(parent.why, message=message, blockers=[parent.name]),
+        )
+    elif starved and parent.why.blocked:
+        message = f"it waits for {parent.name}, where {parent.why.message}"
+        row.why = replace(parent.why, message=message, blockers=[parent.name])
+    elif row.state == "done" and (row.inputs_missing or not row.tasks):
+        message = f"{count(row.inputs_missing, 'task')} before it ended with no output"
+        if not row.inputs_missing:
+            message = f"no output of {parent.name} had a file that matches its patterns"
+        row.why = Why(limit="none", message=message, commands=[f"carousel outputs {parent.name}"])
+    if campaign.facts.growing and row.forecast_at is not None:
+        row.forecast_at = parent.forecast_at and max(
+            row.forecast_at, parent.forecast_at + (row.mean_task_s or 0)
+        )
+        row.no_forecast = "" if row.forecast_at else f"the end of {parent.name} is not known"
 
 
 def _hold_for_redo(campaign: Campaign, row: CampaignStatus, revision: int) -> Alarm:

@@ -1,15 +1,16 @@
 """One campaign: its small facts, and its tasks as columns."""
 
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from typing import Any
 
 import msgspec
 import numpy as np
+import pyarrow.compute as pc
 from numpy.typing import NDArray
 
 from carousel.core.catalog.bulk import TaskBatch, extended
 from carousel.core.catalog.records import Declared, Failure, Phase, StepRedone, TaskState
-from carousel.core.catalog.steps import Step, Versions
+from carousel.core.catalog.steps import Column, FormedTasks, Ints
 from carousel.protocol.commands import CampaignSpec, Destination
 
 NO_NODE = -1
@@ -68,6 +69,8 @@ class Facts(msgspec.Struct):
     later_destinations: list[Destination | None] = []  # after the one that was declared
     destination_untried: bool = False  # it has another URL, to which nothing has been delivered
     spec: CampaignSpec | None = None  # if its settings have been changed
+    # By task, until it commits: how often it has run out of memory, and of time.
+    shortfalls: dict[int, tuple[int, int]] = {}
     redone_as: list[StepRedone] = []
     growing: bool = False  # it may get more tasks, until it is closed
     grown_blob: str | None = None  # its task list, if that is longer than the declared one
@@ -204,3 +207,70 @@ class Campaign:
         pages = tasks >> PAGE_SHIFT  # mostly in order, so only their changes need counting
         firsts = pages[np.diff(pages, prepend=pages.dtype.type(-1)) != 0]
         self.changed_pages.update(np.flatnonzero(np.bincount(firsts)).tolist())
+
+
+class Step(FormedTasks):
+    def __init__(self, empty: TaskBatch, parent: Campaign) -> None:
+        super().__init__(empty)
+        self.parent = parent  # a root
+
+
+class Versions:
+    """Where the latest version of each task of a family is. It follows from the catalog."""
+
+    def __init__(self, root: Campaign) -> None:
+        self._root = root
+        self._place, self._row = Column(np.int16), Column(np.int32)  # the row counts in a redo only
+        self._origins: dict[int, Ints] = {}  # by campaign: the key of each row of a redo
+
+    @property
+    def count(self) -> int:
+        return self._root.step.keys if self._root.step else self._root.tasks.count
+
+    def keys(self, member: Campaign, rows: Ints) -> Ints:
+        if member.step:
+            return np.asarray(member.step.key.values[rows])
+        if member is self._root:
+            return rows
+        self._catch_up()
+        return np.asarray(self._origins[member.id][rows])
+
+    def locate(self, keys: Ints) -> Iterator[tuple[Campaign, Ints | slice, Ints]]:
+        """For each member that has some of them: their places among `keys`, and their rows."""
+        root = self._root
+        if len(root.family) == 1:
+            yield root, slice(None), root.step.row.values[keys] if root.step else keys
+            return
+        self._catch_up()
+        places = self._place.values[keys]
+        for place in np.flatnonzero(np.bincount(places)).tolist():
+            at = np.flatnonzero(places == place)
+            yield root.family[place], at, self._row.values[keys[at]] if place else keys[at]
+
+    def states(self, keys: Ints) -> NDArray[np.uint8]:
+        """A task that can no longer commit counts as ABANDONED, whatever the reason."""
+        states = np.zeros(len(keys), np.uint8)
+        for member, at, rows in self.locate(keys):
+            its = member.state[rows]
+            if member.facts.phase == Phase.CANCELLED:
+                its[its != TaskState.COMMITTED] = TaskState.ABANDONED
+            states[at] = its
+        return states
+
+    def first_files(self, keys: Ints) -> Ints:
+        """The first file on tape that each task stems from."""
+        step, tasks = self._root.step, self._root.tasks
+        if step:
+            return step.parent.versions.first_files(step.sources.values[step.starts.values[keys]])
+        return np.asarray(tasks.inputs[tasks.offsets[keys]])
+
+    def _catch_up(self) -> None:
+        root = self._root
+        places, rows = self._place.reach(self.count), self._row.reach(self.count)
+        for place in range(len(self._origins) + 1, len(root.family)):
+            tasks = root.family[place].tasks
+            origins = tasks.origins
+            if origins is None:  # its list was stored without them
+                origins = pc.index_in(tasks.names.column(), root.tasks.names.column()).to_numpy()
+            places[origins], rows[origins] = place, np.arange(len(origins))
+            self._origins[root.family[place].id] = origins

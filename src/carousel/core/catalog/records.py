@@ -14,7 +14,7 @@ from numpy.typing import ArrayLike, NDArray
 from carousel.protocol.base import Row
 from carousel.protocol.commands import CampaignSpec, Destination, PersonRole, SetHook
 from carousel.protocol.people import Notice
-from carousel.protocol.worker import Result
+from carousel.protocol.worker import Exceeded, Result
 
 
 class Phase(IntEnum):
@@ -237,6 +237,7 @@ class Failure(Row):
     host: str
     cause: str
     log_tail: str
+    exceeded: Exceeded = ""  # only if its campaign gives the next attempt more
 
 
 class Failed(Record):

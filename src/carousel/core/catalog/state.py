@@ -18,12 +18,12 @@ from carousel.core.catalog.campaign import (
     Decision,
     Facts,
     FailureGroup,
+    Step,
 )
 from carousel.core.catalog.files import Files, count_into
 from carousel.core.catalog.hooks import HookRecord, Hooks
 from carousel.core.catalog.people import People, PeopleRecord
 from carousel.core.catalog.records import TaskFlag, TaskState
-from carousel.core.catalog.steps import Step
 from carousel.errors import NotFound
 from carousel.protocol.worker import Result
 
@@ -249,7 +249,10 @@ class Catalog:
 
     def _reconfigured(self, record: r.Reconfigured) -> None:
         campaign = self.campaigns[record.campaign]
-        campaign.spec = campaign.facts.spec = record.spec
+        old, new = campaign.spec, record.spec
+        if (old.memory_bytes, old.time_limit_s) != (new.memory_bytes, new.time_limit_s):
+            campaign.facts.shortfalls.clear()  # the owner's new figures are to start from
+        campaign.spec = campaign.facts.spec = new
         _decided(campaign, record, record.what)
 
     def _claim(self, tasks: TaskBatch, inputs: NDArray[np.int32]) -> None:
@@ -415,6 +418,8 @@ class Catalog:
             rows = [result.task for result in results]
             step.output_bytes.values[rows] = [result.size for result in results]
             input_bytes = int(step.size.values[step.key.values[rows]].sum())
+        for result in results if facts.shortfalls else ():
+            facts.shortfalls.pop(result.task, None)
         facts.counts[0] -= opened
         facts.counts[COMMITTED] += len(results)
         facts.committed_seconds = seconds
@@ -425,6 +430,10 @@ class Catalog:
         for failure in record.failures:
             campaign, task = self.campaigns[failure.campaign], failure.task
             campaign.facts.failures += 1
+            if failure.exceeded:
+                memory, time = campaign.facts.shortfalls.get(task, (0, 0))
+                lacked_time = failure.exceeded == "time"
+                campaign.facts.shortfalls[task] = memory + (not lacked_time), time + lacked_time
             keys = {"cause": failure.cause, "host": failure.host}
             for file in campaign.inputs(task)[:1]:
                 keys["cartridge"] = self.files.cartridge_names[self.files.cartridge[file]]

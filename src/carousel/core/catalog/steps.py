@@ -5,20 +5,15 @@ for a campaign that reads tape, its row in the root, and for a step, the number 
 A step's tasks name what they read by key, and so always read the latest output.
 """
 
-from collections.abc import Iterator
 from itertools import pairwise
-from typing import TYPE_CHECKING, Any
+from typing import Any
 
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
-from numpy.typing import ArrayLike, NDArray
+from numpy.typing import NDArray
 
 from carousel.core.catalog.bulk import TaskBatch, Texts, extended
-from carousel.core.catalog.records import Phase, TaskState
-
-if TYPE_CHECKING:
-    from carousel.core.catalog.campaign import Campaign
 
 Ints = NDArray[Any]
 NONE = -1
@@ -67,16 +62,15 @@ class _Numbers(Texts):
         return list(map(str, self._keys.values[rows].tolist()))
 
 
-class Step(TaskBatch):
+class FormedTasks(TaskBatch):
     """A step's task list. No task reads a file from tape.
 
     A task reads whole outputs, or one piece of an output that is too large for one task. The pieces
     of one output have consecutive keys.
     """
 
-    def __init__(self, empty: TaskBatch, parent: "Campaign") -> None:
+    def __init__(self, empty: TaskBatch) -> None:
         vars(self).update(vars(empty))
-        self.parent = parent  # a root
         self._zeros = Column(np.int64, 1)
         # By row.
         self.key, self.output_bytes = Column(np.int32), Column(np.int64)
@@ -122,7 +116,7 @@ class Step(TaskBatch):
 
     def first_readers(self, sources: Ints) -> Ints:
         """For each of the parent's keys, the first task that reads it, or NONE."""
-        firsts: Ints = self._first_reader.reach(self.parent.versions.count)[sources] - 1
+        firsts: Ints = self._first_reader.reach(int(sources.max(initial=0)) + 1)[sources] - 1
         return firsts
 
     def readers_of(self, sources: Ints) -> tuple[NDArray[np.bool_], Ints, Ints]:
@@ -165,91 +159,3 @@ class Step(TaskBatch):
                 ):
                     self.repeat(run)
         self.output_bytes.values[first:] = page["output_bytes"].to_numpy()
-
-
-class Versions:
-    """Where the latest version of each task of a family is. It follows from the catalog."""
-
-    def __init__(self, root: "Campaign") -> None:
-        self._root = root
-        self._place, self._row = Column(np.int16), Column(np.int32)  # the row counts in a redo only
-        self._origins: dict[int, Ints] = {}  # by campaign: the key of each row of a redo
-
-    @property
-    def count(self) -> int:
-        return self._root.step.keys if self._root.step else self._root.tasks.count
-
-    def keys(self, member: "Campaign", rows: Ints) -> Ints:
-        if member.step:
-            return np.asarray(member.step.key.values[rows])
-        if member is self._root:
-            return rows
-        self._catch_up()
-        return np.asarray(self._origins[member.id][rows])
-
-    def locate(self, keys: Ints) -> Iterator[tuple["Campaign", Ints | slice, Ints]]:
-        """For each member that has some of them: their places among `keys`, and their rows."""
-        root = self._root
-        if len(root.family) == 1:
-            yield root, slice(None), root.step.row.values[keys] if root.step else keys
-            return
-        self._catch_up()
-        places = self._place.values[keys]
-        for place in np.flatnonzero(np.bincount(places)).tolist():
-            at = np.flatnonzero(places == place)
-            yield root.family[place], at, self._row.values[keys[at]] if place else keys[at]
-
-    def states(self, keys: Ints) -> NDArray[np.uint8]:
-        """A task that can no longer commit counts as ABANDONED, whatever the reason."""
-        states = np.zeros(len(keys), np.uint8)
-        for member, at, rows in self.locate(keys):
-            its = member.state[rows]
-            if member.facts.phase == Phase.CANCELLED:
-                its[its != TaskState.COMMITTED] = TaskState.ABANDONED
-            states[at] = its
-        return states
-
-    def first_files(self, keys: Ints) -> Ints:
-        """The first file on tape that each task stems from."""
-        step, tasks = self._root.step, self._root.tasks
-        if step:
-            return step.parent.versions.first_files(step.sources.values[step.starts.values[keys]])
-        return np.asarray(tasks.inputs[tasks.offsets[keys]])
-
-    def _catch_up(self) -> None:
-        root = self._root
-        places, rows = self._place.reach(self.count), self._row.reach(self.count)
-        for place in range(len(self._origins) + 1, len(root.family)):
-            tasks = root.family[place].tasks
-            origins = tasks.origins
-            if origins is None:  # its list was stored without them
-                origins = pc.index_in(tasks.names.column(), root.tasks.names.column()).to_numpy()
-            places[origins], rows[origins] = place, np.arange(len(origins))
-            self._origins[root.family[place].id] = origins
-
-
-def claimed(root: "Campaign", keys: Ints, passed: dict[int, ArrayLike] | None = None) -> Any:
-    """Which of these outputs some step has yet to read. `passed` says, by step, which of them are
-    known to have no file for it.
-    """
-    wanted = np.zeros(len(keys), np.bool_)
-    for reader, step in live_readers(root):
-        read, tasks, counts = step.readers_of(keys)
-        if reader.facts.growing:
-            wanted |= ~read & ~np.asarray((passed or {}).get(reader.id, False))
-        wanted[read] |= any_in_runs(reader.versions.states(tasks) < TaskState.ABANDONED, counts)
-    return wanted
-
-
-def consumed(root: "Campaign", keys: Ints) -> NDArray[np.bool_]:
-    """Which of these outputs some step, other than a sample, has read and committed."""
-    done = np.zeros(len(keys), np.bool_)
-    for reader, step in live_readers(root):
-        if reader.spec.outputs_of and not reader.spec.outputs_of.sample:
-            read, tasks, counts = step.readers_of(keys)
-            done[read] |= ~any_in_runs(reader.versions.states(tasks) != TaskState.COMMITTED, counts)
-    return done
-
-
-def live_readers(root: "Campaign") -> list[tuple["Campaign", Step]]:
-    return [(c, c.step) for c in root.readers if c.step and c.facts.phase != Phase.CANCELLED]

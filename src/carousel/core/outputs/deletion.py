@@ -7,6 +7,7 @@ from numpy.typing import NDArray
 
 from carousel.core.catalog import records as r
 from carousel.core.catalog.campaign import Campaign
+from carousel.core.catalog.claims import claimed
 from carousel.core.catalog.records import TaskFlag, TaskState
 from carousel.core.catalog.state import Catalog
 from carousel.core.context import Context
@@ -29,7 +30,7 @@ def scope(campaign: Campaign) -> list[Campaign]:
 
 def delete(context: Context, command: DeleteOutputs, outputs: Sequence[Outputs]) -> Outcome:
     """`outputs` are those that had committed by `command.through`. Some may have to stay."""
-    total = total_bytes = undelivered = 0
+    total = total_bytes = undelivered = unread = 0
     good = np.array([*(node.standing == "good" for node in context.catalog.site.nodes), False])
     for number, tasks, sizes in outputs:
         member = context.catalog.campaigns[number]
@@ -40,11 +41,15 @@ def delete(context: Context, command: DeleteOutputs, outputs: Sequence[Outputs])
         if member.destination:
             undelivered += int(np.count_nonzero(chosen & owed(member, tasks)))
             chosen &= ~owed(member, tasks)
+        if member.root.readers:
+            wanted = chosen & valid & claimed(member.root, member.root.versions.keys(member, tasks))
+            unread += int(np.count_nonzero(wanted))
+            chosen &= ~wanted
         total += int(np.count_nonzero(chosen))
         total_bytes += int(sizes[chosen].sum())
         if chosen.any() and not command.dry_run:
             context.record(r.OutputsDeleted(context.now, number, r.pack(tasks[chosen])))
-    return _outcome(command, total, total_bytes, undelivered)
+    return _outcome(command, total, total_bytes, undelivered, unread)
 
 
 def in_parts(outputs: Sequence[Outputs]) -> Iterator[Outputs]:
@@ -55,11 +60,15 @@ def in_parts(outputs: Sequence[Outputs]) -> Iterator[Outputs]:
 
 
 def together(command: DeleteOutputs, parts: Sequence[Outcome]) -> Outcome:
-    sums = (sum(getattr(x, n) for x in parts) for n in ("tasks", "freed_bytes", "undelivered"))
+    sums = (
+        sum(getattr(x, n) for x in parts) for n in ("tasks", "freed_bytes", "undelivered", "unread")
+    )
     return _outcome(command, *sums)
 
 
-def _outcome(command: DeleteOutputs, total: int, total_bytes: int, undelivered: int) -> Outcome:
+def _outcome(
+    command: DeleteOutputs, total: int, total_bytes: int, undelivered: int, unread: int
+) -> Outcome:
     kind = "superseded output" if command.superseded else "output"
     if total:
         message = "dry run: " * command.dry_run + (
@@ -70,6 +79,8 @@ def _outcome(command: DeleteOutputs, total: int, total_bytes: int, undelivered: 
         message = f"nothing to change: {command.campaign} has no {kind} to delete"
     if undelivered:
         message += f"; {undelivered:,} that have yet to be delivered are kept"
+    if unread:
+        message += f"; {unread:,} that a step has yet to read are kept"
     return Outcome(
         changed=bool(total),
         message=message,
@@ -77,6 +88,7 @@ def _outcome(command: DeleteOutputs, total: int, total_bytes: int, undelivered: 
         freed_bytes=total_bytes,
         through=command.through,
         undelivered=undelivered,
+        unread=unread,
     )
 
 

@@ -17,6 +17,7 @@ from carousel.core.catalog import records as r
 from carousel.core.catalog.bulk import extended
 from carousel.core.catalog.campaign import NO_NODE, Campaign
 from carousel.core.catalog.state import COMMITTED
+from carousel.core.catalog.steps import NONE
 from carousel.core.context import Context
 from carousel.core.interface import Commit, Lookup
 from carousel.core.outputs.needs import PAGE_TASKS, Need, Needs, Tasks, pages
@@ -150,7 +151,10 @@ class Route:
             self._sweep_in(0)
             return
         self._in_hand.add(result.task)
-        if self._is_redo:  # what it supersedes is in the ledger
+        step = self.campaign.step
+        if self._is_redo or (
+            step and step.previous.values[result.task] != NONE
+        ):  # what it supersedes is in the ledger
             self._unread.append(result.task)
         else:
             files = [OutputFile(f.name, f.size, f.sha256 or result.sha256) for f in result.files]
@@ -413,7 +417,9 @@ class Route:
             return
         context, tasks = self._context, _tasks(commits)
         counts, due = self._counted(), tasks[owed(self.campaign, tasks)]
-        flags = SETTLED if self.destination.drop else r.TaskFlag.DELIVERED
+        root = self.campaign.root
+        awaited = root.readers or root.spec.intermediate  # then the steps' turnover drops them
+        flags = SETTLED if self.destination.drop and not awaited else r.TaskFlag.DELIVERED
         context.record(r.OutputsFlagged(context.now, self.campaign.id, r.pack(tasks), flags))
         self._counts = [counts[0] - len(due), counts[1] - int(self._refused[due].sum())]
         replaced: defaultdict[int, list[int]] = defaultdict(list)  # tasks, by campaign

@@ -73,7 +73,7 @@ class Replanner:
         self._copies_known |= self._visits.trusted
         if self._visits.trusted and not self._tape_known:
             self._tape_known = True
-            self._stale |= any(self._waits(queue) for queue in queues.all)
+            self._stale |= any(self._waits(queue) for queue in queues.on_tape)
         self._stale |= admission.unsure
         if self._retry_below is not None and self._open_tasks() < self._retry_below:
             self._stale = True
@@ -81,7 +81,7 @@ class Replanner:
             self._stale |= self._buffer.used_bytes <= self._drain_to_bytes or admission.quiet
         if not self._stale:
             return
-        batches = {queue.id: queue.campaign.tasks for queue in queues.all if _may_read(queue)}
+        batches = {queue.id: queue.campaign.tasks for queue in queues.on_tape if _may_read(queue)}
         if queues.readers is None or not batches.keys() <= set(queues.readers.campaigns):
             self.busy = True
             self._context.run(partial(Readers, batches, self._catalog.files.size), self._indexed)
@@ -201,7 +201,7 @@ class Replanner:
             key=_seniority,
         )
         self._retried = {c: tasks for c, tasks in self._retried.items() if c in queues.live}
-        waiting = [queue for queue in queues.all if self._waits(queue)]
+        waiting = [queue for queue in queues.on_tape if self._waits(queue)]
         waiting = [queue for queue in waiting if _stays_single(queue) or self._tape_known]
         waiting.sort(key=lambda queue: -queue.campaign.facts.priority)
         cartridge, position = files.cartridge, files.position
@@ -291,7 +291,7 @@ class Replanner:
                 copy_snapshot.take(self._context, self._buffer)
             for _ in range(answers):
                 self._answers.pop(0)()
-        if not plan.certified or any(self._waits(queue) for queue in queues.all):
+        if not plan.certified or any(self._waits(queue) for queue in queues.on_tape):
             self._retry_after(RETRY_SHARE)
         elif plan.fallback and not plan.fallback.fixed:
             # Files that are pinned now may be all that rules out a fixed order, and they will go.

@@ -1,6 +1,7 @@
 """An attempt joins a campaign's queue to a worker. These are the books of all three."""
 
 import math
+from collections.abc import Callable
 
 import msgspec
 import numpy as np
@@ -13,11 +14,12 @@ from carousel.core.peers.presence import Presence
 from carousel.core.tasks.backlog import Backlog
 from carousel.core.tasks.breaker import Breaker
 from carousel.core.tasks.runtimes import RunTimes
-from carousel.protocol.worker import Resources, WorkerHello
+from carousel.protocol.worker import Input, Resources, WorkerHello
 
 SLOTS_PER_WAITING = 8  # a worker may hold one waiting attempt for so many slots, and at least one
 DEADLINE_MARGIN = 1.5  # times a task's likely run time: a pilot with less time left does not get it
 FRESH_SHARE = 0.9  # unless the pilot has this much of its life ahead, and so no like one has more
+MAX_GROWTHS = 20
 NOT_STARTED = -math.inf
 
 
@@ -28,9 +30,12 @@ class TaskQueue(Backlog):
         super().__init__(campaign.tasks.count)
         self.campaign, self.id = campaign, campaign.id
         spec = campaign.spec
-        self.pools = frozenset(spec.pools or pools)
-        self.needs = Resources(spec.cores, spec.memory_bytes, spec.scratch_bytes)
-        self.has_needs = self.needs != Resources()
+        self.configure(pools)
+        self.most_memory_bytes = 0  # of any worker that can take its tasks; 0 for no limit
+        # For a step: where a task's inputs are. With None, it is queued again when they are back.
+        self.find_inputs: Callable[[int], list[Input] | None] | None = None
+        self.frees_room = False  # its commits remove outputs, so it may use the nodes' reserve
+        self.allowance: int | None = None  # if its outputs wait for a step: attempts it may start
         self.single = campaign.single
         self.live = False  # it is active, and its files can be traced to its tasks
         self.distinct = 1.0  # see Readers.distinct
@@ -55,6 +60,23 @@ class TaskQueue(Backlog):
         self.slot_weight = 1.0
         self.breaker = Breaker()
         self.times = RunTimes(spec.estimate_s)
+
+    def configure(self, pools: tuple[str, ...]) -> None:
+        """Call this when the campaign's settings have changed."""
+        spec = self.campaign.spec
+        self.pools = frozenset(spec.pools or pools)
+        self.needs = Resources(spec.cores, spec.memory_bytes, spec.scratch_bytes)
+        self.has_needs = self.needs != Resources()
+
+    def grown(self, task: int) -> tuple[Resources, float | None]:
+        """The needs and the time limit of a task that has run out of either."""
+        spec, (memory, time) = self.campaign.spec, self.campaign.facts.shortfalls[task]
+        memory_bytes = spec.memory_bytes * spec.memory_growth ** min(memory, MAX_GROWTHS)
+        memory_bytes = max(min(memory_bytes, self.most_memory_bytes or 2**62), spec.memory_bytes)
+        limit_s = spec.time_limit_s and spec.time_limit_s * spec.time_growth ** min(
+            time, MAX_GROWTHS
+        )
+        return Resources(spec.cores, int(memory_bytes), spec.scratch_bytes), limit_s
 
     def fit_columns(self) -> None:
         """Call this when the campaign has grown."""
@@ -105,6 +127,15 @@ class TaskQueue(Backlog):
         """Forget the attempts that have ended."""
         for run in [run for run in self.cramped if run not in self.runs.get(run.task, ())]:
             del self.cramped[run]
+
+    def find_inputs_with(self, find: Callable[[int], list[Input] | None]) -> None:
+        self.find_inputs = find
+
+    def allow(self, attempts: int | None) -> None:
+        self.allowance = attempts
+
+    def use_reserve(self, allowed: bool) -> None:
+        self.frees_room = allowed
 
     def probe_at(self, when: float) -> None:
         self.breaker.probe_at = when
@@ -197,7 +228,10 @@ class Worker:
         host.assigned += 1
         self.load += 1
         if queue.has_needs:
-            self.count(queue.needs, 1)
+            run.needs = (
+                queue.grown(task)[0] if task in queue.campaign.facts.shortfalls else queue.needs
+            )
+            self.count(run.needs, 1)
         return run
 
     def count(self, needs: Resources, sign: int) -> None:
@@ -216,6 +250,7 @@ class Run(msgspec.Struct, eq=False):
     host_serial: int  # and of the host's
     started: float = NOT_STARTED
     in_slot: bool = True
+    needs: Resources | None = None  # as they were when it was assigned
 
 
 def _amounts(resources: Resources) -> tuple[int, int, int]:

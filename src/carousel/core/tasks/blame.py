@@ -41,6 +41,7 @@ class Doubt:
     host: Host
     at: float
     cause: str
+    final: bool = False  # by its exit code: if it is the task's own doing, no retry will help
 
 
 class Blame:
@@ -56,7 +57,7 @@ class Blame:
     @property
     def unsettled(self) -> bool:
         """Whether `review` has something to come back to."""
-        live = self._queues.live.values()
+        live = self._queues.running.values()
         return bool(self.doubts) or any(queue.failing or queue.outlasting for queue in live)
 
     def advance(self) -> None:
@@ -66,7 +67,7 @@ class Blame:
         while self._hopeless:
             queue, task, reason = self._hopeless.pop()
             self._give_up(queue, [task], reason)
-        for queue in self._queues.live.values():
+        for queue in self._queues.running.values():
             if queue.breaker.tripped and queue.breaker.won >= queue.breaker.trust_from:
                 # If these were bad files, they must not trip the breaker again.
                 failed = list(queue.breaker.failed)
@@ -77,7 +78,7 @@ class Blame:
         """Let probes go, and charge the failures about which there is no doubt any more."""
         now = self._context.now
         self.retries.forget_closed()
-        for queue in self._queues.live.values():
+        for queue in self._queues.running.values():
             breaker = queue.breaker
             if breaker.tripped and now >= breaker.probe_at:
                 breaker.probes, breaker.probe_at = 1, now + breaker.pause_s
@@ -135,16 +136,25 @@ class Blame:
         if ended.outcome in ("cancelled", "returned"):
             self.workforce.run_again(run)
             return
+        spec = queue.campaign.spec
+        gets_more = {"memory": spec.memory_growth, "time": spec.time_growth, "": 1}[
+            ended.exceeded
+        ] > 1
         self._failures.append(
             r.Failure(
                 queue.id, run.task, run.attempt, ended.revision, ended.seconds, host.name,
-                ended.cause or ended.outcome, ended.log_tail,
+                ended.cause or ended.outcome, ended.log_tail, ended.exceeded if gets_more else "",
             )
         )  # fmt: skip
         if queue.campaign.state_at[run.task]:  # a straggler that outlasted its task's retries
             return
-        if ended.outcome == "failed":
-            self._failed(run, ended)
+        if ended.outcome == "failed" and ended.exit_code not in spec.temporary_exit_codes:
+            if gets_more and spec.retries and run.task not in queue.campaign.facts.shortfalls:
+                # A first limit may be too low for every task, with nothing wrong with the release.
+                self._context.record(r.Blamed(self._context.now, queue.id, r.pack([run.task])))
+                self.workforce.run_again(run)
+            else:
+                self._failed(run, ended)
             return
         if ended.outcome == "worker":
             self._strike_host(run, first=True)
@@ -192,13 +202,14 @@ class Blame:
             return
         doubts = self.doubts.setdefault(queue.id, {}).setdefault(task, [])
         first = not queue.suspect_at[task]
-        doubts.append(Doubt(run.attempt, host, self._context.now, ended.cause))
+        final = ended.exit_code in queue.campaign.spec.final_exit_codes
+        doubts.append(Doubt(run.attempt, host, self._context.now, ended.cause, final))
         if not self._strike(run, ended.seconds):
             self._strike_host(run, first=first)
         failures = len(self.doubts.get(queue.id, {}).get(task, ())) + queue.failures_at[task]
         if not failures or breaker.tripped:
             self.workforce.run_again(run, host.name)
-        elif failures <= queue.campaign.spec.retries:
+        elif failures <= queue.campaign.spec.retries and not final:
             self.retries.after_failure(run, failures, ended.seconds)
         elif not queue.place_at[task]:
             queue.park(task)
@@ -277,7 +288,7 @@ class Blame:
         doubts, campaign, now = self.doubts[queue.id], queue.campaign, self._context.now
         overdue = now - PATIENCE_RUNS * self._run_s(queue)
         charged: list[int] = []
-        causes: dict[int, str] = {}
+        causes: dict[int, Doubt] = {}
         for task, its in list(doubts.items()):
             spread = len({doubt.host for doubt in its}) > 1
             left = [
@@ -294,7 +305,7 @@ class Blame:
                 queue.unpark(task)
             elif len(left) < len(its):
                 charged += [task] * (len(its) - len(left))
-                causes[task] = its[-1].cause
+                causes[task] = next((d for d in its if d.final and d not in left), its[-1])
             doubts[task] = left
             if not left:
                 del doubts[task]
@@ -302,9 +313,12 @@ class Blame:
             del self.doubts[queue.id]
         if charged:
             self._context.record(r.Blamed(now, queue.id, r.pack(charged)))
+        settled = [task for task, doubt in causes.items() if doubt.final and task not in doubts]
+        if settled:
+            self._give_up(queue, settled, f"{causes[settled[-1]].cause}, which is final")
         spent = [task for task in causes if queue.failures_at[task] > campaign.spec.retries]
         if spent:
-            self._give_up(queue, spent, f"out of retries: {causes[spent[-1]]}")
+            self._give_up(queue, spent, f"out of retries: {causes[spent[-1]].cause}")
 
     def _give_up(self, queue: TaskQueue, tasks: list[int], reason: str) -> None:
         tasks = [task for task in tasks if not queue.campaign.state_at[task]]

@@ -44,8 +44,9 @@ class Dispatcher:
         waiting = self._queues.waiting
         if self._workforce.last_hello_at == self._context.now:
             self.place_outlasting()
-        if not waiting or self.outputs_blocked:
+        if not waiting:
             return
+        blocked = self.outputs_blocked
         self._allowance = MAX_ASSIGNED_PER_STEP
         for pool in self._workforce.pools.values():
             if not (pool.idle or pool.spare or pool.passed):
@@ -55,6 +56,8 @@ class Dispatcher:
                 for queue in waiting.values()
                 if pool.name in queue.pools
                 and queue.campaign.may_run
+                and (queue.frees_room or not blocked)
+                and (queue.allowance is None or queue.allowance > 0)
                 and (not queue.breaker.tripped or queue.breaker.probes)
             ]
             if not queues:
@@ -74,7 +77,7 @@ class Dispatcher:
     def place_outlasting(self) -> None:
         """Give the tasks that have outlasted a worker to those that should stay longest."""
         pools = self._workforce.pools
-        for queue in [queue for queue in self._queues.live.values() if queue.outlasting]:
+        for queue in [queue for queue in self._queues.running.values() if queue.outlasting]:
             workers = [w for name in sorted(queue.pools) for w in pools[name].workers.values()]
             for task in sorted(queue.outlasting, key=queue.least_s.__getitem__):
                 if queue.campaign.state_at[task]:
@@ -86,8 +89,12 @@ class Dispatcher:
         now, least_s, breaker = self._context.now, queue.least_s[task], queue.breaker
         able = [w for w in workers if w.usable and w.suits(queue, now) and w.lasts(least_s, now)]
         queue.outlasted = not able
+        if task in queue.campaign.facts.shortfalls:  # it waits on the worker for its memory
+            able = [w for w in able if w.has(queue.grown(task)[0], [0, 0, 0])]
         able = [w for w in able if w.load <= w.most and w.has(queue.needs, w.taken)]
-        barred = self.outputs_blocked or (breaker.tripped and not breaker.probes)
+        barred = (self.outputs_blocked and not queue.frees_room) or (
+            breaker.tripped and not breaker.probes
+        )
         if not able or barred or not queue.campaign.may_run:
             return False
         # Of those that name no deadline, one that has already stayed so long, or else the newest.
@@ -183,7 +190,7 @@ class Dispatcher:
     def _assign(self, worker: Worker, peer: Peer, queues: list[TaskQueue], count: int) -> int:
         """Keep `queues` in order of urgency, and take out those that run dry."""
         attempts: list[Attempt] = []
-        turn = 0
+        turn, durable_first = 0, False
         while turn < len(queues) and (most := count - len(attempts)):
             queue = queues[turn]
             ready, breaker = queue.ready, queue.breaker
@@ -193,6 +200,8 @@ class Dispatcher:
                 most = 1
             if breaker.tripped:
                 most = min(breaker.probes, 1)
+            if queue.allowance is not None:
+                most = min(most, max(queue.allowance, 0))
             if (
                 most
                 and breaker.tripped
@@ -206,6 +215,9 @@ class Dispatcher:
                 continue
             if given := self._attempts(queue, worker, most):
                 attempts += given
+                durable_first |= queue.find_inputs is not None
+                if queue.allowance is not None:
+                    queue.allowance -= len(given)
                 if breaker.probes:
                     breaker.probes = max(breaker.probes - len(given), 0)
                 if worker.payloads.get(queue.id) != given[0].revision:
@@ -219,7 +231,10 @@ class Dispatcher:
                 queues.sort(key=_urgency)
         if attempts:
             self._allowance -= len(attempts)
-            self._context.send_eager(peer, Assign(attempts))
+            # Until it is durable, a step's task could yet come to mean other inputs.
+            (self._context.send if durable_first else self._context.send_eager)(
+                peer, Assign(attempts)
+            )
         return len(attempts)
 
     def _attempts(self, queue: TaskQueue, worker: Worker, most: int) -> list[Attempt]:
@@ -230,6 +245,7 @@ class Dispatcher:
         by_file, servable, least_s = self._buffer.by_file, self._buffer.servable_at, queue.least_s
         claims, revision = context.catalog.files.claims_at, campaign.revision
         floors = context.catalog.files.floor.data
+        find_inputs, shortfalls = queue.find_inputs, campaign.facts.shortfalls
         attempts, attempt = [], context.next_id
         for _, task, size in self._queues.take(queue, most):
             if campaign.state_at[task]:
@@ -242,7 +258,14 @@ class Dispatcher:
                 if len(runs[task]) > (task in queue.overdue):
                     continue
                 number += runs[task][0].started != NOT_STARTED
-            inputs = []
+            grown = queue.grown(task) if task in shortfalls else (None, None)
+            if grown[0] and not worker.has(grown[0], [0, 0, 0]):
+                least_s.setdefault(task, 0)
+                self._queues.rest(queue, task)
+                continue
+            inputs = find_inputs(task) if find_inputs else []
+            if inputs is None:
+                continue
             for file in campaign.inputs(task):
                 if not servable[file]:
                     break
@@ -251,7 +274,9 @@ class Dispatcher:
                 inputs.append(Input(file, copy.id, node, copy.size, shared, "", floors[file]))
             else:
                 worker.take(attempt, queue, task, size)
-                attempts.append(Attempt(attempt, queue.id, task, revision, number, inputs))
+                attempts.append(
+                    Attempt(attempt, queue.id, task, revision, number, inputs, "", *grown)
+                )
                 attempt += 1
         context.next_id = attempt
         return attempts

@@ -26,7 +26,9 @@ class TaskQueues:
         self._context, self._buffer = context, buffer
         self._files = context.catalog.files
         self.all: list[TaskQueue] = []  # by campaign id
-        self.live: dict[int, TaskQueue] = {}
+        self.on_tape: list[TaskQueue] = []  # all but the steps, which read outputs
+        self.live: dict[int, TaskQueue] = {}  # of those
+        self.running: dict[int, TaskQueue] = {}  # the live ones, and the live steps
         self.waiting: dict[int, TaskQueue] = {}  # those with tasks in `ready` or `again`
         self.readers: Readers | None = None
         self.churn_bytes = math.inf  # backlog gained or lost since the budgets last looked
@@ -43,6 +45,8 @@ class TaskQueues:
                 deferred = campaign.flags & np.uint8(TaskFlag.WAS_DEFERRED)
                 queue.suspect[np.flatnonzero(campaign.failures | deferred)] = True
             self.all.append(queue)
+            if not campaign.step:
+                self.on_tape.append(queue)
 
     def use(self, readers: Readers) -> None:
         self.readers = readers
@@ -55,7 +59,9 @@ class TaskQueues:
             self.all[campaign].slot_weight = weight
 
     def start(self, queue: TaskQueue) -> None:
-        queue.live, self.live[queue.id] = True, queue
+        queue.live, self.running[queue.id] = True, queue
+        if not queue.campaign.step:
+            self.live[queue.id] = queue
         self.churn_bytes = math.inf
 
     def stop(self, queue: TaskQueue) -> None:
@@ -64,6 +70,7 @@ class TaskQueues:
         queue.missing.clear()
         queue.overdue.clear()
         self.live.pop(queue.id, None)
+        self.running.pop(queue.id, None)
         self.waiting.pop(queue.id, None)
         self.churn_bytes = math.inf
 
@@ -171,7 +178,8 @@ class TaskQueues:
     def reopen(self, queue: TaskQueue, tasks: Ints) -> None:
         queue.missing.clear()
         queue.suspect[tasks] = True
-        self.offer(queue, tasks)
+        if not queue.campaign.step:  # whose feeder queues them
+            self.offer(queue, tasks)
 
     def close(self, queue: TaskQueue, tasks: Ints) -> None:
         """These are no longer open."""
@@ -197,6 +205,8 @@ class TaskQueues:
             self.waiting.pop(queue.id, None)
 
     def input_bytes(self, queue: TaskQueue, task: int) -> int:
+        if step := queue.campaign.step:
+            return int(step.size.values[step.key.values[task]])
         size = self._files.size.data
         return sum([size[file] for file in queue.campaign.inputs(task)])
 

@@ -171,6 +171,14 @@ class Workforce:
         ]
         self.cancel(waiting, only_waiting=True)
 
+    def reconfigured(self, queue: TaskQueue) -> None:
+        """Attempts that have started go on as they are. The others get the new settings."""
+        queue.configure(self._context.settings.pools)
+        self.cancel_waiting(queue)
+        for worker in self._by_name.values():
+            worker.payloads.pop(queue.id, None)
+        self.changed = True
+
     def review(self, worker: Worker) -> None:
         drained = worker.host.name in self._context.catalog.site.drained_hosts
         worker.usable = worker.presence.state is UP and not (worker.leaving or drained)
@@ -231,16 +239,22 @@ class Workforce:
         barred = {campaign for host in self.hosts.values() for campaign in host.barred}
         soonest = min([worker.deadline for worker in staying], default=math.inf)
         self.has_deadlines = soonest < math.inf
-        counted: dict[object, tuple[int, int]] = {}
-        for queue in [queue for queue in self._queues.all if queue.campaign.unfinished]:
+        counted: dict[object, tuple[int, int, int]] = {}
+        for queue in [queue for queue in self._queues.all if not queue.campaign.ended]:
             special = queue.id in barred or soonest - now < _least_time_s(queue)
             kind = queue.id if special else (queue.pools, queue.needs)
             if kind not in counted:
                 able = [w for w in staying if w.pool.name in queue.pools and w.suits(queue, now)]
-                counted[kind] = (sum([w.slots for w in able]), len({w.host for w in able}))
+                memories = [w.resources.memory_bytes for w in able]
+                most_bytes = max(memories, default=0) * all(memories)
+                counted[kind] = (
+                    sum([w.slots for w in able]),
+                    len({w.host for w in able}),
+                    most_bytes,
+                )
             if bool(counted[kind][0]) != bool(queue.slots):
                 self._queues.upset()
-            queue.slots, queue.hosts = counted[kind]
+            queue.slots, queue.hosts, queue.most_memory_bytes = counted[kind]
         for pool in self.pools.values():
             self.recall_passed(pool)
 
@@ -291,8 +305,8 @@ class Workforce:
     def _free_slot(self, run: Run) -> None:
         run.in_slot = False
         run.worker.load -= 1
-        if run.queue.has_needs:
-            run.worker.count(run.queue.needs, -1)
+        if run.needs:
+            run.worker.count(run.needs, -1)
 
     def _forget(self, run: Run) -> None:
         queue, task = run.queue, run.task

@@ -66,7 +66,7 @@ def _of_work(context: Context, of: Observed, status: Status) -> Iterator[Alarm]:
             "campaigns can finish: bring storage back, or suspend a campaign"
         )
         yield Alarm("buffer_too_small", "", message)
-    for queue in of.queues.live.values():
+    for queue in of.queues.running.values():
         if queue.failing and not (queue.outlasting and queue.outlasted):
             name = queue.campaign.name
             message = f"every task of {name} is failing"

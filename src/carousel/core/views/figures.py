@@ -333,22 +333,25 @@ class Figures:
 
     def _state(self, queue: TaskQueue) -> s.CampaignState:
         facts = queue.campaign.facts
-        if facts.phase != Phase.CANCELLED and not queue.campaign.unfinished:
+        forming = bool(queue.campaign.step) and facts.growing
+        if facts.phase != Phase.CANCELLED and not (queue.campaign.unfinished or forming):
             return "done"
         if facts.phase in PHASES:
             return PHASES[facts.phase]
         if facts.paused:
             return "paused"
+        if queue.campaign.step:  # it has no later sweep
+            return "running" if queue.open_tasks or forming else "held"
         sweep_due = facts.counts[TaskState.DEFERRED] and not self._of.preemption.swept(queue)
         return "running" if queue.open_tasks or sweep_due else "held"
 
     def _no_forecast(self, queue: TaskQueue, reason: s.Why, stalled: bool) -> str:
         """Why its end is not known, or nothing if it is."""
         of, run_s = self._of, mean_run_s(queue)
-        usual = reason.limit in ("none", "drives", "slots", "buffer")
+        usual = reason.limit in ("none", "drives", "slots", "buffer", "parent")
         if stalled or reason.blocked or not (usual and queue.live and queue.open_tasks):
             return reason.message
-        if obstacle := tape_obstacle(self._context, of, queue):
+        if not queue.campaign.step and (obstacle := tape_obstacle(self._context, of, queue)):
             return obstacle.message
         if self._settling():
             return "the leader is new, and has yet to hear from every node"
@@ -369,7 +372,7 @@ class Figures:
         """The later of when the drives reach its last file and when its slots can be through."""
         of, progress, timing = self._of, self._of.admission.progress, self._of.timing
         run_s = mean_run_s(queue) or 0
-        if not (progress and timing and of.drives):  # so all its files are staged
+        if queue.campaign.step or not (progress and timing and of.drives):  # it waits for no tape
             return self._context.now + run_s * max(queue.open_tasks / queue.slots, 1)
         before = left[progress.left_bytes(queue.id) > 0]
         priority = queue.campaign.facts.priority

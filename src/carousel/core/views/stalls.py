@@ -74,13 +74,17 @@ class Stalls:
 
     def stalled(self, queue: TaskQueue, why: Why) -> bool:
         """An owner's pause or suspension is no stall, though what it holds up may be."""
-        if why.limit == "owner" or not queue.campaign.unfinished or self._working(queue):
+        if (
+            why.limit in ("owner", "parent")
+            or not queue.campaign.unfinished
+            or self._working(queue)
+        ):
             return False
         if why.blocked or queue.runs:
             return True
         if self.still_s(queue) <= self._tape_patience_s():
             return False
-        others = [other for other in self._of.queues.live.values() if other is not queue]
+        others = [other for other in self._of.queues.running.values() if other is not queue]
         if why.limit == "slots":
             pools = queue.pools.union(why.blockers)
             return not any(self._working(other) for other in others if other.pools & pools)

@@ -10,6 +10,7 @@ from carousel.core.peers.node import LiveNode
 from carousel.core.recall.orders import Lack
 from carousel.core.tasks.attempts import NOT_STARTED, Run, TaskQueue
 from carousel.core.tasks.retries import outlasting_alarm
+from carousel.core.views import steps
 from carousel.core.views.observed import Observed
 from carousel.core.views.peers import absence
 from carousel.core.views.stalls import MAX_RUNS_EXAMINED, committed
@@ -24,6 +25,18 @@ HELD_UP_SHARE = 1 / 2
 
 
 def why(context: Context, of: Observed, queue: TaskQueue) -> Why:
+    if queue.campaign.step:
+        return (
+            _by_barrier(context, of, queue)
+            or _by_phase(of, queue)
+            or _by_resting(context, queue)
+            or (_by_owner(context, of, queue) if queue.failing else None)
+            or _by_outputs(context, queue)
+            or steps.waiting_for_readers(queue)
+            or _by_hung(context, of, queue)
+            or (_by_workers(context, of, queue) if queue.open_tasks else None)
+            or steps.waiting_for_parent(of.production, queue)
+        )
     return (
         _by_barrier(context, of, queue)
         or _by_phase(of, queue)
@@ -31,6 +44,7 @@ def why(context: Context, of: Observed, queue: TaskQueue) -> Why:
         or _by_owner(context, of, queue)
         or _by_outputs(context, queue)
         or _by_storage(context, queue)
+        or steps.waiting_for_readers(queue)
         or _by_hung(context, of, queue)
         or _by_workers(context, of, queue)
         or tape_obstacle(context, of, queue)
@@ -44,7 +58,7 @@ def _by_phase(of: Observed, queue: TaskQueue) -> Why | None:
     resume = [f"carousel resume {name}"]
     if facts.phase == Phase.CANCELLED:
         return Why(limit="none", message="it was cancelled")
-    if not queue.campaign.unfinished:
+    if queue.campaign.ended if queue.campaign.step else not queue.campaign.unfinished:
         return Why(limit="none", message="it has finished")
     if facts.phase == Phase.SUSPENDED:
         return Why(limit="owner", message="it is suspended, and claims nothing", commands=resume)
@@ -226,7 +240,7 @@ def _by_workers(context: Context, of: Observed, queue: TaskQueue) -> Why | None:
         )
     if queue.id not in of.queues.waiting:
         return None
-    if of.dispatcher.outputs_blocked:
+    if of.dispatcher.outputs_blocked and not queue.frees_room:
         message = "fewer than two storage nodes have room for outputs, so no task is started"
         full = any(node.output_full for node in context.nodes)
         return _outputs_full(context, message) if full else Why(limit="outputs", message=message)
@@ -235,7 +249,7 @@ def _by_workers(context: Context, of: Observed, queue: TaskQueue) -> Why | None:
             f"it has {count(queue.ready_tasks(), 'task')} ready, and "
             f"{count(queue.slots, 'slot')} in {', '.join(pools)}"
         )
-        rivals = [o for o in of.queues.live.values() if o is not queue and o.pools & queue.pools]
+        rivals = [o for o in of.queues.running.values() if o is not queue and o.pools & queue.pools]
         rivals = sorted([o for o in rivals if o.runs], key=lambda other: -len(other.runs))
         if rivals:
             more_of_them = f" and {count(len(rivals) - MAX_RIVALS, 'other')}"

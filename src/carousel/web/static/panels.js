@@ -16,6 +16,7 @@ const LIMITS = {
   delivery: "Delivery",
   task: "A task",
   owner: "Its owner",
+  parent: "Its parent",
 };
 const ATTENTION_TONES = { none: "quiet", warning: "warn", alarm: "bad" };
 const MOST_ENDED_CAMPAIGNS = 50;

@@ -1,0 +1,80 @@
+"""The options of `amend` that say how a campaign's attempts are run and judged."""
+
+from typing import Annotated, Any
+
+import msgspec
+import typer
+
+from carousel import units
+from carousel.errors import BadInput
+from carousel.protocol.commands import SettingsChange
+
+
+def _option(help: str, metavar: str | None = None) -> Any:
+    return typer.Option(help=help, metavar=metavar, rich_help_panel="For attempts from now on")
+
+
+Text = str | None
+TimeLimit = Annotated[Text, _option("For one attempt; or `none`.", "DURATION")]
+Cores = Annotated[int | None, _option("What one task needs.", "N")]
+Memory = Annotated[Text, _option("Likewise; or `none`.", "SIZE")]
+Scratch = Annotated[Text, _option("Likewise; or `none`.", "SIZE")]
+Env = Annotated[list[str] | None, _option("Repeatable. It makes a new revision.", "NAME=VALUE")]
+UnsetEnv = Annotated[list[str] | None, _option("Likewise.", "NAME")]
+Pools = Annotated[Text, _option("With commas between them; or `all`.", "NAMES")]
+Retries = Annotated[int | None, _option("Further attempts after a failure.", "N")]
+FinalCodes = Annotated[Text, _option("They hold a task at once; or `none`.", "N,N")]
+TemporaryCodes = Annotated[Text, _option("They use no retry; or `none`.", "N,N")]
+MemoryGrowth = Annotated[float | None, _option("For a task that ran out of memory.", "FACTOR")]
+TimeGrowth = Annotated[float | None, _option("For a task that ran out of time.", "FACTOR")]
+Intermediate = Annotated[bool | None, _option("Remove outputs once their steps have read them.")]
+
+
+def change(
+    amounts: tuple[Text, Text, Text],
+    variables: tuple[list[str] | None, list[str] | None],
+    pools: Text,
+    codes: tuple[Text, Text],
+    **others: object,
+) -> SettingsChange | None:
+    """None if no such option was given."""
+    time_limit, memory, scratch = amounts
+    given = others | {
+        "time_limit_s": 0 if time_limit == "none" else _duration(time_limit),
+        "memory_bytes": _size(memory),
+        "scratch_bytes": _size(scratch),
+        "env": dict(map(_variable, variables[0] or [])) | dict.fromkeys(variables[1] or []),
+        "pools": _words(pools, "all"),
+        "final_exit_codes": _words(codes[0], "none"),
+        "temporary_exit_codes": _words(codes[1], "none"),
+    }
+    try:
+        wanted = msgspec.convert(given, SettingsChange, strict=False)
+    except msgspec.ValidationError as error:
+        raise BadInput(str(error)) from None
+    return None if wanted == SettingsChange() else wanted
+
+
+def _duration(text: Text) -> float | None:
+    if text is not None and text.strip().replace(".", "").isdecimal():
+        raise BadInput('the time limit needs a unit, as in "30 min"')
+    return None if text is None else units.parse_duration(text)
+
+
+def _size(text: Text) -> int | None:
+    if text is None:
+        return None
+    return 0 if text in ("none", "0") else units.parse_size(text, bare=False)
+
+
+def _words(text: Text, empty: str) -> list[str] | None:
+    if text is None:
+        return None
+    return [] if text == empty else [word.strip() for word in text.split(",")]
+
+
+def _variable(text: str) -> tuple[str, str]:
+    name, equals, value = text.partition("=")
+    if not equals:
+        raise BadInput(f"write --env {text}=VALUE, or --unset-env {text}")
+    return name, value

@@ -1,0 +1,107 @@
+"""What a coordinator does for steps beside the core: their submission, names and lineage."""
+
+import math
+from dataclasses import dataclass
+from pathlib import Path
+
+import numpy as np
+import polars as pl
+import pyarrow as pa
+from numpy.typing import NDArray
+
+from carousel.coordinator import tables
+from carousel.coordinator.ledger import Pages
+from carousel.core.catalog.campaign import Campaign, Step
+from carousel.core.catalog.steps import Ints, ranges
+from carousel.core.steps.selection import Selection
+from carousel.errors import BadInput, NotFound
+from carousel.protocol.commands import Reading
+from carousel.protocol.worker import OutputFile
+
+MAX_EXAMPLES = 3
+NAMES_AT_ONCE = 100_000
+
+
+def require_a_match(pages: Pages, reading: Reading) -> None:
+    """Refuse patterns that none of the parent's outputs so far has a file for."""
+    files = pages.commits().filter(pl.col("campaign").is_in(pages.only or ())).select("files")
+    names = files.explode("files").select(pl.col("files").struct.field("name")).drop_nulls()
+    selection = Selection(reading)
+    examples: list[str] = []
+    for some in (names.head(NAMES_AT_ONCE), names.unique()):  # mostly, the first few settle it
+        for part in some.collect().to_series().to_frame().iter_slices(NAMES_AT_ONCE):
+            listed = part.to_series().to_list()
+            if selection.of([OutputFile(name, 0) for name in listed]):
+                return
+            examples = examples or listed[:MAX_EXAMPLES]
+    if examples:
+        raise BadInput(
+            f"no output of {reading.campaign} has a file that matches "
+            f"{' or '.join(map(repr, reading.files))}; they have such as {', '.join(examples)}"
+        )
+
+
+def rows_named(campaign: Campaign, step: Step, names: list[str]) -> NDArray[np.int32]:
+    """A step's tasks are named by their keys."""
+    for name in names:
+        number = name.isascii() and name.isdecimal() and len(name) < 11 and name == str(int(name))
+        if not number or int(name) >= step.keys:
+            raise NotFound(f"{campaign.name} has no task named {name!r}")
+    return np.asarray(step.row.values[[int(name) for name in names]])
+
+
+@dataclass(frozen=True)
+class Lineage:
+    """A step's task list, down to the tasks that read tape. These columns only ever grow."""
+
+    keys: Ints  # by row
+    latest: NDArray[np.bool_]  # by row: no later one has its key
+    links: list[tuple[Ints, Ints]]  # `Step.starts` and `Step.sources`: its own, its parent's...
+
+    @classmethod
+    def of(cls, step: Step) -> "Lineage":
+        latest = np.zeros(step.count, np.bool_)
+        latest[step.row.values] = True
+        links, above = [], step
+        while True:
+            links.append((above.starts.values, above.sources.values))
+            if above.parent.step is None:
+                return cls(step.key.values, latest, links)
+            above = above.parent.step
+
+    @property
+    def width(self) -> int:
+        """About how many tasks that read tape lie behind each of its own."""
+        return math.prod(
+            len(sources) // max(len(starts) - 1, 1) or 1 for starts, sources in self.links
+        )
+
+    def declared(self, rows: Ints, source: Path, with_files: bool) -> pa.Table:
+        """These rows as a task list. `files` are those on tape that each stems from, and `reads`
+        the names of its parent's tasks. `source` is the task list that reads tape.
+        """
+        keys, on_tape = self.keys[rows], tables.read(source)
+        columns = {"task": pa.array(keys).cast(pa.large_string())}
+        if not with_files:
+            return pa.table(columns)
+        offsets = np.arange(len(keys) + 1)
+        for depth, (starts, sources) in enumerate(self.links):
+            keys, offsets = _follow(keys, offsets, starts, sources)
+            if not depth:
+                direct = len(self.links) == 1
+                names = on_tape["task"].take(keys).combine_chunks() if direct else pa.array(keys)
+                columns["reads"] = pa.LargeListArray.from_arrays(
+                    offsets, names.cast(pa.large_string())
+                )
+        tasks = tables.MappedTasks(source)
+        files, offsets = _follow(keys, offsets, tasks.offsets, tasks.inputs)
+        listed = pl.Series(pa.LargeListArray.from_arrays(offsets, files))
+        if len(files) > len(rows):
+            listed = listed.list.unique(maintain_order=True)
+        return pa.table(columns | {"files": listed.to_arrow()})
+
+
+def _follow(keys: Ints, offsets: Ints, starts: Ints, targets: Ints) -> tuple[Ints, Ints]:
+    """Replace each key in the lists by all that it reads."""
+    counts = starts[keys + 1] - starts[keys]
+    return targets[ranges(starts[keys], counts)], np.r_[0, np.cumsum(counts)][offsets]

@@ -1,0 +1,77 @@
+"""`amend`, for the settings that say how a campaign's attempts are run and judged."""
+
+from collections.abc import Collection
+from typing import Any
+
+from msgspec.structs import asdict, replace
+
+from carousel.core.catalog import records as r
+from carousel.core.catalog.campaign import Campaign
+from carousel.core.context import Context
+from carousel.errors import BadInput
+from carousel.protocol.commands import Amend, CampaignSpec, SettingsChange
+from carousel.units import duration, size
+
+
+def check(spec: CampaignSpec, pools: Collection[str]) -> None:
+    for pool in spec.pools:
+        if pool not in pools:
+            raise BadInput(f"there is no pool named {pool!r}; the pools are {', '.join(pools)}")
+    for name, value in spec.env.items():
+        if not name or "=" in name or "\0" in name + value:
+            raise BadInput(f"{name!r} cannot be set in an environment")
+    if both := set(spec.final_exit_codes) & set(spec.temporary_exit_codes):
+        raise BadInput(f"exit code {min(both)} cannot be both final and temporary")
+    if spec.memory_growth > 1 and not spec.memory_bytes:
+        raise BadInput("memory_growth needs a `memory` to start from")
+    if spec.time_growth > 1 and not spec.time_limit_s:
+        raise BadInput("time_growth needs a `time_limit` to start from")
+
+
+def reconfigure(
+    context: Context, campaign: Campaign, amend: Amend, change: SettingsChange
+) -> tuple[str, list[r.Record]]:
+    """It holds for the campaign's later redos too. Another environment may give other outputs, so
+    it makes a new revision, which takes in any new command.
+    """
+    given = {key: x for key, x in asdict(change).items() if x is not None and key != "env"}
+    if given.get("time_limit_s") == 0:
+        given["time_limit_s"] = None
+    what = ", ".join([*map(_in_words, given.items()), *map(_variable, change.env.items())])
+    records: list[r.Record] = []
+    revisions: dict[object, int] = {}
+    latest = max(member.revision for member in campaign.family)
+    for member in campaign.family[campaign.family.index(campaign) :]:
+        env = {name: x for name, x in (member.spec.env | change.env).items() if x is not None}
+        spec = replace(member.spec, env=env, **given)
+        check(spec, context.settings.pools)
+        if spec != member.spec:
+            records.append(r.Reconfigured(context.now, member.id, spec, what))
+        if env != member.spec.env:
+            command = (member is campaign and amend.command) or member.facts.commands[-1]
+            payload = tuple(command), frozenset(env.items())
+            number = revisions.setdefault(payload, latest + 1 + len(revisions))
+            records.append(
+                r.Amended(context.now, member.id, None, command, context.next_id, number)
+            )
+            if member is campaign:
+                what += f"; it runs revision {number}"
+    return f"{campaign.name}: {what or 'no setting was given'}", records
+
+
+def _in_words(setting: tuple[str, Any]) -> str:
+    key, value = setting
+    if key.endswith("_s"):
+        key, value = key.removesuffix("_s"), duration(value) if value else "none"
+    elif key.endswith("_bytes"):
+        key, value = key.removesuffix("_bytes"), size(value)
+    elif isinstance(value, list):
+        value = " ".join(map(str, value)) or ("all" if key == "pools" else "none")
+    return (
+        f"{key.replace('_', ' ')} set to {str(value).lower() if isinstance(value, bool) else value}"
+    )
+
+
+def _variable(setting: tuple[str, str | None]) -> str:
+    """Its value may be a secret."""
+    return f"${setting[0]} {'removed' if setting[1] is None else 'set'}"

@@ -1,0 +1,260 @@
+"""Forms a step's tasks from its parent's outputs, in the order in which those commit.
+
+Only tasks are durable. Each leader finds again the outputs that wait for others of their dataset.
+"""
+
+from dataclasses import dataclass, field
+from functools import partial
+
+import numpy as np
+import pyarrow as pa
+
+from carousel.core.catalog import records as r
+from carousel.core.catalog.campaign import Campaign, Step
+from carousel.core.catalog.records import TaskState
+from carousel.core.catalog.steps import NONE, Column, Ints
+from carousel.core.context import Context
+from carousel.core.steps.listings import Listings
+from carousel.core.steps.selection import Selection, size_of
+
+MAX_OPEN_TASKS = 100_000  # no more are formed ahead of the workers
+BATCH_OUTPUTS = 10_000  # for one step of the core, and for one look in the ledger
+SCAN_KEYS = 1 << 17
+FIRST_LOOK_KEYS = 64
+GATHERED, PASSED = 1, 2  # an output is in a group; it has no file for this step
+
+
+@dataclass(slots=True)
+class _Group:
+    """Outputs of one dataset that do not yet fill a task."""
+
+    keys: list[int] = field(default_factory=list)
+    files: int = 0
+    size_bytes: int = 0
+
+
+class _Datasets:
+    """The parent's keys by dataset. Building this is slow and pure."""
+
+    def __init__(self, names: pa.ChunkedArray, first_files: Ints) -> None:
+        coded = names.dictionary_encode().unify_dictionaries()
+        ids = np.concatenate([chunk.indices.to_numpy() for chunk in coded.chunks])[first_files]
+        self.keys = np.argsort(ids, kind="stable").astype(np.int32)
+        counts = np.bincount(ids, minlength=len(coded.chunk(0).dictionary))
+        ends = np.cumsum(counts)
+        spans = zip((ends - counts).tolist(), ends.tolist(), strict=True)
+        self.spans = dict(zip(coded.chunk(0).dictionary.to_pylist(), spans, strict=True))
+
+
+class Former:
+    def __init__(
+        self, context: Context, campaign: Campaign, step: Step, chooser: Selection, files: Listings
+    ) -> None:
+        self._context, self._campaign, self._step = context, campaign, step
+        self._selection, self._listings = chooser, files
+        self._versions = step.parent.versions
+        self._seen = Column(np.uint8)  # by key: GATHERED, PASSED or 0
+        self._arrived: list[int] = []  # keys of outputs that may be new
+        self._cursor: int | None = 0  # the next key of a search for those that did not arrive
+        self._search_again = self._reading = self._indexing = False
+        self._groups: dict[str, _Group] = {}
+        self._datasets: _Datasets | None = None
+        self._awaited: dict[str, int] = {}  # by dataset: a place in its keys, all before it settled
+        self._stirred: dict[str, None] = {}  # datasets that may be complete
+        self._formed: list[tuple[list[int], int, int]] = []  # keys, pieces and size of each task
+        self.newly_passed: list[int] = []
+        self.passed = 0
+
+    @property
+    def gathered(self) -> int:
+        return sum([len(group.keys) for group in self._groups.values()])
+
+    @property
+    def caught_up(self) -> bool:
+        """Every valid output is in a task or a group, or was passed over."""
+        return not (self._arrived or self._reading or self._search_again) and self._cursor is None
+
+    @property
+    def _full(self) -> bool:
+        return self._step.keys >= self._selection.most_tasks
+
+    def passed_among(self, keys: Ints) -> Ints:
+        return np.asarray(self._seen.reach(self._versions.count)[keys] == PASSED)
+
+    def arrived(self, keys: list[int]) -> None:
+        if len(self._arrived) < BATCH_OUTPUTS:
+            self._arrived += keys
+        else:
+            self._search_again = True
+
+    def parent_changed(self) -> None:
+        """Some of its tasks were given up, or taken up again."""
+        self._awaited.clear()
+        self._stirred = dict.fromkeys(self._groups)
+
+    def superseded(self, keys: Ints) -> None:
+        seen = self._seen.reach(self._versions.count)
+        self.passed -= int(np.count_nonzero(seen[keys] == PASSED))
+        seen[keys] = 0
+        for group in self._groups.values():
+            seen[group.keys] = 0
+        self._groups.clear()
+        self._search_again = True
+        self.parent_changed()
+
+    def flush(self) -> None:
+        """Room is short, so the fullest groups become tasks as they are."""
+        groups = sorted(self._groups, key=lambda name: -self._groups[name].size_bytes)
+        for name in groups[: len(groups) // 2 + 1]:
+            self._close(name)
+        self._record()
+
+    def advance(self) -> None:
+        context, campaign, parent = self._context, self._campaign, self._step.parent
+        more = not all(member.ended for member in parent.family)
+        if more and not (campaign.facts.growing or self._full):
+            context.record(r.Growing(context.now, campaign.id, True))
+            self._search_again = True
+        if not campaign.facts.growing:
+            self._cursor, self._search_again, self._arrived = None, False, []
+            return
+        if (
+            not (self._full or self._reading)
+            and campaign.facts.counts[TaskState.OPEN] < MAX_OPEN_TASKS
+        ):
+            self._take_in()
+            if not (self.caught_up or self._reading):
+                context.wake(context.now)
+        if not more and self.caught_up:
+            for name in list(self._groups):
+                self._close(name)
+        elif self._groups and not (parent.facts.growing or parent.waiting):
+            self._close_complete()
+        self._record()
+        if self._full or (not more and self.caught_up):
+            context.record(r.Growing(context.now, campaign.id, False))
+
+    def _take_in(self) -> None:
+        arrived, self._arrived = np.fromiter(dict.fromkeys(self._arrived), np.int32), []
+        keys = self._new(arrived)
+        if len(keys) < BATCH_OUTPUTS:  # or a steady stream of commits would starve the search
+            found = self._search()
+            keys = np.r_[found[~np.isin(found, keys)], keys] if len(found) else keys
+        known = self._listings.known
+        if missing := [key for key in keys.tolist() if key not in known]:
+            self._reading, self._arrived = True, keys.tolist()
+            self._listings.look_up(np.array(missing, np.int32), self._read)
+        elif len(keys):
+            self._gather(keys)
+
+    def _read(self) -> None:
+        self._reading = False
+
+    def _new(self, keys: Ints) -> Ints:
+        unseen = self._seen.reach(self._versions.count)[keys] == 0
+        keys = keys[unseen & (self._step.first_readers(keys) == NONE)]
+        return np.asarray(keys[self._versions.states(keys) == TaskState.COMMITTED])
+
+    def _search(self) -> Ints:
+        if self._cursor is None:
+            if not self._search_again:
+                return np.zeros(0, np.int32)
+            self._cursor, self._search_again = 0, False
+        end = min(self._cursor + SCAN_KEYS, self._versions.count)
+        keys = self._new(np.arange(self._cursor, end, dtype=np.int32))
+        end = int(keys[BATCH_OUTPUTS]) if len(keys) > BATCH_OUTPUTS else end
+        self._cursor = end if end < self._versions.count else None
+        return keys[:BATCH_OUTPUTS]
+
+    def _gather(self, keys: Ints) -> None:
+        selection, known, seen = (
+            self._selection,
+            self._listings.known,
+            self._seen.reach(self._versions.count),
+        )
+        names = [""] * len(keys)
+        if selection.most_files > 1:
+            first_files = self._versions.first_files(keys).tolist()
+            names = self._context.catalog.files.datasets.take(first_files)
+        for key, name in zip(keys.tolist(), names, strict=True):
+            chosen = selection.of(known[key].files)
+            files, size_bytes = len(chosen), size_of(chosen)
+            self._stirred[name] = None
+            if not files:
+                seen[key], self.passed = PASSED, self.passed + 1
+                self.newly_passed.append(key)
+                del known[key]
+            elif not selection.fits(files, size_bytes):
+                parts = selection.split(chosen)
+                self._formed += [([key], len(parts), size_of(part)) for part in parts]
+                seen[key] = GATHERED
+            else:
+                seen[key] = GATHERED
+                self._add(name, key, files, size_bytes)
+
+    def _add(self, name: str, key: int, files: int, size_bytes: int) -> None:
+        selection, group = self._selection, self._groups.get(name)
+        if group and not selection.fits(group.files + files, group.size_bytes + size_bytes):
+            self._close(name)
+            group = None
+        if group is None:
+            group = self._groups[name] = _Group()
+        group.keys.append(key)
+        group.files, group.size_bytes = group.files + files, group.size_bytes + size_bytes
+        if group.files >= selection.most_files or group.size_bytes >= selection.most_bytes:
+            self._close(name)
+
+    def _close(self, name: str) -> None:
+        group = self._groups.pop(name)
+        self._formed.append((sorted(group.keys), 1, group.size_bytes))
+
+    def _close_complete(self) -> None:
+        """A dataset's last task need not wait for the end of the parent."""
+        count = self._versions.count
+        if self._datasets is None or len(self._datasets.keys) != count:
+            if not self._indexing:
+                self._indexing, versions = True, self._versions
+                names = self._context.catalog.files.datasets.column()
+                self._context.run(
+                    lambda: _Datasets(
+                        names, versions.first_files(np.arange(count, dtype=np.int32))
+                    ),
+                    self._indexed,
+                )
+            return
+        stirred, self._stirred = self._stirred, {}
+        for name in filter(partial(self._complete, self._datasets), stirred):
+            self._close(name)
+
+    def _indexed(self, datasets: _Datasets) -> None:
+        self._datasets, self._indexing = datasets, False
+        self.parent_changed()
+
+    def _complete(self, datasets: _Datasets, name: str) -> bool:
+        if name not in self._groups:
+            return False
+        start, end = datasets.spans[name]
+        at, look, seen = self._awaited.get(name, start), FIRST_LOOK_KEYS, self._seen.values
+        if name in self._awaited and at < end and not seen[datasets.keys[at]]:
+            return False
+        while at < end:
+            keys = datasets.keys[at : min(at + look, end)]
+            due = (seen[keys] == 0) & (self._step.first_readers(keys) == NONE)
+            due &= self._versions.states(keys) != TaskState.ABANDONED
+            if due.any():
+                self._awaited[name] = at + int(due.argmax())
+                return False
+            at, look = at + look, min(4 * look, SCAN_KEYS)
+        return True
+
+    def _record(self) -> None:
+        formed, self._formed = self._formed, []
+        most = max(self._selection.most_tasks - self._step.keys, 0)
+        while 0 < most < len(formed) and formed[most][0] == formed[most - 1][0]:
+            most += 1  # the pieces of one output are formed together
+        if formed := formed[:most]:
+            keys, pieces, sizes = zip(*formed, strict=True)
+            counts, sources = [len(its) for its in keys], [key for its in keys for key in its]
+            columns = r.pack(counts), r.pack(sources), r.pack(pieces)
+            context, size_column = self._context, np.array(sizes, "<i8").tobytes()
+            context.record(r.TasksFormed(context.now, self._campaign.id, *columns, size_column))

@@ -1,0 +1,183 @@
+"""All the steps of a site, for one term: it tells each what has happened, and sets their order."""
+
+from collections import defaultdict
+
+import numpy as np
+
+from carousel.core.catalog import records as r
+from carousel.core.catalog.campaign import Campaign
+from carousel.core.catalog.records import Phase, TaskFlag, TaskState
+from carousel.core.context import Context
+from carousel.core.interface import Commit
+from carousel.core.steps.reader import Reader
+from carousel.core.steps.turnover import Turnover, passes_through
+from carousel.core.tasks.queues import TaskQueues
+from carousel.protocol.worker import OutputFile, Result
+
+
+class Production:
+    def __init__(self, context: Context, queues: TaskQueues) -> None:
+        self._context, self._queues, self._campaigns = context, queues, context.catalog.campaigns
+        self.readers: dict[int, Reader] = {}  # by campaign
+        self._turnovers: dict[int, Turnover] = {}  # by root
+        self._busy: dict[int, Reader] = {}  # those that may have work
+        for campaign in self._campaigns:
+            self._add(campaign)
+            if campaign.step and campaign.active:
+                queues.start(queues.all[campaign.id])
+
+    def spare(self, root: Campaign, until: float) -> None:
+        """A redo is working out what it needs, so no output of the production is removed."""
+        if turnover := self._turnovers.get(root.id):
+            turnover.spared_until = until
+        for reader in root.readers:
+            self.spare(reader, until)
+
+    def applied(self, record: r.Record) -> None:
+        if isinstance(record, r.Declared):
+            self._add(self._campaigns[-1])
+            self._changed(self._campaigns[-1], record)
+        elif isinstance(record, r.Committed):
+            if self.readers or self._turnovers:
+                by_campaign: defaultdict[int, list[Result]] = defaultdict(list)
+                for result in record.results:
+                    by_campaign[result.campaign].append(result)
+                for number, results in by_campaign.items():
+                    self._committed(self._campaigns[number], results)
+        elif isinstance(record, r.OutputsFlagged):
+            self._flagged(self._campaigns[record.campaign], record)
+        elif isinstance(record, r.TasksFormed):
+            reader = self.readers[record.campaign]
+            count = len(r.unpack(record.counts))
+            reader.feeder.offer(np.arange(reader.step.count - count, reader.step.count))
+            self._parent_changed(reader.campaign)
+        elif isinstance(record, r.OutputsDeleted) and record.intermediate:
+            pass
+        elif isinstance(record, _CHANGES):
+            self._changed(self._campaigns[record.campaign], record)
+
+    def advance(self, *, workers_known: bool) -> None:
+        context = self._context
+        for reader in self.readers.values() if self._busy else ():  # parents come first
+            campaign = reader.campaign
+            if campaign.id not in self._busy:
+                continue
+            if campaign.facts.phase == Phase.QUEUED:
+                context.set_phase(campaign.id, Phase.ACTIVE)
+            if campaign.facts.phase != Phase.CANCELLED:
+                reader.former.advance()
+                if passed := reader.former.newly_passed:
+                    reader.former.newly_passed = []
+                    self._consider(reader.step.parent, np.array(passed))
+            if reader.queue.live and workers_known:
+                reader.feeder.advance()
+            reader.listings.trim()
+            if campaign.ended:
+                del self._busy[campaign.id]
+        turnovers = list(self._turnovers.values())
+        paced = [t for t in turnovers if not all(member.ended for member in t.root.family)]
+        for turnover in turnovers:
+            turnover.remove()
+        for turnover in paced:
+            turnover.pace(len(paced))
+
+    def _add(self, campaign: Campaign) -> None:
+        if campaign.step and (reading := campaign.spec.outputs_of):
+            reader = Reader(self._context, self._queues, campaign, campaign.step, reading)
+            self.readers[campaign.id] = self._busy[campaign.id] = reader
+            self._review_turnover(campaign.step.parent)
+        self._review_turnover(campaign.root)
+
+    def _review_turnover(self, root: Campaign) -> None:
+        through = passes_through(root)
+        if through and root.id not in self._turnovers:
+            self._turnovers[root.id] = Turnover(self._context, self._queues, root, self.readers)
+        elif not through and root.id in self._turnovers:
+            del self._turnovers[root.id]
+            for member in root.family:
+                self._queues.all[member.id].allow(None)
+        for reader in root.readers:
+            if reader.id < len(self._queues.all):
+                self._queues.all[reader.id].use_reserve(through)
+
+    def _readers_of(self, root: Campaign) -> list[Reader]:
+        live = (c for c in root.readers if c.facts.phase != Phase.CANCELLED)
+        return [self.readers[campaign.id] for campaign in live]
+
+    def _consider(self, root: Campaign, keys: np.ndarray) -> None:
+        if turnover := self._turnovers.get(root.id):
+            turnover.consider(keys)
+
+    def _committed(self, campaign: Campaign, results: list[Result]) -> None:
+        root, own = campaign.root, self.readers.get(campaign.id)
+        if turnover := self._turnovers.get(root.id):
+            for result in results:
+                turnover.committed(result.size)
+        if not (own or root.readers):
+            return
+        rows = [result.task for result in results]
+        keys = root.versions.keys(campaign, np.array(rows, np.int32))
+        if own:
+            own.feeder.forget(rows)
+            self._consider(own.step.parent, own.step.sources_of(keys)[0])
+        commits = dict(zip(keys.tolist(), map(_commit_of, results), strict=True))
+        for reader in self._readers_of(root):
+            if not reader.campaign.ended:
+                reader.listings.known |= commits
+                reader.former.arrived(list(commits))
+                reader.feeder.offer(reader.step.row.values[reader.step.readers_of(keys)[1]])
+
+    def _flagged(self, campaign: Campaign, record: r.OutputsFlagged) -> None:
+        if record.flags & TaskFlag.DELIVERED and campaign.root.id in self._turnovers:
+            self._consider(
+                campaign.root, campaign.root.versions.keys(campaign, r.unpack(record.tasks))
+            )
+
+    def _parent_changed(self, root: Campaign) -> None:
+        for reader in self._readers_of(root):
+            self._busy[reader.campaign.id] = reader
+
+    def _changed(self, campaign: Campaign, record: r.Record) -> None:
+        """Something rare, after which everything near is looked at again."""
+        root, own = campaign.root, self.readers.get(campaign.id)
+        state = record.state if isinstance(record, r.TasksChanged) else None
+        if own:
+            self._busy[campaign.id] = own
+            self._own_change(own, record)
+        if state in (TaskState.HELD, TaskState.UNREADABLE, TaskState.DEFERRED):
+            return
+        self._review_turnover(root)
+        self._parent_changed(root)
+        for reader in self._readers_of(root):
+            reader.former.parent_changed()
+            reader.feeder.search()
+            if isinstance(record, r.TasksChanged) and state == TaskState.SUPERSEDED:
+                reader.listings.forget()
+                reader.feeder.forget(None)
+                reader.former.superseded(root.versions.keys(campaign, r.unpack(record.tasks)))
+        for near in (root, own.step.parent) if own else (root,):
+            if turnover := self._turnovers.get(near.id):
+                turnover.search()
+
+    def _own_change(self, own: Reader, record: r.Record) -> None:
+        if isinstance(record, r.TasksChanged) and record.state == TaskState.OPEN:
+            own.feeder.offer(r.unpack(record.tasks))
+        elif isinstance(record, r.TasksChanged) and record.state != TaskState.SUPERSEDED:
+            own.feeder.forget(r.unpack(record.tasks).tolist())
+        else:
+            own.feeder.search()
+
+
+_CHANGES = (
+    r.PhaseChanged | r.TasksChanged | r.TasksRepeated | r.Growing | r.OutputsDeleted
+    | r.DestinationChanged | r.Reconfigured
+)  # fmt: skip
+
+
+def _commit_of(result: Result) -> Commit:
+    files = [
+        OutputFile(file.name, file.size, file.sha256 or result.sha256) for file in result.files
+    ]
+    return Commit(
+        result.campaign, result.task, result.attempt, result.revision, files, [], result.sha256
+    )

@@ -1,0 +1,55 @@
+"""Which files of an output a step reads, and how many of them one task takes."""
+
+import fnmatch
+import re
+from itertools import accumulate
+from typing import NamedTuple
+
+from carousel.protocol.commands import MAX_INPUTS_PER_TASK, Reading
+from carousel.protocol.worker import OutputFile
+
+
+class Chosen(NamedTuple):
+    file: OutputFile
+    offset: int  # within its output
+
+
+class Selection:
+    def __init__(self, reading: Reading) -> None:
+        patterns = "|".join(map(fnmatch.translate, reading.files))
+        self._matches = re.compile(patterns).match
+        by_size = reading.bytes_per_task is not None
+        self.most_files = reading.files_per_task or (MAX_INPUTS_PER_TASK if by_size else 1)
+        self.most_tasks = reading.sample or 2**63
+        self.most_bytes = reading.bytes_per_task or 2**63
+
+    def of(self, files: list[OutputFile]) -> list[Chosen]:
+        if len(files) == 1:
+            return [Chosen(files[0], 0)] if self._matches(files[0].name) else []
+        offsets = accumulate((file.size for file in files), initial=0)
+        return [
+            Chosen(f, at) for f, at in zip(files, offsets, strict=False) if self._matches(f.name)
+        ]
+
+    def fits(self, files: int, size_bytes: int) -> bool:
+        """A single file always does."""
+        return files == 1 or (files <= self.most_files and size_bytes <= self.most_bytes)
+
+    def split(self, chosen: list[Chosen], pieces: int | None = None) -> list[list[Chosen]]:
+        """Share one output's files out among tasks. After a redo, their number is given."""
+        parts: list[list[Chosen]] = [[]]
+        size_bytes = 0
+        for one in chosen:
+            if not self.fits(len(parts[-1]) + 1, size_bytes + one.file.size):
+                parts.append([])
+                size_bytes = 0
+            parts[-1].append(one)
+            size_bytes += one.file.size
+        if pieces is None or pieces == len(parts):
+            return parts
+        each = len(chosen) / pieces
+        return [chosen[round(n * each) : round((n + 1) * each)] for n in range(pieces)]
+
+
+def size_of(chosen: list[Chosen]) -> int:
+    return sum([one.file.size for one in chosen])

@@ -1,0 +1,68 @@
+"""What limits a step, and a campaign that waits for one."""
+
+from carousel.core.catalog.campaign import Campaign
+from carousel.core.catalog.claims import live_readers
+from carousel.core.catalog.records import TaskState
+from carousel.core.steps.production import Production
+from carousel.core.tasks.attempts import TaskQueue
+from carousel.protocol.status import Why
+from carousel.units import count
+
+
+def waiting_for_parent(production: Production, queue: TaskQueue) -> Why:
+    """For a step that is neither stopped nor short of slots."""
+    campaign, reader = queue.campaign, production.readers[queue.id]
+    name, parent, counts = campaign.name, reader.step.parent.name, campaign.facts.counts
+    if reader.listings.trouble:
+        return Why(limit="outputs", message=reader.listings.trouble, blocked=True)
+    if reader.feeder.out_of_reach and not queue.runs:
+        message = f"the outputs of {parent} that it reads are on storage nodes that are away"
+        return Why(limit="outputs", message=message, commands=["carousel status"])
+    if not queue.open_tasks and not campaign.facts.growing:
+        return _for_its_owner(campaign, parent)
+    if queue.runs and not campaign.facts.growing:
+        return Why(limit="none", message="its last tasks are running")
+    message = f"it goes at the pace of {parent}, whose outputs it reads"
+    if gathered := reader.former.gathered:
+        message += f"; {gathered:,} of them wait for others of their datasets"
+    if held := counts[TaskState.HELD] + counts[TaskState.UNREADABLE] + counts[TaskState.DEFERRED]:
+        message += f"; {count(held, 'task')} of its own wait for `carousel retry {name}`"
+    return Why(limit="parent", message=message, blockers=[parent])
+
+
+def _for_its_owner(campaign: Campaign, parent: str) -> Why:
+    name, facts = campaign.name, campaign.facts
+    commands = [f"carousel {verb} {name}" for verb in ("failures", "retry", "abandon")]
+    if unreadable := facts.counts[TaskState.UNREADABLE]:
+        message = f"{count(unreadable, 'task')} cannot run: {facts.unreadable}"
+        commands[:2] = [
+            f"carousel redo {name} --name NEW --missing-inputs",
+            f"carousel why {parent}",
+        ]
+    else:
+        waiting = facts.counts[TaskState.HELD] + facts.counts[TaskState.DEFERRED]
+        message = f"only held or deferred tasks are left ({waiting:,})"
+    return Why(limit="held", message=message, commands=commands, blocked=True)
+
+
+def waiting_for_readers(queue: TaskQueue) -> Why | None:
+    """For a campaign that has tasks ready, and may not start them."""
+    if queue.allowance is None or queue.allowance > 0 or not queue.ready_tasks():
+        return None
+    root = queue.campaign.root
+    readers = [reader for reader, _ in live_readers(root) if not reader.ended]
+    if queue.runs and not any(root.facts.counts[TaskState.COMMITTED :]):
+        return Why(
+            limit="none", message="it starts few tasks until the size of its outputs is known"
+        )
+    if not readers:
+        message = (
+            "its outputs are intermediate, and fill their part of the output area: submit the step "
+            "that reads them"
+        )
+        keep = [f"carousel amend {root.name} --no-intermediate"]
+        return Why(limit="outputs", message=message, commands=keep, blocked=not queue.runs)
+    names = [reader.name for reader in readers]
+    message = f"it goes at the pace of {', '.join(names)}, which must read its outputs to make room"
+    commands = [f"carousel why {name}" for name in names] * (not queue.runs)
+    return Why(limit="campaign", message=message, blockers=names, commands=commands)

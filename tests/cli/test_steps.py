@@ -1,0 +1,202 @@
+"""Campaigns that read the outputs of others, on a live cluster."""
+
+import pytest
+
+from carousel.client import Client
+from tests.support.clusters import Shell
+from tests.support.sites import eventually
+
+RUNS = {"a": 5, "b": 3}
+NAMES = sorted(f"{run}{n}" for run, count in RUNS.items() for n in range(count))
+MERGE = ["cat", "{inputs}", ">", "merged"]
+
+
+def reco(word, pad_bytes=0):
+    """Each output is a line with the input's name and `word`, and a log."""
+    script = (
+        f'echo "$(cat "$1") {word}" > "$2/line.txt"; head -c {pad_bytes + 1} /dev/zero > "$2/log"'
+    )
+    return ["sh", "-c", script, "sh", "{input}", "{output}"]
+
+
+def start(folder, runs, *options):
+    shell = Shell(folder)
+    shell.init("--coordinators", 1, "--slots", 8, "--cap", "1MB", "--time-scale", 2_000, *options)
+    with shell.cluster() as shell.local, Client(shell.site) as shell.client:
+        for run, count in runs.items():
+            (folder / run).mkdir()
+            for n in range(count):
+                (folder / run / f"{run}{n}").write_text(f"{run}{n}")
+            shell.client.add_inventory(folder / shell.json("library", "ingest", run)["inventory"])
+        yield shell
+
+
+@pytest.fixture(scope="module")
+def carousel(tmp_path_factory):
+    yield from start(tmp_path_factory.mktemp("steps"), RUNS)
+
+
+@pytest.fixture
+def cramped(tmp_path):
+    yield from start(tmp_path, {"a": 30, "b": 30}, "--storage", 2, "--output-size", "1MB")
+
+
+def parent(carousel, name, command=None, **keys):
+    carousel("submit", carousel.campaign(name, command or reco("good"), {"datasets": "*"}, **keys))
+
+
+def step(carousel, name, of, command=MERGE, status=0, keys=None, **inputs):
+    file = carousel.campaign(name, command, {"outputs_of": of, **inputs}, **(keys or {}))
+    return carousel("submit", file, status=status)
+
+
+def merged(carousel, name):
+    """The lines of each task's output."""
+    carousel("outputs", name, "--fetch", name, "--overwrite")
+    paths = (carousel.folder / name).glob("*/merged")
+    return {path.parent.name: path.read_text().splitlines() for path in paths}
+
+
+def lines(outputs):
+    return sorted(line for its in outputs.values() for line in its)
+
+
+def test_each_output_is_merged_once_and_leads_back_to_its_raw_file(carousel):
+    carousel("limit", "--drives", 0)
+    parent(carousel, "reco")
+    assert "forms its tasks" in step(carousel, "merge", "reco", files="*.txt", files_per_task=3)
+    step(carousel, "all", "merge", files_per_task=10)
+    assert "every drive is lent out" in carousel("why", "all")
+    carousel("limit", "--lift")
+    carousel("wait", "all")
+    outputs = merged(carousel, "merge")
+    assert lines(outputs) == lines(merged(carousel, "all")) == [f"{n} good" for n in NAMES]
+    assert sorted(map(len, outputs.values())) == [2, 3, 3]
+    assert all(len({line[0] for line in its}) == 1 for its in outputs.values())
+    for name in ("merge", "all"):
+        texts = merged(carousel, name)
+        for row in carousel.client.manifest(name).to_pylist():
+            assert row["inputs"] == [f"/{x[0]}/{x.split()[0]}" for x in texts[row["task"]]]
+    reads = carousel.client.manifest("merge")["reads"].to_pylist()
+    assert sorted(task for its in reads for task in its) == list("01234567")
+    assert "of reco: committed" in carousel("story", "merge", 0)
+    assert "was submitted before" in step(carousel, "all", "merge", files_per_task=10)
+    assert carousel.json("status")["tape"]["read_files"] == len(NAMES)
+
+
+def test_an_output_with_many_files_is_shared_out_among_tasks(carousel):
+    parent(carousel, "both")
+    step(carousel, "sizes", "both", ["wc", "-c", "<", "{input}", ">", "merged"])
+    carousel("wait", "sizes")
+    assert lines(merged(carousel, "sizes")) == ["1"] * 8 + ["8"] * 8
+
+
+def test_bad_steps_are_refused_and_change_nothing(carousel):
+    parent(carousel, "known")
+    carousel("wait", "known")
+    before = len(carousel.client.status().campaigns)
+    assert "its own outputs" in step(carousel, "loop", "loop", status=2)
+    assert "is it known?" in step(carousel, "lost", "knwon", status=2)
+    assert "such as line.txt" in step(carousel, "none", "known", status=2, files="*.root")
+    assert "does not go with" in step(carousel, "hot", "known", status=2, shared="/a/a0")
+    assert "needs no tape" in carousel("plan", "none.toml", status=2)
+    assert len(carousel.client.status().campaigns) == before
+
+
+def test_a_redo_supersedes_what_was_made_from_the_bad_outputs(carousel):
+    destination = {"url": str(carousel.folder / "out"), "replace_superseded": True}
+    parent(carousel, "bad", reco("bad"), intermediate=True)
+    keys = {"destination": destination}
+    step(carousel, "stack", "bad", files="line.txt", files_per_task=3, keys=keys)
+    carousel("wait", "stack")
+    before = merged(carousel, "stack")
+    eventually(lambda: carousel.client.books("bad").deleted == len(NAMES))
+    redo = ("redo", "bad", "--name", "b-fix", "--task", 7)
+    said = carousel(*redo, "--dry-run")
+    assert "supersede 3 outputs of bad" in said and "1 output of stack" in said
+    carousel(*redo, "--yes", "--", *reco("good"))
+    carousel("wait", "stack")
+    after = merged(carousel, "stack")
+    assert after == {
+        t: [x.replace("bad", "good") if x[0] == "b" else x for x in its]
+        for t, its in before.items()
+    }
+    delivered = (carousel.folder / "out/stack").glob("*/merged")
+    assert {path.parent.name: path.read_text().splitlines() for path in delivered} == after
+    books = carousel.client.books("stack")
+    assert (books.declared, books.committed, books.redone) == (3, 3, 1)
+    assert not carousel.json(*redo, "--yes", "--", *reco("good"))["changed"]
+
+    # Its own bad release needs its inputs again, and those have been removed.
+    eventually(lambda: carousel.client.books("bad").deleted == len(NAMES))
+    again = (
+        "redo",
+        "stack",
+        "--name",
+        "sorted",
+        "--revision",
+        1,
+        "--yes",
+        "--",
+        "sort",
+        "-r",
+        *MERGE[1:],
+    )
+    carousel("amend", "bad", "--", *reco("best"))
+    carousel(*again)
+    carousel("wait", "stack", "bad")
+    assert lines(final := merged(carousel, "stack")) == [f"{name} best" for name in NAMES]
+    assert all(its == sorted(its, reverse=True) for its in final.values())
+    assert not carousel.json(*again)["changed"]
+
+
+def test_a_step_keeps_outputs_from_being_dropped_or_deleted(carousel):
+    client, destination = carousel.client, {"url": str(carousel.folder / "kept"), "drop": True}
+    carousel("limit", "--drives", 0)
+    parent(carousel, "drops", destination=destination)
+    step(carousel, "late", "drops", files="line.txt", files_per_task=8)
+    carousel("pause", "late")
+    carousel("limit", "--lift")
+    carousel("wait", "drops")
+    assert "8 that a step has yet to read" in carousel("outputs", "drops", "--delete", "--yes")
+    assert set(client.manifest("drops")["output"].to_pylist()) == {"present"}
+    carousel("resume", "late")
+    carousel("wait", "late")
+    eventually(lambda: set(client.manifest("drops")["output"].to_pylist()) == {"dropped"})
+
+    assert "8 of those are no longer" in step(carousel, "too-late", "drops", files="line.txt")
+    assert "--missing-inputs" in carousel("wait", "too-late", status=3)
+    carousel("amend", "drops", "--no-destination")
+    carousel("redo", "too-late", "--name", "anew", "--missing-inputs", "--yes")
+    carousel("wait", "too-late", "late")
+    assert lines(merged(carousel, "too-late")) == [f"{name} good" for name in NAMES]
+
+
+def test_a_step_ends_as_its_parent_does(carousel):
+    picky = ["sh", "-c", 'grep -v a0 "$1"', "sh", "{input}", ">", "line.txt"]
+    parent(carousel, "picky", picky, retries=0)
+    step(carousel, "rest", "picky", files_per_task=8)
+    assert "carousel retry picky" in carousel("wait", "rest", status=3)
+    carousel("abandon", "picky", "--yes")
+    assert "1 task before it" in carousel("wait", "rest", status=7)
+    carousel("amend", "picky", "--", "grep", "", "{input}", ">", "line.txt")
+    carousel("retry", "picky", 0)
+    carousel("wait", "rest")
+    assert lines(merged(carousel, "rest")) == NAMES
+
+
+def test_a_production_many_times_the_output_area_gets_through_it_and_a_restart(cramped):
+    carousel, client = cramped, cramped.client
+    parent(carousel, "reco", reco("good", 60_000), intermediate=True)
+    eventually(lambda: "submit the step" in client.campaign("reco").why.message)
+    step(carousel, "merge", "reco", files="line.txt", files_per_task=20)
+    eventually(lambda: client.campaign("merge").committed >= 3)
+    carousel.local.stop("c1")
+    carousel.local.start("c1")
+    carousel.local.wait_ready()
+    carousel("wait", "reco", "merge")
+    assert lines(merged(carousel, "merge")) == sorted(
+        f"{r}{n} good" for r in "ab" for n in range(30)
+    )
+    eventually(lambda: client.books("reco").deleted == 60)
+    assert client.audit().problems == []
