@@ -1,7 +1,6 @@
 """Streams and files of any size, hashed and written in threads."""
 
 import asyncio
-import contextlib
 import hashlib
 import os
 import uuid
@@ -136,46 +135,46 @@ def sha256_of(path: Path) -> bytes:
         return hashlib.file_digest(file, "sha256").digest()
 
 
-class Cutter:
-    """Hands out a stream a stated number of bytes at a time."""
+class Splitter:
+    """A sink that writes a stream as files (path, size). They appear only at `publish`."""
 
-    def __init__(self, chunks: AsyncIterator[bytes]) -> None:
-        self._chunks = chunks
-        self._rest = b""
+    def __init__(self, files: Sequence[tuple[Path, int]]) -> None:
+        self._files, self._drafts = files, list[Path]()
+        self._file: FileIO | None = None
+        self._left_bytes = 0  # of the file that is open
 
-    async def take(self, size_bytes: int) -> AsyncIterator[bytes]:
-        while size_bytes:
-            if not self._rest:
-                chunk = await anext(self._chunks, None)
-                if chunk is None:
-                    raise Corrupt("an output is shorter than its files")
-                self._rest = chunk
-            piece, self._rest = self._rest[:size_bytes], self._rest[size_bytes:]
-            size_bytes -= len(piece)
-            yield piece
+    def __call__(self, data: bytes | memoryview) -> None:
+        view = memoryview(data)
+        while view:
+            if self._file and self._left_bytes:
+                piece, view = view[: self._left_bytes], view[self._left_bytes :]
+                write_all(self._file, piece)
+                self._left_bytes -= len(piece)
+            elif not self._next_file():
+                raise Corrupt("an output is longer than its files")
 
-    async def end(self) -> None:
-        """Read on to the end, which is where a checked stream raises."""
-        if self._rest or any([bool(chunk) async for chunk in self._chunks]):
-            raise Corrupt("an output is longer than its files")
+    def publish(self) -> None:
+        while not self._left_bytes and self._next_file():
+            pass
+        if self._left_bytes:
+            raise Corrupt("an output is shorter than its files")
+        for draft, (path, _) in zip(self._drafts, self._files, strict=True):
+            draft.replace(path)
+        self._drafts.clear()
 
+    def close(self) -> None:
+        if self._file:
+            self._file.close()
+        for draft in self._drafts:
+            draft.unlink(missing_ok=True)
 
-async def split(chunks: AsyncIterator[bytes], files: Sequence[tuple[Path, int]]) -> None:
-    """Write a stream as files (path, size), which appear only once it has ended well."""
-    cutter = Cutter(chunks)
-    partials = [path.with_name(f".{uuid.uuid4().hex}.part") for path, _ in files]
-    try:
-        for partial, (_, size_bytes) in zip(partials, files, strict=True):
-            partial.parent.mkdir(parents=True, exist_ok=True)
-            with partial.open("xb") as file:
-                if size_bytes <= TINY_BYTES:
-                    file.writelines([piece async for piece in cutter.take(size_bytes)])
-                else:
-                    await consume(cutter.take(size_bytes), file.write)
-        await cutter.end()
-        for partial, (path, _) in zip(partials, files, strict=True):
-            partial.replace(path)
-    finally:
-        for partial in partials:
-            with contextlib.suppress(FileNotFoundError, NotADirectoryError):
-                partial.unlink()
+    def _next_file(self) -> bool:
+        if self._file:
+            self._file.close()
+        if len(self._drafts) == len(self._files):
+            return False
+        path, self._left_bytes = self._files[len(self._drafts)]
+        path.parent.mkdir(parents=True, exist_ok=True)
+        self._file = FileIO(draft := path.with_name(f".{uuid.uuid4().hex}.part"), "x")
+        self._drafts.append(draft)
+        return True

@@ -22,7 +22,7 @@ from collections.abc import (
 from functools import partial
 from io import FileIO
 from pathlib import Path
-from typing import NamedTuple, Self, TypeVar
+from typing import NamedTuple, NoReturn, Self, TypeVar
 
 import msgspec
 
@@ -246,9 +246,7 @@ class StorageClient:
                 for start in range(0, size, streams.CHUNK_BYTES):
                     yield await call.run(partial(read, min(streams.CHUNK_BYTES, size - start)))
         if digest.digest() != (sha256 or reply.sha256):
-            with contextlib.suppress(CarouselError):  # so that the node drops it, if it is bad
-                await self._request(node, wire.CheckOutput(key, reply.sha256))
-            raise Corrupt(f"the output of attempt {key.attempt} on {node} fails its checksum")
+            await self._doubt_output(key, node, reply.sha256)
 
     async def save_output(
         self, key: OutputKey, nodes: Sequence[str], sha256: bytes, files: Sequence[tuple[Path, int]]
@@ -259,9 +257,31 @@ class StorageClient:
         """
         if not nodes:
             raise NotFound(f"the output of attempt {key.attempt} has no copy left")
-        await self._from_any(
-            nodes, lambda n: streams.split(self.read_output(key, n, sha256), files)
-        )
+        await self._from_any(nodes, partial(self._save_output, key, sha256, files))
+
+    async def _save_output(
+        self, key: OutputKey, sha256: bytes, files: Sequence[tuple[Path, int]], node: str
+    ) -> None:
+        digest = hashlib.sha256()
+        with contextlib.closing(streams.Splitter(files)) as splitter:
+
+            def check_and_keep(data: bytes | memoryview) -> None:
+                digest.update(data)
+                splitter(data)
+
+            get = wire.GetOutput(key)
+            if sum(size for _, size in files) <= SMALL_BYTES:
+                check_and_keep((head := await self._ask(node, get)).data)
+            else:
+                head = await self._stream(node, lambda call: call.download(get, check_and_keep))
+            if digest.digest() != sha256:
+                await self._doubt_output(key, node, head.sha256)
+            splitter.publish()
+
+    async def _doubt_output(self, key: OutputKey, node: str, sha256: bytes) -> NoReturn:
+        with contextlib.suppress(CarouselError):  # so that the node drops it, if it is bad
+            await self._request(node, wire.CheckOutput(key, sha256))
+        raise Corrupt(f"the output of attempt {key.attempt} on {node} fails its checksum")
 
     def peek_output(self, key: OutputKey, node: str) -> Awaitable[wire.Reply]:
         """An output's size and checksum as the node has them, and its data if it is small."""
