@@ -1,13 +1,11 @@
 """Claims always equal what the tasks' states imply, in the catalog and in its snapshots."""
 
-import msgspec
 import numpy as np
 import pyarrow as pa
 import pytest
 
 from carousel.core.catalog import bulk, snapshot
 from carousel.core.catalog import records as r
-from carousel.core.catalog.campaign import Decision
 from carousel.core.catalog.files import Files
 from carousel.core.catalog.state import Catalog
 from carousel.protocol.commands import CampaignSpec
@@ -157,8 +155,3 @@ def test_preparing_files_shows_nothing_and_loses_no_claim(more):
     assert files.position.tolist() == whole["position"].to_pylist()
     assert files.total_bytes == sum(whole["size"].to_pylist())
     assert not any(map(files.second_copy, rows))
-
-
-def test_decisions_of_an_earlier_checkpoint_keep_their_kind():
-    stored = [{"at": 0, "what": "paused"}, {"at": 0, "what": "1,200 tasks held: exit 1"}]
-    assert [x.campaign_wide for x in msgspec.convert(stored, list[Decision])] == [True, False]

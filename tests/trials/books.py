@@ -5,7 +5,6 @@ from collections import Counter
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 
-from carousel.core.buffer import copy_snapshot
 from carousel.core.catalog import records as r
 from carousel.core.catalog.records import Phase, TaskState
 from tests.trials.sites import Declaration, RandomSite
@@ -128,8 +127,8 @@ class Books:
             case r.NodeJoined(name=name):
                 self.nodes += [name] * (name not in self.nodes)
                 self.written_off.discard(name)
-            case r.Noted(key=copy_snapshot.CENSUS):
-                self._census = array("q", record.data)
+            case r.CopiesListed():
+                self._census = [record.floor, *array("q", record.copies)]
             case r.ShareChanged():
                 self.shares[self.nodes[record.node]] = record.share_bytes
             case r.WrittenOff():

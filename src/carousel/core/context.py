@@ -109,8 +109,16 @@ class Context:
     def set_phase(self, campaign: int, phase: r.Phase) -> None:
         self.record(r.PhaseChanged(self.now, campaign, phase, self.next_id))
 
-    def set_tasks(self, campaign: int, tasks: Any, state: r.TaskState, reason: str) -> None:
-        self.record(r.TasksChanged(self.now, campaign, r.pack(tasks), state, self.next_id, reason))
+    def set_tasks(
+        self,
+        campaign: int,
+        tasks: Any,
+        state: r.TaskState,
+        reason: str,
+        cause: r.Cause = r.Cause.OTHER,
+    ) -> None:
+        change = (campaign, r.pack(tasks), state, self.next_id, reason)
+        self.record(r.TasksChanged(self.now, *change, cause=cause))
 
     def send(self, peer: Peer, message: Message) -> None:
         """In order, once all records so far are durable. Everything for a storage node goes so."""

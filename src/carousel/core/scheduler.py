@@ -16,7 +16,6 @@ from carousel.core.catalog.state import Unclaimed
 from carousel.core.context import Context
 from carousel.core.interface import Peer
 from carousel.core.peers.presence import DOWN, EXPIRED, UP, Kind, Presence, State
-from carousel.core.recall.replanning import BY_THE_OWNER, LATER_SWEEP
 from carousel.core.tasks import silence, stranded
 from carousel.core.tasks.attempts import TaskQueue
 from carousel.core.views.figures import Figures
@@ -126,7 +125,9 @@ class Scheduler(Observed):
     def retry(self, campaign: Campaign, tasks: NDArray[np.int32], then: Callable[[], None]) -> None:
         if campaign.step:  # it needs no room in the buffer
             if len(tasks):
-                self._context.set_tasks(campaign.id, tasks, TaskState.OPEN, BY_THE_OWNER)
+                self._context.set_tasks(
+                    campaign.id, tasks, TaskState.OPEN, "by the owner", r.Cause.OWNER
+                )
             then()
             return
         queue = self.queues.all[campaign.id]
@@ -332,7 +333,7 @@ class Scheduler(Observed):
         if few is None:
             self.replanner.replan()
         if record.state == TaskState.DEFERRED and not queue.campaign.step:
-            self.preemption.deferred(queue, by_owner=record.reason == BY_THE_OWNER)
+            self.preemption.deferred(queue, by_owner=record.cause is r.Cause.OWNER)
 
     def _revision_withdrawn(self, record: r.RevisionWithdrawn) -> None:
         queue = self.queues.all[record.campaign]
@@ -348,7 +349,7 @@ class Scheduler(Observed):
         self.media.forget()
         self.workforce.recount()
         self.queues.reopen(queue, tasks)
-        if record.reason == LATER_SWEEP:
+        if record.cause is r.Cause.LATER_SWEEP:
             self.preemption.sweep_begun(queue)
         elif not self.buffer.servable[queue.campaign.tasks.inputs_of(tasks)].all():
             self.replanner.replan()

@@ -180,7 +180,13 @@ class Controls:
             return _Change(f"{which} is {states}", [])
         context = self._context
         record = r.TasksChanged(
-            context.now, campaign.id, r.pack(tasks), state, context.next_id, "by the owner"
+            context.now,
+            campaign.id,
+            r.pack(tasks),
+            state,
+            context.next_id,
+            "by the owner",
+            cause=r.Cause.OWNER,
         )
         are = "is" if len(tasks) == 1 else "are"
         what = f"{count(len(tasks), 'task')} of {campaign.name} {are} {state.name.lower()}"

@@ -16,7 +16,6 @@ from carousel.core.tasks.queues import TaskQueues
 # A campaign that is only slow stands aside if it keeps more than this share of the drives idle
 # for as long as they would take to fill the buffer. Less is cheaper than reading its files again.
 IDLE_SHARE = 1 / 2
-SWEPT = b"swept"
 
 
 class Preemption:
@@ -50,17 +49,17 @@ class Preemption:
 
     def swept(self, queue: TaskQueue) -> bool:
         """Tasks get one later sweep. Those that fail in it too wait for their owner."""
-        return self._context.catalog.site.notes.get(_note(queue)) == SWEPT
+        return queue.campaign.facts.swept
 
     def sweep_begun(self, queue: TaskQueue) -> None:
         self._asked.discard(queue.id)
-        self._context.record(r.Noted(self._context.now, _note(queue), SWEPT))
+        self._context.record(r.LaterSweep(self._context.now, queue.id, spent=True))
 
     def review(self) -> None:
         now = self._context.now
         elapsed_s, self._reviewed_at = now - self._reviewed_at, now
         while self._asked:
-            self._context.record(r.Noted(now, _note(self._queues.all[self._asked.pop()]), b""))
+            self._context.record(r.LaterSweep(now, self._asked.pop(), spent=False))
         for queue in self._queues.on_tape:
             facts = queue.campaign.facts
             if facts.phase == Phase.ASIDE:
@@ -155,7 +154,3 @@ class Preemption:
         timing = self._visits.timing
         rate = timing.drive_bytes_per_s * max(self._admission.drives, 1) if timing else 1
         return sum(self._buffer.shares) / rate
-
-
-def _note(queue: TaskQueue) -> str:
-    return f"later sweep of campaign {queue.id}"

@@ -29,11 +29,7 @@ class Decision(msgspec.Struct):
 
     at: float
     what: str
-    campaign_wide: bool | None = None  # the others do not say which tasks they concern
-
-    def __post_init__(self) -> None:
-        if self.campaign_wide is None:  # in a checkpoint from before it was recorded
-            self.campaign_wide = not self.what[0].isdigit()
+    campaign_wide: bool = True  # the others do not say which tasks they concern
 
 
 class Facts(msgspec.Struct):
@@ -75,6 +71,7 @@ class Facts(msgspec.Struct):
     growing: bool = False  # it may get more tasks, until it is closed
     grown_blob: str | None = None  # its task list, if that is longer than the declared one
     waiting_blob: str | None = None  # a longer list still, whose further tasks wait to be let in
+    swept: bool = False  # its deferred tasks have had their later sweep
 
 
 class Campaign:

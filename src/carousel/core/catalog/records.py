@@ -52,6 +52,14 @@ TASK_MOVES: dict[int, frozenset[TaskState]] = {
 }
 
 
+class Cause(IntEnum):
+    """Why tasks changed their state, where the core acts on it. Operators read the `reason`."""
+
+    OTHER = 0
+    OWNER = 1
+    LATER_SWEEP = 2
+
+
 class TaskFlag(IntFlag):
     WAS_DEFERRED = 1
     DELIVERED = 2
@@ -221,6 +229,7 @@ class TasksChanged(Record):
     floor: int
     reason: str
     output_bytes: int = 0  # of those that become SUPERSEDED
+    cause: Cause = Cause.OTHER
 
 
 class Committed(Record):
@@ -336,8 +345,36 @@ class HostDrained(Record):
     reason: str | None  # None lets it work again
 
 
+class CopiesListed(Record):
+    """Of the copies numbered below `floor`, those that are not listed are gone."""
+
+    floor: int
+    copies: bytes  # little-endian, eight bytes each
+
+
+class OrdersProven(Record):
+    """The fixed order of the tasks with several inputs is now that of these campaigns."""
+
+    campaigns: list[int]
+
+
+class LaterSweep(Record):
+    """Deferred tasks get one later sweep, and another each time that their owner defers some."""
+
+    campaign: int
+    spent: bool
+
+
+class OutputsVouched(Record):
+    """This run of the node has been asked for every output that this catalog counts on it for."""
+
+    node: int
+    incarnation: int
+    restored_floor: int  # a restored catalog may count copies that were moved after its backup
+
+
 class Noted(Record):
-    """Something small that the scheduler wants its successor to know."""
+    """Only read, from stored logs. `notes.typed` gives the record that it stands for."""
 
     key: str
     data: bytes
@@ -405,6 +442,7 @@ AnyRecord = (
     | TokenIssued | TokenRevoked | OwnerChanged | Signed | HookSet | HookRemoved | NoticesQueued
     | NoticeSent
     | Absent
+    | CopiesListed | OrdersProven | LaterSweep | OutputsVouched
 )  # fmt: skip
 
 

@@ -133,5 +133,7 @@ def restore(
         if campaign.facts.counts[SUPERSEDED] and not campaign.facts.superseded_input_bytes:
             inputs = campaign.tasks.inputs_of(np.flatnonzero(campaign.state == SUPERSEDED))
             campaign.facts.superseded_input_bytes = catalog.files.bytes_of(inputs)
+    while catalog.site.notes:
+        catalog.apply(records.Noted(0, *catalog.site.notes.popitem()))
     catalog.files.claims[:] = catalog.derive_claims()
     return catalog

@@ -9,6 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from carousel import units
+from carousel.core.catalog import notes
 from carousel.core.catalog import records as r
 from carousel.core.catalog.bulk import Bulk, FileBatch, TaskBatch
 from carousel.core.catalog.campaign import (
@@ -48,6 +49,7 @@ class Node(msgspec.Struct):
     standing: Literal["good", "written_off", "destroyed"] = "good"
     draining: bool = False
     write_off_floor: int = 0  # copies below this were counted as gone, and may be in the way
+    vouched: tuple[int, int] | None = None  # as in the latest OutputsVouched
     absent_s: float = 0
 
 
@@ -60,10 +62,12 @@ class SiteFacts(msgspec.Struct):
     buffer_limit_bytes: int | None = None
     held_cartridges: dict[int, str] = {}
     drained_hosts: dict[str, str] = {}
-    notes: dict[str, bytes] = {}
+    notes: dict[str, bytes] = {}  # only in a stored checkpoint, until it has been opened
     people: People = msgspec.field(default_factory=People)
     hooks: Hooks = msgspec.field(default_factory=Hooks)
     restored_floor: int = 0  # outputs of attempts below this are never collected
+    copies_listed: r.CopiesListed | None = None  # the latest
+    in_fixed_order: list[int] = []  # campaigns
 
 
 class Catalog:
@@ -110,7 +114,11 @@ class Catalog:
             r.Limited: self._limited,
             r.CartridgeHeld: self._cartridge_held,
             r.HostDrained: self._host_drained,
-            r.Noted: self._noted,
+            r.CopiesListed: self._copies_listed,
+            r.OrdersProven: self._orders_proven,
+            r.LaterSweep: self._later_sweep,
+            r.OutputsVouched: self._outputs_vouched,
+            r.Noted: lambda note: self.apply(notes.typed(note)),
             r.RestoredFromBackup: self._restored,
             **dict.fromkeys(get_args(PeopleRecord), lambda record: self.site.people.apply(record)),
             **dict.fromkeys(get_args(HookRecord), lambda record: self.site.hooks.apply(record)),
@@ -507,8 +515,17 @@ class Catalog:
     def _host_drained(self, record: r.HostDrained) -> None:
         _set_or_clear(self.site.drained_hosts, record.host, record.reason)
 
-    def _noted(self, record: r.Noted) -> None:
-        self.site.notes[record.key] = record.data
+    def _copies_listed(self, record: r.CopiesListed) -> None:
+        self.site.copies_listed = record
+
+    def _orders_proven(self, record: r.OrdersProven) -> None:
+        self.site.in_fixed_order = record.campaigns
+
+    def _later_sweep(self, record: r.LaterSweep) -> None:
+        self.campaigns[record.campaign].facts.swept = record.spent
+
+    def _outputs_vouched(self, record: r.OutputsVouched) -> None:
+        self.site.nodes[record.node].vouched = record.incarnation, record.restored_floor
 
     def _restored(self, record: r.RestoredFromBackup) -> None:
         self.site.restored_floor = record.floor

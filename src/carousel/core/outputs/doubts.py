@@ -2,7 +2,7 @@
 
 A disk can only be lost or swapped between two incarnations of its node. So a node is vouched for
 while it is connected, and its incarnation has been asked for every output that it should have. The
-catalog notes that incarnation, so a new leader doubts just what the last one did.
+catalog has that incarnation, so a new leader doubts just what the last one did.
 """
 
 import numpy as np
@@ -18,10 +18,6 @@ _NO_COPY, _VOUCHED, _DOUBTED = -4, 1, 3
 _LEAST_IN_DOUBT = _VOUCHED + _DOUBTED
 
 
-def _note(node: LiveNode) -> str:
-    return f"checked:{node.facts.id}"
-
-
 class Doubts:
     def __init__(self, context: Context) -> None:
         self._context = context
@@ -29,12 +25,14 @@ class Doubts:
         self._counts: dict[tuple[int, int], int] = {}  # by campaign and page
 
     def checked(self, node: LiveNode) -> bool:
-        return self._context.catalog.site.notes.get(_note(node)) == self._disk(node)
+        return node.facts.vouched == self._disk(node)
 
     def vouch(self, node: LiveNode) -> None:
         """All that the node lacks has been struck out."""
         if not self.checked(node):
-            self._context.record(r.Noted(self._context.now, _note(node), self._disk(node)))
+            self._context.record(
+                r.OutputsVouched(self._context.now, node.facts.id, *self._disk(node))
+            )
 
     def nodes(self) -> set[int]:
         """One that is out of reach may be coming back with an empty disk."""
@@ -79,6 +77,5 @@ class Doubts:
                     score = scores[ids[first.node]] + scores[ids[second.node]]
                     self._counts[key] += score >= _LEAST_IN_DOUBT
 
-    def _disk(self, node: LiveNode) -> bytes:
-        """A restored catalog may count copies that have been moved since its backup."""
-        return b"%d %d" % (node.facts.incarnation, self._context.catalog.site.restored_floor)
+    def _disk(self, node: LiveNode) -> tuple[int, int]:
+        return node.facts.incarnation, self._context.catalog.site.restored_floor

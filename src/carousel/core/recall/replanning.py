@@ -10,7 +10,7 @@ from carousel.core.buffer.copies import Buffer, under_limit
 from carousel.core.catalog import records as r
 from carousel.core.catalog.bulk import TaskBatch
 from carousel.core.catalog.campaign import LAST_CLAIMING
-from carousel.core.catalog.records import Phase, TaskState
+from carousel.core.catalog.records import Cause, Phase, TaskState
 from carousel.core.context import Context
 from carousel.core.peers.shares import targets
 from carousel.core.plan.demand import Demand, Ints, Want
@@ -28,9 +28,7 @@ from carousel.errors import CarouselError, Conflict
 from carousel.protocol.commands import CampaignSpec
 from carousel.units import size
 
-CAST = "campaigns in the fixed orders"
-LATER_SWEEP = "a later sweep has begun"
-BY_THE_OWNER = "by the owner"
+REOPENED = {Cause.OWNER: "by the owner", Cause.LATER_SWEEP: "a later sweep has begun"}
 RETRY_SHARE = 1 / 50  # a campaign that must wait is tried again after so much of the open work
 CROWDED_RETRY_SHARE = 1 / 8
 
@@ -95,7 +93,9 @@ class Replanner:
         context, state = self._context, queue.campaign.state[tasks]
         waits = (state > LAST_CLAIMING) & (queue.campaign.active and not queue.single)
         if not waits.all():
-            context.set_tasks(queue.id, tasks[~waits], TaskState.OPEN, BY_THE_OWNER)
+            context.set_tasks(
+                queue.id, tasks[~waits], TaskState.OPEN, REOPENED[Cause.OWNER], Cause.OWNER
+            )
         if len(abandoned := tasks[waits & (state == TaskState.ABANDONED)]):
             context.set_tasks(queue.id, abandoned, TaskState.DEFERRED, "to be retried")
         if waits.any():
@@ -234,8 +234,7 @@ class Replanner:
 
     def _cast(self) -> list[TaskQueue]:
         """The campaigns over which the fixed orders were last proven."""
-        noted = self._catalog.site.notes.get(CAST, b"")
-        return [self._queues.all[campaign] for campaign in r.unpack(noted).tolist()]
+        return [self._queues.all[campaign] for campaign in self._catalog.site.in_fixed_order]
 
     def _past(self, queue: TaskQueue) -> Want:
         return Want(queue.id, queue.campaign.tasks, np.zeros(queue.campaign.tasks.count, np.bool_))
@@ -325,9 +324,9 @@ class Replanner:
 
     def _let_in(self, joiners: list[int], plan: Plan) -> None:
         context, wants = self._context, plan.demand.wants
-        cast = r.pack(sorted(want.campaign for want in wants + plan.demand.past if want.joined))
-        if cast != self._catalog.site.notes.get(CAST, b""):
-            context.record(r.Noted(context.now, CAST, cast))
+        cast = sorted(want.campaign for want in wants + plan.demand.past if want.joined)
+        if cast != self._catalog.site.in_fixed_order:
+            context.record(r.OrdersProven(context.now, cast))
         for want in wants:
             queue = self._queues.all[want.campaign]
             if queue.id not in joiners or not self._waits(queue):
@@ -348,8 +347,8 @@ class Replanner:
         if not left[self._retried.get(queue.id, tasks)].any():
             self._retried.pop(queue.id, None)
         if len(tasks):
-            reason = LATER_SWEEP if swept else BY_THE_OWNER
-            self._context.set_tasks(queue.id, tasks, TaskState.OPEN, reason)
+            cause = Cause.LATER_SWEEP if swept else Cause.OWNER
+            self._context.set_tasks(queue.id, tasks, TaskState.OPEN, REOPENED[cause], cause)
 
 
 def _may_read(queue: TaskQueue) -> bool:
