@@ -174,3 +174,16 @@ def test_a_log_is_no_output_and_is_kept_only_if_asked_for(carousel):
     carousel("submit", carousel.campaign("plain", COPY, ONE), "--wait")
     assert "keep_logs" in carousel("logs", "plain", "0", status=1)
     carousel("logs", "plain", "7", status=BAD_INPUT)
+
+
+def test_logs_can_be_kept_from_now_on_and_a_second_step_does_not_read_them(carousel):
+    carousel("limit", "--drives", 0)
+    command = ["sh", "-c", "echo hello; echo result > {output}/a"]
+    carousel("submit", carousel.campaign("first", command, {"files": ["/raw/f002.dat"]}))
+    carousel("amend", "first", "--keep-logs")
+    carousel("limit", "--lift")
+    merge, parent = ["cat", "{inputs}", ">", "all"], {"outputs_of": "first"}
+    carousel("submit", carousel.campaign("merge", merge, parent, files_per_task=5), "--wait")
+    assert carousel.client.task_log("first", "0").text == "hello\n"
+    carousel("outputs", "merge", "--fetch", "merged", "--path", "{file}")
+    assert (carousel.folder / "merged/all").read_text() == "result\n"

@@ -166,6 +166,7 @@ def amend(
     memory_growth: settings.MemoryGrowth = None,
     time_growth: settings.TimeGrowth = None,
     intermediate: settings.Intermediate = None,
+    keep_logs: settings.KeepLogs = None,
     dry_run: DryRunOption = False,
     cluster: ClusterOption = DEFAULT_CLUSTER,
     as_json: JsonOption = False,
@@ -185,6 +186,7 @@ def amend(
         (time_limit, memory, scratch), (env, unset_env), pools,
         (final_exit_codes, temporary_exit_codes), cores=cores, retries=retries,
         intermediate=intermediate, memory_growth=memory_growth, time_growth=time_growth,
+        keep_logs=keep_logs,
     )  # fmt: skip
     change = commands.Amend(
         campaign=campaign,

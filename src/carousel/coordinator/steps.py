@@ -16,7 +16,7 @@ from carousel.core.catalog.steps import Ints, ranges
 from carousel.core.steps.selection import Selection
 from carousel.errors import BadInput, NotFound
 from carousel.protocol.commands import Reading
-from carousel.protocol.worker import OutputFile
+from carousel.protocol.worker import LOG_NAME
 
 MAX_EXAMPLES = 3
 NAMES_AT_ONCE = 100_000
@@ -24,14 +24,15 @@ NAMES_AT_ONCE = 100_000
 
 def require_a_match(pages: Pages, reading: Reading) -> None:
     """Refuse patterns that none of the parent's outputs so far has a file for."""
-    files = pages.commits().filter(pl.col("campaign").is_in(pages.only or ())).select("files")
-    names = files.explode("files").select(pl.col("files").struct.field("name")).drop_nulls()
+    files = pages.commits().filter(pl.col("campaign").is_in(pages.only or ()))
+    name, log = pl.col("files").struct.field("name"), pl.format(LOG_NAME, "attempt")
+    names = files.select("attempt", "files").explode("files").filter(name != log).select(name)
     selection = Selection(reading)
     examples: list[str] = []
     for some in (names.head(NAMES_AT_ONCE), names.unique()):  # mostly, the first few settle it
         for part in some.collect().to_series().to_frame().iter_slices(NAMES_AT_ONCE):
             listed = part.to_series().to_list()
-            if selection.of([OutputFile(name, 0) for name in listed]):
+            if any(map(selection.wants, listed)):
                 return
             examples = examples or listed[:MAX_EXAMPLES]
     if examples:

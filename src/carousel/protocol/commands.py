@@ -99,6 +99,7 @@ class SettingsChange(Strict, frozen=True, kw_only=True):
     pools: list[str] | None = None
     retries: Retries | None = None
     intermediate: bool | None = None
+    keep_logs: bool | None = None
     final_exit_codes: ExitCodes | None = None
     temporary_exit_codes: ExitCodes | None = None
     memory_growth: Growth | None = None

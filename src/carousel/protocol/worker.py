@@ -209,6 +209,9 @@ def report_gap_s(run_s: float) -> float:
     return min(run_s / 50, 0.08)
 
 
+LOG_NAME = "carousel-{}.log"
+
+
 def log_name(attempt: int) -> str:
     """Of a kept log, which is its output's first file. No two have the same at a destination."""
-    return f"carousel-{attempt}.log"
+    return LOG_NAME.format(attempt)

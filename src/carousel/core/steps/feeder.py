@@ -188,11 +188,11 @@ class Feeder:
             if pieces > 1:
                 commit = known[key := read[start]]
                 if key not in splits:
-                    splits[key] = selection.split(selection.of(commit.files), pieces)
+                    splits[key] = selection.split(selection.of(commit), pieces)
                 its = [_Source(commit, one) for one in splits[key][place]]
             else:
                 commits = [known[key] for key in read[start : start + count]]
-                its = [_Source(c, one) for c in commits for one in selection.of(c.files)]
+                its = [_Source(c, one) for c in commits for one in selection.of(c)]
             if its:
                 self._sources[row] = its
                 self._files += len(its)

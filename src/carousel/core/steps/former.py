@@ -177,7 +177,7 @@ class Former:
             first_files = self._versions.first_files(keys).tolist()
             names = self._context.catalog.files.datasets.take(first_files)
         for key, name in zip(keys.tolist(), names, strict=True):
-            chosen = selection.of(known[key].files)
+            chosen = selection.of(known[key])
             files, size_bytes = len(chosen), size_of(chosen)
             self._stirred[name] = None
             if not files:

@@ -5,8 +5,9 @@ import re
 from itertools import accumulate
 from typing import NamedTuple
 
+from carousel.core.interface import Commit
 from carousel.protocol.commands import MAX_INPUTS_PER_TASK, Reading
-from carousel.protocol.worker import OutputFile
+from carousel.protocol.worker import OutputFile, log_name
 
 
 class Chosen(NamedTuple):
@@ -23,12 +24,19 @@ class Selection:
         self.most_tasks = reading.sample or 2**63
         self.most_bytes = reading.bytes_per_task or 2**63
 
-    def of(self, files: list[OutputFile]) -> list[Chosen]:
-        if len(files) == 1:
-            return [Chosen(files[0], 0)] if self._matches(files[0].name) else []
+    def wants(self, name: str) -> bool:
+        return self._matches(name) is not None
+
+    def of(self, commit: Commit) -> list[Chosen]:
+        """A log that was kept is no result, and so is no input."""
+        files = commit.files
+        if len(files) == 1 and self._matches(files[0].name) and not _is_log(files[0], commit):
+            return [Chosen(files[0], 0)]
         offsets = accumulate((file.size for file in files), initial=0)
         return [
-            Chosen(f, at) for f, at in zip(files, offsets, strict=False) if self._matches(f.name)
+            Chosen(file, at)
+            for file, at in zip(files, offsets, strict=False)
+            if self._matches(file.name) and (at or not _is_log(file, commit))
         ]
 
     def fits(self, files: int, size_bytes: int) -> bool:
@@ -49,6 +57,10 @@ class Selection:
             return parts
         each = len(chosen) / pieces
         return [chosen[round(n * each) : round((n + 1) * each)] for n in range(pieces)]
+
+
+def _is_log(file: OutputFile, commit: Commit) -> bool:
+    return file.name.endswith(".log") and file.name == log_name(commit.attempt)
 
 
 def size_of(chosen: list[Chosen]) -> int:
