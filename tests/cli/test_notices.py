@@ -182,8 +182,8 @@ def test_logs_can_be_kept_from_now_on_and_a_second_step_does_not_read_them(carou
     carousel("submit", carousel.campaign("first", command, {"files": ["/raw/f002.dat"]}))
     carousel("amend", "first", "--keep-logs")
     carousel("limit", "--lift")
-    merge, parent = ["cat", "{inputs}", ">", "all"], {"outputs_of": "first"}
-    carousel("submit", carousel.campaign("merge", merge, parent, files_per_task=5), "--wait")
+    merge, parent = ["cat", "{inputs}", ">", "all"], {"outputs_of": "first", "files_per_task": 5}
+    carousel("submit", carousel.campaign("merge", merge, parent), "--wait")
     assert carousel.client.task_log("first", "0").text == "hello\n"
     carousel("outputs", "merge", "--fetch", "merged", "--path", "{file}")
     assert (carousel.folder / "merged/all").read_text() == "result\n"

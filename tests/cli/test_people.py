@@ -157,3 +157,13 @@ async def test_a_revoked_token_is_refused_everywhere_and_for_good(carousel, tmp_
 def test_a_bad_name_is_refused_and_leaves_no_folder(carousel, name):
     carousel("token", "create", name, "--role", "reader", "--to", "bad", status=BAD_INPUT)
     assert not (carousel.folder / "bad").exists()
+
+
+def test_a_step_may_not_use_up_the_outputs_of_another_owner(carousel):
+    carousel("submit", carousel.campaign("parts", COPY, RAW, intermediate=True), "-c", "calib")
+    step = carousel.campaign("whole", COPY, {"outputs_of": "parts"})
+    assert "belongs to calib" in carousel("submit", step, "-c", "survey", status=FORBIDDEN)
+    carousel("amend", "parts", "--no-intermediate", "--env", "KEY=hush", "-c", "calib")
+    carousel("submit", step, "--wait", "-c", "survey")
+    told = carousel("decisions", "parts")
+    assert "KEY" in told and "hush" not in told

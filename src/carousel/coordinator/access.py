@@ -33,10 +33,18 @@ def check_command(request: web.Request, catalog: Catalog, command: c.Command) ->
     if None in campaigns or isinstance(command, c.SetOwner):
         raise Forbidden(f"{who} may steer their own campaigns only: this takes an operator")
     for name in filter(None, campaigns):
-        require_owner(request, catalog, name)
+        _require_owner(request, catalog, name)
 
 
-def require_owner(request: web.Request, catalog: Catalog, name: str) -> None:
+def check_submission(request: web.Request, catalog: Catalog, spec: c.CampaignSpec) -> None:
+    """Where outputs leave the nodes, a step that reads them decides when, and paces its parent."""
+    if spec.outputs_of and spec.outputs_of.campaign in catalog.campaign_ids:
+        parent = catalog.campaign(spec.outputs_of.campaign).root
+        if parent.spec.intermediate or (parent.destination and parent.destination.drop):
+            _require_owner(request, catalog, parent.name)
+
+
+def _require_owner(request: web.Request, catalog: Catalog, name: str) -> None:
     identity, owner = request[http.IDENTITY], owner_of(catalog, name)
     if identity.role != "operator" and owner != identity.person:
         raise Forbidden(f"{name} belongs to {owner or 'the operators'}, not to {identity.person}")
@@ -73,12 +81,14 @@ def command_signature(request: web.Request, command: c.Command) -> Signature:
 
 
 def _given(value: msgspec.Struct) -> dict[str, object]:
-    """Its fields that are not at their defaults."""
-    return {
-        field.name: _given(x) if isinstance(x, msgspec.Struct) else x
-        for field in msgspec.structs.fields(value)
-        if (x := getattr(value, field.name)) != field.default
-    }
+    """Its fields that are not at their defaults. Of an environment, only the names are told."""
+    given: dict[str, object] = {}
+    for field in msgspec.structs.fields(value):
+        x = getattr(value, field.name)
+        if x != field.default and x != {}:
+            inner = _given(x) if isinstance(x, msgspec.Struct) else x
+            given[field.name] = list(x) if field.name == "env" else inner
+    return given
 
 
 def decisions(catalog: Catalog, campaign: str | None) -> list[Decision]:

@@ -350,6 +350,7 @@ async def _inventory(leading: LeaderContext, request: web.Request) -> object:
 async def _submit(leading: LeaderContext, request: web.Request) -> object:
     submission = await _body(request, Submission)
     name = submission.spec.name
+    access.check_submission(request, leading.catalog, submission.spec)
     SIGNATURE.set(access.signature(request, f"submit {name}", name))
     return await changes.submit(leading, submission, Caller(request))
 
