@@ -16,6 +16,7 @@ import aiohttp
 import msgspec
 
 from carousel import files, waits
+from carousel.backoff import Backoff
 from carousel.client import answers, reasons, tokens
 from carousel.client.transport import Transport
 from carousel.config import Site
@@ -328,7 +329,7 @@ class AsyncClient:
                 if not [campaign for campaign in latest if not settled(campaign)]:
                     return latest
                 await asyncio.sleep(pause_s)
-                pause_s = min(1.05 * pause_s, LAST_POLL_S)
+                pause_s = Backoff(FIRST_POLL_S, LAST_POLL_S, factor=1.05).following(pause_s)
                 status = await patiently(self.status)
 
     async def books(self, campaign: str) -> answers.Books:

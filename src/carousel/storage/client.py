@@ -27,6 +27,7 @@ from typing import NamedTuple, NoReturn, Self, TypeVar
 import msgspec
 
 from carousel import streams, waits
+from carousel.backoff import Backoff
 from carousel.config import Site
 from carousel.errors import (
     CarouselError,
@@ -58,8 +59,7 @@ log = logging.getLogger(__name__)
 T = TypeVar("T")
 
 COPIES = 2
-FIRST_RETRY_S = 0.02
-LAST_RETRY_S = 1.0
+RETRY = Backoff(0.02, 1)
 WARN_EVERY_S = 60.0
 SHUN_S = 2.0  # a node that failed to store an output is the last choice for this long
 
@@ -396,7 +396,7 @@ class StorageClient:
         receipts: list[Receipt] = []
         holders = [receipt.node for receipt in earlier]
         unfit: dict[str, CarouselError] = {}
-        pause_s = FIRST_RETRY_S
+        pause_s = RETRY.first_s
         cause: CarouselError = Unavailable("too few storage nodes are up")
         while True:
             skipped = {receipt.node for receipt in receipts} | unfit.keys()
@@ -425,10 +425,10 @@ class StorageClient:
                 return receipts
             if unfit and len(self._nodes.keys() - unfit.keys()) < COPIES:
                 raise next(iter(unfit.values()))
-            if pause_s == LAST_RETRY_S:
+            if pause_s == RETRY.last_s:
                 self._tell_of_wait(key, size, cause)
             await asyncio.sleep(pause_s * self._random.uniform(0.5, 1))
-            pause_s = min(2 * pause_s, LAST_RETRY_S)
+            pause_s = RETRY.following(pause_s)
 
     def _tell_of_wait(self, key: OutputKey, size: int, cause: CarouselError) -> None:
         for tell in self.on_cramped if isinstance(cause, NoRoom) else ():
@@ -475,7 +475,7 @@ class StorageClient:
 
 async def _patiently(call: Callable[[], Awaitable[T]], patience_s: float) -> T:
     give_up_at = None
-    pause_s = FIRST_RETRY_S
+    pause_s = RETRY.first_s
     while True:
         try:
             return await call()
@@ -484,7 +484,7 @@ async def _patiently(call: Callable[[], Awaitable[T]], patience_s: float) -> T:
             if time.monotonic() >= give_up_at:
                 raise
         await asyncio.sleep(pause_s)
-        pause_s = min(2 * pause_s, LAST_RETRY_S)
+        pause_s = RETRY.following(pause_s)
 
 
 def _survey(folder: Path, names: Sequence[str]) -> tuple[bytes, list[OutputFile], bytes]:

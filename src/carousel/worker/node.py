@@ -19,6 +19,7 @@ from typing import Any
 
 from msgspec.structs import astuple, replace
 
+from carousel.backoff import Backoff
 from carousel.config import Site
 from carousel.errors import CarouselError, TooLarge
 from carousel.eventlog import EventLog
@@ -49,8 +50,7 @@ from carousel.worker.job import Job, NoResult, Output, Runner
 # Past this many results without a verdict, nothing more starts, so that scratch stays bounded.
 KEPT_RESULTS_PER_SLOT = 16
 KEPT_RESULTS_AT_LEAST = 1_000
-FIRST_STALE_PAUSE_S = 0.01
-LAST_STALE_PAUSE_S = 1.0
+STALE_PAUSES = Backoff(0.01, 1)
 
 log = logging.getLogger(__name__)
 
@@ -363,7 +363,7 @@ class Worker:
     async def _store_again(self, kept: _Kept) -> None:
         # The leader may not have met a restarted node yet, and would say stale again at once.
         await asyncio.sleep(kept.pause_s)
-        kept.pause_s = min(max(2 * kept.pause_s, FIRST_STALE_PAUSE_S), LAST_STALE_PAUSE_S)
+        kept.pause_s = STALE_PAUSES.following(kept.pause_s)
         output, why = kept.output, NoResult("worker", "the output changed on the worker's disk")
         try:
             stored = await output.store_again(output.stored.receipts)

@@ -87,7 +87,7 @@ class Blame:
                     self._context.durations.probe_pause_s,
                     PROBE_AGE_SHARE * (now - breaker.tripped_at),
                 )
-                breaker.pause_s = Backoff(breaker.pause_s, most_s).after(1)
+                breaker.pause_s = Backoff(0, most_s).following(breaker.pause_s)
         for campaign in list(self.doubts):
             queue = self._queues.all[campaign]
             # With nothing left to learn from, the tasks themselves are all there is to blame.
@@ -235,7 +235,7 @@ class Blame:
             run_s = self._run_s(queue)
             if not breaker.tripped:
                 host.bars.clear()
-            runs = min(2 * host.bars.get(queue.id, PATIENCE_RUNS / 2), MAX_BAR_RUNS)
+            runs = Backoff(PATIENCE_RUNS, MAX_BAR_RUNS).following(host.bars.get(queue.id, 0))
             breaker.set(tripped=True, next_attempt=context.next_id)
             host.bars[queue.id], host.barred[queue.id] = runs, (until := context.now + runs * run_s)
             context.timers.set(context.now + PATIENCE_RUNS * run_s, self._unbar, queue, host, until)
