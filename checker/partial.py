@@ -3,9 +3,10 @@
 import random
 import time
 from collections.abc import Callable, Iterator
-from contextlib import AbstractContextManager, ExitStack, contextmanager
+from contextlib import AbstractContextManager, ExitStack, contextmanager, suppress
 from functools import partial
 
+from checker import archive
 from checker.lab import Lab, both_ways
 from checker.local import noted, until
 from checker.machines import CLIENTS, Machine
@@ -81,7 +82,19 @@ def _split(part: str) -> tuple[str, str]:
 def _victim(lab: Lab, rng: random.Random, who: str) -> Machine | None:
     if who == "all":
         return None
-    return lab.find(who) if who == "leader" else rng.choice(lab.of(who))
+    if who == "leader":
+        return lab.find(who)
+    machines = lab.of(who)
+    rng.shuffle(machines)
+    return max(machines, key=_has_hot_file) if who == "storage" else machines[0]
+
+
+def _has_hot_file(node: Machine) -> bool:
+    for path in (node.data / "buffer").iterdir():
+        with suppress(FileNotFoundError):
+            if archive.identify(path.read_bytes()) == archive.SHARED_FILE:
+                return True
+    return False
 
 
 def _holding(lab: Lab, machine: Machine | None, how: str, until_s: float) -> AbstractContextManager:

@@ -13,7 +13,7 @@ import msgspec
 from carousel.config import Site
 from carousel.errors import CarouselError, TooFast, Unavailable
 from carousel.net import http, wire
-from carousel.net.search import DETOUR_AFTER_S, jittered
+from carousel.net.search import jittered
 from carousel.net.security import Credential
 from carousel.protocol.status import CoordinatorStatus
 from carousel.waits import first
@@ -29,6 +29,7 @@ NO_TIMEOUT = aiohttp.ClientTimeout(sock_connect=http.CONNECT_TIMEOUT_S)
 WATCH_S = 1.0
 QUIET_S = 5  # a failover is over sooner, and not worth a word
 RETRY_S = 0.2
+DETOUR_AFTER_S = 1.5  # past TCP's second try at a connection
 DETOUR_KEPT_S = 10
 
 

@@ -139,6 +139,8 @@ class Presences:
     def complain(self, peer: Peer, nodes: Collection[str], now: float) -> None:
         caller = self.at[peer]
         if caller.complaints != frozenset(nodes):
+            if caller.cut_off and not is_most(len(nodes), len(self.of[Kind.STORAGE])):
+                caller.complaining_since = now  # it is coming back, a few nodes at a time
             caller.complaints, caller.cut_off = frozenset(nodes), False
             caller.complaining_since = min(caller.complaining_since, now) if nodes else math.inf
             if nodes:
