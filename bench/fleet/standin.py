@@ -13,6 +13,7 @@ from bench.fleet.folder import CLUSTER, JOURNAL
 from carousel.config import Site
 from carousel.eventlog import EventLog
 from carousel.net import process
+from carousel.protocol.worker import Input
 from carousel.storage.client import StorageClient
 from carousel.worker.inputs import fetch_each
 from carousel.worker.job import INPUT_PATIENCE_S, Job, Output
@@ -28,6 +29,9 @@ def output_of(content: bytes) -> bytes:
 
 
 class StandIn:
+    def has_cached(self, wanted: Input) -> bool:
+        return False
+
     async def run(self, job: Job, storage: StorageClient) -> Output:
         loop, contents = asyncio.get_running_loop(), []
         # Equal times would make all slots end together, in waves.

@@ -1,5 +1,7 @@
 """Who is held to be at fault, from what the leader and the callers of a storage node see."""
 
+from dataclasses import replace
+
 import pytest
 
 from carousel.protocol.storage import Complaints, Silence
@@ -133,3 +135,15 @@ def test_each_new_leader_goes_on_from_the_last_one_s_patience():
         site.wait(15)
     site.until(lambda: states(site) == {"s2": "written_off"}, within_s=died + 80 - site.now)
     site.finish("all")
+
+
+def test_the_readers_of_a_hot_file_go_on_from_the_workers_caches():
+    site = busy_site([[0, file] for file in range(1, 600)])
+    site.engine.context.durations = replace(site.engine.context.durations, down_s=200)
+    complain(site, site.nodes.workers, holder(site, 0).name)
+    site.wait(50)
+    before = site.status("all").committed
+    site.wait(100)
+    assert site.status("all").committed > before + 10 and site.reads[0] == 1
+    site.finish("all")
+    assert site.reads[0] == 2

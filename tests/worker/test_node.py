@@ -35,7 +35,7 @@ class Puppet:
 
     def __init__(self):
         self.endings = defaultdict(asyncio.Future)
-        self.started, self.discarded = [], []
+        self.started, self.discarded, self.cached = [], [], set()
         self.again = Stored(1, b"sum", [], [Receipt("s3", 1)])
 
     async def run(self, job, storage):
@@ -44,6 +44,9 @@ class Puppet:
         await self.endings[number]
         stored = Stored(1, b"sum", [], [Receipt("s1", 1)])
         return Output(stored, self._store_again, lambda: self.discarded.append(number))
+
+    def has_cached(self, wanted):
+        return wanted.file in self.cached
 
     async def _store_again(self, earlier):
         assert earlier == [Receipt("s1", 1)]
@@ -128,6 +131,17 @@ async def test_only_attempts_that_would_wait_for_a_silent_node_give_their_slots_
         leader.broadcast(Directory([Address("s1", "", 1, False, silent=True)]))
         await until(lambda: 6 in told(leader, "started"))
         assert endings(leader) == {2: "returned", 5: "returned"}
+
+
+async def test_an_attempt_with_an_input_on_a_silent_node_starts_only_if_that_is_cached(site):
+    puppet = Puppet()
+    puppet.cached = {1}
+    async with fake_leader(site) as leader, running(make_worker(site, puppet).run()):
+        await assign(leader)
+        leader.broadcast(Directory([Address("s1", "", 1, False, silent=True)]))
+        leader.broadcast(Assign([attempt(n, Input(n, n, "s1", 1)) for n in (1, 2)]))
+        await until(lambda: endings(leader) and puppet.started)
+        assert (puppet.started, endings(leader)) == ([1], {2: "returned"})
 
 
 async def test_a_new_leader_learns_everything_and_nothing_runs_again(site):

@@ -8,6 +8,7 @@ from carousel.core.buffer.copies import DELETING, GONE, STAGED, Buffer
 from carousel.core.catalog.records import TaskState
 from carousel.core.context import Context
 from carousel.core.engine import Engine
+from carousel.core.peers.presence import SUSPECT
 from carousel.core.recall.visits import Visits
 from carousel.core.scheduler import Scheduler
 from carousel.core.tasks.attempts import TaskQueue
@@ -59,7 +60,11 @@ def _buffer(context: Context, buffer: Buffer) -> None:
     _same("copies to delete", set(buffer.deleting), {c.id for c in copies if c.state is DELETING})
     within_reach = [c for c in copies if c.state is STAGED and c.store.node.up]
     servable = np.flatnonzero(buffer.servable).tolist()
-    _same("servable files", servable, sorted(copy.file for copy in within_reach))
+    cached = {
+        c.file for c in copies if c.state is STAGED and c.store.node.presence.state is SUSPECT
+    }
+    served = [file for file in servable if file not in cached]
+    _same("servable files", served, sorted(copy.file for copy in within_reach))
     claims = context.catalog.files.claims
     _same("servable files with no claim", [file for file in servable if not claims[file]], [])
 

@@ -13,6 +13,7 @@ import msgspec
 from carousel.config import Site
 from carousel.eventlog import EventLog
 from carousel.net import process
+from carousel.protocol.worker import Input
 from carousel.rehearsal.script import Folders, Origin, Script
 from carousel.rehearsal.standin import StandIn, sleep_until
 from carousel.sim.scenario import Pool
@@ -49,6 +50,9 @@ class _Runner:
     def __init__(self, farm: "Farm", node: _Node) -> None:
         self._farm, self._node = farm, node
         self._stand_in: StandIn | None = None
+
+    def has_cached(self, wanted: Input) -> bool:
+        return self._stand_in is not None and self._stand_in.has_cached(wanted)
 
     async def run(self, job: Job, storage: StorageClient) -> Output:
         if self._stand_in is None:

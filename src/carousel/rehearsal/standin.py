@@ -9,6 +9,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from carousel.protocol.worker import Input
 from carousel.rehearsal.script import Folders, Origin
 from carousel.sim.scenario import Event
 from carousel.storage.client import StorageClient
@@ -55,6 +56,9 @@ class StandIn:
     def _in_force(self, kind: str, monotonic: float) -> list[Event]:
         now_s = self._origin.scenario_s(monotonic)
         return [e for e in self._events if e.kind == kind and e.from_s <= now_s < e.to_s]
+
+    def has_cached(self, wanted: Input) -> bool:
+        return self._cache.has(wanted)
 
     async def run(self, job: Job, storage: StorageClient) -> Output:
         attempt, name, started = job.attempt, job.payload.name, job.started or 0

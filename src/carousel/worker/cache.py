@@ -31,6 +31,10 @@ class Cache(Generic[T]):
         self._entries: OrderedDict[_Key, _Entry[T]] = OrderedDict()
         self.size_bytes = 0
 
+    def has(self, wanted: Input) -> bool:
+        entry = self._entries.get((wanted.file, wanted.path, wanted.edition))
+        return entry is not None and entry.value is not None
+
     @asynccontextmanager
     async def hold(
         self, wanted: Input, load: Callable[[], Awaitable[T]]

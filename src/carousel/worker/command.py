@@ -66,6 +66,9 @@ class CommandRunner:
         found = (path.resolve() for kind in PRIVATE_FILES for path in folder.glob(kind))
         await self._processes.hide([folder, *(x for x in found if not x.is_relative_to(folder))])
 
+    def has_cached(self, wanted: Input) -> bool:
+        return self._cache.has(wanted)
+
     async def run(self, job: Job, storage: StorageClient) -> Output:
         folder, stored = self._folder(job), None
         try:

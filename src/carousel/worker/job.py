@@ -5,7 +5,7 @@ from dataclasses import dataclass
 from typing import Literal, Protocol
 
 from carousel.protocol.storage import OutputKey
-from carousel.protocol.worker import Attempt, Exceeded, Payload, Receipt
+from carousel.protocol.worker import Attempt, Exceeded, Input, Payload, Receipt
 from carousel.storage.client import StorageClient, Stored
 from carousel.worker.live_log import LiveLog
 
@@ -56,3 +56,5 @@ class Output:
 class Runner(Protocol):
     async def run(self, job: Job, storage: StorageClient) -> Output:
         """Fetch, compute and store. Raises NoResult. If cancelled, leaves nothing running."""
+
+    def has_cached(self, wanted: Input) -> bool: ...

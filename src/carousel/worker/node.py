@@ -228,13 +228,18 @@ class Worker:
     def _avoid_silent_nodes(self) -> None:
         self._storage.update(directory := self._storage.lookout.view())
         self._silent = {node.name for node in directory.nodes if node.silent}
-        self._leave(self._silent)
+        self._leave()
 
-    def _leave(self, silent: set[str]) -> None:
-        """Hand back the attempts that would hold their slots waiting for these storage nodes."""
+    def _out_of_reach(self, attempt: Attempt) -> set[str]:
+        """The nodes of the inputs that only silent ones hold."""
+        lacking = (wanted for wanted in attempt.inputs if self._silent.issuperset(wanted.holders))
+        return {wanted.node for wanted in lacking if not self._runner.has_cached(wanted)}
+
+    def _leave(self) -> None:
+        """Hand back the attempts that would hold their slots waiting for silent storage nodes."""
 
         def stuck(job: Job) -> bool:
-            return not job.fetched and bool(_out_of_reach(job.attempt, silent))
+            return not job.fetched and bool(self._out_of_reach(job.attempt))
 
         def give_up(job: Job) -> None:
             if stuck(job):
@@ -263,7 +268,7 @@ class Worker:
             self._end(attempt, 0, NoResult("returned"))
         elif payload is None:
             self._end(attempt, 0, NoResult("returned", "the leader sent no command"))
-        elif self._silent and (away := _out_of_reach(attempt, self._silent)):
+        elif self._silent and (away := self._out_of_reach(attempt)):
             self._end(attempt, 0, NoResult("returned", f"storage node {min(away)} is out of reach"))
         elif not _within(payload.resources, self.offer.resources):
             self._end(attempt, 0, NoResult("worker", "the task needs more than the worker has"))
@@ -407,11 +412,6 @@ class Worker:
 
 def _names(attempt: Attempt) -> tuple[int, int, int, int]:
     return attempt.attempt, attempt.campaign, attempt.task, attempt.revision
-
-
-def _out_of_reach(attempt: Attempt, silent: set[str]) -> set[str]:
-    """The nodes of the inputs that only silent ones hold."""
-    return {wanted.node for wanted in attempt.inputs if silent.issuperset(wanted.holders)}
 
 
 def _result(kept: _Kept) -> Result:

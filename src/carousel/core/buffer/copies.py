@@ -15,6 +15,7 @@ from carousel.core.peers.node import LiveNode
 from carousel.core.plan.demand import Ints
 from carousel.protocol import storage
 
+SHARED_CLAIMS = 8  # a file with so many tasks still to read it is worth a worker's cache
 MAX_DELETES_PER_MESSAGE = 20_000
 
 
@@ -77,7 +78,7 @@ class Buffer:
         self._context, self._files = context, context.catalog.files
         self.stores: list[Store] = []
         self.by_file: dict[int, Copy] = {}  # the one copy of each file that counts, oldest first
-        self.servable = np.zeros(0, np.bool_)  # by file: staged, on a node within reach
+        self.servable = np.zeros(0, np.bool_)  # by file: workers can get at it
         self.servable_at = self.servable.data
         self.used_bytes = 0
         self.room_bytes = 0  # on the nodes that can take copies now
@@ -188,13 +189,7 @@ class Buffer:
         self.used_bytes += size
         copy.whole, valid = whole, self._is_valid(copy)
         valid &= not store.node.given_up
-        if (
-            valid
-            and whole
-            and store.node.up
-            and file in self.by_file
-            and not self.servable_at[file]
-        ):
+        if valid and whole and store.node.up and file in self.by_file and not self._serves(file):
             self.give_up(self.by_file[file])  # it is only ordered, or its node is away
         if valid and file not in self.by_file:
             self.by_file[file] = copy
@@ -223,7 +218,7 @@ class Buffer:
             if copy.state is STAGED:
                 arrived.append(copy)
                 if claims[copy.file]:
-                    self.servable_at[copy.file] = up
+                    self.servable_at[copy.file] |= up
                 else:
                     self._move(copy, DELETING)
         return arrived
@@ -340,8 +335,10 @@ class Buffer:
         return self._resume(store, hello.staged)
 
     def away(self, store: Store) -> None:
+        """The readers of a hot file go on meanwhile, from the workers' caches."""
+        claims = self._files.claims_at
         for copy in store.copies.values():
-            if copy.state is STAGED:
+            if copy.state is STAGED and claims[copy.file] < SHARED_CLAIMS:
                 self.servable_at[copy.file] = False
 
     def back(self, store: Store) -> list[Copy]:
@@ -377,9 +374,13 @@ class Buffer:
             return Verdict.ABANDONED
         if 0 <= file < len(self.servable_at) and not self._files.claims_at[file]:
             return Verdict.RELEASED
-        if not self._is_valid(copy) or self.servable_at[file] or copy.id in self._evicted:
+        if not self._is_valid(copy) or self._serves(file) or copy.id in self._evicted:
             return Verdict.LOST
         return Verdict.KEEP
+
+    def _serves(self, file: int) -> bool:
+        """Whether the file is staged on a node that is up."""
+        return bool(self.servable_at[file]) and self.by_file[file].store.node.up
 
     def _is_valid(self, copy: Copy) -> bool:
         """Whether it has the bytes that the inventory now means by its file."""

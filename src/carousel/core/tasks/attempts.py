@@ -50,7 +50,6 @@ class TaskQueue(Backlog):
         self.held: set[int] = set()
         self.held_bytes = 0
         self.awaited: list[int] = []  # the nodes that are away with inputs of its open tasks
-        self.stranded_bytes = 0  # pinned elsewhere by those that wait for a hot file
         # Tasks that are known to fail say nothing about a release, so the breaker leaves them out.
         self.suspect = np.zeros(campaign.tasks.count, np.bool_)
         self.suspect_at = self.suspect.data
@@ -107,7 +106,7 @@ class TaskQueue(Backlog):
     @property
     def pinned_bytes(self) -> float:
         """By all its tasks that are not running."""
-        return self.backlog_bytes + self.held_bytes + self.stranded_bytes
+        return self.backlog_bytes + self.held_bytes
 
     @property
     def stalled(self) -> bool:

@@ -7,7 +7,7 @@ from itertools import islice
 
 import numpy as np
 
-from carousel.core.buffer.copies import Buffer
+from carousel.core.buffer.copies import SHARED_CLAIMS, Buffer
 from carousel.core.context import Context
 from carousel.core.interface import Peer
 from carousel.core.tasks.attempts import NOT_STARTED, Pool, Run, TaskQueue, Worker
@@ -17,7 +17,6 @@ from carousel.core.tasks.workforce import Workforce
 from carousel.protocol.worker import Assign, Attempt, Input, Payload
 
 OUTPUT_COPIES = 2
-SHARED_CLAIMS = 8  # a file with so many tasks still to read it is worth a worker's cache
 # Attempts wait on busy workers only while at least this many tasks for each slot of the pool are
 # queued. With fewer, one could wait on one worker while another had nothing to do.
 PREFETCH_BACKLOG = 1 / 8
