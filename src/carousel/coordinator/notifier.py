@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import logging
 import os
 import shlex
 import shutil
@@ -25,6 +26,8 @@ from carousel.protocol.alarms import Alarm
 from carousel.protocol.commands import SetHook
 from carousel.protocol.people import HookStatus, Notice
 from carousel.protocol.status import Status
+
+log = logging.getLogger(__name__)
 
 REVIEW_EVERY_S = 1
 TIME_LIMIT_S = 60  # for a hook to take one notice
@@ -89,10 +92,17 @@ class Notifier:
             while True:
                 await asyncio.sleep(REVIEW_EVERY_S)
                 if self._notices.hooks:
-                    status = await self._status()
-                    self._leader.feed(lambda _, now_is: self._notices.review(now_is), status)
+                    await self._review()
                 self._keep_senders(group, session)
         raise Unavailable("the notifier has stopped")
+
+    async def _review(self) -> None:
+        try:
+            status = await self._status()
+        except Exception:  # a bug in a view fails one request, and must not end every term in turn
+            log.exception("cannot look for news")
+        else:
+            self._leader.feed(lambda _: self._notices.review(status))
 
     def _keep_senders(self, group: asyncio.TaskGroup, session: aiohttp.ClientSession) -> None:
         hooks = self._notices.hooks
@@ -130,11 +140,11 @@ class Notifier:
     async def _run(self, spec: SetHook, notice: Notice) -> None:
         """It ends with this coordinator, since the next leader will run it again."""
         name, *words = spec.program or [""]
-        program = shutil.which(self._cwd / name if "/" in name else name)
-        if program is None:
-            raise _Refused(f"the leader has no program {name}")
         told = {"ID": notice.id, "EVENT": notice.event, "TEXT": notice.text.replace("\0", "")}
         try:
+            program = shutil.which(self._cwd / name if "/" in name else name)
+            if program is None:
+                raise _Refused(f"the leader has no program {name}")
             with tempfile.TemporaryFile() as errors:
                 process = await asyncio.create_subprocess_exec(
                     *[sys.executable, "-I", "-S", die_with_parent.__file__, str(os.getpid())],
@@ -151,8 +161,8 @@ class Notifier:
                 said = " ".join(errors.read().decode(errors="replace").split())
         except TimeoutError:
             raise _Refused(f"{name} did not end in {TIME_LIMIT_S} s") from None
-        except OSError as error:
-            raise _Refused(f"{name} cannot be run: {error.strerror}") from None
+        except (OSError, UnicodeError) as error:
+            raise _Refused(f"{name} cannot be run: {error}") from None
         if status:
             raise _Refused(f"{name} ended with status {status}" + f" ({said})" * bool(said))
 
