@@ -12,7 +12,7 @@ ReasonOption = Annotated[
 ]
 # A command with one of these parameters changes something. The others that do are named.
 _MARKS = {"dry_run", "yes"}
-_UNMARKED = ("submit", "inventory_add", "token_create", "notify_test")
+_UNMARKED = ("submit", "add", "token_create", "notify_test")
 
 
 def offer(app: typer.Typer) -> None:

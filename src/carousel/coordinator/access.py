@@ -1,6 +1,8 @@
 """What the holder of a named token may do, and the record of who asked for what."""
 
 import re
+from collections.abc import Iterator
+from typing import Any
 from urllib.parse import unquote
 
 import msgspec
@@ -74,10 +76,20 @@ def command_signature(request: web.Request, command: c.Command) -> Signature:
     words = [str(fields.pop("verb", kind))]
     words += [str(fields.pop(key)) for key in _SUBJECTS if key in fields]
     stated = str(fields.pop("reason", ""))
-    words += [f"{key}={msgspec.json.encode(value).decode()}" for key, value in fields.items()]
+    words += _settings(fields)
     signed = signature(request, " ".join(words), getattr(command, "campaign", None))
     signed.reason = signed.reason or stated[:MAX_REASON_CHARACTERS]
     return signed
+
+
+def _settings(fields: dict[str, Any], prefix: str = "") -> Iterator[str]:
+    for key, value in fields.items():
+        if isinstance(value, dict):
+            yield from _settings(value, f"{prefix}{key}.")
+        else:
+            shown = value[:MAX_WHAT_CHARACTERS] if isinstance(value, list) else value
+            text = shown if isinstance(shown, str) else msgspec.json.encode(shown).decode()
+            yield f"{prefix}{key}={text}"
 
 
 def _given(value: msgspec.Struct) -> dict[str, object]:
@@ -85,7 +97,8 @@ def _given(value: msgspec.Struct) -> dict[str, object]:
     given: dict[str, object] = {}
     for field in msgspec.structs.fields(value):
         x = getattr(value, field.name)
-        if x != field.default and x != {}:
+        factory = field.default_factory
+        if x != (field.default if factory is msgspec.NODEFAULT else factory()):
             inner = _given(x) if isinstance(x, msgspec.Struct) else x
             given[field.name] = list(x) if field.name == "env" else inner
     return given

@@ -54,7 +54,7 @@ class Notices:
             case c.SetHook():
                 return self._set(replace(command, dry_run=False, on=sorted(set(command.on))))
             case c.RemoveHook():
-                return f"there is no hook {name}", [r.HookRemoved(now, name)] * (name in self.hooks)
+                return f"the hook {name} is gone", [r.HookRemoved(now, name)] * (name in self.hooks)
             case c.TestHook():
                 what = f"a test notice is on its way to {name}"
                 if any(notice.event == "test" for notice in self.hook(name).queue):
@@ -66,6 +66,8 @@ class Notices:
         catalog, known = self._context.catalog, self.hooks.get(spec.name)
         if (spec.url is None) == (spec.program is None):
             raise BadInput("a hook is either a webhook's URL or a command")
+        if spec.program and not spec.program[0]:
+            raise BadInput("the first word of the hook's command is empty")
         if not known and len(self.hooks) >= MAX_HOOKS:
             raise TooLarge(f"there are {MAX_HOOKS} hooks, which is the limit: remove one")
         about = "every campaign" if spec.campaign is None else catalog.campaign(spec.campaign).name
