@@ -34,9 +34,7 @@ class Growing:
         return blob, self.lists.setdefault(blob, TaskBatch(task_table(self.tasks[:count])))
 
     def extend(self, count):
-        listed = (self.campaign.waiting or self.campaign.tasks).count
-        further = TaskBatch(task_table(self.tasks[listed:count]))
-        return self.site._ask(self.site.engine.extend, self.campaign, *self._list(count), further)
+        return self.site._ask(self.site.engine.extend, self.campaign, *self._list(count))
 
     def finish(self):
         self.site.tell("open", "close")
@@ -101,6 +99,17 @@ def test_a_task_that_can_never_fit_is_refused_and_changes_nothing():
     assert isinstance(site._answer(growing.extend(2)), TooLarge)
     growing.finish()
     assert growing.campaign.tasks.count == 1
+
+
+def test_parts_that_fit_only_one_by_one_are_refused_and_not_left_to_wait():
+    site = Site(tidy(40), shares=(12,))
+    pairs = [[a, b] for a in range(20) for b in range(20, 40)]
+    growing = Growing(site, pairs, 1)
+    site.tell("open", "suspend")
+    answers = [site._answer(growing.extend(count)) for count in range(5, len(pairs), 5)[:60]]
+    assert isinstance(answers[-1], TooLarge)
+    site.tell("open", "resume")
+    growing.finish()
 
 
 def test_a_checkpoint_holds_the_list_as_it_was_and_the_tasks_that_wait():

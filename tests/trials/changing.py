@@ -38,8 +38,7 @@ class ChangingTrial(Trial):
 
     def _part(self, declared: Declaration, tasks: int) -> tuple[str, TaskBatch]:
         blob, table = f"{declared.spec.name}: {tasks}", declared.work.tasks.slice(0, tasks)
-        work = replace(declared.work, tasks=table, fails=declared.work.fails[:tasks])
-        part = replace(declared, inputs=declared.inputs[:tasks], work=work)
+        part = replace(declared, inputs=declared.inputs[:tasks])
         self.checker.books.declarations[blob] = part
         return blob, self.council.log.blobs.setdefault(blob, TaskBatch(table))
 
@@ -89,8 +88,7 @@ class ChangingTrial(Trial):
             context.ready.replies.append((request, Outcome(changed=False, message="")))
             return
         self.owners._add_files(self.council, term, 1 + int(tasks.inputs.max()))
-        further = TaskBatch(declared.work.tasks.slice(listed, total - listed))
-        term.engine.extend(self.clock.now, request, campaign, blob, tasks, further)
+        term.engine.extend(self.clock.now, request, campaign, blob, tasks)
 
     def _correct(self) -> None:
         term = self.council.leader

@@ -13,7 +13,6 @@ import pyarrow as pa
 
 from carousel.coordinator import tables
 from carousel.core.campaigns.growth import is_open
-from carousel.core.catalog.bulk import TaskBatch
 from carousel.core.catalog.campaign import Campaign
 from carousel.core.catalog.records import Patterns
 from carousel.errors import BadInput, Conflict, TooLarge, Unavailable
@@ -98,12 +97,12 @@ class Growth:
                 look.left_out = f"{campaign.name} cannot take in its new files: {refusal}"
                 self._alarm(campaign, look.left_out)
             look.version, rest_s = version, REST_S_PER_TASK * campaign.tasks.count
-            look.rests_until = leading.leader.now() + rest_s if rest_s > LEAST_REST_S else 0
+            if news and rest_s > LEAST_REST_S:
+                look.rests_until = leading.leader.now() + rest_s
             return news
 
     async def _extend(self, campaign: Campaign) -> tuple[str, str]:
         leading, patterns = self._leading, campaign.facts.declared.patterns
-        listed = (campaign.waiting or campaign.tasks).count
         source = leading.blobs.path(campaign.facts.waiting_blob or campaign.blob)
         with leading.scratch() as path:
             work = leading.inventory_paths(), patterns, source, path
@@ -112,8 +111,7 @@ class Growth:
             if not path.exists():
                 return "", left_out * bool(awaited)
             blob, tasks = await leading.publish(path, tables.MappedTasks)
-        further = await asyncio.to_thread(_tail, leading.blobs.path(blob), listed)
-        outcome = await leading.leader.ask(leading.engine.extend, campaign, blob, tasks, further)
+        outcome = await leading.leader.ask(leading.engine.extend, campaign, blob, tasks)
         return outcome.message, left_out * bool(awaited)
 
     def _alarm(self, campaign: Campaign, message: str) -> None:
@@ -137,7 +135,3 @@ def _append(known: list[Path], patterns: Patterns | None, source: Path, target: 
         return ""
     first = further.unknown["name"][0].as_py()
     return f"the inventory lacks {first!r}" + f" and {count(lacking - 1, 'other')}" * (lacking > 1)
-
-
-def _tail(path: Path, start: int) -> TaskBatch:
-    return TaskBatch(tables.read(path).slice(start))

@@ -154,11 +154,10 @@ class Engine(Generic[S]):
         campaign: Campaign,
         blob: str,
         tasks: TaskBatch,
-        further: TaskBatch,
     ) -> None:
-        """`tasks` is the open campaign's longest list so far, with `further` appended."""
+        """`tasks` is the open campaign's longest list so far, with more appended."""
         with self._answering(now, request):
-            self._growth.extend(request, campaign, blob, tasks, further)
+            self._growth.extend(request, campaign, blob, tasks)
 
     def command(
         self, now: float, request: int, command: Command, tasks: Tasks | None = None

@@ -32,15 +32,15 @@ class Growth:
         self._context, self._scheduler, self._intake = context, scheduler, intake
         self._waiters: list[_Waiter] = []
 
-    def extend(
-        self, request: int, campaign: Campaign, blob: str, tasks: TaskBatch, further: TaskBatch
-    ) -> None:
-        """`tasks` is the campaign's longest list so far, with `further` appended."""
-        context = self._context
+    def extend(self, request: int, campaign: Campaign, blob: str, tasks: TaskBatch) -> None:
+        """`tasks` is the campaign's longest list so far, with more appended.
+
+        It is reviewed whole: parts that each fit the buffer may have no order together.
+        """
+        context, listed = self._context, (campaign.waiting or campaign.tasks).count
 
         def reviewed(refusal: CarouselError | None) -> None:
-            listed = (campaign.waiting or campaign.tasks).count
-            if not is_open(campaign) or listed + further.count != tasks.count:
+            if not is_open(campaign) or listed != (campaign.waiting or campaign.tasks).count:
                 self._reply(request, Outcome(changed=False, message=""))
             elif refusal:
                 context.ready.replies.append((request, refusal))
@@ -48,9 +48,10 @@ class Growth:
                 context.catalog.attach(blob, tasks)
                 context.record(r.TasksListed(context.now, campaign.id, blob))
                 until = context.now + context.durations.start_wait_s
-                self._waiters.append(_Waiter(request, campaign, further.count, tasks.count, until))
+                added = tasks.count - listed
+                self._waiters.append(_Waiter(request, campaign, added, tasks.count, until))
 
-        self._scheduler.review(campaign.spec, further, reviewed)
+        self._scheduler.review(campaign.spec, tasks, reviewed)
 
     def answer(self) -> None:
         """Once the new claims bind every node, or the tasks are known to wait."""
