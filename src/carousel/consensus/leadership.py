@@ -13,6 +13,7 @@ from typing import TypeVar
 
 from msgspec.structs import replace
 
+from carousel.consensus.fitness import Fitness
 from carousel.consensus.frames import Base, Head
 from carousel.consensus.interface import MAX_ENTRY_BYTES, ROUTES_PREFIX, Entry
 from carousel.consensus.marks import Marks, Sealed
@@ -37,12 +38,20 @@ REACH_PATH = ROUTES_PREFIX + "reach"
 
 class ReplicatedTerm(BaseTerm):
     def __init__(
-        self, store: Store, seen: View, claim: Claim, peers: Peers, blobs: ReplicatedBlobs
+        self,
+        store: Store,
+        seen: View,
+        claim: Claim,
+        peers: Peers,
+        blobs: ReplicatedBlobs,
+        fitness: Fitness,
     ) -> None:
         super().__init__(replace(seen.head, epoch=claim.epoch), seen.base_sequence, blobs)
         self.store = store
         self.begun = False
         self.ended_at = 0.0
+        self.outdone = False  # it ended because this machine's network is slow
+        self._fitness = fitness
         self.stuck = False  # an entry has waited a whole lease for the witnesses
         self._seen, self._claim, self._peers, self._spread = seen, claim, peers, blobs
         self._lease_s = peers.site.cluster.timers.leader_lease_s
@@ -77,13 +86,14 @@ class ReplicatedTerm(BaseTerm):
             await asyncio.shield(self._task)
 
     async def _store_link(self, entry: Entry, link: bytes, head: Head) -> None:
-        store, old = self.store, self.head
+        store, old, began = self.store, self.head, time.monotonic()
         await self._write(
             lambda s: store.advance(self._claim, old, head, link, entry.blobs, s), len(link)
         )
         self._spread.sequence = head.sequence
         self._marks.move(head)
         await self._marked()
+        self._fitness.wrote(time.monotonic() - began)
 
     async def _store_base(self, base: Base) -> None:
         revision = await self._write(
@@ -124,7 +134,8 @@ class ReplicatedTerm(BaseTerm):
     async def _hold(self, beat: int) -> None:
         marking = map(self._marks.keep, self._peers.roster.witnesses)
         try:
-            await first(self.lost(), self._beat(beat), self._watch_marks(), *marking)
+            watches = self._beat(beat), self._watch_marks(), self._watch_pace()
+            await first(self.lost(), *watches, *marking)
         except Sealed as error:
             self.end(str(error))
             with suppress(Unavailable):
@@ -144,6 +155,7 @@ class ReplicatedTerm(BaseTerm):
                 timeout_s = FIRST_TIMEOUT_S * min(1 + missed, MISSED_BEATS)
                 revision = await self.store.beat(self._claim, last, timeout_s)
             except Unavailable:
+                self._fitness.wrote(timeout_s)
                 missed += 1
                 continue
             if revision is None:
@@ -151,6 +163,11 @@ class ReplicatedTerm(BaseTerm):
                 return
             last, heard_at, missed = revision, time.monotonic(), 0
         self.end(f"no majority has answered for {self._lease_s} s")
+
+    async def _watch_pace(self) -> None:
+        rival = await self._fitness.until_outdone()
+        self.outdone = True
+        self.end(f"its network is slow, and that of {rival} is not")
 
     async def _watch_marks(self) -> None:
         """Step down if cut off from the witnesses. If they are down, no other could do better."""

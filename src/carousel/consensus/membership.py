@@ -109,7 +109,7 @@ class Membership:
             log.error("this etcd member is damaged, so it is rebuilt", extra={"cause": error})
             raise Unavailable(f"a new etcd member, since {error}") from error
         except asyncio.CancelledError:
-            await self._hand_over(local.gateway)
+            await self.hand_over(local.gateway)
             raise
         finally:
             # Half, since the first to give up takes the others with it.
@@ -292,7 +292,7 @@ class Membership:
         outnumbered = mine not in serving and voters < majority <= 1 + len(others)
         return outnumbered or in_reach_s > self._stuck_s
 
-    async def _hand_over(self, local: Gateway) -> None:
+    async def hand_over(self, local: Gateway) -> None:
         """Spare the others an election, if this member is etcd's leader."""
         if self.gate.standing.phase != Phase.SERVING:
             return

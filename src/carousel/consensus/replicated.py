@@ -13,6 +13,7 @@ from carousel import files
 from carousel.config import Site
 from carousel.consensus import backup, frames
 from carousel.consensus.calls import procedure
+from carousel.consensus.fitness import Fitness
 from carousel.consensus.folder import Folder
 from carousel.consensus.frames import GENESIS
 from carousel.consensus.history import History
@@ -31,6 +32,7 @@ SUSPECT_S = 2 * BEAT_S  # of silence, before a follower asks the leader whether 
 ASK_TIMEOUT_S = 0.25
 QUORUM_S = 1  # that a leader is given to be heard, once etcd is back after an outage
 REST_S = 1  # from the end of a term until this coordinator stands again, so that others can
+OUTDONE_REST_S = 10  # if it gave the lead up to a quicker one
 
 
 @dataclass(slots=True)
@@ -76,12 +78,14 @@ class ReplicatedLog:
         self.blobs = ReplicatedBlobs(folder.blobs, name, self._peers)
         self.membership = Membership(name, folder, self._peers, self.blobs)
         self._behind: str | None = "its catalog to catch up with the log"
+        self._fitness = Fitness(name, self._peers)
         self._rested_at = 0.0
 
     def routes(self) -> list[web.RouteDef]:
         return [
             *self.membership.gate.routes(),
             *self.blobs.routes(),
+            *self._fitness.routes(),
             procedure(REACH_PATH, type(None), self._reaches_witnesses),
             backup.route(self._peers.site.cluster.id, self._history, self.blobs),
         ]
@@ -207,7 +211,8 @@ class ReplicatedLog:
     async def _stand(self, store: Store, view: View) -> ReplicatedTerm | None:
         epoch = max(view.claim.epoch, view.head.epoch) + 1
         claim = Claim(self._name, epoch, secrets.token_hex(8))
-        self.membership.term = term = ReplicatedTerm(store, view, claim, self._peers, self.blobs)
+        term = ReplicatedTerm(store, view, claim, self._peers, self.blobs, self._fitness)
+        self.membership.term = term
         try:
             await term.begin()
         except Lost:
@@ -223,7 +228,9 @@ class ReplicatedLog:
         if term:
             await term.resign()
             if term.won:
-                self._rested_at = term.ended_at + REST_S
+                self._rested_at = term.ended_at + (OUTDONE_REST_S if term.outdone else REST_S)
+            if term.outdone:
+                await self.membership.hand_over(term.store.gateway)
 
     async def _reaches_witnesses(self, _: None) -> bool:
         async def ask(name: str) -> None:

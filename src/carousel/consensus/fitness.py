@@ -1,0 +1,85 @@
+"""Whether a leader's own network is so slow that another coordinator would lead better.
+
+The rule is the one for every peer. A leader that finds most of its followers slow suspects itself,
+and is sure once one of them finds the rest quick.
+"""
+
+import asyncio
+import time
+
+from aiohttp import web
+
+from carousel.consensus.calls import procedure
+from carousel.consensus.interface import ROUTES_PREFIX
+from carousel.consensus.peers import Peers, poll
+from carousel.protocol.storage import is_most
+
+ECHO_PATH, RIVAL_PATH = ROUTES_PREFIX + "echo", ROUTES_PREFIX + "rival"
+ECHO = bytes(2**16)
+LATE_WRITE_S = 0.15  # a write to the log that takes longer starts a trial
+SLOW_ECHO_S, QUICK_ECHO_S = 0.5, 0.15
+ECHOES = 3  # in a row must be slow
+RIVAL_TIMEOUT_S = 3
+PAUSE_S = 1  # after a trial that has found nothing
+BUSY_LOOP_S = 0.01  # if a turn of the loop takes longer, the process is busy, and not its network
+TURNS = 5
+
+
+class Fitness:
+    def __init__(self, name: str, peers: Peers) -> None:
+        self._peers = peers
+        self._others = [other for other in peers.roster.coordinators if other != name]
+        self._name = name
+        self._late = asyncio.Event()
+
+    def routes(self) -> list[web.RouteDef]:
+        return [procedure(ECHO_PATH, bytes, _echo), procedure(RIVAL_PATH, str, self._is_quick)]
+
+    def wrote(self, seconds: float) -> None:
+        if seconds > LATE_WRITE_S:
+            self._late.set()
+
+    async def until_outdone(self) -> str:
+        """Return the name of a coordinator that would lead better."""
+        while True:
+            self._late.clear()
+            await self._late.wait()
+            if await self._is_slow():
+                verdicts, _ = await poll(self._others, self._ask)
+                if rivals := [name for name, is_quick in verdicts.items() if is_quick]:
+                    return min(rivals)
+            await asyncio.sleep(PAUSE_S)
+
+    async def _is_slow(self) -> bool:
+        for _ in range(ECHOES):
+            quick = await self._echoes(self._others, SLOW_ECHO_S)
+            if not is_most(len(self._others) - quick, len(self._others)) or await _is_busy():
+                return False
+        return True
+
+    async def _ask(self, name: str) -> bool:
+        url = self._peers.url(name) + RIVAL_PATH
+        return await self._peers.call(url, self._name, bool, RIVAL_TIMEOUT_S)
+
+    async def _is_quick(self, leader: str) -> bool:
+        others = [name for name in self._others if name != leader]
+        return is_most(await self._echoes(others, QUICK_ECHO_S), len(others))
+
+    async def _echoes(self, names: list[str], timeout_s: float) -> int:
+        """How many come back in time."""
+
+        async def echo(name: str) -> bytes:
+            return await self._peers.call(self._peers.url(name) + ECHO_PATH, ECHO, bytes, timeout_s)
+
+        return len((await poll(names, echo))[0])
+
+
+async def _echo(data: bytes) -> bytes:
+    return data
+
+
+async def _is_busy() -> bool:
+    began = time.monotonic()
+    for _ in range(TURNS):
+        await asyncio.sleep(0)
+    return time.monotonic() - began > TURNS * BUSY_LOOP_S
