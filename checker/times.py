@@ -32,7 +32,7 @@ class Cost:
     submit_s: float
     alarm_s: float  # until each victim was named
     reread: int  # files
-    reread_elsewhere: int  # of those, from nodes that were not struck
+    reread_elsewhere: int  # of those, with neither copy on a node that was struck
     condemned: list[str]  # storage nodes that were not struck, and were given up
     epochs: int
 
@@ -116,7 +116,7 @@ def _cost(h: History, faults: list[Fault], usual: float) -> Cost:
         max((r["at"] - r["asked"] for r in submits if r["asked"] < end), default=0),
         max(_named_at(statuses, fault.node) for fault in faults) - start,
         len(again),
-        sum(node not in struck for node in again),
+        sum(map(struck.isdisjoint, again)),
         sorted({node for row in statuses for node in row["given_up"]} - struck),
         len({row["epoch"] for row in statuses}),
     )
@@ -175,9 +175,9 @@ def _named_at(statuses: list[dict], node: str) -> float:
     return math.inf
 
 
-def _read_again(h: History, start: float, end: float) -> Iterator[str]:
-    """The node of each copy whose file came a second time while the first was still wanted."""
+def _read_again(h: History, start: float, end: float) -> Iterator[set[str]]:
+    """The two nodes of each file that came a second time while the first copy was still wanted."""
     for file, copies in h.copies_of.items():
         for first, second in itertools.pairwise(copies):
             if start < second.came < end and h.claimants(file, first.came, second.came):
-                yield first.node
+                yield {first.node, second.node}

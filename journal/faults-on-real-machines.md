@@ -51,7 +51,7 @@ schedule, limits and seed.
 
 - **A failover while a storage node is away stops new reads.** In the second run on `dd81c01` another coordinator
   led after 0.4 s, and the staged work was done after 4.9 s. Nothing then committed until the node returned, though 1,128
-  tasks had no input on it. [The manual says so](../docs/scheduling.md#what-waits-for-an-absent-storage-node), and
+  tasks had no input on it. The manual said so, and
   `resumes` counts only staged work there. The node was away for 15 s; a longer absence was not tried. `8c9c524` did the
   same, with 576 such tasks: its 4.3 s are under 5 only because the node came back. So are the 4.9 s on `27bdcc7`, with 701,
   and the 3.7 s on `94529e1`, with 331.
