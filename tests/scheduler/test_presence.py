@@ -147,3 +147,16 @@ def test_the_readers_of_a_hot_file_go_on_from_the_workers_caches():
     assert site.status("all").committed > before + 10 and site.reads[0] == 1
     site.finish("all")
     assert site.reads[0] == 2
+
+
+def test_the_outputs_of_a_node_that_fails_its_callers_for_long_are_copied_elsewhere():
+    site = Site(tidy(40), shares=[20] * 4)
+    site.submit("all", each(range(40)))
+    site.finish()
+    hung, *others = site.nodes.storage.values()
+    complain(site, site.nodes.workers, hung.name)
+    hung.reachable = False
+    site.wait(50)
+    assert sum(len(node.outputs) for node in others) < 80
+    site.wait(50)
+    assert sum(len(node.outputs) for node in others) == 80

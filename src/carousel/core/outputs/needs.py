@@ -40,8 +40,9 @@ class Need(IntEnum):
     REDONE = 5  # stranded or lost, and superseded: a spare copy is welcome, and nobody is alarmed
 
 
-def worth_of(node: Node) -> Worth:
-    if node.standing == "good":
+def worth_of(node: Node, grace_s: float = np.inf) -> Worth:
+    """A node that keeps its connection is not written off, however long it fails its callers."""
+    if node.standing == "good" and node.absent_s < grace_s:
         return Worth.LEAVING if node.draining else Worth.SAFE
     return Worth.GONE if node.standing == "destroyed" else Worth.WRITTEN_OFF
 
@@ -149,7 +150,8 @@ class Needs:
 
     def review_nodes(self) -> None:
         catalog = self._context.catalog
-        worth = [worth_of(node) for node in catalog.site.nodes]
+        grace_s = self._context.durations.storage_grace_s
+        worth = [worth_of(node, grace_s) for node in catalog.site.nodes]
         if self.worth[:NO_NODE].tolist() != worth:
             self.worth = np.array([*worth, Worth.GONE], np.uint8)
             self._unscanned = [(c, page) for c in catalog.campaigns for page in pages(c)]

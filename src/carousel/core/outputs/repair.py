@@ -147,7 +147,7 @@ class Repair:
             return  # a holder that is away may have lost its copy, so the other's must not go
         if sources and targets:
             # Reading from the holder that stays proves its copy, before the other is removed.
-            source = min(sources, key=lambda node: node.facts.draining)
+            source = min(sources, key=lambda node: (not node.up, node.facts.draining))
             self._order(self._random.choice(targets), source, bundle)
 
     def _order(self, target: LiveNode, source: LiveNode, bundle: Bundle) -> None:

@@ -64,8 +64,10 @@ class Roster:
         _set_usable(node)
         if presence.state is EXPIRED:
             context.record(r.WrittenOff(context.now, node.facts.id, context.next_id))
-        pause_s = context.durations.relapse_s if node.up else context.durations.absence_note_s
-        context.timers.set(context.now + pause_s * (not node.given_up), self._note_absence, node)
+        durations = context.durations
+        pause_s = durations.relapse_s if node.up else durations.absence_note_s
+        at_once = node.given_up or node.facts.absent_s >= durations.storage_grace_s
+        context.timers.set(context.now + (0 if at_once else pause_s), self._note_absence, node)
 
     def output_space(self, peer: Peer, space: OutputSpace) -> None:
         node = self._context.node_at[peer]
