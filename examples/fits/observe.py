@@ -3,7 +3,7 @@
 
 Usage: observe.py FOLDER [NIGHTS]
 
-Each night points at one field, whose true stars go to FOLDER-stars.csv.
+Each night gets a folder, and points at one field, whose true stars go to FOLDER-stars.csv.
 """
 
 import sys
@@ -58,19 +58,21 @@ def expose(
 def main(folder: Path, nights: int) -> None:
     draw = np.random.default_rng(1)
     camera = make_camera(draw)
-    folder.mkdir()
+    (folder / "calib").mkdir(parents=True)
     planes = [fits.ImageHDU(data.astype(np.float32), name=name) for name, data in camera.items()]
-    fits.HDUList([fits.PrimaryHDU(), *planes]).writeto(folder / "calibration.fits")
+    fits.HDUList([fits.PrimaryHDU(), *planes]).writeto(folder / "calib" / "calibration.fits")
     truth = ["field,x,y,flux"]
     for night in range(1, nights + 1):
         stars, light = make_field(draw)
         field = f"night{night:02d}"
         truth += [f"{field},{x},{y},{flux:.1f}" for x, y, flux in stars]
         header = fits.Header({"OBJECT": field, "EXPTIME": EXPOSURE_S, "GAIN": GAIN_E_PER_ADU})
+        (folder / field).mkdir()
         for frame in range(FRAMES_A_NIGHT):
-            fits.writeto(folder / f"{field}-{frame}.fits", expose(draw, camera, light), header)
+            path = folder / field / f"{field}-{frame}.fits"
+            fits.writeto(path, expose(draw, camera, light), header)
     Path(f"{folder}-stars.csv").write_text("\n".join(truth) + "\n")
 
 
 if __name__ == "__main__":
-    main(Path(sys.argv[1]), int(sys.argv[2]) if len(sys.argv) > 2 else 24)
+    main(Path(sys.argv[1]), int(sys.argv[2]) if len(sys.argv) > 2 else 8)
