@@ -26,7 +26,7 @@ def timed(what):
     print(f"{time.perf_counter() - began:6.2f} s  {what}", flush=True)
 
 
-def finished(count):
+def finished(count, **settings):
     core, row = Harness(), pl.int_range(count)
     files = pl.select(
         file=pl.format("/helix/{}", row),
@@ -40,7 +40,9 @@ def finished(count):
     core.engine.add_files(0, 0, ("helix", FileBatch(files.to_arrow())))
     table = pl.select(task=row.cast(pl.String), files=pl.concat_list(row.cast(pl.Int32))).to_arrow()
     core.catalog.attach("tasks", TaskBatch(table))
-    core.engine.context.record(r.Declared(0, CampaignSpec(name="reco", command=["a"]), "tasks"))
+    core.engine.context.record(
+        r.Declared(0, CampaignSpec(name="reco", command=["a"], **settings), "tasks")
+    )
     reco = core.catalog.campaign("reco")
     reco.state[:], reco.attempt[:], reco.holders[:] = r.TaskState.COMMITTED, 1, (0, 1)
     reco.facts.counts[0], reco.facts.counts[r.TaskState.COMMITTED] = 0, count

@@ -85,7 +85,7 @@ def test_each_output_is_merged_once_and_leads_back_to_its_raw_file(carousel):
 
 
 def test_an_output_with_many_files_is_shared_out_among_tasks(carousel):
-    parent(carousel, "both")
+    parent(carousel, "both", keep_logs=True)
     step(carousel, "sizes", "both", ["wc", "-c", "<", "{input}", ">", "merged"])
     carousel("wait", "sizes")
     assert lines(merged(carousel, "sizes")) == ["1"] * 8 + ["8"] * 8

@@ -13,7 +13,7 @@ from carousel.core.catalog.account import fold
 from carousel.core.catalog.bulk import TaskBatch
 from carousel.core.catalog.records import Phase, TaskState
 from carousel.core.outputs import deletion
-from carousel.errors import CarouselError
+from carousel.errors import CarouselError, NotFound
 from carousel.protocol import commands as c
 from carousel.sim.scenario import Work
 from carousel.sim.workers import Script
@@ -21,6 +21,7 @@ from tests.scheduler.rig import FILE_BYTES, FOR_GOOD, Site, groups, task_table, 
 
 FILES, FOLLOW_UPS = 12, 3
 _names = count(1)
+SETTINGS = [{"env": {"A": "b"}, "cores": 1, "pools": ["grid"]}, {"intermediate": True}]
 
 
 class Steered(Site):
@@ -48,6 +49,8 @@ def commands(name):
         c.SetHook(name="shift", program=["true"], campaign=name),
         *(c.TestHook(name="shift"), c.RemoveHook(name="shift")),
         c.Amend(campaign=name, priority=5, command=["mended"]),
+        *(c.Amend(campaign=name, settings=c.SettingsChange(**change)) for change in SETTINGS),
+        c.Redo(campaign=name, name="new", missing_inputs=True),
         *(c.Limit(drives=0), c.Limit(buffer_bytes=3 * FILE_BYTES), c.Limit(lift=True)),
         *(c.HoldCartridge(cartridge="T0", held=held) for held in (True, False)),
         *(c.DrainWorker(host="grid-0", drained=drained) for drained in (True, False)),
@@ -71,22 +74,34 @@ def give(site, command, tasks=None):
             outputs = [(member, its, np.ones(len(its), int)) for member, its in made]
             site._ask(site.engine.delete_outputs, command, outputs)
         else:
+            if tasks:
+                _require(site.catalog.campaign(command.campaign), tasks)
             site._ask(site.engine.command, command, tasks and np.array(tasks, np.int32))
     except CarouselError:
         pass
 
 
+def _require(campaign, tasks):
+    if max(tasks or [-1]) >= campaign.tasks.count:
+        raise NotFound("no such task")
+
+
 def _redo(site, redo, tasks):
     campaigns, parent = site.catalog.campaigns, site.catalog.campaign(redo.campaign)
+    _require(parent, tasks)
     wanted = [parent.tasks.names[task] for task in tasks or ()]
     names = {m.id: m.tasks.names.take(list(range(m.tasks.count))) for m in parent.family}
     named = tasks and {m: np.flatnonzero(np.isin(its, wanted)) for m, its in names.items()}
+    site.engine.redos.repeat(redo, named)
     site._ask(site.engine.withdraw, redo)
     parts = site.engine.redos.select(redo, named)
     if parts and redo.dry_run:
         site.engine.redos.forecast(redo, parts)
+    elif parts and all(part.in_place for part in parts):
+        site._ask(site.engine.redo_in_place, redo, parts)
     elif parts:
-        rows = [(campaigns[part.campaign], task) for part in parts for task in part.tasks.tolist()]
+        listed = [part for part in parts if not part.in_place]
+        rows = [(campaigns[part.campaign], task) for part in listed for task in part.tasks.tolist()]
         table = task_table([list(member.inputs(task)) for member, task in rows])
         table = table.set_column(0, "task", [[member.tasks.names[task] for member, task in rows]])
         ones, farm = np.ones(len(rows)), site.nodes.farm
@@ -161,6 +176,29 @@ def broken(site):
     site.until(lambda: site.status("reco").why.limit == "breaker")
 
 
+def add_step(site, name, parent):
+    ones, farm = np.ones(200), site.nodes.farm
+    work = Work(task_table([[0]] * 200), 20 * ones, np.zeros(200, int), ones)
+    farm.scripts[name] = Script(len(farm.scripts), name, work, farm.events)
+    reading = c.Reading(campaign=parent, files_per_task=2)
+    spec = c.CampaignSpec(name=name, command=["merge"], outputs_of=reading)
+    site._answer(site._ask(site.engine.submit, spec, name, TaskBatch(task_table([]))))
+
+
+def as_step(*steps):
+    def reach(site):
+        site.submit("raw", groups(range(FILES), 1), intermediate=True)
+        add_step(site, "reco", "raw")
+        for step in steps:
+            step(site)
+
+    return reach
+
+
+def commit(site):
+    site.until(lambda: site.status("reco").committed)
+
+
 DOOMED = {"fails": {0: FOR_GOOD}, "retries": 0}
 STATES = {
     "unknown": lambda site: None,
@@ -186,6 +224,11 @@ STATES = {
     "no worker": after(lambda site: site.set_pool("grid", up=False)),
     "no tape": after(lambda site: site.nodes.tape.kill(site.now)),
     "node away": after(kill_a_node),
+    "a parent": after(lambda site: add_step(site, "merge", "reco"), intermediate=True),
+    "a step with no task yet": as_step(),
+    "a running step": as_step(commit),
+    "a step under a new leader": as_step(commit, Site.fail_over),
+    "a finished step": as_step(lambda site: site.wait(2_000)),
     "deletes lost": after(lose_the_deletes),
 }
 

@@ -81,6 +81,11 @@ class Lineages(Checker):
         super().started(run)
         run.attempt.inputs = parts
 
+    def _check_commit(self, account: Account, task: int, attempt: int) -> None:
+        if account.declared.spec.outputs_of:  # it was given no staged copy
+            self._inputs[attempt] = []
+        super()._check_commit(account, task, attempt)
+
     def _oversee(self, epoch: int, ready: Ready, deposed: bool) -> None:
         for _, message in ready.eager + ready.sends:
             for attempt in message.attempts if isinstance(message, Assign) else ():
@@ -312,7 +317,9 @@ class ProductionTrial(Trial):
         keys = list(self.checker.standing(name))
         redo = c.Redo(campaign=name, name=f"redo{next(self._names)}")
         some = rng.choices(range(len(account.states)), k=2) if account.states else None
-        match rng.choice(["tasks", "tasks", "revision", "campaign", "task", "delete", "cancel"]):
+        match rng.choice(
+            ["tasks", "tasks", "revision", "campaign", "task", "delete", "cancel", "amend"]
+        ):
             case "tasks" if keys:
                 self._redo(redo, set(rng.choices(keys, k=2)))
             case "revision":
@@ -325,6 +332,10 @@ class ProductionTrial(Trial):
                     c.ChangeTasks(campaign=name, verb=rng.choice(["retry", "defer", "abandon"])),
                     some,
                 )
+            case "amend":
+                settings = {"env": {"RELEASE": redo.name}, "retries": 5, "memory_bytes": 1}
+                key, value = rng.choice([*settings.items(), ("intermediate", rng.random() < 0.7)])
+                order(c.Amend(campaign=name, settings=c.SettingsChange(**{key: value})))
             case "delete":
                 self.owners.ask(partial(self._delete, name), lambda _: None)
             case "cancel" if rng.random() < 0.4:

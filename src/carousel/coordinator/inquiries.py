@@ -223,7 +223,8 @@ def _task_now(leading: LeaderContext, campaign: Campaign, task: int) -> str:
         if node.standing == "good"
     )
     facts = [state.name.lower()] + ["delivered"] * (TaskFlag.DELIVERED in flags)
-    facts += ["its output was deleted by its owner"] * (TaskFlag.DELETED in flags)
+    cause = "as an intermediate" if campaign.root.spec.intermediate else "by its owner"
+    facts += [f"its output was deleted {cause}"] * (TaskFlag.DELETED in flags)
     if TaskFlag.DROPPED not in flags:
         facts.append(f"its output is on {names}" if names else "NO COPY OF ITS OUTPUT IS LEFT")
     return "; ".join(facts)

@@ -1,0 +1,91 @@
+"""Seeded trials of productions. `bench/trials.py 1 --steps --first SEED` runs one again."""
+
+from collections import Counter
+
+import numpy as np
+import pytest
+
+from carousel.core.catalog.bulk import Texts
+from carousel.core.steps import cascade, turnover
+from carousel.core.steps.former import Former
+from tests.trials.checks import Violation
+from tests.trials.production import ProductionTrial
+
+MAX_SEEDS = 100
+SMALL = ["split"]
+
+
+@pytest.mark.parametrize("first", range(0, 30, 5))
+def test_each_output_is_read_once_under_faults_and_redos(first):
+    seen = sum((ProductionTrial(seed).run() for seed in range(first, first + 5)), Counter())
+    assert seen["TasksFormed"] and seen["commits"]
+
+
+def test_intermediate_outputs_never_fill_a_small_area():
+    small = 0
+    for seed in range(40):
+        trial = ProductionTrial(seed, SMALL, [], redos=False)
+        first = trial.site.campaigns[0].spec
+        if first.intermediate and trial.limit_bytes == 150:
+            trial.run()
+            ((_, reading), *_) = trial.checker.steps_on(first.name)
+            if not reading.files:  # or else some are never read, and stay
+                small += 1
+                assert trial.checker.peak_bytes[first.name] < trial.limit_bytes, f"seed {seed}"
+    assert small
+
+
+def a_redo_does_not_reach_the_steps(patch):
+    patch.setattr(cascade, "supersede", lambda context, marks, by: None)
+
+
+def running_tasks_keep_their_superseded_inputs(patch):
+    patch.setattr(cascade, "_void_attempts", lambda context, reader, marked: None)
+
+
+def outputs_go_at_their_first_reader_s_commit(patch):
+    patch.setattr(turnover, "claimed", lambda root, keys, passed: np.zeros(len(keys), bool))
+
+
+def datasets_are_not_told_apart(patch):
+    patch.setattr(Texts, "take", lambda texts, rows: ["d0"] * len(rows))
+
+
+def a_new_leader_does_not_look_for_outputs(patch):
+    def search(former):
+        former._cursor, former._search_again = None, False
+        return np.zeros(0, np.int32)
+
+    patch.setattr(Former, "_search", search)
+
+
+def short_tasks_are_never_formed(patch):
+    patch.setattr(Former, "flush", lambda former: None)
+    patch.setattr("tests.trials.trial.MAX_TURNS", 10_000)  # it would ask again in every one
+
+
+BUGS = [
+    (a_redo_does_not_reach_the_steps, [], {"made from an output that does not stand"}),
+    (running_tasks_keep_their_superseded_inputs, [], {"made from an output that does not stand"}),
+    (outputs_go_at_their_first_reader_s_commit, [], {"removed unread"}),
+    (datasets_are_not_told_apart, [], {"datasets mixed"}),
+    (a_new_leader_does_not_look_for_outputs, ["failover"], {"never read"}),
+    (short_tasks_are_never_formed, [], {"gridlock", "livelock"}),
+]
+
+
+def broken_rule(seed, faults):
+    try:
+        ProductionTrial(seed, SMALL, faults).run()
+    except Violation as violation:
+        return violation.rule
+    return None
+
+
+@pytest.mark.parametrize(("plant", "faults", "rules"), BUGS, ids=[b[0].__name__ for b in BUGS])
+def test_a_planted_bug_is_caught(monkeypatch, plant, faults, rules):
+    with monkeypatch.context() as patch:
+        plant(patch)
+        seed = next((s for s in range(MAX_SEEDS) if broken_rule(s, faults) in rules), None)
+    assert seed is not None
+    assert broken_rule(seed, faults) is None, "the seed fails without the bug too"
