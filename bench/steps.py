@@ -2,7 +2,7 @@
 
     python -m bench.steps --outputs 20000000 --files-per-task 100
 
-Only the steps' part of the core runs. The ledger answers at once, and each task commits as soon as it
+Only the steps' part of the core runs. The ledger answers at once, and each task commits once it
 is queued and has been given its inputs.
 """
 
@@ -69,7 +69,7 @@ def merge_all(context, steps, queue):
             context.record(r.Committed(context.now, results, [""] * len(results)))
         turns_s.append(time.perf_counter() - began)
     print(
-        f"{sum(turns_s):6.1f} s  to form, feed and commit {queue.campaign.tasks.count:,} tasks with "
+        f"{sum(turns_s):6.1f} s  to run {queue.campaign.tasks.count:,} tasks with "
         f"{inputs:,} inputs: {1e6 * sum(turns_s) / inputs:.1f} µs an input; the longest turn took "
         f"{max(turns_s):.2f} s, and 99% under {np.quantile(turns_s, 0.99):.2f} s"
     )
