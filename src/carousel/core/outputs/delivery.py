@@ -47,7 +47,7 @@ class Deliveries:
         return any(
             other.carries_superseded
             for other in (*self._routes.values(), *self._former)
-            if other.campaign.id < mine.id and other.campaign.root is mine.root
+            if other.campaign.id <= mine.id and other.campaign.root is mine.root
         )
 
     def applied(self, record: r.Record) -> None:
@@ -61,9 +61,9 @@ class Deliveries:
         elif isinstance(record, r.DestinationChanged):
             self._open(campaigns[record.campaign])
         elif routes:
-            for campaign, _ in r.tasks_of(record):
+            for campaign, tasks in r.tasks_of(record):
                 if route := routes.get(campaign):
-                    route.changed(record)
+                    route.changed(record, tasks)
 
     def answered(self, node: LiveNode, answer: OutputsDelivered) -> None:
         for route in [*self._routes.values(), *self._former]:

@@ -152,9 +152,8 @@ class Route:
             return
         self._in_hand.add(result.task)
         step = self.campaign.step
-        if self._is_redo or (
-            step and step.previous.values[result.task] != NONE
-        ):  # what it supersedes is in the ledger
+        repeated = step and step.previous.values[result.task] != NONE
+        if self._is_redo or repeated:  # what it supersedes is in the ledger
             self._unread.append(result.task)
         else:
             files = [OutputFile(f.name, f.size, f.sha256 or result.sha256) for f in result.files]
@@ -163,12 +162,22 @@ class Route:
             )
         self._stir()
 
-    def changed(self, record: r.Record) -> None:
-        """The record has changed some of the campaign's tasks, other than by a commit."""
+    def changed(self, record: r.Record, tasks: Tasks) -> None:
+        """The record has changed these tasks, other than by a commit. Counting anew takes a pass
+        over the campaign, so the records that come all the time must not lead to that.
+        """
+        state, flags = self.campaign.state[tasks], self.campaign.flags[tasks]
         if isinstance(record, r.OutputsMoved):
             self.sweep_soon()
-        elif not isinstance(record, r.Blamed):
+        elif isinstance(record, r.TasksChanged):
+            if record.state == r.TaskState.SUPERSEDED:
+                self._no_longer_owed(tasks[flags & np.uint8(SETTLED) == 0])
+        elif np.any((state == COMMITTED) & (flags & np.uint8(r.TaskFlag.DELIVERED) == 0)):
             self._counts = None
+
+    def _no_longer_owed(self, tasks: Tasks) -> None:
+        if counts := self._counts:
+            self._counts = [counts[0] - len(tasks), counts[1] - int(self._refused[tasks].sum())]
 
     def sweep_soon(self) -> None:
         if self._counts is None or self._counts[0]:
@@ -230,7 +239,8 @@ class Route:
             tasks, self._unread, self._reading = self._unread, [], True
             lookup = Lookup(self.campaign.id, np.sort(tasks), partial(self._read, tasks))
             self._context.ready.lookups.append(lookup)
-        if self._is_redo and self._in_hand and self._overtaking():
+        replacing = self._is_redo or (self.campaign.step and self.destination.replace_superseded)
+        if replacing and self._in_hand and self._overtaking():
             self._context.timers.set(
                 self._context.now + self._context.durations.delivery_refusal.first_s,
                 self._stir_for,
@@ -416,12 +426,11 @@ class Route:
         if not commits:
             return
         context, tasks = self._context, _tasks(commits)
-        counts, due = self._counted(), tasks[owed(self.campaign, tasks)]
+        self._no_longer_owed(tasks[owed(self.campaign, tasks)])
         root = self.campaign.root
         awaited = root.readers or root.spec.intermediate  # then the steps' turnover drops them
         flags = SETTLED if self.destination.drop and not awaited else r.TaskFlag.DELIVERED
         context.record(r.OutputsFlagged(context.now, self.campaign.id, r.pack(tasks), flags))
-        self._counts = [counts[0] - len(due), counts[1] - int(self._refused[due].sum())]
         replaced: defaultdict[int, list[int]] = defaultdict(list)  # tasks, by campaign
         for commit in commits if self.destination.replace_superseded else ():
             for old in commit.superseded:
