@@ -197,7 +197,7 @@ async def test_the_outputs_of_a_silent_node_count_as_degraded(cluster):
     await cluster.settled()
     for over, degraded in ((False, TASKS), (True, 0)):
         cluster.engine.receive(cluster.now, cluster.live("s1").peer, [m.Silence(over=over)])
-        assert cluster.outputs.degraded(0) == degraded
+        await until(lambda due=degraded: cluster.outputs.degraded(0) == due)
 
 
 async def test_a_repair_that_found_only_silent_nodes_goes_on_when_one_wakes(cluster):
@@ -206,7 +206,9 @@ async def test_a_repair_that_found_only_silent_nodes_goes_on_when_one_wakes(clus
     await cluster.settled()
     peer = cluster.live("s3").peer
     cluster.engine.receive(cluster.now, peer, [m.Silence()])
-    await cluster.write_off("s1")
+    await until(lambda: cluster.live("s3").away)
+    await cluster.take_away("s1")
+    cluster.command(ChangeNode(node="s1", verb="write_off"))  # most are away, so no grace runs
     await cluster.settled()
     await until(lambda: cluster.outputs._repair._round is None)
     assert cluster.outputs.degraded(0) == TASKS
