@@ -53,6 +53,7 @@ class _Stay:
 class Checker(Observer):
     def __init__(self, site: RandomSite) -> None:
         self.books, self.clock = Books(site), Clock()
+        self.batch_s = 0.0  # a directory tells of an absence up to this long after it began
         self._absences: defaultdict[str, list[list[float]]] = defaultdict(list)  # starts and ends
         self._greeted: defaultdict[int, set[str]] = defaultdict(set)  # by each epoch's leader
         self._replaceable: Counter[str] = Counter()  # a node's copies below this may be read again
@@ -240,7 +241,7 @@ class Checker(Observer):
             if lasts and name not in self._absent:
                 spans[-1][1] = self.clock.now
             elif not lasts and name in self._absent:
-                spans.append([self.clock.now, math.inf])
+                spans.append([self.clock.now - self.batch_s, math.inf])
 
     def _excuse_absent(self, epoch: int, copy: int) -> None:
         """Reads may replace the copies of a node that has long been out of use, or never met."""

@@ -61,6 +61,7 @@ class Trial:
         self.council = Council(
             self.clock, rng, nodes.settings(seed), self.checker, self.network, self.owners.answered
         )
+        self.checker.batch_s = self.council.batch_s
         self._nemesis = Nemesis(rng, nodes, self.council, self.owners)
         self._audits = self._commits = 0
         self._progress_s = site.span_s
