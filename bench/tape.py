@@ -6,9 +6,11 @@ Prints the rate reached against the model's, the library's CPU and memory, and h
 
 import argparse
 import asyncio
+import contextlib
 import itertools
 import json
 import os
+import subprocess
 import tempfile
 import time
 from pathlib import Path
@@ -18,13 +20,14 @@ import polars as pl
 import uvloop
 
 from carousel import eventlog
-from carousel.config import LibraryConfig, Site
+from carousel.config import LibraryConfig, Listener, Site
 from carousel.net import http, wire
 from carousel.net.hub import LINK_ROLES, Hub
+from carousel.net.ports import free_port
 from carousel.protocol.storage import Delete, SetShare, Staged, StorageHello
 from carousel.protocol.tape import Read, Recall, TapeHello, TapeReport
 from carousel.site import init
-from carousel.site.local import LocalCluster
+from carousel.site.local import CAROUSEL, LocalCluster
 from carousel.tape import journal, synthetic
 
 FILE_BYTES = 2 * 10**9
@@ -100,8 +103,13 @@ async def feed(site: Site, feeder: Feeder, logs: Path) -> dict:
 
 
 def measure(folder: Path, args: argparse.Namespace) -> dict:
+    servers = [Listener(name=f"t{n}", port=free_port()) for n in range(args.servers)]
     config = LibraryConfig(
-        drives=args.drives, mount_s=0, time_scale=args.time_scale, size_scale=args.size_scale
+        server=servers or None,
+        drives=args.drives,
+        mount_s=0,
+        time_scale=args.time_scale,
+        size_scale=args.size_scale,
     )
     site = init.create(
         folder,
@@ -124,7 +132,11 @@ def measure(folder: Path, args: argparse.Namespace) -> dict:
     files = pl.DataFrame(built)
     figures = {"archive_files": len(files), "build_s": time.monotonic() - began}
     origin_s, logs = time.time(), folder / "journal"
-    figures |= uvloop.run(feed(site, Feeder(site, files, args.read or args.cartridges), logs))
+    with contextlib.ExitStack() as stack:
+        for server in servers:
+            command = [*CAROUSEL, "tape", server.name, "--cluster", folder]
+            stack.callback(stack.enter_context(subprocess.Popen(command)).kill)
+        figures |= uvloop.run(feed(site, Feeder(site, files, args.read or args.cartridges), logs))
     reads = journal.tables(logs, origin_s)[1]
     staged = {row[2]: row[1] for row in eventlog.read(logs, "storage") if row[0] == "staged"}
     late_s = [
@@ -149,6 +161,7 @@ if __name__ == "__main__":
     parser.add_argument("--drives", type=int, default=24)
     parser.add_argument("--tls", action="store_true")
     parser.add_argument("--recipe", action="store_true", help="cartridges that hold no bytes")
+    parser.add_argument("--servers", type=int, default=0, help="whose CPU is not counted")
     parser.add_argument("--nodes", type=int, default=3)
     parser.add_argument("--time-scale", type=float, default=3_000)
     parser.add_argument("--size-scale", type=int, default=10**7)
