@@ -103,6 +103,7 @@ class Guard:
     def __init__(self, fallback: Fallback, catalog: Catalog, on_disk: Ints) -> None:
         self._fallback, self._campaigns, self._files = fallback, catalog.campaigns, catalog.files
         self._due, self._least_bytes = fallback.due.data, fallback.least_spare_bytes
+        self._reviewed = False  # in this step
         self._head = 0  # no earlier turn is unfinished
         self._seen = min(FRONT_TURNS, len(fallback.task))
         self._front: Ints = np.arange(self._seen)  # holds all unfinished turns before `_seen`
@@ -111,11 +112,16 @@ class Guard:
         self._bytes_due = sums(fallback.due[early], self._files.size[early], len(fallback.task))
         self._early_bytes = int(self._bytes_due.sum())
 
+    def begin_step(self) -> None:
+        """Tasks may have finished since the last."""
+        self._reviewed = False
+
     def grant(self, file: int, size: int) -> bool:
         """Whether the file may be read now. Call `count` if it is."""
         if self._early_bytes + size <= self._least_bytes or not self._is_new_and_early(file):
             return True
-        self._review()
+        if not self._reviewed:
+            self._review()
         due, spare_bytes = self._due[file], self._fallback.spare_bytes
         if due <= self._head:
             return True
@@ -184,7 +190,7 @@ class Guard:
             front, self._seen = np.r_[front, self._unfinished(more)], self._seen + len(more)
         head = int(front[0]) if len(front) else turns
         self._early_bytes -= int(self._bytes_due[self._head + 1 : head + 1].sum())
-        self._front, self._head = front, head
+        self._front, self._head, self._reviewed = front, head, True
 
     def _unfinished(self, turns: Ints) -> Ints:
         owner, task = self._fallback.campaign[turns], self._fallback.task[turns]

@@ -144,6 +144,8 @@ class Admission:
         if not (visits.hungry or visits.changed or self.lack is Lack.ROOM):
             return
         orders.begin_step(max(self.drives, 1))
+        if self.guard:
+            self.guard.begin_step()
         course.start_due()
         hungry, visits.hungry = sorted(visits.hungry.values(), key=lambda visit: visit.id), {}
         for visit in hungry:
@@ -269,6 +271,8 @@ class Admission:
     def _open_visit(self, course: Course, claims: Claims, campaigns: list[int]) -> Lack:
         """Begin a visit for the first of these campaigns that has use for one."""
         lack, busy, starter = Lack.FILES, self._busy(course), course.starter
+        stuck = self._stuck.keys() & self._visits.feeding.keys()
+        cramped = {self._routes[number].campaign for number in stuck}  # what room comes is theirs
         for campaign in campaigns:
             account, room_bytes = self.budgets.accounts[campaign], course.room_bytes(campaign)
             joined_bytes = course.joined_bytes(room_bytes)
@@ -277,6 +281,7 @@ class Admission:
             fair_bytes = min(self._orders.start_bytes(course, campaign), account.unread)
             wanted = claims.wants_more(campaign)
             roomy = room_bytes > 0 and (room_bytes >= fair_bytes or not self._visits.feeding)
+            roomy &= campaign not in cramped
             if wanted and starter and not account.queue.single:
                 roomy &= self._start_listed(course, claims, campaign, room_bytes)
             if wanted and not roomy:
@@ -344,7 +349,13 @@ class Admission:
             return Lack.FILES if lack is Lack.NOTHING else lack
         self._routes[visit.id] = route
         self._send(visit, reads, lack)
-        if route.narrow and not self.outlook.shares[route.campaign].urgent:
+        share = self.outlook.shares.get(route.campaign)
+        if (
+            share
+            and share.favoured
+            and not (share.urgent or share.critical)
+            and (route.narrow or route.errand)
+        ):
             self.outlook.count_favour(course.survey)
         return Lack.NOTHING
 

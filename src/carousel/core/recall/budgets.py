@@ -30,6 +30,7 @@ RESERVED_SHARE = 1 / 2  # of the buffer: the most for all reserves, split by the
 CAUTION, CREDIT_SHARE, DOUBT_SHARE = 4, 1 / 4, 1 / 128
 LEAST_WINDOW_SHARE = 1 / 8  # of what they have left: it gets this much if it needs it to stream
 STREAMING_FILES = 4  # for each drive: on order, being read, waiting and running
+JOINED_SHARE = 1 / 8  # of the buffer: kept besides for inputs that wait for one another
 SPILL_SHARE = 3 / 4  # of the room that nobody holds or needs: for files shared with the crowded
 
 
@@ -45,6 +46,10 @@ class Account:
     fullness: float = 0  # its backlog, in parts of what keeps its slots busy
     window: float = 0
     reserve: float = 0
+
+    @property
+    def size(self) -> float:
+        return self.queue.campaign.facts.input_bytes * self.queue.distinct + 1
 
 
 class Budgets:
@@ -165,9 +170,8 @@ class Budgets:
         sick = [a.queue.stalled or a.queue.id in self._outlook.slow for a in accounts]
         stuck = [a.charge if s else a.queue.held_bytes for a, s in zip(accounts, sick, strict=True)]
         self.sick_bytes = min(sum(stuck), self._buffer.used_bytes)
-        sizes = [a.queue.campaign.facts.input_bytes * a.queue.distinct for a in accounts]
-        reserve_share, self._kept_bytes = RESERVED_SHARE * room_bytes / max(sum(sizes), 1), 0
-        for account, is_sick, own_bytes, size in zip(accounts, sick, stuck, sizes, strict=True):
+        needs = []
+        for account, is_sick, own_bytes in zip(accounts, sick, stuck, strict=True):
             others_bytes = max(self.sick_bytes - own_bytes, 0)
             rest_bytes = max(room_bytes - others_bytes, 0)
             proof_bytes = _committed_bytes(account.queue) + CREDIT_SHARE * rest_bytes + 1
@@ -178,18 +182,29 @@ class Budgets:
                 min(LEAST_WINDOW_SHARE * rest_bytes, least_bytes),
             )
             if not is_sick and account.queue.id in self._outlook.loads:
-                need_bytes = self._need_bytes(account.queue, rate)
                 most_bytes = min(account.window, account.charge + account.unread)
-                account.reserve = min(reserve_share * size, need_bytes, most_bytes)
-                self._kept_bytes += max(account.reserve - account.charge, 0)
+                needs.append((min(self._need_bytes(account.queue, rate), most_bytes), account))
+        self._reserve(needs)
+
+    def _reserve(self, needs: list[tuple[float, Account]]) -> None:
+        """Split by size, so that many small campaigns cannot crowd out a large one. What one does
+        not need goes to the others.
+        """
+        left_bytes, self._kept_bytes = RESERVED_SHARE * self._buffer.room_bytes, 0
+        left_size = sum([account.size for _, account in needs])
+        for need_bytes, account in sorted(needs, key=lambda pair: pair[0] / pair[1].size):
+            account.reserve = min(need_bytes, left_bytes * account.size / left_size)
+            left_bytes, left_size = left_bytes - account.reserve, max(left_size - account.size, 1)
+            self._kept_bytes += max(account.reserve - account.charge, 0)
 
     def _need_bytes(self, queue: TaskQueue, rate: float) -> float:
         """What its running tasks hold, by Little's law, and as much again for what is coming."""
         outlook = self._outlook
         run_s, appetite = outlook.loads[queue.id].run_s, outlook.shares[queue.id].appetite
-        if not (queue.single and run_s):
+        if not run_s:
             return math.inf
         each_bytes = 2 * rate * run_s + STREAMING_FILES * queue.task_bytes
+        each_bytes += (not queue.single) * JOINED_SHARE * self._buffer.room_bytes / outlook.drives
         return min(appetite, outlook.drives) * each_bytes
 
     def _bar(self, progress: Progress, spill: bool) -> frozenset[tuple[int, int]]:
@@ -201,7 +216,8 @@ class Budgets:
         np.fill_diagonal(shared, 0)
         one, other = np.nonzero(shared)
         reserved_bytes = sum([account.reserve for account in self.accounts.values()])
-        spare_bytes = spill * (self._buffer.room_bytes - self.sick_bytes - reserved_bytes)
+        rest_bytes = self._buffer.room_bytes - self.sick_bytes
+        spare_bytes = spill * max(rest_bytes - reserved_bytes, LEAST_WINDOW_SHARE * rest_bytes)
         order = np.argsort(shared[one, other], kind="stable")
         beyond = order[np.cumsum(shared[one, other][order]) > SPILL_SHARE * spare_bytes]
         name = progress.campaigns

@@ -7,7 +7,7 @@ from carousel.core.catalog.records import TaskState
 from carousel.core.context import Context
 from carousel.core.plan.progress import Progress
 from carousel.core.plan.shares import Load, Share, shares
-from carousel.core.plan.survey import Survey
+from carousel.core.plan.survey import FAVOUR_SHARE, Survey
 from carousel.core.tasks.attempts import TaskQueue
 from carousel.core.tasks.queues import TaskQueues
 from carousel.protocol.tape import Timing
@@ -46,10 +46,11 @@ class Outlook:
         left = progress.unread_by_kind + progress.owed_by_kind
         unread = progress.by_campaign(left)
         self.drives, self.loads, drive_s = drives, {}, survey.drive_s(unread).tolist()
+        able = self._favours_s < FAVOUR_SHARE * self._longest_s
         for column, unread_bytes in enumerate(unread.tolist()):
             queue = self._queues.live.get(progress.campaigns[column])
             if queue and queue.open_tasks:
-                tape = drive_s[column], survey.dilution[column], survey.favoured[column]
+                tape = drive_s[column], survey.dilution[column], survey.favoured[column] and able
                 self.loads[queue.id] = self._load(queue, unread_bytes, room_bytes, *tape)
         found = shares(list(self.loads.values()), drives, survey.all_s(float(left.sum())))
         self.shares = dict(zip(self.loads, found, strict=True))

@@ -94,6 +94,7 @@ class Router:
             yield from self._fresh(claim, gates, busy, fronts)
         if len(roomy := fronts[~self._tight(fronts)]):
             yield self._visit(claim, int(roomy[plan.rank[roomy].argmin()]), gates)
+        is_front[cartridge[leads & (tight | soon)]] = True
         yield from self._debts(claim, lots[readers @ claim.kin], is_front)
         if claim.fresh:
             yield from self._alone(claim, gates, busy)
