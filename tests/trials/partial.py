@@ -26,6 +26,7 @@ class Obstructions:
         self._rng, self._nodes, self._council = rng, nodes, council
         self._clock, self._network = council.clock, council.network
         self._cuts: dict[object, tuple[list[Node], list[StorageNode]]] = {}
+        self._repaired_at = 0.0
         self._complaints: dict[Node, list[str]] = {}
         self._network.filter, self._network.greeted = self._filter, self._complain
         for node in nodes.storage.values():
@@ -39,6 +40,7 @@ class Obstructions:
 
         def repair() -> None:
             del self._cuts[key]
+            self._repaired_at = self._clock.now
             self._notice_later(callers)
 
         everyone = self._nodes.tape in callers or len(callers) == len(self._nodes.workers)
@@ -66,7 +68,7 @@ class Obstructions:
         nodes, network = self._nodes, self._network
         alone = list(self._cuts) == [key] and term is self._council.leader
         calm = network.weather == Weather() and all(map(network.serves, nodes))
-        steady = network.troubled_at < self._clock.now - 2 * ALARM_S
+        steady = max(network.troubled_at, self._repaired_at) < self._clock.now - 2 * ALARM_S
         return alone and calm and steady and len(nodes.storage) > OUTPUT_COPIES
 
     def _time_avoidance(self, key: object, term: Term) -> None:
