@@ -1,7 +1,7 @@
 """The link between a node and the leader, over real sockets."""
 
 import asyncio
-from contextlib import AsyncExitStack, asynccontextmanager
+from contextlib import AsyncExitStack, asynccontextmanager, suppress
 
 import msgspec
 import pytest
@@ -14,6 +14,7 @@ from carousel.net import http, security, wire
 from carousel.net.hub import LINK_ROLES, not_leader
 from carousel.net.link import LeaderLink
 from carousel.net.ports import free_port
+from carousel.net.search import Search
 from carousel.protocol.storage import (
     Barrier,
     BarrierPassed,
@@ -318,3 +319,19 @@ async def test_a_bug_in_the_node_is_not_taken_for_a_broken_connection(site):
         leader.broadcast(Barrier(1))
         with pytest.raises(OSError, match="own disk"):
             await node
+
+
+async def test_a_link_comes_back_though_a_probe_took_its_cancellation_for_a_timeout(
+    site, monkeypatch
+):
+    async def keep_warm(search, besides):
+        with suppress(asyncio.CancelledError):
+            await asyncio.Future()
+        await asyncio.Future()
+
+    monkeypatch.setattr(Search, "keep_warm", keep_warm)
+    link = LeaderLink(site, "node", storage_hello, ignore)
+    async with fake_leader(site) as leader, running(link.run()):
+        await until(lambda: leader.peers)
+        link.reconnect()
+        await until(lambda: link.connection == 2)

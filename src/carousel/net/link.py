@@ -156,9 +156,10 @@ class LeaderLink:
             return successor
         finally:
             self._disconnect()
-            for task in tasks:
-                task.cancel()
             log.info("disconnected", extra={"url": url})
+            # A request whose time runs out just as it is cancelled takes both for its timeout.
+            while running := [task for task in tasks if task.cancel()]:
+                await asyncio.wait(running, timeout=wire.TICK_S)
             # A close that finds the reader still waiting could time out with the socket open.
             await asyncio.gather(*tasks, return_exceptions=True)
             await _close(socket, 0 if successor else CLOSE_TIMEOUT_S)  # the old leader is silent
