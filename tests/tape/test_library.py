@@ -241,7 +241,7 @@ async def test_a_tape_server_gives_nothing_without_the_token(tmp_path):
 async def test_generated_files_take_no_disk_and_arrive_over_tls_as_their_recipe_says(tmp_path):
     config = LibraryConfig(time_scale=3_000)
     site = make_site(tmp_path / "cluster", tape=config, tls=True)
-    for dataset, size in (("large", "3MB"), ("small", "10kB")):
+    for dataset, size in (("large", "17MB"), ("small", "10kB")):
         Shell(tmp_path)("library", "generate", 4, size, "--dataset", dataset)
     assert "0 damaged" in Shell(tmp_path)("library", "verify")
     assert sum(path.stat().st_size for path in (site.folder / "tape").iterdir()) < 2_000

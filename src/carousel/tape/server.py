@@ -8,6 +8,7 @@ import asyncio
 import contextlib
 import hmac
 import ipaddress
+import os
 import socket
 import tempfile
 import threading
@@ -34,6 +35,7 @@ from carousel.tape.machine import damage
 
 MAX_CONNECTIONS = 2_000
 MAX_LINE_BYTES = 16_384
+RECIPE_BYTES = 8 * recipe.PERIOD_BYTES  # of a made-up file, sent again and again
 DAMAGE_HEADER = "Carousel-Damage"  # a fault that the library injects
 
 
@@ -180,6 +182,10 @@ def _send(line: Line, extent: Extent, size_bytes: int) -> bool:
     if extent.recipe is None:
         with open(extent.path, "rb", buffering=0) as file:
             return line.send_file(file.fileno(), extent.offset, size_bytes) == size_bytes
-    for piece in recipe.pieces(extent.recipe, size_bytes):
-        line.sendall(piece)
+    # From a file in memory, since sending from one hands the interpreter lock over less often.
+    with open(os.memfd_create("recipe"), "wb") as file:
+        file.writelines(recipe.pieces(extent.recipe, min(size_bytes, RECIPE_BYTES)))
+        file.flush()
+        for start in range(0, size_bytes, RECIPE_BYTES):
+            line.send_file(file.fileno(), 0, min(size_bytes - start, RECIPE_BYTES))
     return True
