@@ -67,6 +67,7 @@ def test_each_output_is_merged_once_and_leads_back_to_its_raw_file(carousel):
     assert "forms its tasks" in step(carousel, "merge", "reco", files="*.txt", files_per_task=3)
     step(carousel, "all", "merge", files_per_task=10)
     assert "every drive is lent out" in carousel("why", "all")
+    assert carousel.client.campaign("all").forming
     carousel("limit", "--lift")
     carousel("wait", "all")
     outputs = merged(carousel, "merge")

@@ -87,7 +87,7 @@ class Bars:
 
 
 def _note(campaign: CampaignStatus) -> str:
-    parts = [f"{campaign.committed:,} of {campaign.tasks:,}"]
+    parts = [f"{campaign.committed:,} of {campaign.tasks:,}" + " so far" * campaign.forming]
     if campaign.state != "running":
         parts.append(campaign.state)
     elif campaign.forecast_at and campaign.forecast_at > time.time():

@@ -59,7 +59,8 @@ def _campaigns(campaigns: Sequence[CampaignStatus]) -> str:
     header = ["CAMPAIGN", "STATE", ">COMMITTED", ">TASKS", ">%", ">READY", ">RUNNING", ">HELD"]
     rows = [
         [
-            *(c.name, c.state, c.committed, c.tasks, 100 * c.committed // max(c.tasks, 1)),
+            *(c.name, c.state, c.committed, c.tasks),
+            "" if c.forming else 100 * c.committed // max(c.tasks, 1),
             *(c.ready, c.running, (c.held + c.unreadable) * (c.state != "cancelled")),
             *(f"{c.tasks_per_s:,.1f}", size(c.buffer_bytes)),
             *("" if c.why.limit == "none" else c.why.limit, _finish(c)),

@@ -6,9 +6,11 @@ from typing import Any
 from urllib.parse import unquote
 
 import msgspec
+import numpy as np
 from aiohttp import web
 
 from carousel.core.campaigns.signer import Signature
+from carousel.core.catalog.claims import gone
 from carousel.core.catalog.state import Catalog
 from carousel.errors import BadInput, Forbidden
 from carousel.net import http
@@ -36,6 +38,11 @@ def check_command(request: web.Request, catalog: Catalog, command: c.Command) ->
         raise Forbidden(f"{who} may steer their own campaigns only: this takes an operator")
     for name in filter(None, campaigns):
         _require_owner(request, catalog, name)
+    step = catalog.campaign(command.campaign).step if isinstance(command, c.Redo) else None
+    # A step's redo makes again, and so supersedes, those of its inputs that are gone.
+    while step and gone(catalog, step.parent, np.arange(step.parent.versions.count)).any():
+        _require_owner(request, catalog, step.parent.name)
+        step = step.parent.step
 
 
 def check_submission(request: web.Request, catalog: Catalog, spec: c.CampaignSpec) -> None:

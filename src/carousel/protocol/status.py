@@ -80,6 +80,7 @@ class CampaignStatus(View, kw_only=True):
     redone: int = 0  # tasks that were handed to a redo, whatever has become of them there
     redos: list[str] = []
     reads: str | None = None  # for a step: the campaign whose outputs it reads
+    forming: bool = False  # for a step: `tasks` are only those that it has so far
     inputs_missing: int = 0  # for a step: tasks before it that ended with no output
     redoes: str | None = None  # the campaign whose figures include this one's
     takes_in: bool = False  # it is open: files that are added to the inventory become tasks

@@ -63,7 +63,7 @@ def _fold_step(step: Step, row: CampaignStatus, parent: CampaignStatus, campaign
     """A task that was redone has a further row, and a step can get no further than its parent."""
     repeated = step.count - step.keys
     row.tasks, row.superseded, row.redone = step.keys, row.superseded - repeated, repeated
-    row.reads = parent.name
+    row.reads, row.forming = parent.name, campaign.facts.growing and not campaign.ended
     sample = campaign.spec.outputs_of and campaign.spec.outputs_of.sample
     if parent.state in ENDED and not sample:
         row.inputs_missing = parent.tasks - parent.committed + parent.inputs_missing

@@ -6,7 +6,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from carousel.core.catalog.campaign import Campaign, Step
-from carousel.core.catalog.records import Phase, TaskState
+from carousel.core.catalog.records import Phase, TaskFlag, TaskState
+from carousel.core.catalog.state import Catalog
 from carousel.core.catalog.steps import Ints, any_in_runs
 
 
@@ -35,3 +36,15 @@ def consumed(root: Campaign, keys: Ints) -> NDArray[np.bool_]:
 
 def live_readers(root: Campaign) -> list[tuple[Campaign, Step]]:
     return [(c, c.step) for c in root.readers if c.step and c.facts.phase != Phase.CANCELLED]
+
+
+def gone(catalog: Catalog, root: Campaign, keys: Ints) -> NDArray[np.bool_]:
+    """Which of these committed tasks have no copy of their output left, nor hope of one."""
+    nodes = catalog.site.nodes
+    exists = np.array([*(node.standing != "destroyed" for node in nodes), False])
+    found = np.zeros(len(keys), np.bool_)
+    for member, at, rows in root.versions.locate(keys):
+        holders, dropped = member.holders[rows], member.flags[rows] & np.uint8(TaskFlag.DROPPED) > 0
+        kept = (exists[holders[:, 0]] | exists[holders[:, 1]]) & ~dropped
+        found[at] = (member.state[rows] == TaskState.COMMITTED) & ~kept
+    return found

@@ -12,10 +12,10 @@ from numpy.typing import NDArray
 
 from carousel.core.catalog import records as r
 from carousel.core.catalog.campaign import Campaign
+from carousel.core.catalog.claims import gone
 from carousel.core.catalog.records import Phase, TaskState
 from carousel.core.catalog.steps import Ints
 from carousel.core.context import Context
-from carousel.core.steps.feeder import gone
 
 Marks = dict[Campaign, NDArray[np.bool_]]  # by root, for each key: its output is to be superseded
 
@@ -31,7 +31,7 @@ def missing_inputs(
     """The outputs that these tasks of a step read, and that are gone."""
     if campaign.step and campaign.facts.phase != Phase.CANCELLED:
         sources = campaign.step.sources_of(keys)[0]
-        yield campaign.step.parent, sources[gone(context, campaign.step.parent, sources)]
+        yield campaign.step.parent, sources[gone(context.catalog, campaign.step.parent, sources)]
 
 
 def widen(context: Context, seeds: Iterable[tuple[Campaign, Ints]], *, to_tape: bool) -> Marks:

@@ -7,9 +7,9 @@ from collections import deque
 from typing import NamedTuple
 
 import numpy as np
-from numpy.typing import NDArray
 
-from carousel.core.catalog.campaign import NO_NODE, Campaign, Step
+from carousel.core.catalog.campaign import NO_NODE, Step
+from carousel.core.catalog.claims import gone
 from carousel.core.catalog.records import TaskFlag, TaskState
 from carousel.core.catalog.steps import Ints, any_in_runs
 from carousel.core.context import Context
@@ -29,18 +29,6 @@ OUT_OF_REACH_S = 2.0  # until a task is tried again whose input has no holder wi
 class _Source(NamedTuple):
     commit: Commit
     chosen: Chosen
-
-
-def gone(context: Context, root: Campaign, keys: Ints) -> NDArray[np.bool_]:
-    """Which of these committed tasks have no copy of their output left, nor hope of one."""
-    nodes = context.catalog.site.nodes
-    exists = np.array([*(node.standing != "destroyed" for node in nodes), False])
-    found = np.zeros(len(keys), np.bool_)
-    for member, at, rows in root.versions.locate(keys):
-        holders, dropped = member.holders[rows], member.flags[rows] & np.uint8(TaskFlag.DROPPED) > 0
-        kept = (exists[holders[:, 0]] | exists[holders[:, 1]]) & ~dropped
-        found[at] = (member.state[rows] == TaskState.COMMITTED) & ~kept
-    return found
 
 
 class Feeder:
@@ -149,7 +137,7 @@ class Feeder:
             return rows
         sources, counts = self._step.sources_of(self._step.key.values[rows])
         states, is_open = parent.versions.states(sources), campaign.state[rows] == TaskState.OPEN
-        missing = (states == TaskState.ABANDONED) | gone(context, parent, sources)
+        missing = (states == TaskState.ABANDONED) | gone(context.catalog, parent, sources)
         hopeless = any_in_runs(missing, counts)
         if (is_open & hopeless).any():
             reason = f"an output of {parent.name} that it reads is gone, or was given up"

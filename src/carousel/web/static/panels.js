@@ -184,8 +184,8 @@ function progressCell(campaign, colour) {
     ),
     el(
       "small.quiet",
-      el("b", percent(committed / tasks)),
-      ` of ${count(tasks)}`,
+      el("b", campaign.forming || !tasks ? count(committed) : percent(committed / tasks)),
+      ` of ${count(tasks)}${campaign.forming ? " so far" : ""}`,
       notes.map(([name, number]) => `, ${count(number)}\u00a0${name}`),
     ),
   );
