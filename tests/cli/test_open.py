@@ -83,6 +83,23 @@ def test_it_takes_in_each_new_file_once_until_it_is_closed(carousel):
     assert "nothing to close" in carousel("close", "rest", status=2)
 
 
+def test_a_second_step_follows_it_until_it_is_closed(carousel):
+    add(carousel, observe(carousel, "night1"))
+    carousel("submit", carousel.campaign("reco", COPY, NIGHTS))
+    carousel(
+        "submit", carousel.campaign("merge", COPY, {"outputs_of": "reco", "files_per_task": 9})
+    )
+    eventually(lambda: carousel.client.campaign("reco").state == "idle")
+    add(carousel, observe(carousel, "night2"))
+    carousel("close", "reco")
+    carousel("wait", "merge")
+    carousel("outputs", "merge", "--fetch", "merged")
+    merged = [path.read_text().split(";") for path in carousel.folder.glob("merged/*/copy")]
+    assert sorted(sorted(name for name in names if "frame" in name) for names in merged) == [
+        [f"night{night}/frame{n}" for n in range(3)] for night in (1, 2)
+    ]
+
+
 def test_a_file_that_cannot_be_taken_in_raises_an_alarm_until_it_is_retired(carousel):
     add(carousel, observe(carousel, "night1"))
     carousel("submit", carousel.campaign("reco", COPY, {"files": "*/frame*", "open": True}))
