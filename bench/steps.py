@@ -100,8 +100,14 @@ def main():
     batch = TaskBatch(table.append_column("origin", [np.arange(args.outputs, dtype=np.int32)]))
     context.catalog.files.tally(batch)
     engine.withdraw(1, 1, redo)
-    with timed("find all that a redo of the parent reaches"):
-        parts = engine.redos.select(redo, None)
+    parts, times = [], [time.perf_counter()]
+    for part in engine.redos.select_in_turns(redo, None):
+        parts += [part] if part else []
+        times.append(time.perf_counter())
+    print(
+        f"{times[-1] - times[0]:6.2f} s  to find all that a redo of the parent reaches; "
+        f"the longest turn took {np.diff(times).max():.2f} s"
+    )
     with timed("supersede it"):
         engine.redo(1, 2, redo, parts, "fix", batch)
     print(

@@ -33,7 +33,10 @@ async def redo(leading: LeaderContext, command: Redo, caller: Caller) -> Outcome
             return repeat
         withdrawal = await leading.leader.ask(leading.engine.withdraw, command)
         if redos.in_production(command):
-            parts = redos.select(command, named)
+            parts = []
+            for part in redos.select_in_turns(command, named):
+                parts += [part] if part else []
+                await asyncio.sleep(0)
         else:  # the core checks them again
             parts = await asyncio.to_thread(redos.select, command, named)
         if not parts:

@@ -12,7 +12,7 @@ A step needs no linked campaign, since it has no tape to plan: it runs its tasks
 
 import shlex
 from collections import Counter
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass
 
 import numpy as np
@@ -132,9 +132,13 @@ class Redos:
 
     def select(self, redo: Redo, named: Named | None) -> list[Part]:
         """What the redo would take over now, in the whole production. It may be nothing."""
-        parent = self._catalog.campaign(redo.campaign)
         if not self.in_production(redo):
-            return self._select_own(parent, redo, named)
+            return self._select_own(self._catalog.campaign(redo.campaign), redo, named)
+        return [part for part in self.select_in_turns(redo, named) if part]
+
+    def select_in_turns(self, redo: Redo, named: Named | None) -> Iterator[Part | None]:
+        """`select` in a production. After each item the loop may see to other things."""
+        parent = self._catalog.campaign(redo.campaign)
         if redo.missing_inputs:
             keys = parent.versions.keys(
                 parent, np.flatnonzero(parent.state == TaskState.UNREADABLE)
@@ -142,11 +146,11 @@ class Redos:
             seeds = list(cascade.missing_inputs(self._context, parent, keys))
         else:
             seeds = self._seeds(self._select_own(parent, redo, named))
-        return [
-            Part.of(member, np.sort(rows))
-            for root, marked in cascade.widen(self._context, seeds, to_tape=True).items()
-            for member, _, rows in root.versions.locate(np.flatnonzero(marked))
-        ]
+        marks: cascade.Marks = {}
+        yield from cascade.widen(self._context, seeds, marks, to_tape=True)
+        for root, marked in marks.items():
+            for member, _, rows in root.versions.locate(np.flatnonzero(marked)):
+                yield Part.of(member, np.sort(rows, kind="stable"))
 
     def _seeds(self, parts: Sequence[Part]) -> list[tuple[Campaign, Tasks]]:
         return [(self._catalog.campaigns[part.campaign].root, part.keys) for part in parts]
@@ -234,7 +238,9 @@ class Redos:
     def _supersede_steps(self, redo: Redo, parts: Sequence[Part]) -> None:
         """Steps have gone on since `parts` were selected, so their share is worked out again."""
         context, named = self._context, self._catalog.campaign(redo.campaign)
-        marks = cascade.widen(context, self._seeds(parts), to_tape=False)
+        marks: cascade.Marks = {}
+        for _ in cascade.widen(context, self._seeds(parts), marks, to_tape=False):
+            pass  # in one turn, so that nothing commits meanwhile
         if named.step:
             if redo.command and redo.command != named.facts.commands[-1]:
                 context.record(

@@ -85,6 +85,9 @@ class FormedTasks(TaskBatch):
     def keys(self) -> int:
         return len(self.row.values)
 
+    def inputs_of(self, tasks: Ints) -> NDArray[np.int32]:
+        return self.inputs  # which is empty
+
     def form(self, counts: Ints, sources: Ints, pieces: Ints, sizes: Ints) -> None:
         """Add tasks. Each reads `counts[i]` of the `sources`, of which it is one of `pieces[i]`."""
         keys = np.arange(self.keys, self.keys + len(counts), dtype=np.int32)

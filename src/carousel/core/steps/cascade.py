@@ -5,7 +5,7 @@ again needs all its inputs, so those that have been removed are made again, and 
 superseded in turn.
 """
 
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 
 import numpy as np
 from numpy.typing import NDArray
@@ -14,10 +14,12 @@ from carousel.core.catalog import records as r
 from carousel.core.catalog.campaign import Campaign
 from carousel.core.catalog.claims import gone
 from carousel.core.catalog.records import Phase, TaskState
-from carousel.core.catalog.steps import Ints
+from carousel.core.catalog.steps import Column, Ints
 from carousel.core.context import Context
 
 Marks = dict[Campaign, NDArray[np.bool_]]  # by root, for each key: its output is to be superseded
+Seeds = Iterable[tuple[Campaign, Ints]]  # roots, and keys of theirs
+SLICE = 2**18  # outputs: some milliseconds of the loop
 
 
 def source_of(campaign: Campaign) -> Campaign:
@@ -25,40 +27,47 @@ def source_of(campaign: Campaign) -> Campaign:
     return source_of(campaign.step.parent) if campaign.step else campaign.root
 
 
-def missing_inputs(
-    context: Context, campaign: Campaign, keys: Ints
-) -> Iterable[tuple[Campaign, Ints]]:
+def missing_inputs(context: Context, campaign: Campaign, keys: Ints) -> Seeds:
     """The outputs that these tasks of a step read, and that are gone."""
     if campaign.step and campaign.facts.phase != Phase.CANCELLED:
         sources = campaign.step.sources_of(keys)[0]
         yield campaign.step.parent, sources[gone(context.catalog, campaign.step.parent, sources)]
 
 
-def widen(context: Context, seeds: Iterable[tuple[Campaign, Ints]], *, to_tape: bool) -> Marks:
-    """Without `to_tape`, no task that reads tape is added to those among the seeds."""
-    marks: Marks = {}
+def widen(context: Context, seeds: Seeds, marks: Marks, *, to_tape: bool) -> Iterator[None]:
+    """Fill in `marks`, a slice at a time. Steps may form and commit tasks between slices.
+
+    Without `to_tape`, no task that reads tape is added to those among the seeds.
+    """
+    columns: dict[Campaign, Column] = {}
     waiting = list(seeds)
     while waiting:
         root, keys = waiting.pop()
-        marked = marks.setdefault(root, np.zeros(root.versions.count, np.bool_))
+        if len(keys) > (most := _slice_of(root)):
+            waiting.append((root, keys[most:]))
+            keys = keys[:most]
+        marked = columns.setdefault(root, Column(np.bool_)).reach(root.versions.count)
         keys = keys[~marked[keys]]
         if root.step:
             keys = keys[root.state[root.step.row.values[keys]] == TaskState.COMMITTED]
         if not len(keys):
             continue
         marked[keys] = True
+        marks[root] = marked
         if root.step and (to_tape or root.step.parent.step):
-            waiting += missing_inputs(context, root, _distinct(keys, len(marked)))
-        waiting += [(c, c.step.readers_of(keys)[1]) for c in root.readers if c.step]
-    return {root: marked for root, marked in marks.items() if marked.any()}
+            waiting += missing_inputs(context, root, _distinct(keys))
+        waiting += [(c, _distinct(c.step.readers_of(keys)[1])) for c in root.readers if c.step]
+        yield
 
 
-def _distinct(keys: Ints, count: int) -> Ints:
-    if len(keys) < count // 16:
-        return np.unique(keys)
-    chosen = np.zeros(count, np.bool_)
-    chosen[keys] = True
-    return np.flatnonzero(chosen)
+def _slice_of(root: Campaign) -> int:
+    inputs = len(root.step.sources.values) if root.step else 0
+    return max(1, SLICE * root.versions.count // inputs) if inputs else SLICE
+
+
+def _distinct(keys: Ints) -> Ints:
+    keys = np.sort(keys, kind="stable")  # which is quick, as they are nearly in order
+    return keys[np.diff(keys, prepend=-1) > 0]
 
 
 def supersede(context: Context, marks: Mapping[Campaign, NDArray[np.bool_]], by: str) -> None:

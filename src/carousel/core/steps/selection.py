@@ -7,7 +7,7 @@ from typing import NamedTuple
 
 from carousel.core.interface import Commit
 from carousel.protocol.commands import MAX_INPUTS_PER_TASK, Reading
-from carousel.protocol.worker import LOG_NAME, OutputFile, log_name
+from carousel.protocol.worker import OutputFile, log_name
 
 
 class Chosen(NamedTuple):
@@ -18,9 +18,7 @@ class Chosen(NamedTuple):
 class Selection:
     def __init__(self, reading: Reading) -> None:
         patterns = "|".join(map(fnmatch.translate, reading.files))
-        # A kept log is no result, and merging it with the results would spoil them.
-        kept_log = re.escape(LOG_NAME).replace(re.escape("{}"), r"\d+")
-        self._matches = re.compile(rf"(?!{kept_log}\Z)(?:{patterns})").match
+        self._matches = re.compile(patterns).match
         by_size = reading.bytes_per_task is not None
         self.most_files = reading.files_per_task or (MAX_INPUTS_PER_TASK if by_size else 1)
         self.most_tasks = reading.sample or 2**63
