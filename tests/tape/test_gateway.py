@@ -14,6 +14,7 @@ from carousel.config import LibraryConfig, RestConfig, Site
 from carousel.errors import BadInput, Forbidden
 from carousel.net.ports import free_port
 from carousel.protocol.tape import Read, Recall, TakeBack, TapeHello, TapeReport
+from carousel.storage.client import StorageClient
 from carousel.tape import conditions, logs
 from carousel.tape.rest import gateway, record, rehearsal, schema, server
 from carousel.tape.rest.dialects import DIALECTS
@@ -429,6 +430,20 @@ async def test_nodes_get_the_sites_certificates_from_the_gateway(tmp_path, hashe
     site = connected(tmp_path, "dcache", **keys)
     async with site as rig, server.serve(rig.remote, port, None, tls), rig.tape():
         await rig.check_bytes(rig.recall(1, "T0"))
+
+
+async def test_a_copy_is_in_the_log_before_its_node_is_told_to_fetch_it(tmp_path, monkeypatch):
+    """The node would finish the copy even if the gateway were killed in that moment."""
+    pull, logged = StorageClient.pull, []
+
+    def note_and_pull(self, *order):
+        logged.extend(row[0] for row in eventlog.read(rig.journal, logs.GATEWAY_LOG))
+        return pull(self, *order)
+
+    monkeypatch.setattr(StorageClient, "pull", note_and_pull)
+    async with connected(tmp_path, "dcache", [LARGE]) as rig, rig.tape():
+        await rig.check_bytes(rig.recall(1, "T0"))
+    assert "copying" in logged
 
 
 def test_a_stored_configuration_with_movers_still_opens(tmp_path):

@@ -37,6 +37,7 @@ class Copier:
         self._events.add("copying", time.time(), read.copy, read.file, path)
         try:
             if read.size > SMALL_BYTES:
+                self._events.flush()  # the order leaves in a thread, and outlives this process
                 return await self._courier.deliver(read, self._client.source(path))
             async with self._small, self._client.download(path) as (chunks, adler32):
                 data = await _head(chunks, read.size + 1)
