@@ -1,82 +1,166 @@
 #!/usr/bin/env python3
-"""Compare what `carousel plan` forecasts with what `carousel simulate` then does.
+"""Hold the finish times that `status` and `plan` give during a simulation against the real ends.
 
-Every campaign starts at once, with its mean run time as its estimate, and no event happens.
+bench/forecast.py                    the calm reference and hard workloads
+bench/forecast.py --sites 100 139    random sites (sites.py)
+bench/forecast.py busy --each        every forecast of every campaign
+
+A scenario's outages are left out. Forecasts count from when 5% of a campaign has committed, and
+only if no other campaign arrives before its end, since none can foresee that. An error is a share
+of the campaign's whole duration. A swing is the change from one forecast to the next, likewise.
+`plan` is asked just before each submission, with the true mean run time as the estimate.
 """
 
 import argparse
 import dataclasses
+import json
+import subprocess
+import sys
 import tempfile
-import time
+from collections import defaultdict
 from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 from multiprocessing import get_context
 from pathlib import Path
 
+import numpy as np
 from msgspec.structs import replace
-from schedule import generate
 
-from carousel.core import forecast
-from carousel.core.catalog.bulk import FileBatch, TaskBatch
-from carousel.core.plan.demand import Demand
+from carousel.core.forecast import proposal
 from carousel.core.scheduler import Scheduler
 from carousel.inputs import inventory
 from carousel.sim import scenario, world
 
-WORKLOADS = [
-    "helix",
-    "urgent",
-    "tight",
-    "joined",
-    "scattered",
-    "sparse",
-    "busy",
-    "lab",
-    "wide",
-    "chain",
-    "lumpy",
-    "cramped",
-]
+BENCH = Path(__file__).resolve().parent
+REFERENCE = ("helix", "urgent", "tight", "late", "joined", "scattered", "sparse", "busy")
+HARD = (
+    "trickle", "outranked", "overlap", "conditions", "nights", "interrupted", "latepass",
+    "latecomers", "survey",
+)  # fmt: skip
+LOOKS = (0.05, 0.07, 0.1, 0.15, 0.2, 0.3, 0.4, 0.5, 0.6, 0.7, 0.8, 0.9)  # shares that are committed
+TOLERANCE = 0.1
+LONG_S = 86_400
 
 
-def compare(args: argparse.Namespace, name: str) -> str:
-    site = scenario.load(generate(name, args.seed, args))
-    at_once = [replace(campaign, start_s=0) for campaign in site.campaigns]
-    site = dataclasses.replace(site, campaigns=at_once, events=[])
-    table = inventory.read(site.inventory_path)
-    files, drives = FileBatch(table), site.library.drives
-    places = (files.size, files.first.cartridge, files.first.position)
-    slots = {pool.name: pool.nodes * pool.slots_per_node for pool in site.pools}
-    demand = Demand([], *places, (site.cap_bytes,), drives)
-    picture = forecast.Picture(0, site.library.timing, slots, demand, str)
-    for campaign in site.campaigns:
-        work = site.work(campaign, table)
-        spec = replace(world.spec_of(campaign), estimate_s=float(work.seconds.mean()))
-        before, picture = picture, picture.with_campaign(spec, tasks := TaskBatch(work.tasks))
-    began = time.monotonic()
-    answer = forecast.forecast(before, spec, tasks)
-    took_s = time.monotonic() - began
-    foreseen = {n.name: n.finish_s + n.delay_s for n in answer.neighbours}
-    foreseen[answer.name] = answer.finish_s
-    ends = [
-        f"{c.name} {foreseen[c.name] / world.DAY_S:.2f}/{c.end_s / world.DAY_S:.2f}"
-        f" ({foreseen[c.name] / c.end_s - 1:+.1%})"
-        for c in world.simulate(site, Scheduler).summary.campaigns
-    ]
-    return f"{name:<10} {took_s:4.1f} s  {answer.limit:<7} " + ", ".join(ends)
+def generate(name: str, args: argparse.Namespace) -> Path:
+    folder = args.work / f"forecast-{name}-{args.seed}-{args.files}"
+    if not folder.exists():
+        draft = Path(tempfile.mkdtemp(dir=args.work))
+        script = BENCH / ("workloads.py" if name in REFERENCE else "hard.py")
+        words = [script, name, draft, f"--seed={args.seed}", f"--files={args.files}"]
+        if name.isdigit():
+            words = [BENCH / "sites.py", draft, f"--seed={name}"]
+        subprocess.run([sys.executable, *words], check=True)
+        draft.rename(folder)
+    return folder
 
 
-if __name__ == "__main__":
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("workloads", nargs="*", default=WORKLOADS)
+def watched(
+    looks: dict[str, list[tuple[float, float | None]]],
+    estimates: dict[str, float],
+    plans: dict[str, float],
+) -> type[Scheduler]:
+    class Watched(Scheduler):
+        def review(self, spec, tasks, *rest) -> None:
+            if self.timing and self.buffer.room_bytes:
+                measures = self.figures.forecaster.measures
+                picture = proposal.of_cluster(self._context, self, measures)
+                timed = replace(spec, estimate_s=estimates[spec.name])
+                answer = proposal.forecast(picture, timed, tasks)
+                if answer.finish_s and not answer.unknown:
+                    plans[spec.name] = answer.at + answer.finish_s
+            super().review(spec, tasks, *rest)
+
+        def advance(self) -> None:
+            super().advance()
+            due = []
+            for campaign in self._context.catalog.campaigns:
+                done, seen = 1 - campaign.unfinished / campaign.tasks.count, looks[campaign.name]
+                if len(seen) < len(LOOKS) and LOOKS[len(seen)] <= done < 1:
+                    due.append(campaign)
+            status = self.status() if due else None
+            for campaign in due:
+                looks[campaign.name].append((status.at, status.campaigns[campaign.id].forecast_at))
+
+    return Watched
+
+
+def measure(args: argparse.Namespace, name: str) -> list[dict]:
+    site = dataclasses.replace(scenario.load(generate(name, args)), events=[])
+    looks: dict[str, list[tuple[float, float | None]]] = defaultdict(list)
+    names, plans = inventory.read(site.inventory_path).select(["file"]), {}
+    estimates = {c.name: float(site.work(c, names).seconds.mean()) for c in site.campaigns}
+    endings = world.simulate(site, watched(looks, estimates, plans)).summary.campaigns
+    rows = []
+    for campaign, ending in zip(site.campaigns, endings, strict=True):
+        if (end_s := ending.end_s) is None:
+            continue
+        earlier = [other for other in reversed(site.campaigns) if other.start_s < end_s]
+        latest = max(earlier, key=lambda other: other.start_s)
+        forecasts = [forecast for at, forecast in looks[ending.name] if at > latest.start_s]
+        length_s = end_s - campaign.start_s
+        errors = [(forecast - end_s) / length_s for forecast in forecasts if forecast is not None]
+        if forecasts:
+            row = {"workload": name, "campaign": ending.name, "length_s": length_s}
+            if ending.name in plans and latest is campaign:
+                row["plan"] = (plans[ending.name] - end_s) / length_s
+            rows.append(row | {"errors": errors, "withheld": len(forecasts) - len(errors)})
+    return rows
+
+
+def worst(row: dict) -> float:
+    return max(row["errors"], key=abs, default=np.inf)
+
+
+def summarise(title: str, rows: list[dict]) -> None:
+    if rows:
+        errors = np.abs([worst(row) for row in rows])
+        swings = [np.abs(np.diff(row["errors"])).max(initial=0) for row in rows]
+        each = np.abs(np.concatenate([row["errors"] for row in rows]))
+        print(
+            f"{title}: {np.count_nonzero(errors <= TOLERANCE)} of {len(rows)} always within 10%; "
+            f"worst error: median {np.median(errors):.1%}, largest {errors.max():.0%}; "
+            f"largest swing: median {np.median(swings):.1%}, largest {max(swings):.0%}; "
+            f"{np.mean(each <= TOLERANCE):.0%} of {len(each)} forecasts within 10%, and "
+            f"{sum(row['withheld'] for row in rows)} withheld"
+        )
+    if plans := [abs(row["plan"]) for row in rows if "plan" in row]:
+        within = sum(error <= TOLERANCE for error in plans)
+        print(f"  plan: {within} of {len(plans)} within 10%, median {np.median(plans):.1%}")
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__.partition("\n")[0])
+    parser.add_argument("workloads", nargs="*")
+    parser.add_argument("--sites", type=int, nargs=2, metavar=("FIRST", "LAST"))
     parser.add_argument("--seed", type=int, default=1)
-    parser.add_argument("--files", type=int, default=100_000)
-    parser.add_argument("--cartridges", type=int)
+    parser.add_argument("--files", type=int, default=200_000)
+    parser.add_argument("--each", action="store_true")
+    parser.add_argument("--json", type=Path, help="write every error here too")
     parser.add_argument("--jobs", type=int, default=4)
     parser.add_argument("--work", type=Path, default=Path(tempfile.gettempdir(), "carousel-bench"))
     args = parser.parse_args()
     args.work.mkdir(parents=True, exist_ok=True)
-    print("workload   took    limit   days forecast/simulated")
+    sites = [str(seed) for seed in range(args.sites[0], args.sites[1] + 1)] if args.sites else []
+    names, everything = args.workloads + sites or [*REFERENCE, *HARD], []
     with ProcessPoolExecutor(args.jobs, get_context("spawn")) as pool:
-        for line in pool.map(partial(compare, args), args.workloads):
-            print(line, flush=True)
+        for name, rows in zip(names, pool.map(partial(measure, args), names), strict=True):
+            everything += rows
+            long = [f"{r['campaign']} {worst(r):+.0%}" for r in rows if r["length_s"] > LONG_S]
+            short = [f"{worst(r):+.0%}" for r in rows if r["length_s"] <= LONG_S]
+            print(f"{name:<12}{', '.join(long)}", *["| under a day:"] * bool(short), *short)
+            for row in rows if args.each else ():
+                print(
+                    f"    {row['campaign']:<12}",
+                    *(f"{error:+.0%}" for error in row["errors"]),
+                    f"plan {row['plan']:+.0%}" if "plan" in row else "",
+                )
+            sys.stdout.flush()
+    summarise("Campaigns of over a day", [r for r in everything if r["length_s"] > LONG_S])
+    summarise("Shorter ones", [r for r in everything if r["length_s"] <= LONG_S])
+    if args.json:
+        args.json.write_text(json.dumps(everything))
+
+
+if __name__ == "__main__":
+    main()

@@ -13,7 +13,7 @@ CORE = SOURCE / "carousel" / "core"
 ORDER = [
     "__init__", "catalog", "durations", "interface", "timers", "peers/presence", "peers/node",
     "context", "plan", "peers", "buffer", "tasks", "recall", "outputs", "steps", "campaigns",
-    "people", "parts", "views", "scheduler", "engine", "outbox", "validate", "forecast",
+    "people", "parts", "forecast", "views", "scheduler", "engine", "outbox", "validate",
 ]  # fmt: skip
 # Classes whose fields only their own module writes, since a transition table there guards them.
 PRIVATE = {"Copy": "buffer/copies", "Store": "buffer/copies", "Backlog": "tasks/backlog"}

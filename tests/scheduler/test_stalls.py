@@ -3,7 +3,7 @@
 import pytest
 
 from carousel.protocol.commands import HoldCartridge, Limit
-from tests.scheduler.rig import FOR_GOOD, Site, each, groups, tidy
+from tests.scheduler.rig import FOR_GOOD, Site, each, groups, inventory, tidy
 
 
 def alarm_text(site):
@@ -92,6 +92,13 @@ def test_a_campaign_that_cannot_run_is_named_as_what_blocks_another(paused):
     site.tell("stuck", "suspend")
     site.wait(300)
     assert not site.status().alarms
+
+
+def test_a_large_task_is_not_called_hung_for_outlasting_small_ones():
+    site = Site(inventory([0] * 20, [10_000] + [500] * 19))
+    site.submit("reco", each(range(20)), seconds=[2_000] + [100] * 19)
+    site.wait(1_900)
+    assert site.status("reco").running == 1 and not site.status().alarms
 
 
 def test_held_tasks_raise_an_alarm_once_they_are_all_that_is_left():

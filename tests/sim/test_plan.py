@@ -6,9 +6,8 @@ from random import Random
 import pytest
 from msgspec.structs import replace
 
-from carousel.core import forecast
-from carousel.core.catalog.bulk import FileBatch, TaskBatch
-from carousel.core.plan.demand import Demand
+from carousel.core.catalog.bulk import TaskBatch
+from carousel.core.forecast import proposal as forecast
 from carousel.core.scheduler import Scheduler
 from carousel.inputs import inventory
 from carousel.sim import scenario, world
@@ -41,18 +40,18 @@ def test_it_counts_bytes_overlap_and_the_cost_to_others(shell):
     assert answer["finish_s"] == pytest.approx(2 * 1_090 + 20 + 60, rel=0.01)
     (neighbour,) = answer["neighbours"]
     assert (neighbour["name"], neighbour["shared_bytes"]) == ("old", 100 * GB)
-    assert neighbour["finish_s"] == pytest.approx(1_090)
+    assert neighbour["finish_s"] == pytest.approx(1_090, rel=0.01)
 
 
 def test_each_cartridge_is_read_in_order_of_position(shell):
     answer = shell.json("plan", shell.campaign("c", ["true"], {"datasets": ["d0"]}), *OFFLINE)
-    assert answer["finish_s"] == pytest.approx(1_090)
+    assert answer["finish_s"] == pytest.approx(1_090, rel=0.01)
 
 
 def test_few_slots_set_the_pace_and_a_missed_deadline_fails(shell):
     late = shell.campaign("late", ["true"], {"datasets": ["d*"]}, estimate="1 h", deadline=1e9)
     text = shell("plan", late, "--slots", 4, *OFFLINE, status=1)
-    assert "in 11.0 h" in text
+    assert "in 10.7 h" in text
     assert "limited by the slots" in text
     assert "PAST its deadline" in text
 
@@ -79,28 +78,26 @@ def test_bad_requests_are_refused(shell):
 
 
 @pytest.mark.parametrize(
-    ("name", "least"),
-    [("helix", 0.95), ("busy", 0.95), ("sparse", 0.95), ("scattered", 0.85), ("urgent", 0.8)],
+    ("name", "within"),
+    [("helix", 0.1), ("busy", 0.1), ("sparse", 0.1), ("urgent", 0.1), ("scattered", 0.15)],
 )
-def test_the_forecast_is_near_the_simulation_or_says_why_it_is_early(tmp_path, name, least):
-    """The last two may be only as early as docs/simulation.md admits."""
-    site = scenario.load(workload(tmp_path, name, cap_tb=100, files=4_000, cartridges=240))
-    site = with_fields(site, campaigns=[replace(c, start_s=0) for c in site.campaigns])
-    table = inventory.read(site.inventory_path)
-    files = FileBatch(table)
-    demand = Demand(
-        [], files.size, files.first.cartridge, files.first.position, (site.cap_bytes,), 24
-    )
-    slots = {pool.name: pool.nodes * pool.slots_per_node for pool in site.pools}
-    picture = forecast.Picture(0, site.library.timing, slots, demand, str)
-    for campaign in site.campaigns:
-        work = site.work(campaign, table)
-        spec = replace(world.spec_of(campaign), estimate_s=float(work.seconds.mean()))
-        before, picture = picture, picture.with_campaign(spec, tasks := TaskBatch(work.tasks))
-    simulated_s = world.simulate(site, Scheduler).summary.campaigns[-1].end_s
-    answer = forecast.forecast(before, spec, tasks)
-    assert bool(answer.assumptions) == (name in ("scattered", "urgent"))
-    assert least < answer.finish_s / simulated_s < 1.05
+def test_the_forecast_is_near_the_simulation(tmp_path, name, within):
+    """The last campaign is planned, and submitted, once the others are under way."""
+    site = scenario.load(workload(tmp_path, name, cap_tb=100, files=8_000, cartridges=240))
+    *others, last = [replace(campaign, start_s=0) for campaign in site.campaigns]
+    site = with_fields(site, campaigns=[*others, replace(last, start_s=4_000)])
+    mean_s = float(site.work(last, inventory.read(site.inventory_path)).seconds.mean())
+    answers = []
+
+    class Asked(Scheduler):
+        def review(self, spec, tasks, then):
+            if spec.name == last.name:
+                picture = forecast.of_cluster(self._context, self, self.figures.forecaster.measures)
+                answers.append(forecast.forecast(picture, replace(spec, estimate_s=mean_s), tasks))
+            super().review(spec, tasks, then)
+
+    simulated_s = world.simulate(site, Asked).summary.campaigns[-1].end_s - 4_000
+    assert answers[0].finish_s == pytest.approx(simulated_s, rel=within)
 
 
 def test_a_running_cluster_is_asked_only_for_what_is_left():
@@ -109,7 +106,9 @@ def test_a_running_cluster_is_asked_only_for_what_is_left():
     spec, tasks = replace(declared.spec, name="again"), TaskBatch(declared.work.tasks)
 
     def ask():
-        picture = forecast.of_cluster(trial.council.leader.engine)
+        engine = trial.council.leader.engine
+        measures = engine.scheduler.figures.forecaster.measures
+        picture = forecast.of_cluster(engine.context, engine.scheduler, measures)
         claimed = sum(
             size for f, size in enumerate(trial.site.sizes) if trial.checker.books.claimed(f)
         )

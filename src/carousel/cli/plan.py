@@ -107,7 +107,7 @@ def _from_files(
     from msgspec.structs import replace
 
     from carousel.core.catalog.bulk import FileBatch, TaskBatch, Texts
-    from carousel.core.forecast import Picture, forecast
+    from carousel.core.forecast.proposal import Picture, forecast
     from carousel.core.plan.demand import Demand
     from carousel.inputs import campaign, inventory, resolve
     from carousel.tape.machine import timing_of

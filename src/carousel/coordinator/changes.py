@@ -13,7 +13,7 @@ from pathlib import Path
 from carousel.coordinator import preparation, steps, superseding, tables
 from carousel.coordinator.callers import Caller
 from carousel.coordinator.context import LeaderContext
-from carousel.core import forecast
+from carousel.core.forecast import proposal
 from carousel.errors import BadInput
 from carousel.inputs.campaign import require_tape
 from carousel.inputs.resolve import TASKS_SCHEMA
@@ -90,13 +90,15 @@ async def plan(leading: LeaderContext, submission: Submission) -> Forecast:
         answer = await _resolve(leading, submission, path, left)
         if not answer.accepted:
             raise BadInput(answer.outcome.message)
-        picture = forecast.of_cluster(leading.leader.engine_now())
+        engine = leading.leader.engine_now()
+        measures = engine.scheduler.figures.forecaster.measures
+        picture = proposal.of_cluster(engine.context, engine.scheduler, measures)
         file_name = partial(preparation.file_name, leading.inventory_paths(moves=False))
         picture = replace(picture, file_name=file_name)
         tasks = await asyncio.to_thread(tables.MappedTasks, path)
         rows = len(leading.catalog.files) + len(tasks.inputs)
         return await leading.offload.run_large(
-            rows, forecast.forecast, picture, submission.spec, tasks
+            rows, proposal.forecast, picture, submission.spec, tasks
         )
 
 

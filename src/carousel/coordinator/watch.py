@@ -1,6 +1,7 @@
 """What a coordinator knows beyond its core: how the others are, and the history of the charts."""
 
 import asyncio
+import logging
 import math
 from typing import NoReturn
 
@@ -12,6 +13,7 @@ from carousel.config import CoordinatorConfig, Site
 from carousel.coordinator import access, detours
 from carousel.coordinator.leader import Leader
 from carousel.core.catalog import account
+from carousel.core.interface import Job
 from carousel.errors import CarouselError
 from carousel.net import http
 from carousel.protocol.alarms import Alarm
@@ -19,8 +21,11 @@ from carousel.protocol.status import CoordinatorStatus, Sample, Status
 
 MAX_SAMPLES = 600
 POLL_S = 1
+FORECAST_WAIT_S = 0.3
 HISTORY_COPY_S = 10
 POLL_TIMEOUT = aiohttp.ClientTimeout(total=2)
+
+log = logging.getLogger(__name__)
 
 
 class Watch:
@@ -28,13 +33,15 @@ class Watch:
         self._site, self._name, self._session = site, name, session
         self._others: dict[str, CoordinatorStatus] = {}
         self._counting = asyncio.Lock()
+        self._forecasting: asyncio.Task[None] | None = None
         self.history: list[Sample] = []
         self.client_detoured_at = -math.inf  # on the monotonic clock
 
     async def status(self, leader: Leader) -> Status:
         await self._count_buffer(leader)
+        await self._forecast(leader)
         engine = leader.engine_now()
-        status = engine.scheduler.status()
+        status = engine.scheduler.figures.status()
         doubted = engine.outputs.doubted()
         for row in status.campaigns:
             campaign = leader.catalog.campaign_ids[row.name]
@@ -102,6 +109,12 @@ class Watch:
                 self.history = msgspec.json.decode(data, type=list[Sample])
                 await asyncio.sleep(HISTORY_COPY_S)
 
+    async def _forecast(self, leader: Leader) -> None:
+        """A large site's takes a second or so. Meanwhile `status` gives the last one."""
+        if job := leader.engine_now().scheduler.figures.forecaster.job():
+            self._forecasting = asyncio.create_task(_work_out(job))
+            await asyncio.wait([self._forecasting], timeout=FORECAST_WAIT_S)
+
     async def _count_buffer(self, leader: Leader) -> None:
         async with self._counting:
             if job := leader.engine_now().scheduler.figures.slow_count():
@@ -122,3 +135,14 @@ class Watch:
                 return await reply.read()
         except (*http.UNREACHABLE, CarouselError):
             return None
+
+
+async def _work_out(job: Job) -> None:
+    """`status` is needed most when something is wrong, so it does not fall with the forecast."""
+    ends = None
+    try:
+        ends = await asyncio.to_thread(job.work)
+    except Exception:
+        log.exception("The forecast failed")
+    finally:
+        job.then(ends)

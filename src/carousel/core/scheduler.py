@@ -164,6 +164,7 @@ class Scheduler(Observed):
         return nodes
 
     def status(self) -> Status:
+        self.figures.forecaster.refresh()
         return self.figures.status()
 
     def cartridge_map(self) -> CartridgeMap:

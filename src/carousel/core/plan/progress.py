@@ -4,6 +4,7 @@ A claimed file is *unread* until it is ordered. It is *owed* in between if a tas
 been started: room is then booked for it, and the drives are in debt until they have read it.
 """
 
+import copy
 from collections.abc import Iterable
 
 import numpy as np
@@ -43,6 +44,12 @@ class Progress:
         self._kind_unread, self._kind_owed = self.unread_by_kind.data, self.owed_by_kind.data
         self._pairs = np.nonzero(plan.kinds.readers)
         self._lots: dict[int, Ints] = {}
+
+    def detached(self) -> "Progress":
+        """A copy for counting by lot alone, in which what is owed is unread."""
+        other = copy.copy(self)
+        other.unread, other.owed = self.unread + self.owed, np.zeros(len(self.owed))
+        return other
 
     def strike(self, file: int) -> None:
         """The file has been ordered, or is not to be read after all."""

@@ -64,6 +64,11 @@ class Share:
         """Whether it goes its own way, instead of riding with the campaigns around it."""
         return self.urgent or self.critical or self.favoured
 
+    @property
+    def enough(self) -> float:
+        """Drives. A visit leaves nothing out for it if whole cartridges can feed it so well."""
+        return math.inf if self.urgent or self.favoured else 1.5 * self.appetite
+
     def served(self, drives: float) -> float:
         """How well it would be served with so many drives."""
         return drives / self.drive_weight
@@ -131,6 +136,17 @@ def goes_narrow(share: Share, supply: Supply) -> bool:
     files bring along have enough, those other files are what keeps the drives busy.
     """
     return is_hungry(share, supply) and share.express and (share.favoured or not supply.riders_fed)
+
+
+def wants_more(share: Share, supply: Supply) -> bool:
+    """A backlog is no use beyond what a drive or two can bring, and costs mounts."""
+    most = max(2 * share.appetite, 1)
+    return not supply.crowded and (not supply.fullness or supply.inflow < most)
+
+
+def is_pressing(share: Share, supply: Supply) -> bool:
+    """Whether its slots run dry, so that it may take a drive from one that is well served."""
+    return goes_narrow(share, supply) and 2 * supply.fullness < 1 and supply.inflow < share.appetite
 
 
 def favours(

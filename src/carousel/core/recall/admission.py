@@ -71,6 +71,9 @@ class Admission:
         unanswered = chain(self._buffer.deleting.values(), self._visits.strays())
         return all(copy.store.node.away for copy in unanswered)
 
+    def route_of(self, visit: Visit) -> Route | None:
+        return self._routes.get(visit.id) if self._bound else None
+
     def holds_up(self, campaign: int, other: int) -> bool:
         """Whether the first is over budget, and keeps files of the second from being read."""
         return (campaign, other) in self.budgets.barring

@@ -5,7 +5,14 @@ import numpy as np
 from carousel.core.buffer.copies import Buffer
 from carousel.core.plan.demand import Floats
 from carousel.core.plan.planner import LEAD
-from carousel.core.plan.shares import Supply, goes_narrow, is_hungry, precedence
+from carousel.core.plan.shares import (
+    Supply,
+    goes_narrow,
+    is_hungry,
+    is_pressing,
+    precedence,
+    wants_more,
+)
 from carousel.core.recall.budgets import Budgets
 from carousel.core.recall.course import Course
 from carousel.core.recall.outlook import Outlook
@@ -52,9 +59,7 @@ class Claims:
         return is_hungry(self._outlook.shares[campaign], self._supply[campaign])
 
     def wants_more(self, campaign: int) -> bool:
-        """A backlog is no use beyond what a drive or two can bring, and costs mounts."""
-        supply, appetite = self._supply[campaign], self._outlook.shares[campaign].appetite
-        return not supply.crowded and (not supply.fullness or supply.inflow < max(2 * appetite, 1))
+        return wants_more(self._outlook.shares[campaign], self._supply[campaign])
 
     def has_only_minor_files(self, campaign: int) -> bool:
         kinds, column = self._progress.plan.kinds, self._progress.column[campaign]
@@ -77,7 +82,7 @@ class Claims:
             helps=own if share.express else kin,
             kin=own if share.express and free else kin,
             narrow=narrow,
-            enough=np.inf if share.urgent or share.favoured else 1.5 * share.appetite,
+            enough=share.enough,
         )
 
     def victim(self, campaign: int, routes: dict[int, Route]) -> int | None:
@@ -86,8 +91,7 @@ class Claims:
         """
         progress, shares, supply = self._progress, self._outlook.shares, self._supply[campaign]
         share, column = shares[campaign], progress.column[campaign]
-        pressing = goes_narrow(share, supply) and 2 * supply.fullness < 1
-        pressing &= supply.inflow < share.appetite
+        pressing = is_pressing(share, supply)
         bar, open_ = (
             UNFAIR_FACTOR * share.served(supply.inflow + 1),
             ~progress.flags(self._budgets.soft),

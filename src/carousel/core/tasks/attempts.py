@@ -90,6 +90,11 @@ class TaskQueue(Backlog):
         return self.campaign.facts.counts[TaskState.OPEN]
 
     @property
+    def forming(self) -> bool:
+        """It is a step, and more of its tasks will be formed."""
+        return bool(self.campaign.step) and self.campaign.facts.growing
+
+    @property
     def backlog_bytes(self) -> float:
         """About what its ready and resting tasks pin."""
         return (self.ready_bytes + self.resting_bytes) * self.distinct
@@ -206,6 +211,11 @@ class Worker:
         """Whether it should be given a task that takes so long, or somewhat longer."""
         fresh_s = FRESH_SHARE * (self.deadline - self.joined_at)
         return self.deadline - now >= max(seconds, min(DEADLINE_MARGIN * seconds, fresh_s))
+
+    def fitting(self, needs: Resources) -> int:
+        """How many such tasks it can run at once."""
+        pairs = zip(_amounts(needs), _amounts(self.resources), strict=True)
+        return min([self.slots, *[limit // need for need, limit in pairs if need and limit]])
 
     def has(self, needs: Resources, taken: list[int]) -> bool:
         return all(

@@ -24,6 +24,8 @@ class RunTimes:
     def __init__(self, estimate_s: float | None) -> None:
         self.samples: deque[tuple[int, float]] = deque(maxlen=SAMPLES)  # input bytes, seconds
         self.unseen = 0  # samples added since the last fit
+        self.slot_s = 0.0  # that its attempts have held slots for, whatever came of them
+        self.done_bytes = 0  # the inputs of those with a result, and a byte for each
         self._ebbing = False
         self._tide = (-math.inf, 0)  # when the number running was last steady, and that number
         self.typical_s = estimate_s

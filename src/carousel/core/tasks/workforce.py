@@ -116,6 +116,7 @@ class Workforce:
                 times = queue.times
                 times.samples.append((run.input_bytes, result.seconds))
                 times.unseen += 1
+                times.done_bytes += run.input_bytes + 1
                 if attempt > queue.breaker.won:
                     queue.breaker.won = attempt
                 if attempt > breaker.won:
@@ -305,6 +306,8 @@ class Workforce:
     def _free_slot(self, run: Run) -> None:
         run.in_slot = False
         run.worker.load -= 1
+        if run.started != NOT_STARTED:
+            run.queue.times.slot_s += self._context.now - run.started
         if run.needs:
             run.worker.count(run.needs, -1)
 

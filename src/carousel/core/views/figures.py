@@ -12,16 +12,17 @@ from carousel.core.buffer.copies import ORDERED
 from carousel.core.catalog.campaign import LAST_CLAIMING
 from carousel.core.catalog.records import Phase, TaskState
 from carousel.core.context import Context
+from carousel.core.forecast.forecaster import Forecaster
 from carousel.core.interface import Job
 from carousel.core.peers.node import LiveNode
 from carousel.core.plan.demand import Ints, sums
 from carousel.core.plan.progress import Progress
 from carousel.core.tasks.attempts import NOT_STARTED, Pool, TaskQueue
-from carousel.core.tasks.runtimes import OVERDUE_FACTOR
 from carousel.core.views.alarms import alarms
 from carousel.core.views.observed import Observed
-from carousel.core.views.stalls import Stalls, committed, mean_run_s
-from carousel.core.views.why import tape_obstacle, why
+from carousel.core.views.stalls import Stalls, committed
+from carousel.core.views.unknowns import why_unknown
+from carousel.core.views.why import why
 from carousel.protocol import status as s
 from carousel.protocol.base import first_id
 from carousel.protocol.tape import Drive
@@ -66,10 +67,12 @@ class Figures:
         self._ordered_for: Ints | None = None
         self._totals: tuple[int, Ints] = (-1, np.zeros(0, np.int64))
         self.stalls = Stalls(context, scheduler)
+        self.forecaster = Forecaster(context, scheduler)
         self.mark()
 
     def mark(self) -> None:
         self.stalls.observe()
+        self.forecaster.measures.observe()
         done = {queue.id: committed(queue) for queue in self._of.queues.all}
         now, visits = self._context.now, self._of.visits
         taken = sum([visit.mounted for visit in visits.open.values()])
@@ -100,7 +103,7 @@ class Figures:
         self.stalls.observe()
         unstarted = self._unstarted()
         campaigns = [
-            self._campaign(queue, count, left, unstarted[queue.id]) for queue in self._of.queues.all
+            self._campaign(queue, count, unstarted[queue.id]) for queue in self._of.queues.all
         ]
         status = s.Status(
             at=context.now,
@@ -287,13 +290,14 @@ class Figures:
         elapsed_s = self._context.now - self._marks[0].at
         return (now_count - then_count) / elapsed_s if elapsed_s > 0 else 0.0
 
-    def _campaign(
-        self, queue: TaskQueue, count: _Count, left: Ints, unstarted: int
-    ) -> s.CampaignStatus:
+    def _campaign(self, queue: TaskQueue, count: _Count, unstarted: int) -> s.CampaignStatus:
         campaign, facts = queue.campaign, queue.campaign.facts
         counts, done, reason = facts.counts, committed(queue), why(self._context, self._of, queue)
         rate = self._rate(done, self._marks[0].committed.get(queue.id, 0))
-        stalled, ended = self.stalls.stalled(queue, reason), not campaign.unfinished
+        stalled, ended = (
+            self.stalls.stalled(queue, reason),
+            not (campaign.unfinished or queue.forming),
+        )
         resting = stalled or (queue.stalled and not queue.runs)
         unknown = "" if ended else self._no_forecast(queue, reason, stalled)
         return s.CampaignStatus(
@@ -324,7 +328,7 @@ class Figures:
             mean_task_s=facts.committed_seconds / done if done else None,
             submitted_at=facts.declared.at,
             finished_at=facts.finished_at,
-            forecast_at=None if unknown or ended else self._forecast(queue, left),
+            forecast_at=None if unknown or ended else self.forecaster.end_at(queue.id),
             no_forecast=unknown,
             stalled_s=self.stalls.still_s(queue) if stalled else None,
             deadline=campaign.spec.deadline,
@@ -332,8 +336,7 @@ class Figures:
         )
 
     def _state(self, queue: TaskQueue) -> s.CampaignState:
-        facts = queue.campaign.facts
-        forming = bool(queue.campaign.step) and facts.growing
+        facts, forming = queue.campaign.facts, queue.forming
         if facts.phase != Phase.CANCELLED and not (queue.campaign.unfinished or forming):
             return "done"
         if facts.phase in PHASES:
@@ -346,49 +349,12 @@ class Figures:
         return "running" if queue.open_tasks or sweep_due else "held"
 
     def _no_forecast(self, queue: TaskQueue, reason: s.Why, stalled: bool) -> str:
-        """Why its end is not known, or nothing if it is."""
-        of, run_s = self._of, mean_run_s(queue)
-        usual = reason.limit in ("none", "drives", "slots", "buffer", "parent")
-        if stalled or reason.blocked or not (usual and queue.live and queue.open_tasks):
+        usual = reason.limit in s.ORDINARY_LIMITS and queue.live
+        if stalled or reason.blocked or not (usual and (queue.open_tasks or queue.forming)):
             return reason.message
-        if not queue.campaign.step and (obstacle := tape_obstacle(self._context, of, queue)):
-            return obstacle.message
         if self._settling():
             return "the leader is new, and has yet to hear from every node"
-        if not of.admission.progress:
-            return "the leader is still making its plan"
-        if not queue.slots:
-            return "no worker can take its tasks"
-        if run_s is None:
-            return "no task has finished yet, and the campaign gives no estimate"
-        if hung := self.stalls.hung(queue):
-            return f"task {queue.campaign.tasks.names[hung[0].task]} runs far longer than expected"
-        first = next(iter(queue.runs.values()))[0] if queue.runs and not committed(queue) else None
-        if first and NOT_STARTED < first.started < self._context.now - OVERDUE_FACTOR * run_s:
-            return f"no task has finished yet, though the estimate was {duration(run_s)}"
-        return ""
-
-    def _forecast(self, queue: TaskQueue, left: Ints) -> float:
-        """The later of when the drives reach its last file and when its slots can be through."""
-        of, progress, timing = self._of, self._of.admission.progress, self._of.timing
-        run_s = mean_run_s(queue) or 0
-        if queue.campaign.step or not (progress and timing and of.drives):  # it waits for no tape
-            return self._context.now + run_s * max(queue.open_tasks / queue.slots, 1)
-        before = left[progress.left_bytes(queue.id) > 0]
-        priority = queue.campaign.facts.priority
-        rivals = [o for o in of.queues.live.values() if o.open_tasks and o is not queue]
-        tape_bytes = float(before.sum())
-        if any(other.campaign.facts.priority < priority for other in rivals):
-            facts = queue.campaign.facts
-            own_bytes = (facts.input_bytes - facts.committed_input_bytes) * queue.distinct
-            tape_bytes = min(tape_bytes, own_bytes)
-        mounts_s = int(np.count_nonzero(before)) * (timing.mount_s + timing.unmount_s)
-        tape_s = (tape_bytes / timing.drive_bytes_per_s + mounts_s) / of.drives
-        # Each task that shares a file with one of its own runs in the same stretch of the sweep.
-        running = min(len(queue.runs), queue.slots)
-        crowded = queue.id in of.queues.waiting and running
-        slots_s = run_s * queue.open_tasks / (running if crowded else queue.slots)
-        return self._context.now + max(tape_s + run_s, slots_s)
+        return why_unknown(self._context, self._of, self.forecaster, queue)
 
     def _buffer(self, count: _Count) -> s.BufferStatus:
         buffer, now = self._of.buffer, self._context.now

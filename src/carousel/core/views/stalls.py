@@ -100,12 +100,19 @@ class Stalls:
         return silent_s if silent_s > self._tape_patience_s() else None
 
     def hung(self, queue: TaskQueue) -> list[Run]:
-        """The first attempts of tasks whose every attempt has run far too long, oldest first."""
-        before = self._context.now - self.run_patience_s(queue)
+        """The first attempts of tasks whose every attempt has run far too long, oldest first.
+        One with more input than usual is given more time in proportion.
+        """
+        now, patience_s = self._context.now, self.run_patience_s(queue)
+        sizes = [size for size, _ in queue.times.samples]
+        usual_bytes = max(
+            sum(sizes) / len(sizes) if sizes else queue.task_bytes / queue.distinct, 1
+        )
         found = [
             runs[0]
             for runs in islice(queue.runs.values(), MAX_RUNS_EXAMINED)
-            if NOT_STARTED < max(run.started for run in runs) < before
+            if (started := max(run.started for run in runs)) != NOT_STARTED
+            and now - started > patience_s * max(runs[0].input_bytes / usual_bytes, 1)
             and all(run.in_slot for run in runs)
         ]
         return sorted(found, key=lambda run: run.started)
@@ -128,13 +135,11 @@ class Stalls:
         if queue.failing or not queue.runs:
             return False
         # Attempts that begin again and again, and never commit, are each young.
-        patience_s = self.run_patience_s(queue)
-        before, tries, hung = self._context.now - patience_s, queue.tries, len(self.hung(queue))
-        if hung == min(len(queue.runs), MAX_RUNS_EXAMINED):
+        hung = {run.task for run in self.hung(queue)}
+        if len(hung) == min(len(queue.runs), MAX_RUNS_EXAMINED):
             return False
-        return self.still_s(queue) <= patience_s or any(
-            tries.get(task, 0) < PATIENCE and not NOT_STARTED < runs[-1].started < before
-            for task, runs in queue.runs.items()
+        return self.still_s(queue) <= self.run_patience_s(queue) or any(
+            queue.tries.get(task, 0) < PATIENCE and task not in hung for task in queue.runs
         )
 
     def _tape_patience_s(self) -> float:

@@ -1,6 +1,7 @@
 """What limits a campaign now, and the commands that would help."""
 
 import shlex
+from collections import Counter
 from typing import Literal
 
 from carousel.core.catalog.records import Phase, TaskState
@@ -337,7 +338,8 @@ def _by_tape(context: Context, of: Observed, queue: TaskQueue) -> Why:
     if progress is None:
         return Why(limit="buffer", message="the storage nodes have yet to report what they hold")
     cartridges = set(progress.left_bytes(queue.id).nonzero()[0].tolist())
-    if not cartridges and not of.visits.reading:
+    staged = queue.ready_tasks() + len(queue.runs) >= queue.open_tasks
+    if staged or (not cartridges and not of.visits.reading):
         return Why(limit="none", message="all its files are staged, and its last tasks are running")
     if of.visits.peer is None:
         return Why(limit="drives", message="the tape service is not connected")
@@ -367,11 +369,35 @@ def _by_tape(context: Context, of: Observed, queue: TaskQueue) -> Why:
             f"drives wait for room: {size(of.buffer.used_bytes)} of {size(of.buffer.room_bytes)} "
             "is in use"
         )
-        return Why(limit="buffer", message=message, commands=lift * limited)
-    message = f"it goes at the pace of {count(admission.drives, 'drive')}"
+        accounts = sorted(admission.budgets.accounts.values(), key=lambda a: -a.charge)
+        holders = [a.queue for a in accounts[:MAX_RIVALS] if 2 * a.charge >= accounts[0].charge]
+        message += f", most of all by {_names(holders)}" * (len(accounts) > 1)
+        names = [other.campaign.name for other in holders if other is not queue]
+        return Why(limit="buffer", message=message, blockers=names, commands=lift * limited)
+    message, names = _whose_drives(of, queue)
     if (share := of.figures.drives_at_work()) < HELD_UP_SHARE:
         message += (
             f", but reads and mounts lately took only {share:.0%} of their time: the rest went on "
             "seeks, or on waiting for the storage nodes or the leader"
         )
-    return Why(limit="drives", message=message, commands=[] if site.drive_limit is None else lift)
+    commands = [] if site.drive_limit is None else lift
+    return Why(limit="drives", message=message, blockers=names, commands=commands)
+
+
+def _whose_drives(of: Observed, queue: TaskQueue) -> tuple[str, list[str]]:
+    """Its part of what the drives are reading, and the campaigns that have most of the rest."""
+    admission, drives = of.admission, count(of.admission.drives, "drive")
+    column = admission.progress.column.get(queue.id) if admission.progress else None
+    mounted = [visit for visit in of.visits.open.values() if visit.mounted]
+    routes = [route for route in map(admission.route_of, mounted) if route]
+    if column is None or not routes:
+        return f"it goes at the pace of {drives}", []
+    part = sum([route.feeds.item(column) for route in routes]) / len(routes)
+    taken = Counter(
+        r.campaign for r in routes if r.campaign != queue.id and 2 * r.feeds[column] < 1
+    )
+    if not taken:
+        return f"it goes at the pace of {drives}", []
+    rivals = [of.queues.all[campaign] for campaign, _ in taken.most_common(MAX_RIVALS)]
+    message = f"it has {part:.0%} of the reading of {drives}, which also work for {_names(rivals)}"
+    return message, [other.campaign.name for other in rivals]

@@ -1,0 +1,92 @@
+"""The running campaigns' ends, worked out when somebody asks and kept for a while."""
+
+import math
+from dataclasses import dataclass, field
+from functools import partial
+
+from carousel.core.context import Context
+from carousel.core.forecast import replay
+from carousel.core.forecast.measures import Measures
+from carousel.core.forecast.scene import Scene
+from carousel.core.interface import Job
+from carousel.core.parts import Parts
+from carousel.core.tasks.attempts import TaskQueue
+
+# A forecast stands for this long for each unit of its effort, which takes about 15 µs. So
+# forecasts cost the leader about a hundredth of its time, however often it is asked.
+KEEP_S_PER_EFFORT = 1.5e-3
+
+
+@dataclass(frozen=True, slots=True)
+class _Made:
+    at: float = -math.inf
+    until: float = -math.inf
+    basis: object = None
+    asked: frozenset[int] = frozenset()  # the campaigns that were in it
+    ends: dict[int, replay.End] = field(default_factory=dict)
+
+
+class Forecaster:
+    def __init__(self, context: Context, parts: Parts) -> None:
+        self._context, self._of = context, parts
+        self.measures = Measures(context, parts)
+        self._made, self._making = _Made(), False
+
+    def job(self) -> Job | None:
+        """If a new forecast is due. Its `then` must be called, with None if the work has failed."""
+        of, course, now = self._of, self._of.admission.course, self._context.now
+        if self._making or not (course and of.timing and of.buffer.room_bytes):
+            return None
+        queues = [
+            queue
+            for queue in self.played()
+            if queue.id in course.progress.column or queue.campaign.step
+        ]
+        timed = [(q.id, q.campaign.facts.priority, not q.times.done_bytes) for q in queues]
+        basis, asked = (timed, of.drives), frozenset(queue.id for queue in queues)
+        if not queues or (basis == self._made.basis and now < self._made.until):
+            return None
+        works, progress = {q.id: self.measures.work(q) for q in queues}, course.progress
+        scene = Scene(
+            progress=progress.detached(),
+            survey=course.survey,
+            works=works,
+            timing=of.timing,
+            drives=max(of.drives, 1),
+            room_bytes=of.buffer.room_bytes,
+            pools=of.slots,
+            visits=self.measures.visits(),
+            tape_factor=self.measures.tape_factor,
+        )
+        self._making = True
+        return Job(partial(replay.ends, scene), partial(self._keep, now, basis, asked))
+
+    def played(self) -> list[TaskQueue]:
+        """Those that run, or whose workers are away for now. The others wait for a person."""
+        loads = self._of.admission.outlook.loads
+        return [
+            queue
+            for queue in self._of.queues.running.values()
+            if (queue.open_tasks or queue.forming)
+            and not (queue.campaign.facts.paused or queue.breaker.tripped)
+            and (queue.slots or (queue.id in loads and loads[queue.id].usual_slots))
+        ]
+
+    def refresh(self) -> None:
+        """On the spot, unless the caller has taken the job elsewhere."""
+        if job := self.job():
+            job.then(job.work())
+
+    def covers(self, campaign: int) -> bool:
+        return campaign in self._made.asked
+
+    def end_at(self, campaign: int) -> float | None:
+        end = self._made.ends.get(campaign)
+        return max(self._made.at + end.after_s, self._context.now) if end else None
+
+    def _keep(
+        self, at: float, basis: object, asked: frozenset[int], ends: replay.Ends | None
+    ) -> None:
+        ends, self._making = ends or replay.Ends({}, 10_000), False
+        until = at + KEEP_S_PER_EFFORT * ends.effort
+        self._made = _Made(at, until, basis, asked, ends.by_campaign)

@@ -1,0 +1,180 @@
+"""What has been seen of run times, slots and the library, in the form that a replay takes."""
+
+import math
+from collections import deque
+from itertools import islice
+
+import numpy as np
+
+from carousel.core.catalog.records import TaskState
+from carousel.core.context import Context
+from carousel.core.forecast import lengths
+from carousel.core.forecast.scene import OpenVisit, Work
+from carousel.core.parts import Parts
+from carousel.core.plan.demand import Floats
+from carousel.core.tasks.attempts import NOT_STARTED, TaskQueue
+from carousel.core.tasks.runtimes import SAMPLES
+
+# Run times are taken over this much of a campaign, or this many tasks if that is more. So a change
+# is soon followed, and chance does not move the forecast.
+MEMORY_SHARE, MEMORY_TASKS = 1 / 10, 2_000
+MARKS = 8  # in that stretch
+MAX_EXAMINED = 512  # of a campaign's running tasks, and of its others
+TAPE_MEMORY_VISITS = 200
+# A library that seems to keep its timing to within this factor is taken to keep it. From twice as
+# far off, what is seen counts in full.
+TAPE_NOISE = 1.1
+
+
+class Measures:
+    def __init__(self, context: Context, parts: Parts) -> None:
+        self._context, self._of = context, parts
+        self._marks: dict[int, deque[tuple[float, int]]] = {}  # slot seconds and bytes, by campaign
+        self._tape_seen = (context.now, 0, 0, 0)  # when; drives at work; bytes read; mounts
+        self._held_s = self._due_s = self._mounts = 0.0
+
+    def observe(self) -> None:
+        """Call at each round."""
+        for queue in self._of.queues.running.values():
+            times, facts = queue.times, queue.campaign.facts
+            marks = self._marks.setdefault(queue.id, deque([(0.0, 0)], MARKS + 1))
+            share = max(MEMORY_SHARE, MEMORY_TASKS / max(queue.campaign.tasks.count, 1))
+            if times.done_bytes - marks[-1][1] > share * facts.input_bytes / MARKS:
+                marks.append((times.slot_s, times.done_bytes))
+        self._observe_tape()
+
+    @property
+    def tape_factor(self) -> float:
+        """Drives' time with reads on order, over what the library's timing explains."""
+        if self._mounts < 2 * max(self._of.drives, 1) or not (self._due_s and self._held_s):
+            return 1.0
+        factor = self._held_s / self._due_s
+        trust = min(max(abs(math.log(factor)) / math.log(TAPE_NOISE) - 1, 0), 1)
+        return math.pow(factor, trust)
+
+    def work(self, queue: TaskQueue) -> Work:
+        campaign, facts, now = queue.campaign, queue.campaign.facts, self._context.now
+        running, age_s = self._running(queue)
+        each, unstarted = len(queue.runs) / max(len(running), 1), queue.open_tasks - len(queue.runs)
+        waiting = self._waiting(queue, each * running.sum())
+        model = self._lengths(queue, (running, age_s), each)
+        run_s = float(model.mean_s(waiting).mean())
+        rest_s = running_s = 0.0
+        if len(running) and model.scale:
+            rest_s = each * float(model.rest_s(running, age_s).sum())
+            running_s = model.last_end_s(running, age_s, each)
+        ready = min(queue.ready_tasks() + len(queue.resting), max(unstarted, 0))
+        unstarted += self._unformed(queue)
+        load, deadline = self._of.admission.outlook.loads.get(queue.id), campaign.spec.deadline
+        slots = (load and load.usual_slots) or queue.slots or math.inf
+        width = self._width(queue)
+        return Work(
+            priority=facts.priority,
+            pools=queue.pools,
+            slots=slots / width,
+            run_s=run_s,
+            task_bytes=0 if campaign.step else queue.task_bytes,
+            unstarted=max(unstarted, 0),
+            unready_s=run_s * max(unstarted - ready, 0),
+            seconds=model.examples_s(waiting),
+            ready_s=run_s * ready + rest_s,
+            running_s=running_s,
+            width=width,
+            deadline_s=math.inf if deadline is None else deadline - now,
+            parent=campaign.step.parent.id if campaign.step else None,
+        )
+
+    def visits(self) -> list[OpenVisit]:
+        found = []
+        for visit in sorted(self._of.visits.open.values(), key=lambda visit: not visit.mounted):
+            if route := self._of.admission.route_of(visit):
+                files = np.array([copy.file for copy in visit.pending.values()], np.int64)
+                more = visit.more and not route.errand
+                found.append(
+                    OpenVisit(
+                        visit.cartridge, route.campaign, files, visit.mounted, more, route.narrow
+                    )
+                )
+        return found
+
+    def _unformed(self, queue: TaskQueue) -> int:
+        """The tasks that a step has yet to form, if it goes on as it has."""
+        if not ((step := queue.campaign.step) and queue.campaign.facts.growing):
+            return 0
+        parent = self._of.queues.all[step.parent.id]
+        done = parent.campaign.facts.counts[TaskState.COMMITTED]
+        return round(step.keys * (parent.open_tasks + self._unformed(parent)) / max(done, 1))
+
+    def _running(self, queue: TaskQueue) -> tuple[Floats, Floats]:
+        """The sizes and ages of some of its running tasks, evenly spread."""
+        some = islice(queue.runs.values(), 0, None, len(queue.runs) // MAX_EXAMINED + 1)
+        rows = [(runs[-1].input_bytes + 1, runs[-1].started) for runs in some]
+        size, started = np.array(rows, np.float64).reshape(-1, 2).T
+        return size, np.where(started == NOT_STARTED, 0, self._context.now - started)
+
+    def _waiting(self, queue: TaskQueue, running_bytes: float) -> Floats:
+        """The sizes of some of its other open tasks, scaled to the mean of them all."""
+        campaign, facts, batch = queue.campaign, queue.campaign.facts, queue.campaign.tasks
+        tasks = np.arange(0, batch.count, batch.count // MAX_EXAMINED + 1)
+        tasks = tasks[campaign.state[tasks] == TaskState.OPEN]
+        tasks = tasks[[task not in queue.runs for task in tasks.tolist()]] if len(tasks) else tasks
+        size = np.array([facts.input_bytes / max(batch.count, 1) + 1])
+        if step := campaign.step:
+            keys = step.key.values[tasks] if len(tasks) else slice(-MAX_EXAMINED, None)
+            return step.size.values[keys] + 1.0 if batch.count else size
+        if len(tasks):
+            size = lengths.sizes_of(batch, tasks, self._context.catalog.files.size)
+        if batch.count >= MAX_EXAMINED and queue.open_tasks > 4 * len(queue.runs):
+            given_up = batch.count - queue.open_tasks - sum(facts.counts[TaskState.COMMITTED :])
+            left_bytes = facts.input_bytes - facts.committed_input_bytes - running_bytes
+            size *= (
+                max(left_bytes, 0) / (queue.open_tasks - len(queue.runs) + given_up) + 1
+            ) / size.mean()
+        return size
+
+    def _lengths(
+        self, queue: TaskQueue, running: tuple[Floats, Floats], each: float
+    ) -> lengths.Lengths:
+        """In a slot's time, so failures, duplicates and transfers count. A new leader has only the
+        commands' own run times at first, and a new campaign only its owner's estimate.
+        """
+        times, facts = queue.times, queue.campaign.facts
+        done = sum(facts.counts[TaskState.COMMITTED :])
+        if not times.done_bytes or len(times.samples) < min(done, SAMPLES):
+            mean_s = facts.committed_seconds / done if done else queue.campaign.spec.estimate_s
+            if queue.campaign.step:
+                return lengths.Lengths(mean_s or 0, power=0)
+            mean_bytes = (
+                facts.committed_input_bytes / done
+                if done
+                else facts.input_bytes / queue.campaign.tasks.count
+            )
+            return lengths.guess(mean_s or 0, mean_bytes + 1)
+        slot_s, done_bytes = self._marks[queue.id][0] if queue.id in self._marks else (0, 0)
+        s_per_byte = (times.slot_s - slot_s) / (times.done_bytes - done_bytes)
+        size, seconds = np.array(times.samples).T
+        # Ages are in a slot's time too, and the samples in the command's.
+        seconds = seconds * s_per_byte * (size + 1).sum() / max(seconds.sum(), 1e-9)
+        weight = each * len(size) / max(done, len(size))
+        return lengths.fit((size + 1, seconds), running, weight, s_per_byte)
+
+    def _width(self, queue: TaskQueue) -> float:
+        if not queue.has_needs:
+            return 1
+        pools = [pool for pool in self._of.workforce.pools.values() if pool.name in queue.pools]
+        workers = [worker for pool in pools for worker in pool.workers.values()]
+        fitting = sum([worker.fitting(queue.needs) for worker in workers])
+        return max(queue.slots / fitting, 1) if fitting else 1
+
+    def _observe_tape(self) -> None:
+        now, visits, course = self._context.now, self._of.visits, self._of.admission.course
+        then, drives, read_bytes, mounts = self._tape_seen
+        working = min(sum([bool(visit.pending) for visit in visits.open.values()]), self._of.drives)
+        self._tape_seen = now, working, visits.read_bytes, visits.mounts
+        if course and visits.timing and visits.trusted and not visits.obstacles.outage:
+            keep = 1 - min((visits.mounts - mounts) / TAPE_MEMORY_VISITS, 1 / 2)
+            due_s = (visits.read_bytes - read_bytes) / visits.timing.drive_bytes_per_s
+            due_s += (visits.mounts - mounts) * course.survey.toll_s
+            self._held_s = keep * self._held_s + (now - then) * (drives + working) / 2
+            self._due_s = keep * self._due_s + due_s
+            self._mounts += visits.mounts - mounts

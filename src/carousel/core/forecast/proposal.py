@@ -1,0 +1,227 @@
+"""What a campaign would cost before it is submitted: the scheduler's planner, and then a replay."""
+
+import math
+from collections.abc import Callable, Mapping, Sequence
+from dataclasses import dataclass, field, replace
+
+import numpy as np
+
+from carousel.core.buffer.copies import under_limit
+from carousel.core.catalog.bulk import TaskBatch
+from carousel.core.catalog.records import Phase, TaskState
+from carousel.core.context import Context
+from carousel.core.forecast import lengths, replay
+from carousel.core.forecast.measures import MAX_EXAMINED, Measures
+from carousel.core.forecast.scene import OpenVisit, Scene, Work
+from carousel.core.parts import Parts
+from carousel.core.plan.demand import Demand, Flags, Want
+from carousel.core.plan.planner import Plan, least_buffer_bytes, make_plan
+from carousel.core.plan.progress import Progress
+from carousel.core.plan.proposals import refusal
+from carousel.core.plan.survey import Survey
+from carousel.errors import BadInput, Conflict, Unavailable
+from carousel.protocol.commands import CampaignSpec
+from carousel.protocol.forecast import Forecast, Neighbour
+from carousel.protocol.tape import Timing
+
+CRAMPED_SHARE = 1 / 3  # of the buffer: if inputs that wait for others need more, drives will wait
+
+
+@dataclass(frozen=True, slots=True)
+class Picture:
+    """A site at one moment. It shares no column that commits change, so a thread may read it."""
+
+    at: float
+    timing: Timing
+    slots: Mapping[str, float]  # by pool
+    demand: Demand  # with no wants: they come from `running`
+    file_name: Callable[[int], str]
+    running: dict[str, tuple[Want, Work]] = field(default_factory=dict)
+    no_drives: bool = False  # all are down or lent out, and `demand` counts them all
+    stalled: frozenset[str] = frozenset()  # running campaigns that hold on and go nowhere
+    visits: Sequence[OpenVisit] = ()
+    tape_factor: float = 1
+    steps: Mapping[int, Work] = field(default_factory=dict)  # they read no tape, but take slots
+
+    def with_campaign(self, spec: CampaignSpec, tasks: TaskBatch) -> "Picture":
+        if spec.name in self.running:
+            raise Conflict(f"{spec.name} is running already: `carousel status` has its forecast")
+        for pool in sorted(set(spec.pools) - set(self.slots)):
+            raise BadInput(
+                f"there is no pool named {pool!r}; the pools are {', '.join(self.slots)}"
+            )
+        number = 1 + max([-1, *self.steps, *(want.campaign for want, _ in self.running.values())])
+        want = Want(number, tasks, np.ones(tasks.count, np.bool_), spec.priority)
+        pools, run_s = frozenset(spec.pools or self.slots), spec.estimate_s or 0
+        size, staged = self.demand.size, np.zeros(len(self.demand.size), np.bool_)
+        staged[self.demand.on_disk] = True
+        for visit in self.visits:
+            staged[visit.ordered] = False
+        ready = int(np.logical_and.reduceat(staged[tasks.inputs], tasks.offsets[:-1]).sum())
+        some = np.arange(0, tasks.count, tasks.count // MAX_EXAMINED + 1)
+        sizes = lengths.sizes_of(tasks, some, size)
+        work = Work(
+            priority=spec.priority,
+            pools=pools,
+            slots=sum(self.slots[pool] for pool in pools) or math.inf,
+            run_s=run_s,
+            task_bytes=int(size[_files_of(want, len(size))].sum()) / max(tasks.count, 1),
+            unstarted=tasks.count,
+            unready_s=run_s * (tasks.count - ready),
+            ready_s=run_s * ready,
+            seconds=lengths.guess(run_s, float(sizes.mean())).examples_s(sizes),
+            deadline_s=math.inf if spec.deadline is None else spec.deadline - self.at,
+        )
+        return replace(self, running=self.running | {spec.name: (want, work)})
+
+
+def of_cluster(context: Context, of: Parts, measures: Measures) -> Picture:
+    """Call this on the leader's loop, and `forecast` beside it."""
+    catalog, drives = context.catalog, of.drives or len(of.visits.drives)
+    shares = [node.target_bytes for node in context.nodes if node.target_bytes]
+    if of.timing is None or not drives or not shares:
+        raise Unavailable(
+            "the tape service and a storage node must have joined before a cluster can forecast: "
+            "see `carousel status`, or plan against a file with --inventory"
+        )
+    files, limited = catalog.files, under_limit(shares, catalog.site.buffer_limit_bytes)
+    demand = Demand(
+        [], files.size, files.cartridge, files.position, limited, drives, on_disk=of.buffer.files()
+    )
+    running, stalled = {}, set()
+    for queue in of.queues.on_tape:
+        campaign, facts = queue.campaign, queue.campaign.facts
+        if queue.open_tasks and facts.phase not in (Phase.SUSPENDED, Phase.CANCELLED):
+            is_open = campaign.state == int(TaskState.OPEN)
+            want = Want(campaign.id, campaign.tasks, is_open, facts.priority)
+            running[campaign.name] = want, measures.work(queue)
+            if queue.live and queue.stalled and not campaign.spec.may_step_aside:
+                stalled.add(campaign.name)
+    return Picture(
+        at=context.now,
+        timing=of.timing,
+        slots=of.slots,
+        demand=demand,
+        file_name=files.names.__getitem__,
+        running=running,
+        no_drives=not of.drives,
+        stalled=frozenset(stalled),
+        visits=measures.visits(),
+        tape_factor=measures.tape_factor,
+        steps={
+            queue.id: measures.work(queue)
+            for queue in of.queues.running.values()
+            if queue.campaign.step and (queue.open_tasks or queue.forming) and not queue.stalled
+        },
+    )
+
+
+def forecast(before: Picture, spec: CampaignSpec, tasks: TaskBatch) -> Forecast:
+    after, size = before.with_campaign(spec, tasks), before.demand.size
+    want, work = after.running[spec.name]
+    wanted = _files_of(want, len(size))
+    alone = replace(before.demand, wants=[want], on_disk=before.demand.on_disk[:0])
+    least_bytes, refused = least_buffer_bytes(alone), refusal(spec.name, alone, before.file_name)
+    claimed, shared_bytes = np.zeros(len(size), np.bool_), {}
+    for name, (other, _) in before.running.items():
+        shared = _files_of(other, len(size)) & wanted
+        claimed |= shared
+        shared_bytes[name] = int(size[shared].sum())
+    waits_for = [name for name in before.running if name in before.stalled and shared_bytes[name]]
+    others = [name for name in before.running if name not in before.stalled or name in waits_for]
+    plan = make_plan(replace(after.demand, wants=[want for want, _ in after.running.values()]))
+    old = _ends(after, plan, others)
+    new = old if refused else _ends(after, plan, [*others, spec.name])
+    end, wanted_bytes = new.get(spec.name), int(size[wanted].sum())
+    inflow = before.demand.drives * before.timing.drive_bytes_per_s
+    in_flight_bytes = before.demand.drives * wanted_bytes / np.count_nonzero(wanted)
+    return Forecast(
+        name=spec.name,
+        at=before.at,
+        tasks=tasks.count,
+        files=int(np.count_nonzero(wanted)),
+        input_bytes=wanted_bytes,
+        cartridges=int(np.count_nonzero(np.bincount(before.demand.cartridge[wanted]))),
+        shared_bytes=int(size[claimed].sum()),
+        least_buffer_bytes=least_bytes,
+        streaming_buffer_bytes=min(
+            wanted_bytes, least_bytes + int(in_flight_bytes + inflow * work.run_s)
+        ),
+        buffer_bytes=sum(alone.shares),
+        refusal=str(refused) if refused else None,
+        finish_s=end.after_s if end else None,
+        limit=end.limit if end else "buffer",
+        deadline=spec.deadline,
+        neighbours=[
+            Neighbour(
+                name=name,
+                shared_bytes=shared_bytes[name],
+                finish_s=old[name].after_s,
+                delay_s=max(new[name].after_s - old[name].after_s, 0),
+            )
+            for name in others
+            if name in old and name in new
+        ],
+        waits_for=waits_for,
+        assumptions=_assumptions(after, work, spec.name, None if refused else plan, least_bytes),
+        unknown=_unknown(after, spec.name, others),
+    )
+
+
+def _files_of(want: Want, count: int) -> Flags:
+    files, is_open = np.zeros(count, np.bool_), want.open
+    if want.joined:
+        is_open = np.repeat(is_open, np.diff(want.tasks.offsets))
+    files[want.tasks.inputs[is_open]] = True
+    return files
+
+
+def _ends(picture: Picture, plan: Plan, names: list[str]) -> dict[str, replay.End]:
+    if not names:
+        return {}
+    numbers = {name: picture.running[name][0].campaign for name in names}
+    works = {numbers[name]: picture.running[name][1] for name in names}
+    progress = Progress(plan)
+    scene = Scene(
+        progress=progress,
+        survey=Survey(progress, picture.timing),
+        works={**works, **picture.steps},
+        timing=picture.timing,
+        drives=plan.demand.drives,
+        room_bytes=sum(plan.demand.shares),
+        pools=picture.slots,
+        visits=picture.visits,
+        tape_factor=picture.tape_factor,
+    )
+    ends = replay.ends(scene).by_campaign
+    return {name: ends[number] for name, number in numbers.items() if number in ends}
+
+
+def _unknown(picture: Picture, name: str, others: list[str]) -> str:
+    work = picture.running[name][1]
+    if picture.no_drives:
+        return "no drive is in service"
+    if not work.run_s:
+        return f"{name} gives no estimate"
+    if work.slots == math.inf:
+        return "no slot is known"
+    works = {other: picture.running[other][1] for other in others}
+    rivals = [other for other, its in works.items() if its.pools & work.pools and not its.run_s]
+    return f"the run time of {', '.join(rivals)} is not known" * bool(rivals)
+
+
+def _assumptions(
+    picture: Picture, work: Work, name: str, plan: Plan | None, least_bytes: int
+) -> list[str]:
+    found = []
+    if not work.run_s:
+        found.append(f'tasks take no time, since {name} gives no estimate = "1 h" or the like')
+    elif work.slots == math.inf:
+        found.append("there will be slots enough, since none is known")
+    if picture.no_drives:
+        found.append("every drive comes back now, though all are down or lent out")
+    if plan and not plan.certified:
+        found.append("it starts now, though it would be queued until others have made room")
+    if plan and least_bytes > CRAMPED_SHARE * sum(picture.demand.shares):
+        found.append("a tight buffer is used perfectly, so the real finish will be later")
+    return found

@@ -1,0 +1,59 @@
+"""Why a campaign that is advancing has no forecast."""
+
+from carousel.core.context import Context
+from carousel.core.forecast.forecaster import Forecaster
+from carousel.core.tasks.attempts import NOT_STARTED, TaskQueue
+from carousel.core.tasks.runtimes import OVERDUE_FACTOR
+from carousel.core.views.observed import Observed
+from carousel.core.views.stalls import committed, mean_run_s
+from carousel.core.views.why import tape_obstacle
+from carousel.units import duration
+
+RIVAL_SHARE = 1 / 10  # of a campaign's open tasks: a rival with fewer is taken to cost it nothing
+STUCK_SHARE = 1 / 2  # of the buffer: so much cannot be left on disk for a campaign that has stopped
+
+
+def why_unknown(context: Context, of: Observed, forecaster: Forecaster, queue: TaskQueue) -> str:
+    """Nothing, if its end is known."""
+    if not queue.campaign.step and (obstacle := tape_obstacle(context, of, queue)):
+        return obstacle.message
+    progress, closed = of.admission.progress, of.admission.closed
+    if needed := progress and closed and closed & {*progress.left_bytes(queue.id).nonzero()[0]}:
+        return f"it needs {context.catalog.files.cartridge_names[min(needed)]}, which is held"
+    if reason := _own_tasks(context, of, queue) or _others(of, queue):
+        return reason
+    if not forecaster.covers(queue.id):
+        return "the leader is still working it out"
+    return "it would not end as things stand" * (forecaster.end_at(queue.id) is None)
+
+
+def _own_tasks(context: Context, of: Observed, queue: TaskQueue) -> str:
+    if not queue.slots:
+        return "no worker can take its tasks"
+    if (run_s := mean_run_s(queue)) is None:
+        return "no task has finished yet, and the campaign gives no estimate"
+    if hung := of.figures.stalls.hung(queue):
+        return f"task {queue.campaign.tasks.names[hung[0].task]} runs far longer than expected"
+    first = next(iter(queue.runs.values()))[0] if queue.runs and not committed(queue) else None
+    if first and NOT_STARTED < first.started < context.now - OVERDUE_FACTOR * run_s:
+        return f"no task has finished yet, though the estimate was {duration(run_s)}"
+    return ""
+
+
+def _others(of: Observed, queue: TaskQueue) -> str:
+    progress, shared = of.admission.progress, of.admission.budgets.shared
+    columns = progress.column if progress and len(shared) == len(progress.campaigns) else {}
+    for other in of.queues.running.values():
+        name = other.campaign.name
+        if other is queue or not other.open_tasks:
+            continue
+        if not other.stalled:
+            large = other.open_tasks > RIVAL_SHARE * queue.open_tasks
+            waits = queue.open_tasks > len(queue.runs) and other.pools & queue.pools
+            if large and waits and mean_run_s(other) is None:
+                return f"it shares its slots with {name}, whose run time is not known yet"
+        elif {queue.id, other.id} <= columns.keys() and not other.campaign.spec.may_step_aside:
+            shared_bytes = shared[columns[queue.id], columns[other.id]]
+            if shared_bytes > STUCK_SHARE * of.buffer.room_bytes:
+                return f"it shares files with {name}, which cannot run"
+    return ""
