@@ -147,3 +147,11 @@ def test_a_writer_leaves_little_for_an_fsync_to_wait_for(tmp_path, monkeypatch):
             write(DATA[start : start + 50])
             assert file.tell() - synced[-1] < 250
     assert (tmp_path / "copy").read_bytes() == DATA[:1_000]
+
+
+@pytest.mark.parametrize("before_bytes", [10, 2 * len(DATA)])
+async def test_a_fetch_leaves_nothing_of_the_file_that_it_writes_over(rig, tmp_path, before_bytes):
+    await rig.tape.deliver(read_of(1, DATA), DATA)
+    (tmp_path / "input").write_bytes(b"x" * before_bytes)
+    await rig.worker.fetch_to(input_of(1, DATA), tmp_path / "input")
+    assert (tmp_path / "input").read_bytes() == DATA

@@ -11,7 +11,7 @@ from unittest.mock import AsyncMock
 
 import pytest
 
-from carousel.worker import processes
+from carousel.worker import processes, spares
 from carousel.worker.command import payload_environment
 from tests.support.payloads import alive
 from tests.support.sites import until
@@ -172,3 +172,17 @@ async def test_a_cleaner_may_empty_an_idle_workers_scratch(bench):
     await until(lambda: not list(bench.scratch.glob("*/[0-9]*")))
     shutil.rmtree(*bench.scratch.iterdir())
     assert await bench.run("cat", "{input}", ">", "x", inputs=[hot]) == {"x": b"dark"}
+
+
+async def test_a_spent_input_is_written_over_unless_the_output_shares_it(bench, monkeypatch):
+    monkeypatch.setattr(spares, "LEAST_BYTES", 1)
+    monkeypatch.setattr(spares, "KEEP_S", 600)
+    inode = ("stat", "-c", "%i", "{input}", ">", "x")
+    first = await bench.run(*inode)
+    assert len(list(bench.scratch.glob("*/spare-*"))) == 1
+    assert await bench.run(*inode) == first
+    await bench.run("ln", "{input}", "{output}/x")
+    assert not list(bench.scratch.glob("*/spare-*"))
+    monkeypatch.setattr(spares, "KEEP_S", 0)
+    await bench.run(*inode)
+    await until(lambda: not list(bench.scratch.glob("*/spare-*")))

@@ -59,10 +59,12 @@ class Call:
         return reply
 
     def download_copy(self, request: wire.GetCopy, path: Path) -> tuple[wire.Reply, int]:
-        """Also returns the adler32 of what came."""
-        checksum = streams.Adler32()
-        with FileIO(path, "w") as file:
-            return self.download(request, streams.FileSink(file, checksum)), checksum.value
+        """Also returns the adler32 of what came. A file that is there is written over."""
+        reply, checksum = self.ask(request), streams.Adler32()
+        with FileIO(os.open(path, os.O_WRONLY | os.O_CREAT, 0o666), "w") as file:
+            file.truncate(reply.size)
+            self.pipe.receive_file(reply.size, streams.FileSink(file, checksum))
+        return reply, checksum.value
 
     def upload(self, request: wire.PutOutput, body: bytes | Sequence[Path]) -> wire.Reply:
         """The node judges the size."""

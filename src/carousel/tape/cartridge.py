@@ -12,12 +12,12 @@ import hashlib
 import itertools
 import os
 import struct
-import zlib
 from collections.abc import Iterable, Iterator
 from pathlib import Path
 from urllib.parse import quote, unquote
 
 import msgspec
+from zlib_ng import zlib_ng
 
 from carousel.errors import Corrupt, NotFound, VersionMismatch
 from carousel.tape import recipe
@@ -84,11 +84,11 @@ class Cartridge:
         with open(self._path, "rb") as file:
             digest.update(file.read(len(HEADER)))
             for row, length in enumerate([] if self._is_recipe else self.index.lengths):
-                adler32 = zlib.adler32(b"")
+                adler32 = zlib_ng.adler32(b"")
                 for start in range(0, length, CHUNK_BYTES):
                     chunk = file.read(min(CHUNK_BYTES, length - start))
                     digest.update(chunk)
-                    adler32 = zlib.adler32(chunk, adler32)
+                    adler32 = zlib_ng.adler32(chunk, adler32)
                 if adler32 != self.index.adler32s[row]:
                     damaged.append(self.index.names[row])
             digest.update(file.read(max(self._covered_bytes - file.tell(), 0)))

@@ -5,13 +5,13 @@ import itertools
 import os
 import random
 import tempfile
-import zlib
 from collections.abc import Iterator
 from pathlib import Path
 from typing import NamedTuple
 from urllib.parse import quote
 
 import msgspec
+from zlib_ng import zlib_ng
 
 from carousel import files, streams
 from carousel.config import LibraryConfig
@@ -198,11 +198,11 @@ def _publish(drafts: list[tuple[Path, Path]]) -> None:
 def _read(load: list[_Source], index: cartridge.Index, scale: int) -> Iterator[bytes]:
     position = 0
     for source in load:
-        adler32, length = zlib.adler32(b""), 0
+        adler32, length = zlib_ng.adler32(b""), 0
         if source.path is None:
             adler32, length = recipe.adler32(source.name, source.size_bytes), source.size_bytes
         for piece in streams.pieces_of(source.path) if source.path else ():
-            adler32, length = zlib.adler32(piece, adler32), length + len(piece)
+            adler32, length = zlib_ng.adler32(piece, adler32), length + len(piece)
             yield piece
         if length != source.size_bytes:
             raise BadInput(f"{source.path} changed while it was being read")

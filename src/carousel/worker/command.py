@@ -1,9 +1,10 @@
 """Runs a campaign's real command: a fresh folder, its inputs on disk, no shell."""
 
 import asyncio
+import contextlib
 import shutil
 import tempfile
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
 from functools import partial
 from pathlib import Path
 
@@ -15,12 +16,13 @@ from carousel.storage.client import StorageClient
 from carousel.waits import in_thread
 from carousel.worker.cache import Cache
 from carousel.worker.endings import judge
-from carousel.worker.folder import Expected, clear_up, lay_out
+from carousel.worker.folder import Expected, clear_up, lay_out, spare_of
 from carousel.worker.inputs import fetch_each
 from carousel.worker.job import INPUT_PATIENCE_S, Job, NoResult, Output
 from carousel.worker.live_log import LiveLog
 from carousel.worker.machine import using_scratch
 from carousel.worker.processes import Order, Processes
+from carousel.worker.spares import Spares
 from carousel.worker.warden import remove_tree
 
 # HTCondor sets these to the whole pilot's cores. Others fall back on the first, or on all cores.
@@ -50,6 +52,7 @@ class CommandRunner:
         self._environment, self._slot_cores = dict(environment), slot_cores
         self._cache: Cache[Path] = Cache(cache_bytes, lambda path: path.unlink(missing_ok=True))
         self._processes = Processes(self._root, cluster_id)
+        self._spares = Spares(self._discard)
         self._removals: set[asyncio.Future[None]] = set()
 
     async def prepare(self, secrets: Path | None) -> None:
@@ -87,6 +90,15 @@ class CommandRunner:
         self._removals.add(removal)
         removal.add_done_callback(self._removals.discard)
 
+    @contextlib.contextmanager
+    def _discarding_on_failure(self, folder: Path | None) -> Iterator[None]:
+        try:
+            yield
+        except BaseException:
+            if folder:
+                self._discard(folder)
+            raise
+
     async def _remove(self, folder: Path) -> None:
         try:
             await self._offload(partial(remove_tree, folder))
@@ -94,6 +106,7 @@ class CommandRunner:
             await in_thread(partial(remove_tree, folder))
 
     async def close(self) -> None:
+        self._spares.close()
         await asyncio.gather(*self._removals)
         await self._processes.close()
 
@@ -116,7 +129,9 @@ class CommandRunner:
             output=folder / "out",
         )
         call = template.fill(values)
-        await self._offload(partial(lay_out, folder, inputs, values))
+        spare = self._spares.take(inputs[0].size)
+        with self._discarding_on_failure(spare):
+            await self._offload(partial(lay_out, folder, inputs, values, spare))
         await fetch_each(
             job, lambda place: self._fetch(inputs[place], values.inputs[place], storage)
         )
@@ -127,7 +142,12 @@ class CommandRunner:
         # An empty file is a fair result of empty inputs.
         fair = allowed or not any(wanted.size for wanted in inputs)
         expected = Expected(call.required, kept, may_have_no_file=allowed, may_have_no_byte=fair)
-        return await self._offload(partial(clear_up, folder, values, expected, answer.tail))
+        clear = partial(clear_up, folder, values, expected, answer.tail)
+        with self._discarding_on_failure(spare_of(folder)):
+            names, spare_bytes = await self._offload(clear)
+        if spare_bytes:
+            self._spares.add(spare_of(folder), spare_bytes)
+        return names
 
     async def _fetch(self, wanted: Input, path: Path, storage: StorageClient) -> None:
         async def load() -> Path:

@@ -1,5 +1,6 @@
 """The work on an attempt's folder. It all blocks, and runs outside the worker's own process."""
 
+import contextlib
 from pathlib import Path
 
 import msgspec
@@ -7,16 +8,24 @@ import msgspec
 from carousel.protocol.template import Values
 from carousel.protocol.worker import Input
 from carousel.worker.collect import collect, empty_output
+from carousel.worker.spares import set_aside
 from carousel.worker.warden import remove_tree
 
+SPARE = "spare"
 
-def lay_out(folder: Path, inputs: list[Input], values: Values) -> None:
+
+def lay_out(folder: Path, inputs: list[Input], values: Values, spare: Path | None) -> None:
+    """The first input is to be written over the file in the folder `spare`."""
     # A site's cleaner may have removed an idle worker's empty folder.
     folder.parent.mkdir(mode=0o700, exist_ok=True)
     for path in (folder, folder / "in", folder / "work", values.output):
         path.mkdir()
     for path in values.inputs:
         path.parent.mkdir()
+    if spare:
+        with contextlib.suppress(OSError):
+            (spare / SPARE).rename(values.inputs[0])
+        remove_tree(spare)
     listing = [
         {"name": wanted.path, "path": str(path), "size": wanted.size}
         for wanted, path in zip(inputs, values.inputs, strict=True)
@@ -33,8 +42,12 @@ class Expected(msgspec.Struct):
     may_have_no_byte: bool
 
 
-def clear_up(folder: Path, values: Values, expected: Expected, log_tail: str) -> list[str]:
-    """Leaves only the output. Returns its files' names in order, or raises NoResult."""
+def clear_up(
+    folder: Path, values: Values, expected: Expected, log_tail: str
+) -> tuple[list[str], int]:
+    """Leaves only the output. Returns its files' names in order, and the size of the file that is
+    now in `spare_of(folder)`, if there is one. Raises NoResult.
+    """
     sizes = collect(values.output, expected.required, log_tail)
     for name in expected.logs:
         del sizes[name]
@@ -42,6 +55,11 @@ def clear_up(folder: Path, values: Values, expected: Expected, log_tail: str) ->
     if not (any(sizes.values()) or allowed):
         logs = (values.output / name for name in expected.logs)
         raise empty_output(folder, {*values.inputs, values.inputs_file, *logs}, log_tail)
+    spare_bytes = set_aside(values.inputs[0], values.inputs_file, spare_of(folder) / SPARE)
     remove_tree(folder / "in")
     remove_tree(folder / "work")
-    return expected.logs + sorted(sizes)
+    return expected.logs + sorted(sizes), spare_bytes
+
+
+def spare_of(folder: Path) -> Path:
+    return folder.with_name(f"spare-{folder.name}")
