@@ -44,3 +44,7 @@ corrects inventory entries under them.
 - A corrected size unbalanced a redo's input bytes. All three sums now follow the inventory.
 - **The check for an old content was empty** for its first 400 seeds: a simulated worker forgets an
   attempt's inputs. A planted fault that went unnoticed showed it.
+
+Of 1,000 fresh seeds after these, 998 passed. In seeds 5262 and 5637 the inventory grew, which moved the
+nodes' shares, and a node refused a read that had been ordered under its old share. The checker takes
+any such refusal for a fault. With that rule off both finish, and keep every promise. It is not mended.
