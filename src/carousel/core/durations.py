@@ -40,7 +40,6 @@ class Durations:
 
     # Campaigns.
     start_wait_s: float = 60  # `submit` and `resume` wait so long for room, and then say "queued"
-    settling_s: float = 3  # a barrier that takes longer probably waits for an absent node
 
     # Outputs.
     repair_retry_s: float = 3

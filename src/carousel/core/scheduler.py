@@ -308,8 +308,6 @@ class Scheduler(Observed):
         if record.phase == Phase.ACTIVE:
             self.queues.start(queue)
             self.queues.scan([queue])
-            if not queue.campaign.step:
-                self.preemption.activated(queue)
             queue.probe_at(record.at)
             self.media.check_again()
         else:

@@ -1,7 +1,5 @@
 """Campaigns that give way and come back: standing aside, and the later sweep for deferred tasks."""
 
-from functools import partial
-
 from carousel.core.buffer.copies import Buffer
 from carousel.core.catalog import records as r
 from carousel.core.catalog.records import Phase, TaskState
@@ -38,11 +36,6 @@ class Preemption:
         self._deferred_at[queue.id] = self._context.now
         if by_owner:
             self._asked.add(queue.id)
-
-    def activated(self, queue: TaskQueue) -> None:
-        context = self._context
-        again_at = context.now + context.durations.settling_s
-        context.timers.set(again_at, self._consider_holding_back, queue, queue.campaign.facts.floor)
 
     def mended(self, queue: TaskQueue) -> None:
         self._back_at.pop(queue.id, None)
@@ -81,23 +74,6 @@ class Preemption:
             and not queue.stalled
             and queue.id not in blocked
         ]
-
-    def _consider_holding_back(self, queue: TaskQueue, floor: int) -> None:
-        """A campaign that is not settled cannot run, and would stop those that share its files. It
-        has been promised nothing yet, so it goes back to the queue while it waits.
-        """
-        context, facts = self._context, queue.campaign.facts
-        if facts.settled or facts.floor != floor:
-            return
-        if queue.id not in self._admission.budgets.soft:
-            self.activated(queue)
-            return
-        self._replanner.hold_back(queue)
-        context.set_phase(queue.id, Phase.QUEUED)
-        late = [node.facts.id for node in context.nodes if node.waits]
-        context.fence(
-            partial(self._replanner.let_go, queue), f"the campaign {queue.campaign.name}", late
-        )
 
     def _consider_stepping_aside(self, queue: TaskQueue, elapsed_s: float) -> None:
         admission = self._admission

@@ -10,7 +10,7 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import NDArray
 
-from carousel.core.plan.certificate import fit_by_turn, gap_bytes, overlap
+from carousel.core.plan.certificate import fit_by_turn, gap_bytes
 from carousel.core.plan.demand import (
     Demand,
     Flags,
@@ -24,12 +24,10 @@ from carousel.core.plan.demand import (
 from carousel.core.plan.guard import Fallback, find_fallback, improvise_fallback
 from carousel.core.plan.joins import Joins, has_joins
 from carousel.core.plan.layout import Layout, spread
+from carousel.core.plan.lists import task_lists
 
 PLAIN, LEAD, MINOR = range(3)  # what a file is to the tasks with several inputs
 NEVER = 2**31 - 1  # the turn of a file that is not to be read in passing
-# Tasks are started where the drives find them if the files that they then leave for other tasks,
-# and a few tasks besides, take no more than this much of the spare room. Else they go by a list.
-LEFT_SHARE, FEW_TASKS = 1 / 2, 2
 
 
 @dataclass(frozen=True, slots=True)
@@ -205,15 +203,8 @@ def _read_before(demand: Demand) -> Flags:
 def _starts(demand: Demand, joins: Joins, layout: Layout, fallback: Fallback | None) -> Starts:
     shut = np.isin(joins.cartridge, list(demand.closed)) & ~joins.on_disk
     able = ~(joins.held | np.logical_or.reduceat(shut[joins.inputs], joins.starts))
-    scattered = _scattered(joins, layout, fallback) if fallback else []
-    by_list = np.isin(joins.campaign, scattered)
-    listed = {}
-    if fallback and scattered:
-        order = np.argsort(fallback.turn)
-        order = order[(by_list & able)[order]]
-        for campaign in scattered:
-            clusters = joins.cluster[joins.campaign == campaign]
-            listed[campaign] = order[np.isin(joins.cluster[order], clusters, kind="table")]
+    listed = task_lists(joins, layout, fallback) if fallback else {}
+    by_list = np.isin(joins.campaign, list(listed))
     found = (able & ~by_list)[joins.task]
     inputs, leads = joins.files[joins.inputs], layout.leads & found
 
@@ -245,26 +236,6 @@ def _starts(demand: Demand, joins: Joins, layout: Layout, fallback: Fallback | N
         whole_bytes=demand.drives * here_bytes + elsewhere_bytes,
         gap_bytes=int(max(gap_bytes(largest, demand.shares)[0], largest[0])),
     )
-
-
-def _scattered(joins: Joins, layout: Layout, fallback: Fallback) -> list[int]:
-    """The campaigns whose tasks share files in a way that has little to do with the tape."""
-    since, until = joins.earliest(layout.turn), np.full(len(joins.files), -1, np.int32)
-    np.maximum.at(until, joins.inputs[~layout.leads], layout.turn[joins.task[~layout.leads]])
-    task_bytes = np.add.reduceat(joins.size[joins.inputs], joins.starts)
-    room_bytes = LEFT_SHARE * fallback.least_spare_bytes
-
-    def too_much(tasks: Flags) -> bool:
-        left = np.zeros(len(joins.files), np.bool_)
-        left[joins.inputs[tasks[joins.task]]] = True
-        left &= since < until
-        held = overlap(since[left], until[left], joins.size[left], len(layout.rank) + 1)
-        return bool(held.max() + FEW_TASKS * task_bytes[tasks].mean() > room_bytes)
-
-    if not too_much(np.ones(len(joins.counts), np.bool_)):
-        return []
-    campaigns: list[int] = np.unique(joins.campaign).tolist()
-    return [campaign for campaign in campaigns if too_much(joins.campaign == campaign)] or campaigns
 
 
 def _neighbours(joins: Joins, starts: Starts, readers: Masks) -> tuple[Masks, Masks]:

@@ -33,6 +33,7 @@ class Progress:
         self.unread: Floats = plan.lot_bytes - done
         self.owed: Floats = np.zeros(len(self.unread))
         self.holds_up: Floats = np.zeros(len(self.unread))
+        self.owed_since: Floats = np.zeros(len(self.unread))  # in `booked_bytes`
         self.unread_by_kind: Floats = np.bincount(plan.lot_kind, self.unread, kinds).astype(float)
         self.owed_by_kind: Floats = np.zeros(kinds)
         self.debts: dict[int, int] = {}  # file: what it holds up
@@ -70,6 +71,8 @@ class Progress:
         """For a file that is unread or owed."""
         lot = self.lot_at[file]
         if self.state_at[file] == UNREAD:
+            if not self._owed[lot]:
+                self.owed_since[lot] = self.booked_bytes
             self.strike(file)
             self.state_at[file], self.debts[file] = OWED, 0
             self._owed[lot] += self._size[file] or 1

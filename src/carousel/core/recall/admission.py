@@ -158,6 +158,11 @@ class Admission:
         if visits.changed:
             self._open_visits(course)
         if self.lack is Lack.ROOM and self.quiet:
+            self.budgets.jammed = True
+            course.start_due()
+            self._open_visits(course)
+            self.budgets.jammed = False
+        if self.lack is Lack.ROOM and self.quiet:
             self._rescue(course)
         if not orders.allowance:
             visits.changed = True

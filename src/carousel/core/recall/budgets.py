@@ -41,11 +41,12 @@ class Account:
     queue: TaskQueue
     unread: float  # owed files included
     charge: float
-    starved: bool  # it could run, and has nothing under way: no limit may keep it from starting
+    starved: bool  # it could run, and has nothing under way: its window always allows one task
     soft_limit: float = 0
     fullness: float = 0  # its backlog, in parts of what keeps its slots busy
     window: float = 0
     reserve: float = 0
+    behind: float = 0  # the reserves that larger campaigns have yet to take up
 
     @property
     def size(self) -> float:
@@ -64,7 +65,7 @@ class Budgets:
         self.shared: Floats = np.zeros((0, 0))  # by column and column: see Progress.shared_bytes
         self.sick_bytes = self.running_bytes = self.owed_bytes = 0.0
         self._kept_bytes = 0.0  # of the free room: for reserves
-        self._all_starved = False  # or stalled, so that no reserve is of use to anyone
+        self.jammed = False  # nothing at all can go on within the limits, so none applies
         self._base: dict[int, float] = {}
         self._booked_bytes = self._used_bytes = 0  # at the last update
 
@@ -100,12 +101,15 @@ class Budgets:
         ordered_bytes = max(self._buffer.used_bytes - self._used_bytes, 0)
         free_bytes = self._buffer.free_bytes - self.owed_bytes - max(since_bytes - ordered_bytes, 0)
         charge_bytes = account.charge + since_bytes
-        unreserved_bytes = max(free_bytes - self._kept_bytes, account.reserve - charge_bytes)
+        # Reserves may promise more than is free. The larger campaigns' are then kept first.
+        own_bytes = min(account.reserve - charge_bytes, free_bytes - account.behind)
+        unreserved_bytes = max(free_bytes - self._kept_bytes, own_bytes)
         room_bytes = min(unreserved_bytes, account.window - charge_bytes)
-        if account.starved:  # one task at least, and a batch if that is all that goes on
-            most_bytes = max(progress.plan.largest_task_bytes, self._all_starved * free_bytes / 2)
-            most_bytes = most_bytes if self._all_starved else min(most_bytes, unreserved_bytes)
-            room_bytes = max(room_bytes, most_bytes - since_bytes)
+        if self.jammed and not account.queue.stalled:
+            room_bytes = max(progress.plan.largest_task_bytes, free_bytes / 2) - since_bytes
+        elif account.starved:
+            task_bytes = progress.plan.largest_task_bytes - since_bytes
+            room_bytes = max(room_bytes, min(task_bytes, unreserved_bytes))
         return min(room_bytes, free_bytes)
 
     def update(self, progress: Progress, inflow: Floats, rate: float, *, spill: bool) -> bool:
@@ -143,7 +147,6 @@ class Budgets:
                 starved = not (queue.runs or queue.ready or owed_bytes or drives or queue.stalled)
                 account = Account(queue, unread_bytes + owed_bytes, max(charge, 0), starved)
                 self.accounts[campaign] = account
-        self._all_starved = all(a.starved or a.queue.stalled for a in self.accounts.values())
 
     def _limit_backlogs(self) -> tuple[set[int], set[int]]:
         accounts, soft, hard = self.accounts.values(), set(), set()
@@ -182,7 +185,7 @@ class Budgets:
                 min(LEAST_WINDOW_SHARE * rest_bytes, least_bytes),
             )
             if not is_sick and account.queue.id in self._outlook.loads:
-                most_bytes = min(account.window, account.charge + account.unread)
+                most_bytes = account.charge + account.unread
                 needs.append((min(self._need_bytes(account.queue, rate), most_bytes), account))
         self._reserve(needs)
 
@@ -190,11 +193,14 @@ class Budgets:
         """Split by size, so that many small campaigns cannot crowd out a large one. What one does
         not need goes to the others.
         """
-        left_bytes, self._kept_bytes = RESERVED_SHARE * self._buffer.room_bytes, 0
+        room_bytes, self._kept_bytes = self._buffer.room_bytes, 0
+        left_bytes = max(min(RESERVED_SHARE * room_bytes, room_bytes - self.sick_bytes), 0)
         left_size = sum([account.size for _, account in needs])
         for need_bytes, account in sorted(needs, key=lambda pair: pair[0] / pair[1].size):
             account.reserve = min(need_bytes, left_bytes * account.size / left_size)
             left_bytes, left_size = left_bytes - account.reserve, max(left_size - account.size, 1)
+        for _, account in sorted(needs, key=lambda pair: -pair[1].size):
+            account.behind = self._kept_bytes
             self._kept_bytes += max(account.reserve - account.charge, 0)
 
     def _need_bytes(self, queue: TaskQueue, rate: float) -> float:

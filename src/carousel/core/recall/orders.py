@@ -138,7 +138,9 @@ class Orders:
             if not owed and role == MINOR and course.spare_stakes_bytes < 0 and self._visits.open:
                 return Lack.ROOM, False, last
             if role and course.guard and not course.guard.grant(file, size):
-                lack = Lack.ROOM
+                if not owed:
+                    return Lack.ROOM, False, last
+                lack = Lack.ROOM  # a debt further on may be nearer to its turn
                 continue
             if not self._order(course, visit, file, size, reads):
                 return Lack.ROOM, False, last

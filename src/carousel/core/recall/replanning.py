@@ -42,7 +42,6 @@ class Replanner:
         self._context, self._catalog = context, context.catalog
         self._buffer, self._queues, self._visits, self._media, self._admission = parts
         self.returning: set[int] = set()  # campaigns that stand aside, and may come back
-        self.held_back: set[int] = set()  # queued until a storage node has passed a barrier
         self.crowded_out: list[int] = []  # of the last proposal, unless things have changed since
         self.second_sweep: set[int] = set()  # campaigns whose deferred tasks are due
         self._retried: dict[int, Ints] = {}  # by campaign: tasks that wait to be open again
@@ -107,14 +106,6 @@ class Replanner:
             self._answers.append(then)
         else:
             then()
-
-    def hold_back(self, queue: TaskQueue) -> None:
-        """Keep a queued campaign out of the plans, until `let_go`."""
-        self.held_back.add(queue.id)
-
-    def let_go(self, queue: TaskQueue) -> None:
-        self.held_back.discard(queue.id)
-        self.replan()
 
     def set_returning(self, queue: TaskQueue, returning: bool) -> None:
         """Whether a campaign that stands aside should come back, if there is room."""
@@ -245,7 +236,7 @@ class Replanner:
             again = queue.id in self.second_sweep or queue.id in self._retried
             return again or queue.campaign.waiting is not None
         if phase == Phase.QUEUED:
-            return queue.id not in self.held_back
+            return True
         return phase == Phase.ASIDE and queue.id in self.returning
 
     def _want(self, queue: TaskQueue, *, joining: bool = False) -> Want:

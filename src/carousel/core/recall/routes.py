@@ -133,13 +133,18 @@ class Router:
     def _debts(
         self, claim: Claim, lots: Ints, is_front: Flags, least_bytes: float = 0
     ) -> Iterator[Route]:
-        """First where a second of a drive frees the most."""
+        """First where a second of a drive frees the most, but age counts for more: a task waits
+        for its last input, so a small debt that is always passed over holds up all the rest.
+        """
         if not len(lots):
             return
         progress, plan = self._progress, self._plan
         cartridges, of_lot = np.unique(plan.lot_cartridge[lots], return_inverse=True)
         holds_up = np.bincount(of_lot, progress.holds_up[lots])
         gain = holds_up / (self._toll_bytes + np.bincount(of_lot, progress.owed[lots]))
+        age = np.zeros(len(cartridges))
+        np.maximum.at(age, of_lot, progress.booked_bytes - progress.owed_since[lots])
+        gain *= np.maximum(age, 1) ** 2
         order = np.argsort(-gain, kind="stable")
         for cartridge in cartridges[order[holds_up[order] >= least_bytes][:MAX_TRIES]].tolist():
             if not is_front[cartridge]:

@@ -142,8 +142,7 @@ def _outputs_full(context: Context, what: str) -> Why:
 
 def _by_barrier(context: Context, of: Observed, queue: TaskQueue) -> Why | None:
     facts = queue.campaign.facts
-    held_back = facts.phase == Phase.QUEUED and queue.id in of.replanner.held_back
-    if not held_back and (facts.settled or not queue.campaign.active):
+    if facts.settled or not queue.campaign.active:
         return None
     what = "it starts once no earlier delete can take its files, and waits for"
     return _waiting_for(context, what, [node for node in context.nodes if node.waits])
