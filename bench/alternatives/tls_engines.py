@@ -37,7 +37,7 @@ FILE_BYTES, ROUNDS = 256 << 20, 6
 SSL_READ = int(ffi.cast("uintptr_t", ffi.addressof(lib, "SSL_read")))
 APPLICATION = """
 async def app(scope, protocol):
-    protocol.response_file(200, [], {path!r})
+    protocol.write_file(200, [], {path!r})
 """
 
 
@@ -128,13 +128,35 @@ def over_rust(site, streams, piece_bytes):
             for _ in range(ROUNDS):
                 request = client.get(f"https://localhost:{port}/")
                 with request.streamed_read_buffer_limit(piece_bytes).build_streamed() as response:
+                    left_bytes = FILE_BYTES
                     while piece := response.body_reader.read(piece_bytes):
                         adler32(piece)
+                        left_bytes -= len(piece)
+                if left_bytes:
+                    raise RuntimeError(f"the answer {response.status} was short")
 
     files, port = security.node_files(site, "s1"), ports.free_port()
-    (site.folder / "serve.py").write_text(APPLICATION.format(path=str(site.folder / "file")))
-    command = [sys.executable, "-m", "granian", "--no-log", "--port", str(port), "--http", "1"]
-    command += ["--runtime-threads", str(streams), "--runtime-mode", "mt", "serve:app"]
+    (site.folder / "serving.py").write_text(APPLICATION.format(path=str(site.folder / "file")))
+    command = [
+        sys.executable,
+        "-m",
+        "granian",
+        "--log-level",
+        "error",
+        "--port",
+        str(port),
+        "--http",
+        "1",
+    ]
+    command += [
+        "--runtime-threads",
+        str(streams),
+        "--runtime-mode",
+        "mt",
+        "--interface",
+        "rsgi",
+        "serving:app",
+    ]
     command += ["--ssl-certificate", files.certificate, "--ssl-keyfile", files.key]
     before_s = sum(os.times()[2:4])
     with subprocess.Popen(command, cwd=site.folder) as server:
