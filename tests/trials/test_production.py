@@ -21,6 +21,11 @@ def test_each_output_is_read_once_under_faults_and_redos(first):
     assert seen["TasksFormed"] and seen["commits"]
 
 
+def test_a_redo_reaches_as_far_in_small_slices(monkeypatch):
+    monkeypatch.setattr(cascade, "SLICE", 2)
+    assert sum(ProductionTrial(seed).run()["TasksRepeated"] for seed in range(30, 36))
+
+
 def test_intermediate_outputs_never_fill_a_small_area():
     small = 0
     for seed in range(40):
