@@ -162,3 +162,13 @@ def test_a_verb_on_a_finished_campaign_is_answered_while_a_delete_is_not(verb, n
     began = site.now
     outcome = site.tell("first", verb, named)
     assert outcome.changed == (verb == "pause") and site.now == began
+
+
+def test_the_reads_on_order_for_a_node_whose_share_shrinks_are_taken_back():
+    """The rig fails any read that a node refuses."""
+    site = four_nodes(40, share=100)
+    site.submit("all", each(range(40)))
+    site.wait(1)  # reads are on order, and the drives are mounting
+    site.command(ChangeNode(node="s2", verb="drain"))
+    site.finish()
+    assert set(site.reads.values()) == {1}

@@ -76,6 +76,7 @@ class Checker(Observer):
         # What each epoch's leader has been told is whole, and has not condemned: by copy, the
         # file and the node. And the copies that were condemned while it had another within reach.
         self._told: defaultdict[int, dict[int, tuple[int, str]]] = defaultdict(dict)
+        self._ordered_under: dict[int, int] = {}  # by copy: the share that its node had then
         self._spares: set[int] = set()
         self._floors: Counter[str] = Counter()  # of write-offs, durable or not
         self._inputs: dict[int, list[int]] = {}  # the copies given to each attempt
@@ -108,8 +109,12 @@ class Checker(Observer):
         self.seen["reads"] += 1
 
     def overflowed(self, node: StorageNode, copy: int) -> None:
-        """The leader sets space aside first, so a refusal means that it freed some twice."""
-        require(not self.exact_space, "space credited twice", f"{node.name} refused copy {copy}")
+        """The leader sets space aside first, so a refusal means that it freed some twice.
+        Unless it has lowered the share since: a read can outrun the order that takes it back.
+        """
+        shrunk = node.share_bytes < self._ordered_under.get(copy, 0)
+        excused = shrunk or not self.exact_space
+        require(excused, "space credited twice", f"{node.name} refused copy {copy}")
 
     def deleted(self, copy: Copy, reason: Reason, whole: bool) -> None:
         """Promise 1."""
@@ -204,6 +209,8 @@ class Checker(Observer):
                 self._absent = {node.name for node in message.nodes if not node.accepting}
                 self._note_absences()
             elif isinstance(message, Recall) and message.reads:
+                for read in message.reads:
+                    self._ordered_under[read.copy] = self.storage[read.node].share_bytes
                 self._excuse_absent(epoch, max(read.copy for read in message.reads))
             elif isinstance(message, Assign):
                 self._inputs |= {a.attempt: [i.copy for i in a.inputs] for a in message.attempts}

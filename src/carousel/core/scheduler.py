@@ -194,6 +194,9 @@ class Scheduler(Observed):
             self.admission.reconsider()
             self._review_stranded()
             if self.buffer.shares != shares:
+                for store in self.buffer.stores:
+                    if store.used_bytes > store.node.target_bytes:  # it would refuse its reads
+                        self.visits.divert_from(store)
                 self.replanner.replan()
         if self.awaits_workers:
             self._await_workers()
