@@ -5,6 +5,7 @@ from dataclasses import replace
 import pytest
 
 from carousel.protocol.storage import Complaints, Silence
+from carousel.sim.scenario import Event
 from tests.scheduler.rig import Site, each, groups, tidy
 from tests.scheduler.test_absent import bring_back, holder
 
@@ -160,3 +161,13 @@ def test_the_outputs_of_a_node_that_fails_its_callers_for_long_are_copied_elsewh
     assert sum(len(node.outputs) for node in others) < 80
     site.wait(50)
     assert sum(len(node.outputs) for node in others) == 80
+
+
+def test_a_failing_campaign_that_loses_its_hot_file_reads_it_again_to_be_probed():
+    events = [Event(kind="campaign_broken", campaign="all", from_s=0, to_s=3_000)]
+    site = Site(tidy(200), shares=[10] * 4, events=events)
+    site.submit("all", [[0, file] for file in range(1, 200)])
+    site.wait(2_000)
+    assert site.status("all").why.limit == "breaker"
+    holder(site, 0).lose([c for c, it in holder(site, 0).staged.items() if it.file == 0], site.now)
+    site.finish()

@@ -115,7 +115,12 @@ class TaskQueue(Backlog):
 
     @property
     def stalled(self) -> bool:
-        return not self.slots or self.campaign.facts.paused or self.breaker.tripped
+        """One whose breaker has tripped must go on reading until it has a task to probe with."""
+        if not self.slots or self.campaign.facts.paused:
+            return True
+        return self.breaker.tripped and (
+            not self.live or any((self.ready, self.again, self.runs, self.resting))
+        )
 
     @property
     def standing(self) -> bool:
