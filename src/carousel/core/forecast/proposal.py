@@ -23,6 +23,7 @@ from carousel.errors import BadInput, Conflict, Unavailable
 from carousel.protocol.commands import CampaignSpec
 from carousel.protocol.forecast import Forecast, Neighbour
 from carousel.protocol.tape import Timing
+from carousel.units import duration
 
 CRAMPED_SHARE = 1 / 3  # of the buffer: if inputs that wait for others need more, drives will wait
 
@@ -220,6 +221,9 @@ def _assumptions(
         found.append("there will be slots enough, since none is known")
     if picture.no_drives:
         found.append("every drive comes back now, though all are down or lent out")
+    if (rule := picture.timing.mount_rule) and rule.age_s:
+        wait = duration(rule.age_s)
+        found.append(f"the site mounts at once, though its rules can delay a small visit by {wait}")
     if plan and not plan.certified:
         found.append("it starts now, though it would be queued until others have made room")
     if plan and least_bytes > CRAMPED_SHARE * sum(picture.demand.shares):
