@@ -58,14 +58,14 @@ that grow, so it now goes in slices. That is safe because the steps' share is wo
 the redo is recorded, and because nothing is removed meanwhile.
 
 That last turn cannot be split without a moment in which a merged file stands though its input does not. With
-one task for each of 20 million outputs it takes 3.3 s, of which a third is spent on growing the columns. This is
+one task for each of 20 million outputs it takes over 3 s, of which a third is spent on growing the columns. This is
 not solved.
 
 ## Evidence
 
 - On a live cluster, 4,000 outputs of 23.9 MB in all passed through an output area of 8 MB a node, while the
   leader and a storage node were killed. It took 20 s, and each output was in exactly one of 80 merged files.
-- `bench/trials.py 300 --first 100 --steps`: no seed failed. The checks catch six planted bugs.
+- `bench/trials.py 300 --steps`, from seeds 100 and 1000: none failed. The checks catch six planted bugs.
 
 ## Settings in flight
 
