@@ -162,6 +162,22 @@ class Machine:
                 os.close(handle)
 
     @contextmanager
+    def confined(self, cores: list[int]) -> Iterator[None]:
+        """All its processes get only these cores."""
+
+        def allow(cores: Iterable[int]) -> None:
+            for thread in Path("/proc").glob("[0-9]*/task/*"):
+                with suppress(OSError):
+                    if f"\nGid:\t{FIRST_GROUP + self.number}\t" in (thread / "status").read_text():
+                        os.sched_setaffinity(int(thread.name), cores)
+
+        allow(cores)
+        try:
+            yield
+        finally:
+            allow(os.sched_getaffinity(0))
+
+    @contextmanager
     def frozen(self) -> Iterator[None]:
         """Every write to its disk hangs."""
         handle = os.open(self.disk, os.O_RDONLY)

@@ -1,5 +1,6 @@
 """Partial, one-way, slow and combined faults, drawn at random and timed by `times.py`."""
 
+import os
 import random
 import time
 from collections.abc import Callable, Iterator
@@ -20,6 +21,7 @@ CALM_S = 10
 BRIEF_S, LASTING_S = 7, 30
 SLOW_BYTES_PER_S = 250_000
 LOSS_PERCENT = 5
+OVERLOAD_CORES = 2  # for all the nodes, which would use about six
 FAILOVER_GAP_S = 12
 
 # Whom each kind of machine talks to.
@@ -46,7 +48,7 @@ def draw(rng: random.Random) -> str:
 
     chance = rng.random()
     if chance < 0.1:
-        return "all:loss"
+        return f"all:{rng.choice(['loss', 'overload'])}"
     if chance < 0.3:
         return f"{one('storage')},leader:{rng.choice(['kill', 'pause', 'failovers'])}"
     return one(rng.choice(["storage"] * 4 + ["leader"] * 3 + ["worker", "worker", "tape"]))
@@ -99,7 +101,7 @@ def _has_hot_file(node: Machine) -> bool:
 
 def _holding(lab: Lab, machine: Machine | None, how: str, until_s: float) -> AbstractContextManager:
     if machine is None:
-        return lab.network.losing(LOSS_PERCENT)
+        return lab.network.losing(LOSS_PERCENT) if how == "loss" else _overloaded(lab)
     way, _, kinds = how.partition("-")
     if way in ("cut", "mute", "deaf"):
         peers = [peer for peer in (*lab.of(), CLIENTS) if peer.kind in kinds.split("+")]
@@ -113,6 +115,14 @@ def _holding(lab: Lab, machine: Machine | None, how: str, until_s: float) -> Abs
         "failovers": partial(_failovers, lab, machine, until_s),
     }
     return ways[how]() if how in ways else lab.holding(machine, how)
+
+
+@contextmanager
+def _overloaded(lab: Lab) -> Iterator[None]:
+    with ExitStack() as stack:
+        for machine in lab.of():
+            stack.enter_context(machine.confined(sorted(os.sched_getaffinity(0))[:OVERLOAD_CORES]))
+        yield
 
 
 @contextmanager

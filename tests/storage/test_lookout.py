@@ -89,3 +89,10 @@ async def test_a_caller_that_reaches_no_node_says_so_and_avoids_none():
         rig.lookout.worry(name)
     await rig.run(20)
     assert len(rig.lookout.complaints.nodes) >= 3 and not rig.silent()
+
+
+async def test_a_patrol_finds_a_bad_node_that_nobody_calls():
+    rig = Rig()
+    rig.lookout.patrols, rig.took["s4"] = True, None
+    await rig.run(len(NAMES) * module.PATROL_TICKS + module.MISSES_TO_FAULT + 1)
+    assert rig.silent() == ["s4"]

@@ -53,7 +53,7 @@ class Durations:
     stall_s: float = 15  # at least so long must a campaign stand still to be called stalled
     first_run_s: float = 6 * 3_600  # the patience for the first tasks, if no estimate is given
     tape_alarm_s: float = 10  # from the tape service's lost connection
-    peer_alarm_s: float = 8  # from when something was first found against a node
+    peer_alarm_s: float = 5  # from when something was first found against a node
     barrier_alarm_s: float = 5  # from when something began to wait for a storage node
     release_alarm_s: float = 120  # from an unanswered delete; the promise is 5 minutes
 

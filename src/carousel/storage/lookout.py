@@ -22,6 +22,7 @@ LEAST_PATIENCE_TICKS, MOST_PATIENCE_TICKS = 3, 16  # for a probe
 SLOWER_FACTOR = 4  # than the other nodes' probes
 MISSES_TO_FAULT, PASSES_TO_CLEAR = 4, 3
 FAULTED_GAP_TICKS, SOUND_GAP_TICKS = 2, 6  # between probes; while in doubt, one goes at each tick
+PATROL_TICKS = 2
 CONTROLS = 2  # other nodes that are probed beside one that has missed
 
 
@@ -44,6 +45,7 @@ class Lookout:
     def __init__(self, probe: Callable[[str], Awaitable[None]]) -> None:
         self.watchers: list[Callable[[], None]] = []
         self.complaints = Complaints([])
+        self.patrols = False  # it probes the nodes in turn, so that a fault of an idle one is seen
         self._probe = probe
         self._directory = Directory([])
         self._nodes: dict[str, _Node] = {}
@@ -98,6 +100,9 @@ class Lookout:
         if not self.watchers:
             return
         self._keep_ticking()
+        turn, between = divmod(self._ticks, PATROL_TICKS)
+        if self.patrols and self._nodes and not between:
+            self.worry(list(self._nodes)[turn % len(self._nodes)])
         for address in self._directory.nodes:
             self._review(address.name, self._nodes[address.name], address.doubted)
         faulted = [name for name, node in self._nodes.items() if node.faulted]

@@ -62,6 +62,7 @@ class _Service:
         self._link = LeaderLink(site, "node", self._hello, self._receive, data / "epoch")
         self._link.heartbeat_ticks = 1
         self._lookout = client.lookout
+        self._lookout.patrols = True
         self._lookout.watchers.append(self._complain)
         self._stopping = False
         tape = site.cluster.tape
