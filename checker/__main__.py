@@ -30,7 +30,10 @@ def parse() -> argparse.Namespace:
     command("tapes", "record the cartridges' checksums: before and after", library=Path)
     command("watch", "sample a storage node's buffer folder", node=str, buffer=Path)
     command("poll", "ask every coordinator for status and manifests", cluster=Path)
-    command("load", "run campaigns until RECORD/stop exists", cluster=Path, files=int, seed=int)
+    load = command("load", "run campaigns until RECORD/stop", cluster=Path, files=int, seed=int)
+    load.add_argument(
+        "--produce", nargs="*", metavar="URL", help="and productions, delivered there"
+    )
     begin = command("begin", "note that a fault begins")
     begin.add_argument("fault", choices=FAULTS)
     begin.add_argument("node", help="its name, or 'all'")
@@ -125,7 +128,7 @@ def main() -> int:
         case "load":
             from checker import load
 
-            load.run(recorder, args.record, args.cluster, args.files, args.seed)
+            load.run(recorder, args.record, args.cluster, args.files, args.seed, args.produce)
         case "local":
             from checker import local
 

@@ -10,9 +10,11 @@ SLACK_S = 0.1
 # `coordinator` is a fault of a minority of them; `majority` a time with surely no majority.
 FAULTS = [
     "coordinator", "majority", "storage", "worker", "tape", "backup", "cartridge", "outputs",
-    "campaign", "network",
+    "campaign", "network", "service",
 ]  # fmt: skip
 DISK_LOST = ("wipe", "rollback", "corrupt")
+# How the names of a production's campaigns begin. A redo changes their winners and their counts.
+PRODUCED = "p-"
 
 Span = tuple[float, float]
 
@@ -74,6 +76,7 @@ class History:
             self.runs[row["campaign"], row["task"]].append(row | {"end": ended.get(row["nonce"])})
         self.closed_at = min((row["at"] for row in self.rows["audit"]), default=math.inf)
         self._commit_times = self._true_commit_times()
+        self._produced = self._productions_claims()
         self.faults = self._faults()
         self.copies = self._copies()
         self.copies_of: dict[int, list[Copy]] = defaultdict(list)
@@ -88,6 +91,32 @@ class History:
                 guesses = (winner["committed_at"] - offset_s for offset_s in offsets)
                 _, times[campaign, task] = min((abs(at - final["at"]), at) for at in guesses)
         return times
+
+    def redo(self, plan: dict) -> dict | None:
+        orders = (r for r in self.rows["order"] if r["campaign"] in (plan["make"], plan["merge"]))
+        return next((row for row in orders if row["verb"] == "redo"), None)
+
+    def _productions_claims(self) -> dict[int, list[tuple[tuple[str, str], Span, list[Span]]]]:
+        """For each file, the productions' tasks: when each may have claimed it, and surely did.
+
+        The first claim lasts at least until some run has read the file, and a redo's until the
+        commit that stands.
+        """
+        first_run = {}
+        for row in reversed(self.rows["made"]):
+            first_run[row["campaign"], row["task"]] = row["at"]
+        last = {row["make"]: row["rows"] for row in self.rows["progress"] if "rows" in row}
+        found = defaultdict(list)
+        for plan in self.rows["production"]:
+            name, redo = plan["make"], self.redo(plan)
+            submit = next((row for row in self.rows["order"] if row["campaign"] == name), None)
+            ends = {row["task"]: row["committed_at"] for row in last.get(name, {}).get(name, [])}
+            for task, file in plan["tasks"].items():
+                end = ends.get(task) or math.inf
+                sure = [(submit["at"], first_run.get((name, task), 0))] if submit else []
+                sure += [(redo["at"], end)] if redo else []
+                found[file].append(((name, task), (plan["at"], end), sure))
+        return found
 
     def _faults(self) -> list[Fault]:
         faults = []
@@ -144,6 +173,10 @@ class History:
             for reader in self.readers[file]
             if self.committed_at(*reader) > end + SLACK_S
             and self.surely_wanted(*reader, start, end)
+        ] + [
+            reader
+            for reader, _, sure in self._produced[file]
+            if any(low < start - SLACK_S and end + SLACK_S < high for low, high in sure)
         ]
 
     def possible_claims(self, file: int) -> list[Span]:
@@ -152,6 +185,7 @@ class History:
             for reader in self.readers[file]
             for low, high in self.wanted(*reader, surely=False)
         ]
+        spans += [span for _, span, _ in self._produced[file]]
         # A restore makes some tasks run again, after the books were closed.
         for restore in self.rows["restore"]:
             for campaign, task in self.readers[file]:

@@ -9,7 +9,7 @@ from collections import Counter
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 
-from checker import archive, payload, times
+from checker import archive, lineage, payload, times
 from checker.history import DISK_LOST, FAULTS, SLACK_S, Copy, Fault, History, Span, gaps
 
 REMOVAL_S = 300
@@ -526,7 +526,7 @@ CHECKS = [
     complete, claims, one_winner, right_outputs, readable, never_backwards, decisions_hold, cap,
     removal, tapes, resumes, goes_on, no_repeats, no_rereads, stops_without_majority, catches_up,
     books, losses_are_told, restores, spares_retries, holds_only_the_unreadable, waits_for_room,
-    delays_only_the_linked, streams, times.in_time,
+    delays_only_the_linked, streams, times.in_time, *lineage.CHECKS,
 ]  # fmt: skip
 
 
@@ -538,6 +538,7 @@ def figures(h: History) -> Found:
         f"{len(h.rows['status']):,} statuses, {len(h.rows['manifest']):,} manifests, "
         f"{sum(len(row['got']) for row in h.rows['fetch']):,} outputs fetched"
     )
+    yield from lineage.figures(h)
     slowest_s = max((unclaimed_s(h, copy) for copy in h.copies), default=0)
     yield f"peak buffer {peak_bytes(h):,} bytes; slowest removal {slowest_s:.1f} s"
     answer_s = max((row["at"] - row["asked"] for row in h.rows["request"]), default=0)

@@ -12,7 +12,7 @@ from pathlib import Path
 from carousel.client import Client
 from carousel.errors import Unavailable
 from carousel.protocol.status import CampaignStatus
-from checker import access, archive, payload, repair
+from checker import access, archive, payload, repair, services
 from checker.load import Load
 from checker.local import noted, until
 from checker.machines import CAROUSEL, Machine, Network, call, corrupt
@@ -20,7 +20,8 @@ from checker.record import Recorder
 
 SHORT_S = 7
 OUTAGE_S = 15
-SIZES = ["--cap=12MB", "--output-size=2GB", "--slots=0", "--time-scale=400"]
+TIME_SCALE = 400
+SIZES = ["--cap=12MB", "--output-size=2GB", "--slots=0", f"--time-scale={TIME_SCALE}"]
 
 Held = Iterator[None]
 
@@ -36,14 +37,21 @@ class Lab:
         self.recorder, self.network, self.cluster = recorder, Network(), folder / "cluster"
         self.machines = {machine.name: machine for machine in machines}
         self.files, self._record, self._stack = files, record, ExitStack()
+        self._services: dict[str, services.Service] = {}
 
     @contextmanager
     def running(
-        self, options: Sequence[str] = (), drive_bytes_per_s: int | None = None, spare: int = 0
+        self,
+        options: Sequence[str] = (),
+        drive_bytes_per_s: int | None = None,
+        spare: int = 0,
+        store: bool = False,
+        dialect: str | None = None,
     ) -> Held:
         """Sets the cluster up as the manual says, with further options for `init`.
 
-        The load never reads the spare files, which have cartridges of their own.
+        The load never reads the spare files, which have cartridges of their own. `store` adds an
+        object store, and `dialect` puts the tape behind a site's REST API.
         """
         hosts = [
             f"--{option}={','.join(machine.address for machine in self.of(kind))}"
@@ -62,6 +70,10 @@ class Lab:
                 "library", "ingest", raw, "--inventory", listings[1], "--cartridge-size=4MB"
             )
         with self._stack:
+            if store:
+                self._serve("store", services.object_store(self.cluster.parent))
+            if dialect:
+                self._serve("site", self._tape_site(dialect))
             self.client = self._stack.enter_context(Client(self.cluster))
             self.owner = Load(self.recorder, self.client, self._record, self.files)
             for machine in self.of():
@@ -70,6 +82,32 @@ class Lab:
             for listing in listings:
                 self.client.add_inventory(listing)
             yield
+
+    def _serve(self, name: str, service: services.Service) -> None:
+        service.start()
+        self._stack.callback(service.stop)
+        self._services[name] = service
+
+    def _tape_site(self, dialect: str) -> services.Service:
+        """Gives the library to a site, and makes the cluster's tape service a gateway to it."""
+        site, config = self.cluster.parent / "site", self.cluster / "cluster.toml"
+        shutil.copytree(self.cluster, site)
+        token = site / "site.token"
+        token.write_text("checker")
+        gateway = (
+            f'[tape]\nkind = "rest"\nurl = "http://127.0.0.1:{services.SITE_PORT}"\n'
+            f'token_file = "{token}"\nstaged_bytes = 50_000_000\ntime_scale = {TIME_SCALE}\n\n'
+        )
+        config.write_text(re.sub(r"\[tape\]\n(.+\n)+\n", gateway, config.read_text()))
+        words = [CAROUSEL, "library", "serve", "--cluster", site, "--dialect", dialect]
+        words += ["--token-file", token, "--port", services.SITE_PORT]
+        return services.Service(words, services.SITE_PORT, site / "site.log")
+
+    def strike_service(self, name: str, how: str, seconds: float = SHORT_S) -> None:
+        with noted(self.recorder, "service", name, how):
+            with self._services[name].struck(how):
+                time.sleep(seconds)
+            self.mend()
 
     def _install(self, machine: Machine) -> None:
         machine.install(self.cluster)

@@ -9,7 +9,7 @@ import tempfile
 import threading
 import time
 import tomllib
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
@@ -19,7 +19,8 @@ import msgspec
 from carousel.client import Client
 from carousel.errors import CarouselError, Conflict, Unavailable
 from carousel.protocol.commands import ChangeCampaign, ChangeTasks
-from checker import archive
+from checker import archive, production
+from checker.history import PRODUCED
 from checker.poll import winners
 from checker.record import Recorder
 
@@ -61,12 +62,12 @@ class Load:
         self._recorder, self._client, self._record, self._files = recorder, client, record, files
         self._names: list[str] = []
         self.ending = threading.Event()
-        self._given_up = threading.Event()
+        self.given_up = threading.Event()
 
-    def _call(self, request: Callable[[], object], **what: object) -> None:
+    def call(self, request: Callable[[], object], kind: str = "request", **what: object) -> None:
         """Repeats a request until it is answered, as the docs allow."""
         asked = self._recorder.now()
-        while not self._given_up.is_set():
+        while not self.given_up.is_set():
             try:
                 answer, refused = msgspec.to_builtins(request()), False
             except Unavailable as error:
@@ -79,7 +80,7 @@ class Load:
                 self._recorder.add("error", message=f"{what}: {error!r}")
                 time.sleep(RETRY_S)
                 continue
-            self._recorder.add("request", asked=asked, **what, answer=answer, refused=refused)
+            self._recorder.add(kind, asked=asked, **what, answer=answer, refused=refused)
             return
 
     def submit(self, name: str, tasks: dict[str, list[int]], task_s: float, keys: str = "") -> None:
@@ -94,7 +95,7 @@ class Load:
                 f"env.PYTHONPATH = {json.dumps(str(Path(__file__).parent.parent))}\n"
                 f'inputs.tasks = "tasks.csv"\n{keys}\n'
             )
-            self._call(lambda: self._client.submit(path), campaign=name, verb="submit", tasks=None)
+            self.call(lambda: self._client.submit(path), campaign=name, verb="submit", tasks=None)
         self._names.append(name)
 
     def steer(self, name: str, verb: str, tasks: list[str] | None = None) -> None:
@@ -104,7 +105,7 @@ class Load:
             command = ChangeTasks(campaign=name, verb=verb)
         else:
             command = ChangeCampaign(campaign=name, verb=verb)
-        self._call(lambda: self._client.command(command), campaign=name, verb=verb, tasks=tasks)
+        self.call(lambda: self._client.command(command), campaign=name, verb=verb, tasks=tasks)
 
     def campaign(self, seed: int, number: int) -> None:
         draw = random.Random(f"{seed} {number}")
@@ -117,7 +118,7 @@ class Load:
             time.sleep(0.5 if verb == "pause" else draw.uniform(0.2, self._files / 300))
             verb = following
             self.steer(name, verb, list(tasks)[-5:] if verb == "abandon" else None)
-        while not self._given_up.is_set():
+        while not self.given_up.is_set():
             try:
                 self._client.wait([name], timeout_s=5)
                 return
@@ -169,12 +170,11 @@ class Load:
             if seen != (seen := sum(c.committed for c in status.campaigns)):
                 moved_at = time.monotonic()
             time.sleep(0.2)
-        self._given_up.set()
+        self.given_up.set()
 
     def close_books(self) -> None:
         status = self._client.status()
-        for campaign in status.campaigns:
-            name = campaign.name
+        for name in (c.name for c in status.campaigns if not c.name.startswith(PRODUCED)):
             manifest = self._client.manifest(name)
             rows = manifest.select(["task", "state", "inputs", "nodes", "output"]).to_pylist()
             books = msgspec.to_builtins(self._client.books(name))
@@ -186,17 +186,34 @@ class Load:
         self._recorder.add("audit", **msgspec.to_builtins(self._client.audit()), counted=counted)
 
 
-def run(recorder: Recorder, record: Path, cluster: Path, files: int, seed: int) -> None:
-    """Keeps campaigns coming until the file `stop` appears in the record's folder."""
+def run(
+    recorder: Recorder,
+    record: Path,
+    cluster: Path,
+    files: int,
+    seed: int,
+    destinations: Sequence[str] | None,
+) -> None:
+    """Keeps campaigns coming until the file `stop` appears in the record's folder.
+
+    With a list of destinations, even an empty one, it keeps productions coming too.
+    """
     config = tomllib.loads((cluster / "cluster.toml").read_text())
     nodes = {kind: [node["name"] for node in config[kind]] for kind in ("coordinator", "storage")}
     recorder.add("site", cap_bytes=config["cap_bytes"], **nodes)
     with Client(cluster) as client, ThreadPoolExecutor(100) as pool:
         load = Load(recorder, client, record, files)
         readers, owners = [*map(pool.submit, (load.fetch_now_and_then, load.ask_now_and_then))], []
+        productions = production.Productions(recorder, client, load, record, destinations or ())
+        producers = []
+        if destinations is not None:
+            productions.add_hook()
+            producers = [
+                pool.submit(productions.run, seed, files) for _ in range(production.AT_ONCE)
+            ]
         numbers, added_at = itertools.count(), time.monotonic()
         while not (record / "stop").exists():
-            if any(owner.done() and owner.exception() for owner in owners):
+            if any(owner.done() and owner.exception() for owner in owners + producers):
                 break
             most = AT_MOST if time.monotonic() > added_at + FURTHER_AFTER_S else AT_ONCE
             if sum(not owner.done() for owner in owners) < most:
@@ -204,8 +221,9 @@ def run(recorder: Recorder, record: Path, cluster: Path, files: int, seed: int) 
                 added_at = time.monotonic()
             time.sleep(0.5)
         load.ending.set()
-        load.settle(owners)
-        for future in [*readers, *owners]:
+        load.settle(owners + producers)
+        for future in [*readers, *owners, *producers]:
             if error := future.exception():
                 recorder.add("error", message=repr(error))
         load.close_books()
+        productions.close_books()

@@ -9,7 +9,7 @@ from pathlib import Path
 import msgspec
 
 from carousel.protocol.commands import ChangeCampaign
-from checker import archive, partial, scenes
+from checker import archive, partial, scenes, services
 from checker.lab import OUTAGE_S, SHORT_S, Lab, both_ways
 from checker.load import fetch
 from checker.local import LAST_SAMPLE_S, checker, noted, until
@@ -24,6 +24,7 @@ WORKER_LOST_S, STORAGE_LOST_S = 35, 80
 # Past the default link_lease_s, and past that plus a sixth of storage_grace_s.
 PAST_LEASE_S, HOT_S = 20, 35
 PILOTS = 70
+DIALECTS = ("dcache", "eos", "storm")
 # Each ends shortly before TCP sends again what was lost at its start.
 FLAPS_S = (2.8, 5.5) * 4
 
@@ -231,6 +232,33 @@ def stalls(lab: Lab) -> None:
     scenes.stall(lab, "paused", range(3, FILES, 5))
 
 
+def productions(lab: Lab) -> None:
+    """Steps, redos, deliveries and notices are under way at each fault."""
+    lab.save_disks("coordinator", "storage")
+    for number, how in enumerate(("kill", "pause", "cut", "power", "wipe", "rollback")):
+        lab.strike("leader", how)
+        lab.strike(f"s{number % 4 + 1}", how)
+    for how in ("kill", "pause"):
+        lab.strike_service("store", how)
+        lab.strike("w1", how)
+    lab.strike("s3", "cut-coordinators", HOT_S)
+    lab.strike("s4", "pause", HOT_S)
+    blackout(lab, "power-all", never_back=[])
+
+
+def gateway(lab: Lab) -> None:
+    """Tape is behind a site's REST API."""
+    lab.save_disks("tape")
+    for how in ("kill", "pause", "cut", "power", "wipe", "rollback"):
+        lab.strike("tape", how)
+    for how in ("kill", "pause"):
+        lab.strike_service("site", how)
+        lab.strike("leader", how)
+        lab.strike("s1", how)
+    lab.strike("s2", "wipe")
+    blackout(lab, "power-all", never_back=[])
+
+
 def stale_majority(lab: Lab, label: str | None) -> None:
     """A majority starts, and none of it has what was acknowledged last."""
     spoiled, *rest = lab.of("coordinator")
@@ -311,28 +339,35 @@ def restore(lab: Lab) -> None:
     )
 
 
-PARTS = {
-    part.__name__: part
-    for part in (
-        crashes,
-        partitions,
-        crowd,
-        relays,
-        flaps,
-        aimed,
-        storage,
-        others,
-        outages,
-        five,
-        upkeep,
-        reads,
-        drives,
-        outputs,
-        retries,
-        stalls,
-    )
-} | {"partial": partial.run}
+PARTS = (
+    {
+        part.__name__: part
+        for part in (
+            crashes,
+            partitions,
+            crowd,
+            relays,
+            flaps,
+            aimed,
+            storage,
+            others,
+            outages,
+            five,
+            upkeep,
+            reads,
+            drives,
+            outputs,
+            retries,
+            stalls,
+            productions,
+        )
+    }
+    | {"partial": partial.run}
+    | dict.fromkeys(DIALECTS, gateway)
+)
 SITES = {
+    **{dialect: {"dialect": dialect} for dialect in DIALECTS},
+    "productions": {"store": True},
     "partial": {"options": [partial.CAP], "drive_bytes_per_s": partial.DRIVE_BYTES_PER_S},
     # 200 kB/s on the wall clock. The reads ordered ahead, an eighth of the room, then last 15 s.
     "drives": {"options": ["--cap=100MB"], "drive_bytes_per_s": 500},
@@ -357,12 +392,15 @@ def run(
     names = [f"c{number + 1}" for number in range(5 if part == "five" else 3)] + others
     machines = [Machine(name, n, folder, record) for n, name in enumerate(names, start=1)]
     lab = Lab(recorder, record, folder, machines, files)
-    library = folder / "tape" / "cluster" / "tape"
+    library = folder / ("site" if part in DIALECTS else "tape/cluster") / "tape"
+    produce = []
+    if part == "productions":
+        produce = ["--produce", folder / "delivered", f"s3://{services.BUCKET}"]
     with lab.running(**SITES.get(part, {})):
         recorder.add("tapes", sha256=archive.fingerprint(library))
         with (
             checker(record, "poll", lab.cluster),
-            checker(record, "load", lab.cluster, files, seed) as load,
+            checker(record, "load", lab.cluster, files, seed, *produce) as load,
         ):
             played = lab.attempt(Lab.mend) and lab.attempt(schedule)
             (record / "stop").touch()

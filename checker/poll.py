@@ -10,6 +10,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from checker.access import headers, tls, urls
+from checker.history import PRODUCED
 from checker.record import Recorder
 
 STATUS_GAP_S = 0.1
@@ -50,7 +51,11 @@ class Poller:
         call, body = await self._get(node, "/v1/status", STATUS_TIMEOUT_S)
         if body:
             status = json.loads(body)
-            campaigns = {c["name"]: [c["state"], c["committed"]] for c in status["campaigns"]}
+            campaigns = {
+                c["name"]: [c["state"], c["committed"]]
+                for c in status["campaigns"]
+                if not c["name"].startswith(PRODUCED)
+            }
             self._states.update({name: state for name, (state, _) in campaigns.items()})
             self._recorder.add(
                 "status",

@@ -1,0 +1,169 @@
+"""The promises about steps, `redo`, delivery and notices. `production.py` makes their record."""
+
+import itertools
+import math
+from collections import Counter
+from collections.abc import Iterator
+from dataclasses import dataclass
+from pathlib import PurePath
+
+from checker import archive
+from checker.history import DISK_LOST, History
+
+Found = Iterator[str]
+
+
+@dataclass
+class Production:
+    plan: dict
+    looks: list[dict]
+    redo: dict  # the order, or one that never came
+
+    @property
+    def closing(self) -> list[dict]:
+        """The look when `wait` had returned, and the one when the books were closed."""
+        return [look for look in self.looks if "rows" in look]
+
+    def spans_redo(self, start: float, end: float) -> bool:
+        return start <= self.redo["at"] and self.redo["asked"] <= end
+
+
+def productions(h: History) -> Iterator[Production]:
+    for plan in h.rows["production"]:
+        looks = [row for row in h.rows["progress"] if row["make"] == plan["make"]]
+        never = {"asked": math.inf, "at": math.inf, "attempts": []}
+        yield Production(plan, looks, h.redo(plan) or never)
+
+
+def runs(h: History) -> dict[int, dict]:
+    return {row["attempt"]: row for row in h.rows["made"]}
+
+
+def steps(h: History) -> Found:
+    """In the end each task has an output of the right inputs, which one task of the step read."""
+    made = runs(h)
+    yield from (f"refused: {row}" for row in h.rows["order"] if row["refused"])
+    for p in productions(h):
+        make, merge = p.plan["make"], p.plan["merge"]
+        if [look["moment"] for look in p.closing] != ["ended", "last"]:
+            yield f"{make} or its step never ended"
+        for look in p.closing:
+            rows = look["rows"]
+            if left := [r["task"] for r in rows[make] + rows[merge] if r["attempt"] not in made]:
+                yield f"{make}: no run is the winner of {left}"
+                continue
+            for row in rows[make] + rows[merge]:
+                files = {file["name"]: file["sha256"] for file in row["files"]}
+                if row["state"] != "committed" or files != made[row["attempt"]]["files"]:
+                    yield f"{make}: {row['task']} ends {row['state']}, with the files {files}"
+            wanted = {task: [archive.digest(n)] for task, n in p.plan["tasks"].items()}
+            if {row["task"]: made[row["attempt"]]["inputs"] for row in rows[make]} != wanted:
+                yield f"{make}: the outputs are not those of its tasks' inputs"
+            stems = {made[r["attempt"]]["files"]["out"]: r["inputs"][0] for r in rows[make]}
+            read = {row["task"]: made[row["attempt"]]["inputs"] for row in rows[merge]}
+            if sorted(itertools.chain(*read.values())) != sorted(stems):
+                yield f"{merge} has not read each valid output of {make} exactly once"
+                continue
+            for row in rows[merge]:
+                if sorted(row["inputs"]) != sorted(map(stems.get, read[row["task"]])):
+                    yield f"{merge}/{row['task']}: the manifest names other files on tape"
+
+
+def redone(h: History) -> Found:
+    """Once a redo is answered, nothing that it superseded stands, nor anything made from that.
+    Only a redo changes a winner.
+    """
+    made = runs(h)
+    for p in productions(h):
+        void = {n for n, run in made.items() if run["release"] == "bad" or n in p.redo["attempts"]}
+        tainted = {made[n]["files"]["out"] for n in void}
+        void |= {n for n, run in made.items() if tainted.intersection(run["inputs"])}
+        for look in p.looks:
+            for name, shown in look["shown"].items():
+                stale = [task for task, (attempt, _) in shown.items() if attempt in void]
+                if stale and look["asked"] > p.redo["at"]:
+                    yield f"{name}: {stale} stand at {look['at']}, after the redo"
+        for first, second in itertools.pairwise(p.looks):
+            for name, shown in first["shown"].items():
+                later = second["shown"][name]
+                changed = [t for t, (n, _) in shown.items() if later.get(t, [None])[0] != n]
+                if changed and not p.spans_redo(first["asked"], second["at"]):
+                    yield f"{name}: {changed} changed by {second['at']}, with no redo"
+
+
+def is_draft(path: str) -> bool:
+    return PurePath(path).name.startswith(".")
+
+
+def delivers(h: History) -> Found:
+    """A destination has only whole files, all that is called delivered, and in the end no other."""
+    made = runs(h)
+    whole = {digest for run in made.values() for digest in run["files"].values()}
+    for p in productions(h):
+        for look, name in itertools.product(p.looks, p.plan["destinations"]):
+            if name not in look["there"]:
+                if look["moment"] == "last":
+                    yield f"the destination of {name} could not be read at the end"
+                continue
+            there = {path: sha for path, sha in look["there"][name].items() if not is_draft(path)}
+            if torn := [path for path, sha in there.items() if sha not in whole]:
+                yield f"{name}: at {look['at']}, no run wrote {torn}"
+            places = {(*PurePath(path).parts[-2:], sha) for path, sha in there.items()}
+            due = {
+                (task, *file)
+                for task, (attempt, delivered) in look["shown"][name].items()
+                for file in made[attempt]["files"].items()
+                if delivered or "rows" in look
+            }
+            if due - places and not p.spans_redo(look["asked"], look["at"]):
+                yield f"{name}: at {look['at']}, the destination lacks {sorted(due - places)[:3]}"
+            if "rows" in look and len(there) > len(due):
+                yield f"{name}: at {look['at']}, the destination keeps {sorted(places - due)[:3]}"
+            # Only the node that began a draft knows of it.
+            faults = h.during(p.plan["at"], p.closing[0]["at"] if p.closing else 0, "storage")
+            if look["moment"] == "last" and not any(f.how in DISK_LOST for f in faults):
+                yield from (f"{name}: {d} is left" for d in look["there"][name] if is_draft(d))
+
+
+def frees_outputs(h: History) -> Found:
+    """Intermediate and dropped outputs leave the nodes, and all others keep two copies."""
+    for p in productions(h):
+        for look in p.closing[1:]:
+            for name, rows in look["rows"].items():
+                allowed = (
+                    {"deleted"} if p.plan["intermediate"] and name == p.plan["make"] else set()
+                )
+                if p.plan["destinations"].get(name, {}).get("drop"):
+                    allowed.add("dropped")
+                ends = Counter(row["output"] for row in rows)
+                if not ends.keys() <= (allowed or {"present"}):
+                    yield f"{name}: its outputs end as {dict(ends)}"
+
+
+def notifies(h: History) -> Found:
+    """A hook hears of each campaign's end under one id, and a repeat says that it may be one."""
+    notices = [row["notice"] for row in h.rows["notice"]]
+    for name in h.final if h.rows["hook"] else ():
+        ids = {notice["id"] for notice in notices if notice["campaign"] == name}
+        if len(ids) != 1:
+            yield f"the end of {name} was told of under {len(ids)} ids"
+    seen = set()
+    for notice in notices:
+        if notice["id"] in seen and not notice["maybe_repeat"]:
+            yield f"the notice {notice['id']} came again, and did not say so"
+        seen.add(notice["id"])
+
+
+def figures(h: History) -> Found:
+    if found := list(productions(h)):
+        last = [look for p in found for look in p.closing[1:]]
+        yield (
+            f"{len(found)} productions, {sum(p.redo['at'] < math.inf for p in found)} redos, "
+            f"{sum(len(rows) for look in last for rows in look['rows'].values()):,} valid outputs "
+            f"of {len(h.rows['made']):,} runs, "
+            f"{sum(len(files) for look in last for files in look['there'].values()):,} files "
+            f"delivered, {len(h.rows['progress']):,} looks, {len(h.rows['notice'])} notices"
+        )
+
+
+CHECKS = [steps, redone, delivers, frees_outputs, notifies]

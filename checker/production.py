@@ -1,0 +1,195 @@
+"""Productions beside the load: a campaign, a step that reads it, a redo half-way, and delivery."""
+
+import hashlib
+import itertools
+import json
+import random
+import sys
+import tempfile
+import time
+from collections.abc import Callable, Sequence
+from contextlib import suppress
+from pathlib import Path
+from typing import TYPE_CHECKING
+
+import obstore
+from obstore.store import S3Store
+
+from carousel.client import Client
+from carousel.errors import Unavailable
+from carousel.protocol.commands import Amend, Redo, SetHook
+from checker import archive
+from checker.history import PRODUCED
+from checker.record import Recorder
+
+if TYPE_CHECKING:
+    from checker.load import Load
+
+AT_ONCE = 2
+TASK_S = 0.2
+LOOK_GAP_S = 1.0
+# Its revision after `amend`; its revision with a new command; some of its tasks; the step alone.
+REDOS = ["amended", "command", "tasks", "step"]
+PATHS = ["{campaign}/{task}/{file}", "{task}/{file}", "{attempt}/{task}/{file}"]
+ROOT = str(Path(__file__).parent.parent)
+COLUMNS = ["task", "state", "attempt", "committed_at", "files", "inputs", "output", "delivered"]
+
+
+def contents(url: str, known: dict) -> dict[str, str]:
+    """The SHA-256 of each file at a destination. `known` saves reading an object twice."""
+    found = {}
+    if not url.startswith("s3://"):
+        for path in Path(url).rglob("*"):
+            with suppress(FileNotFoundError, IsADirectoryError):
+                found[str(path.relative_to(url))] = hashlib.sha256(path.read_bytes()).hexdigest()
+        return found
+    store = S3Store.from_url(url, client_options={"allow_http": True})
+    for entry in store.list().collect():
+        key = url, entry["path"], entry["e_tag"]
+        with suppress(FileNotFoundError):
+            if key not in known:
+                known[key] = hashlib.sha256(store.get(entry["path"]).bytes()).hexdigest()
+            found[entry["path"]] = known[key]
+    return found
+
+
+class Productions:
+    def __init__(
+        self, recorder: Recorder, client: Client, load: "Load", record: Path, urls: Sequence[str]
+    ) -> None:
+        self._recorder, self._client, self._load = recorder, client, load
+        self._record, self._urls = record, urls
+        self._numbers, self._known = itertools.count(), {}
+        self._plans: list[dict] = []
+
+    def add_hook(self) -> None:
+        program = ["env", f"PYTHONPATH={ROOT}", sys.executable, "-S", "-m", "checker.hook"]
+        hook = SetHook(name="checker", program=[*program, str(self._record)], on=["ends"])
+        self._client.command(hook)
+        self._recorder.add("hook")
+
+    def _command(self, release: str) -> list[str]:
+        words = [sys.executable, "-S", "-m", "checker.maker", self._record, TASK_S, release]
+        return [*map(str, words), "{inputs}"]
+
+    def _plan(self, draw: random.Random, number: int, files: int) -> dict:
+        count = draw.randrange(files // 50, files // 20)
+        first = draw.randrange(1, files - count)
+        make, merge = (f"{PRODUCED}{word}{number}" for word in ("make", "merge"))
+        delivered = [merge, make][: draw.randint(1, 2)] if self._urls else []
+        return {
+            "make": make,
+            "merge": merge,
+            "tasks": {f"t{n}": n for n in range(first, first + count)},
+            "redo": REDOS[number % len(REDOS)],
+            "intermediate": draw.random() < 0.5,
+            "destinations": {
+                name: {
+                    "url": f"{draw.choice(self._urls)}/{name}",
+                    "path": draw.choice(PATHS),
+                    "drop": draw.random() < 0.5,
+                    "replace_superseded": True,
+                }
+                for name in delivered
+            },
+        }
+
+    def _submit(self, plan: dict, name: str, bad: bool, keys: dict) -> None:
+        keys = {"name": name, "command": self._command("bad" if bad else "good"), **keys}
+        keys["env.PYTHONPATH"] = ROOT
+        keys |= {f"destination.{k}": v for k, v in plan["destinations"].get(name, {}).items()}
+        with tempfile.TemporaryDirectory() as folder:
+            pairs = [f"{task},{archive.name(n)}" for task, n in plan["tasks"].items()]
+            Path(folder, "tasks.csv").write_text("\n".join(["task,file", *pairs]))
+            path = Path(folder, "campaign.toml")
+            path.write_text("".join(f"{k} = {json.dumps(v)}\n" for k, v in keys.items()))
+            self._ask(name, "submit", lambda: self._client.submit(path))
+
+    def _ask(self, name: str, verb: str, request: Callable[[], object], **what: object) -> None:
+        self._load.call(request, kind="order", campaign=name, verb=verb, **what)
+
+    def _look(self, plan: dict, moment: str) -> dict[str, list[dict]] | None:
+        """Both manifests, and then the destinations."""
+        asked = self._recorder.now()
+        try:
+            rows = {
+                name: self._client.manifest(name).select(COLUMNS).to_pylist()
+                for name in (plan["make"], plan["merge"])
+            }
+        except Unavailable:
+            return None
+        there = {}
+        for name, destination in plan["destinations"].items():
+            with suppress(obstore.exceptions.GenericError):  # the store is down
+                there[name] = contents(destination["url"], self._known)
+        shown = {
+            name: {r["task"]: [r["attempt"], r["delivered"]] for r in its if committed(r)}
+            for name, its in rows.items()
+        }
+        whole = {} if moment == "under-way" else {"rows": rows}
+        self._recorder.add(
+            "progress", asked=asked, make=plan["make"], moment=moment, shown=shown, there=there,
+            **whole,
+        )  # fmt: skip
+        return rows
+
+    def _look_until(self, plan: dict, enough: Callable[[dict], bool], moment: str) -> dict | None:
+        while not self._load.given_up.is_set():
+            if (rows := self._look(plan, moment)) and enough(rows):
+                return rows
+            time.sleep(LOOK_GAP_S)
+        return None
+
+    def _ended(self, plan: dict) -> bool:
+        with suppress(TimeoutError, Unavailable):
+            self._client.wait([plan["make"], plan["merge"]], timeout_s=LOOK_GAP_S)
+            return True
+        return False
+
+    def _produce(self, draw: random.Random, number: int, plan: dict) -> None:
+        make, merge, how = plan["make"], plan["merge"], plan["redo"]
+        keys = {"inputs.tasks": "tasks.csv", "intermediate": plan["intermediate"]}
+        self._submit(plan, make, how in ("amended", "command"), keys)
+        keys = {"inputs.outputs_of": make, "inputs.files": ["out"], "inputs.files_per_task": 4}
+        self._submit(plan, merge, how == "step", keys)
+        goal = draw.randint(1, len(plan["tasks"]) // 4)
+        rows = self._look_until(
+            plan, lambda rows: sum(map(committed, rows[merge])) >= goal, "under-way"
+        )
+        if not rows:
+            return
+        name, good = merge if how == "step" else make, self._command("good")
+        if how == "amended":
+            self._ask(
+                name, "amend", lambda: self._client.command(Amend(campaign=name, command=good))
+            )
+        done = {row["task"]: row["attempt"] for row in rows[make] if committed(row)}
+        named = {task: done[task] for task in list(done)[::3]} if how == "tasks" else {}
+        redo = Redo(
+            campaign=name,
+            name=f"{PRODUCED}fix{number}",
+            revision=None if named else 1,
+            tasks=list(named) or None,
+            command=good if how in ("command", "step") else None,
+        )
+        self._ask(name, "redo", lambda: self._client.command(redo), attempts=list(named.values()))
+        if self._look_until(plan, lambda _: self._ended(plan), "under-way"):
+            self._look_until(plan, bool, "ended")
+
+    def run(self, seed: int, files: int) -> None:
+        """One production after another, until the load ends."""
+        while not self._load.ending.is_set():
+            number = next(self._numbers)
+            draw = random.Random(f"{seed} production {number}")
+            plan = self._plan(draw, number, files)
+            self._recorder.add("production", **plan)
+            self._plans.append(plan)
+            self._produce(draw, number, plan)
+
+    def close_books(self) -> None:
+        for plan in self._plans:
+            self._look(plan, "last")
+
+
+def committed(row: dict) -> bool:
+    return row["state"] == "committed"
