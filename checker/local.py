@@ -116,7 +116,8 @@ def run(recorder: Recorder, record: Path, folder: Path) -> None:
                 checker(record, "watch", node, site.cluster / "data" / node / "buffer")
             )
         stack.enter_context(checker(record, "poll", site.cluster))
-        load = stack.enter_context(checker(record, "load", site.cluster, FILES, 1))
+        produce = ["--produce", folder / "delivered"]
+        load = stack.enter_context(checker(record, "load", site.cluster, FILES, 1, *produce))
         strike(site, stack.enter_context(Client(site.cluster, patience_s=PATIENCE_S)))
         (record / "stop").touch()
         load.wait()

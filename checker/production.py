@@ -73,7 +73,7 @@ class Productions:
         return [*map(str, words), "{inputs}"]
 
     def _plan(self, draw: random.Random, number: int, files: int) -> dict:
-        count = draw.randrange(files // 50, files // 20)
+        count = draw.randint(8 + files // 100, 12 + files // 25)
         first = draw.randrange(1, files - count)
         make, merge = (f"{PRODUCED}{word}{number}" for word in ("make", "merge"))
         delivered = [merge, make][: draw.randint(1, 2)] if self._urls else []

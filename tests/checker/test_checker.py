@@ -10,6 +10,7 @@ from checker import archive, local, payload
 from checker.history import History, gaps
 from checker.judge import CHECKS, FREE_TASKS, GO_ON_S, judge, right_outputs
 from checker.record import Recorder, read
+from checker.times import in_time
 from checker.watch import Folder
 
 # These hold the cluster to a time, which a loaded machine may miss.
@@ -276,7 +277,83 @@ def a_slow_failover_beside_an_absent_storage_node(rows):
     ]
 
 
+def last_look(rows):
+    """At the first production, whose first release is bad; and that production's plan."""
+    plan = next(row for row in of(rows, "production") if row["redo"] == "amended")
+    return [row for row in of(rows, "progress") if row["make"] == plan["make"]][-1], plan
+
+
+def last_run(rows, role):
+    look, plan = last_look(rows)
+    attempt = look["rows"][plan[role]][0]["attempt"]
+    return next(row for row in of(rows, "made") if row["attempt"] == attempt)
+
+
+def destination(rows):
+    look, plan = last_look(rows)
+    return look["there"][plan["merge"]]
+
+
+def an_output_read_twice(rows):
+    last_run(rows, "merge")["inputs"] *= 2
+
+
+def a_step_that_read_an_old_output(rows):
+    last_run(rows, "merge")["inputs"][0] = "superseded"
+
+
+def an_early_delete_in_a_redo(rows):
+    h, (look, plan) = History(rows), last_look(rows)
+    last = max(look["rows"][plan["make"]], key=lambda row: row["committed_at"])
+    middle, file = (h.redo(plan)["at"] + last["committed_at"]) / 2, plan["tasks"][last["task"]]
+    for row in of(rows, "buffer"):
+        row["came"], row["went"] = ([n for n in row[key] if n != file] for key in ("came", "went"))
+    rows += [sample(middle - 0.002, came=[file]), sample(middle, went=[file])]
+    rows[:] = [row for row in rows if row["kind"] not in ("begin", "request")]
+
+
+def a_bad_release_that_stands(rows):
+    last_run(rows, "make")["release"] = "bad"
+
+
+def a_winner_changed_with_no_redo(rows):
+    look, plan = last_look(rows)
+    look["shown"][plan["make"]].popitem()
+
+
+def a_delivery_that_never_arrived(rows):
+    destination(rows).popitem()
+
+
+def a_torn_delivery(rows):
+    destination(rows)["0/out"] = "half"
+
+
+def a_superseded_file_left(rows):
+    bad = next(row for row in of(rows, "made") if row["release"] == "bad")
+    destination(rows)["old/0/out"] = bad["files"]["out"]
+
+
+def an_output_lost_in_a_production(rows):
+    look, plan = last_look(rows)
+    look["rows"][plan["make"]][0]["output"] = "lost"
+
+
+def an_end_never_told(rows):
+    rows[:] = [row for row in rows if row.get("notice", {}).get("campaign") != "single0"]
+
+
+def a_silent_repeat(rows):
+    row = of(rows, "notice")[0]
+    rows.append(row | {"notice": row["notice"] | {"maybe_repeat": False}})
+
+
 DOCTORED = {
+    "steps": [an_output_read_twice, a_step_that_read_an_old_output],
+    "redone": [a_bad_release_that_stands, a_winner_changed_with_no_redo],
+    "delivers": [a_delivery_that_never_arrived, a_torn_delivery, a_superseded_file_left],
+    "frees_outputs": [an_output_lost_in_a_production],
+    "notifies": [an_end_never_told, a_silent_repeat],
     "no_rereads": [a_second_recall, a_recall_that_nobody_wants],
     "goes_on": [a_standstill_beside_a_paused_worker, a_standstill_before_a_storage_node_is_noticed],
     "restores": [
@@ -285,7 +362,7 @@ DOCTORED = {
         an_output_collected_after_a_restore,
     ],
     "losses_are_told": [a_lost_output_called_present, a_loss_with_no_alarm, a_loss_in_no_manifest],
-    "claims": [an_early_delete],
+    "claims": [an_early_delete, an_early_delete_in_a_redo],
     "one_winner": [a_second_winner, a_lost_commit, a_commit_that_blinks],
     "right_outputs": [an_output_of_other_inputs, a_failed_winner],
     "readable": [an_unreadable_output, a_single_copy],
@@ -322,7 +399,7 @@ def test_a_real_record_passes_and_every_doctored_one_fails(tmp_path):
 
     missed, frozen = [], pickle.dumps(rows)
     # The others need a scene of the lab's, and test_scenes.py has them.
-    assert {check.__name__ for check in CHECKS} - DOCTORED.keys() == OF_SCENES
+    assert {check.__name__ for check in CHECKS} - DOCTORED.keys() == OF_SCENES | {"in_time"}
     for check in CHECKS:
         for doctor in DOCTORED.get(check.__name__, []):
             doctored = pickle.loads(frozen)
@@ -331,6 +408,12 @@ def test_a_real_record_passes_and_every_doctored_one_fails(tmp_path):
             if found <= set(verdict.violations.get(check.__name__, [])):
                 missed.append(doctor.__name__)
     assert missed == []
+
+    start = fault(rows, "coordinator").start
+    slow = of(rows, "answer")[0] | {"asked": start, "at": start + 1000}
+    assert not any(in_time(History([*rows, slow])))
+    late = in_time(History([*rows, slow, {"kind": "timed", "at": 0}]))
+    assert any("a status took 1000.0 s" in text for text in late)
 
     for row in of(rows, "final"):
         for winner in row["winners"].values():
