@@ -62,7 +62,7 @@ def watched(
 ) -> type[Scheduler]:
     class Watched(Scheduler):
         def review(self, spec, tasks, *rest) -> None:
-            if self.timing and self.buffer.room_bytes:
+            if self._context.now:  # those that start together are not accepted yet
                 measures = self.figures.forecaster.measures
                 picture = proposal.of_cluster(self._context, self, measures)
                 timed = replace(spec, estimate_s=estimates[spec.name])

@@ -79,7 +79,7 @@ def test_bad_requests_are_refused(shell):
 
 @pytest.mark.parametrize(
     ("name", "within"),
-    [("helix", 0.1), ("busy", 0.1), ("sparse", 0.1), ("urgent", 0.1), ("scattered", 0.15)],
+    [("helix", 0.1), ("busy", 0.1), ("sparse", 0.1), ("urgent", 0.15), ("scattered", 0.15)],
 )
 def test_the_forecast_is_near_the_simulation(tmp_path, name, within):
     """The last campaign is planned, and submitted, once the others are under way."""

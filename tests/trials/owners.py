@@ -183,7 +183,9 @@ class Owners:
                 replacing = "--replace-superseded" in alarm.commands[0]
                 cure = {"replace_superseded": True} if replacing else {"path": APART}
                 order(c.Amend(campaign=alarm.subject, destination=c.DestinationChange(**cure)))
-        states = {view.name: view.state for view in term.engine.scheduler.status().campaigns}
+        states = {
+            view.name: view.state for view in term.engine.scheduler.figures.status().campaigns
+        }
         for campaign, account in zip(catalog.campaigns, self._checker.books.accounts, strict=False):
             if account.over and campaign.ended:
                 continue

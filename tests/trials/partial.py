@@ -74,7 +74,7 @@ class Obstructions:
     def _time_avoidance(self, key: object, term: Term) -> None:
         if self._is_plain(key, term):
             (node,) = self._cuts[key][1]
-            rows = term.engine.at(self._clock.now).scheduler.status().storage
+            rows = term.engine.at(self._clock.now).scheduler.figures.status().storage
             state = next(row.state for row in rows if row.name == node.name)
             gone = sum(row.state not in ("up", "draining") for row in rows)
             require(state != "up" or gone, "slow to avoid", f"{node.name} is {state}")
@@ -83,7 +83,7 @@ class Obstructions:
     def _time_alarm(self, key: object, term: Term) -> None:
         if self._is_plain(key, term):
             (node,) = self._cuts[key][1]
-            alarms = term.engine.at(self._clock.now).scheduler.status().alarm_details
+            alarms = term.engine.at(self._clock.now).scheduler.figures.status().alarm_details
             require(
                 node.name in [a.subject for a in alarms], "slow alarm", f"{node.name}: {alarms}"
             )

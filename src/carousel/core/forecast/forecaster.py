@@ -1,6 +1,5 @@
 """The running campaigns' ends, worked out when somebody asks and kept for a while."""
 
-import math
 from dataclasses import dataclass, field
 from functools import partial
 
@@ -15,12 +14,13 @@ from carousel.core.tasks.attempts import TaskQueue
 # A forecast stands for this long for each unit of its effort, which takes about 15 µs. So
 # forecasts cost the leader about a hundredth of its time, however often it is asked.
 KEEP_S_PER_EFFORT = 1.5e-3
+LEAST_KEPT_SHARE = 1 / 10  # of that, although campaigns have come or gone
 
 
 @dataclass(frozen=True, slots=True)
 class _Made:
-    at: float = -math.inf
-    until: float = -math.inf
+    at: float = 0
+    until: float = 0
     basis: object = None
     asked: frozenset[int] = frozenset()  # the campaigns that were in it
     ends: dict[int, replay.End] = field(default_factory=dict)
@@ -34,6 +34,11 @@ class Forecaster:
 
     def job(self) -> Job | None:
         """If a new forecast is due. Its `then` must be called, with None if the work has failed."""
+        made = self._made
+        too_soon = self._context.now < made.at + LEAST_KEPT_SHARE * (made.until - made.at)
+        return None if too_soon else self._job()
+
+    def _job(self) -> Job | None:
         of, course, now = self._of, self._of.admission.course, self._context.now
         if self._making or not (course and of.timing and of.buffer.room_bytes):
             return None
@@ -73,8 +78,8 @@ class Forecaster:
         ]
 
     def refresh(self) -> None:
-        """On the spot, unless the caller has taken the job elsewhere."""
-        if job := self.job():
+        """On the spot, for a core that runs in virtual time."""
+        if job := self._job():
             job.then(job.work())
 
     def covers(self, campaign: int) -> bool:

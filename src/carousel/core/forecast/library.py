@@ -8,6 +8,7 @@ import numpy as np
 from carousel.core.forecast.scene import OpenVisit, Scene
 from carousel.core.plan.demand import Flags, Floats, Ints
 from carousel.core.plan.planner import MINOR
+from carousel.core.plan.shares import Share
 from carousel.core.recall.routes import LAST_ROUNDS, MAX_TRIES
 from carousel.protocol.travel import travel_s
 
@@ -16,15 +17,25 @@ SAMPLED_CARTRIDGES = 12  # on which the cost of a visit is worked out read by re
 
 @dataclass(slots=True)
 class Visit:
-    """Its bytes come evenly from `since` to `until`."""
+    """Its bytes come evenly from `began` to `until`."""
 
     cartridge: int
     column: int
-    since: float
+    began: float
+    since: float  # when its arrivals were last counted
     until: float
     flow: Floats  # by column, in bytes a second
     unordered: Floats  # by lot of its cartridge: the bytes that ending it early could leave
     firm_until: float  # it has orders until then
+    ends: Floats | None = None  # by column, where it is known that their files come sooner
+
+
+def _to_come(visit: Visit) -> Floats:
+    if visit.ends is None:
+        return visit.flow * (visit.until - visit.since)
+    part = np.maximum(visit.ends - visit.since, 0) / np.maximum(visit.ends - visit.began, 1e-9)
+    to_come: Floats = visit.flow * (visit.until - visit.began) * part
+    return to_come
 
 
 class Library:
@@ -36,6 +47,9 @@ class Library:
         self.readers: Flags = np.pad(plan.kinds.readers, ((0, 0), (0, steps))) & live
         self._reads = self.readers.astype(np.float64)
         self._oldest = (self.readers.cumsum(axis=1) == 0).sum(axis=1)
+        # A file that is minor to some task waits for it, unless an express campaign fetches it.
+        joined = (self.readers[:, : len(live) - steps] & ~plan.kinds.alone).sum(axis=1) > 0
+        self._not_yet = plan.kinds.alone & (joined & (plan.kinds.role == MINOR))[:, None]
         self._left = progress.unread
         self._left[(self.readers.sum(axis=1) == 0)[self._kind] | (self._left < 1)] = 0
         self._by_kind = np.bincount(self._kind, self._left, len(self.readers)).astype(np.float64)
@@ -87,7 +101,8 @@ class Library:
                 self._land(visit, now)
                 self.inflow -= visit.flow / self._rate
                 self._busy.discard(visit.cartridge)
-                np.putmask(self.last_read_s, visit.flow > 0, now - self._scene.timing.unmount_s)
+                if visit.ends is None:
+                    np.putmask(self.last_read_s, visit.flow > 0, now - self._scene.timing.unmount_s)
             if not self._queued:
                 return now, drive
             self._go_on(now, drive, self._queued.pop())
@@ -105,13 +120,13 @@ class Library:
         return arrived
 
     def being_read(self, column: int) -> bool:
-        return self.unread[column] >= 1 or bool(self._queued) or self.inflow[column] > 1e-12
+        return self.unread[column] >= 1 or bool(self._queued) or self.coming[column] >= 1
 
     def begin(
-        self, now: float, drive: int, column: int, open_: Flags, narrow: Flags | None, enough: float
+        self, now: float, drive: int, column: int, open_: Flags, narrow: Flags | None, share: Share
     ) -> bool:
         """Visit the campaign's next cartridge, if it has one, for the kinds that are `open_`.
-        Unless that feeds it `enough` drives, read only for the columns in `narrow`.
+        Unless that feeds it well enough, read only for the columns in `narrow`.
         """
         cartridges, tries, plan = self._turn_of(column), 0, self._plan
         for place in range(len(cartridges) - 1, -1, -1):
@@ -123,9 +138,10 @@ class Library:
                 del cartridges[place]
             elif cartridge not in self._busy:
                 take = left * (open_[kind] & self._takes(kind, column))
+                take *= share.express | ~self._not_yet[kind, column]
                 if own_bytes := take @ own:
                     drives = own_bytes / take.sum() * self._scene.drives
-                    only = narrow if drives < enough else None
+                    only = narrow if drives < share.enough else None
                     if only is not None:
                         take *= self.readers[kind] @ only
                     toll_s = self._toll_s(column, only is not None)
@@ -141,12 +157,14 @@ class Library:
         until = max(now + ahead_s, visit.firm_until)
         if until >= visit.until or not visit.unordered.any():
             return False
-        back = visit.unordered * ((visit.until - until) / (visit.until - visit.firm_until))
-        got = self._book(visit.cartridge, -back)
         self._land(visit, now)
-        flow = np.maximum(visit.flow * (visit.until - now) + got, 0) / (until - now)
+        back = visit.unordered * ((visit.until - until) / (visit.until - visit.firm_until))
+        early = np.zeros(len(self.unread), np.bool_) if visit.ends is None else visit.ends <= until
+        back *= ~(self.readers[self._kind[self._scene.progress.lots_on(visit.cartridge)]] @ early)
+        got = self._book(visit.cartridge, -back)
+        flow = np.maximum(_to_come(visit) + got, 0) / (until - now)
         self.inflow += (flow - visit.flow) / self._rate
-        visit.flow, visit.until, visit.unordered = flow, until, back * 0
+        visit.flow, visit.until, visit.unordered, visit.ends = flow, until, back * 0, None
         self._free = [(until if other == drive else at, other) for at, other in self._free]
         heapq.heapify(self._free)
         for column in np.flatnonzero(got).tolist():
@@ -160,15 +178,18 @@ class Library:
 
     def _go_on(self, now: float, drive: int, visit: OpenVisit) -> None:
         plan, column = self._plan, self._scene.progress.column.get(visit.campaign, 0)
-        lots = self._scene.progress.lots_on(visit.cartridge)
-        kind = self._kind[lots]
-        takes = self.readers[kind, column] if visit.narrow else self._takes(kind, column)
-        size = plan.demand.size[visit.ordered]
-        ordered = self.bytes_of(visit.ordered)
-        self.coming += ordered
+        lots, lot = self._scene.progress.lots_on(visit.cartridge), plan.lot[visit.ahead]
+        size, left = np.maximum(plan.demand.size[visit.ahead], 1), self._left[lots]
+        take = np.minimum(np.bincount(lot - lots.start, size, len(left)), left)
+        ordered = int(plan.demand.size[visit.ordered].sum()), self.bytes_of(visit.ordered)
+        self.coming += ordered[1]
         toll_s = self._toll_s(column, visit.narrow) / (2 if visit.mounted else 1)
-        take = self._left[lots] * takes * visit.more
-        self._start(now, drive, visit.cartridge, column, take, toll_s, (int(size.sum()), ordered))
+        self._start(now, drive, visit.cartridge, column, take, toll_s, ordered)
+        # By column, the bytes that it reads after the last of theirs.
+        after_bytes = size[::-1] @ (self.readers[self._kind[lot[::-1]]].cumsum(axis=0) == 0)
+        begun, after_s = self.visits[drive], after_bytes * self._scene.tape_factor / self._rate
+        begun.ends = np.maximum(begun.until - after_s, begun.firm_until)
+        np.maximum(self.last_read_s, begun.ends * (begun.flow > 0), out=self.last_read_s)
 
     def _start(
         self,
@@ -185,7 +206,9 @@ class Library:
         firm_s = factor * (toll_s + ordered[0] / self._rate)
         length_s = max(firm_s + factor * float(take.sum()) / self._rate, 1e-9)
         flow = (self._book(cartridge, take) + ordered[1]) / length_s
-        self.visits[drive] = Visit(cartridge, column, now, now + length_s, flow, take, now + firm_s)
+        self.visits[drive] = Visit(
+            cartridge, column, now, now, now + length_s, flow, take, now + firm_s
+        )
         self.inflow += flow / self._rate
         self._busy.add(cartridge)
         heapq.heappush(self._free, (now + length_s, drive))
@@ -202,8 +225,9 @@ class Library:
 
     def _land(self, visit: Visit, now: float) -> None:
         if (now := min(now, visit.until)) > visit.since:
-            self._arrived += visit.flow * (now - visit.since)
+            before = _to_come(visit)
             visit.since = now
+            self._arrived += before - _to_come(visit)
 
     def _in_turn(self, column: int) -> list[int]:
         """The campaign's cartridges, the next one last: where older campaigns are served too, and

@@ -12,6 +12,7 @@ from carousel.core.forecast import lengths
 from carousel.core.forecast.scene import OpenVisit, Work
 from carousel.core.parts import Parts
 from carousel.core.plan.demand import Floats
+from carousel.core.plan.progress import OWED, UNREAD
 from carousel.core.tasks.attempts import NOT_STARTED, TaskQueue
 from carousel.core.tasks.runtimes import SAMPLES
 
@@ -85,16 +86,18 @@ class Measures:
         )
 
     def visits(self) -> list[OpenVisit]:
-        found = []
+        found, progress = [], self._of.admission.progress
         for visit in sorted(self._of.visits.open.values(), key=lambda visit: not visit.mounted):
-            if route := self._of.admission.route_of(visit):
+            if progress and (route := self._of.admission.route_of(visit)):
                 files = np.array([copy.file for copy in visit.pending.values()], np.int64)
-                more = visit.more and not route.errand
-                found.append(
-                    OpenVisit(
-                        visit.cartridge, route.campaign, files, visit.mounted, more, route.narrow
-                    )
+                ahead = route.shelf[route.cursor :] if visit.more else route.shelf[:0]
+                state, kind = (
+                    progress.state[ahead],
+                    progress.plan.lot_kind[progress.plan.lot[ahead]],
                 )
+                ahead = ahead[(state == OWED) | ((state == UNREAD) & route.takes[kind])]
+                place = visit.cartridge, route.campaign
+                found.append(OpenVisit(*place, files, ahead, visit.mounted, route.narrow))
         return found
 
     def _unformed(self, queue: TaskQueue) -> int:

@@ -12,7 +12,7 @@ import numpy as np
 from carousel.core.forecast.library import Library
 from carousel.core.forecast.scene import Scene
 from carousel.core.plan import shares as rules
-from carousel.core.plan.demand import Flags, Floats
+from carousel.core.plan.demand import Flags, Floats, Ints
 from carousel.core.recall.budgets import RESERVED_SHARE, SPILL_SHARE
 from carousel.core.recall.claims import UNFAIR_FACTOR
 from carousel.core.recall.orders import AHEAD_SHARE, UNMOUNTED_SHARE
@@ -38,11 +38,18 @@ class Ends:
 
 
 def ends(scene: Scene) -> Ends:
-    progress, visits = scene.progress, []
-    for visit in scene.visits:
-        if 0 <= visit.cartridge < len(progress.plan.rank):
-            files = visit.ordered[visit.ordered < len(progress.plan.lot)]
-            visits.append(replace(visit, ordered=files[progress.plan.lot[files] >= 0]))
+    plan = scene.progress.plan
+
+    def planned(files: Ints, cartridge: int) -> Ints:
+        files = files[files < len(plan.lot)]
+        here: Flags = (plan.lot[files] >= 0) & (plan.demand.cartridge[files] == cartridge)
+        return files[here]
+
+    visits = [
+        replace(v, ordered=planned(v.ordered, v.cartridge), ahead=planned(v.ahead, v.cartridge))
+        for v in scene.visits
+        if 0 <= v.cartridge < len(plan.rank)
+    ]
     return _Replay(replace(scene, visits=visits)).run()
 
 
@@ -211,7 +218,7 @@ class _Replay:
         if rules.goes_narrow(share, supply):
             narrow = self._favoured.copy()
             narrow[column] = True
-        return self._library.begin(now, drive, column, open_, narrow, share.enough)
+        return self._library.begin(now, drive, column, open_, narrow, share)
 
     def _make_way(
         self,

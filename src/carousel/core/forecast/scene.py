@@ -34,8 +34,8 @@ class OpenVisit:
     cartridge: int
     campaign: int
     ordered: Ints  # files
+    ahead: Ints  # the files that it would go on to read, in their order
     mounted: bool
-    more: bool  # it goes on after those
     narrow: bool
 
 
