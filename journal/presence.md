@@ -89,16 +89,17 @@ waited for the write-off, and [had turned down](absent-nodes.md#new-claims) lett
 
 So we took the clocks after all, and the promises now say so. What matters is their rate, within a factor of two.
 A frozen disk was the hard case: the unlink would block, and complete minutes later, after any check. The node now
-touches the file first, so that it hangs there, and checks between that and the unlink. What is left is a stop in
-those microseconds, and a link that delays everything by over 4 s with no gap of 2 s. The trials treat any delete
-that is 2 s late as lapsed, so they do not cover the latter. With lapsing taken out, they find an early delete.
+touches the file first, so that it hangs there, and checks between that and the unlink. At first a delete lapsed only after a gap in the leader's
+heartbeats, which a link with a long queue never has. Each now carries the leader's clock, and the node compares its delay with
+the least on that connection. What is left is a stop between the check and the unlink, and a disk and a link that fall behind
+together. With lapsing taken out, they find an early delete.
 
 ## What the trials found
 
-Two of the first 20,000 seeds ended in a stall. A campaign whose breaker had tripped lost its hot file with a node.
+Two of the first 20,000 seeds ended in a stall, with the same words. In the one that we traced, a campaign whose breaker had tripped lost its hot file with a node.
 It had no task ready to be probed with, and was refused reads because it was stalled. It now reads until it has one.
 
-Three other failures were faults in our new rules of timing, not in the core: an absence was dated from the directory
+Some other failures were faults in our new rules of timing, not in the core: an absence was dated from the directory
 that told of it, up to a step late, and an alarm was timed just after another fault had ended.
 
 ## Measuring pace

@@ -51,6 +51,14 @@ async def test_a_delete_that_waited_in_the_socket_of_a_paused_node_lapses(rig):
     assert await is_listed_again(rig, old) and not rig.removed()
 
 
+async def test_a_delete_that_a_slow_link_has_delayed_lapses_though_no_heartbeat_was_missed(rig):
+    await rig.tape.deliver(read_of(1, b"x"), b"x")
+    old = rig.peer("s1")
+    late = m.Delete([1], sent_at=time.monotonic() - m.DELETE_LEASE_S - 1)
+    rig.leader.hub._connections[old].outbox.put(late)
+    assert await is_listed_again(rig, old) and not rig.removed()
+
+
 async def test_a_node_that_is_called_silent_still_removes_what_promise_4_needs(rig):
     await rig.tape.deliver(read_of(1, b"x"), b"x")
     call_silent(rig)

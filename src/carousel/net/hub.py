@@ -3,6 +3,7 @@
 import asyncio
 import itertools
 import logging
+import time
 from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass
@@ -16,7 +17,7 @@ from carousel.core.interface import Peer
 from carousel.errors import BadInput, CarouselError, Forbidden, TooLarge, Unavailable
 from carousel.net import http, wire
 from carousel.protocol.base import Message
-from carousel.protocol.storage import SILENT_S, Silence, StorageHello
+from carousel.protocol.storage import SILENT_S, Delete, Silence, StorageHello
 from carousel.protocol.tape import TapeHello
 
 log = logging.getLogger(__name__)
@@ -103,6 +104,8 @@ class Hub:
 
     def send(self, peer: Peer, message: Message) -> None:
         connection = self._connections.get(peer)
+        if type(message) is Delete:
+            message.sent_at = time.monotonic()
         if connection and not connection.outbox.put(message):
             log.warning("dropping a peer that does not keep up", extra={"peer": peer})
             self.drop(peer)
@@ -130,7 +133,9 @@ class Hub:
             await asyncio.wait([self._ticker])
 
     def _welcome(self, via: str | None = None) -> bytes:
-        return msgspec.json.encode(wire.Welcome(protocol.VERSION, self._cluster, self._epoch, via))
+        return msgspec.json.encode(
+            wire.Welcome(protocol.VERSION, self._cluster, self._epoch, via, time.monotonic())
+        )
 
     def _via(self, request: web.Request) -> str | None:
         """Where this caller should go instead."""

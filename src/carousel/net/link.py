@@ -25,6 +25,7 @@ Socket = aiohttp.ClientWebSocketResponse[bool]
 
 SUSPECT_TICKS = 4  # of silence, after which the other coordinators are probed
 HEARTBEATS_PER_LEASE = 5
+CLOCK_DRIFT = 1e-3  # by so much may this machine's clock gain on the leader's
 OPEN_TIMEOUT_S = 3
 CLOSE_TIMEOUT_S = 0.1
 RECONNECT_PAUSE_S = 0.05
@@ -57,6 +58,7 @@ class LeaderLink:
         self.heartbeat_ticks = self.lease_ticks / HEARTBEATS_PER_LEASE
         self.may_detour = True  # through a follower, if the leader is out of reach
         self.heard_at = self.resumed_at = 0.0  # the last frame, and the first after a long silence
+        self._offset_s = self._offset_at = 0.0  # the least seen from the leader's clock to ours
         self.epoch = 0
         self.connection = 0  # rises just before each call of `hello`
 
@@ -69,6 +71,13 @@ class LeaderLink:
         if self._outbox and not self._outbox.put(message):
             log.warning("leaving a leader that does not keep up")
             self._disconnect()
+
+    def delay_s(self, sent_at: float) -> float:
+        """How much longer than the quickest on this connection a message has just taken to come."""
+        now = time.monotonic()
+        least_s = self._offset_s + CLOCK_DRIFT * (now - self._offset_at)
+        self._offset_s, self._offset_at = min(least_s, now - sent_at), now
+        return now - sent_at - self._offset_s
 
     def reconnect(self) -> None:
         """End this connection, so that the leader gets a new hello."""
@@ -122,6 +131,7 @@ class LeaderLink:
             async with asyncio.timeout(OPEN_TIMEOUT_S):
                 socket = await session.ws_connect(url, max_msg_size=wire.MAX_FRAME_BYTES)
                 frame = await socket.receive()
+            welcomed_at = time.monotonic()
             text = frame.data if frame.type is WSMsgType.TEXT else ""
             welcome = read_welcome(self._site, url, text, self.epoch)
         except (*http.UNREACHABLE, CarouselError) as error:
@@ -132,6 +142,7 @@ class LeaderLink:
         if welcome.epoch > self.epoch and self._epoch_file:
             await asyncio.to_thread(files.write_atomic, self._epoch_file, b"%d\n" % welcome.epoch)
         self.epoch = welcome.epoch
+        self._offset_s, self._offset_at = welcomed_at - welcome.at, welcomed_at
         if welcome.via:
             await _close(socket)
             return None, welcome.via

@@ -68,6 +68,7 @@ class Welcome(msgspec.Struct):
     cluster: str
     epoch: int
     via: str | None = None  # the follower at which to open this link instead
+    at: float = 0  # on the leader's monotonic clock
 
 
 def decoder(kinds: Iterable[type[Message]]) -> msgspec.msgpack.Decoder[list[Message]]:

@@ -95,6 +95,7 @@ class Delete(Message):
     # its Staged or by the hello.
     unless_whole: bool = False
     even_if_silent: bool = False  # a node that the directory calls silent obeys no other delete
+    sent_at: float = 0  # on the leader's monotonic clock; its end of the link fills this in
 
 
 class Barrier(Message):

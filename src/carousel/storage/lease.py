@@ -9,9 +9,7 @@ import time
 from collections.abc import Callable
 
 from carousel.net.link import LeaderLink
-from carousel.protocol.storage import DELETE_LEASE_S, Directory
-
-BACKLOG_S = 1.0  # what comes this soon after a silence may have been sent before it
+from carousel.protocol.storage import DELETE_LEASE_S, Delete, Directory
 
 
 class DeleteLease:
@@ -25,9 +23,11 @@ class DeleteLease:
         self._spell += silent and self._trusted
         self._trusted = not silent
 
-    def grant(self, even_if_silent: bool) -> Callable[[], bool]:
+    def grant(self, delete: Delete) -> Callable[[], bool]:
         """For a delete that has just come: whether it still holds. Any thread may ask."""
-        link, came_at, spell = self._link, time.monotonic(), self._spell
+        link, spell = self._link, self._spell
+        came_late = (delay_s := link.delay_s(delete.sent_at)) > DELETE_LEASE_S
+        expires_at = time.monotonic() - delay_s + DELETE_LEASE_S
         connection, resumed_at = link.connection, link.resumed_at
         trusted = self._trusted
 
@@ -35,13 +35,9 @@ class DeleteLease:
             now = time.monotonic()
             if (link.connection, link.resumed_at) != (connection, resumed_at):
                 return False
-            if came_at < resumed_at + BACKLOG_S or now > link.heard_at + DELETE_LEASE_S:
+            if came_late or now > link.heard_at + DELETE_LEASE_S:
                 return False
-            return (
-                now < came_at + DELETE_LEASE_S
-                if even_if_silent
-                else trusted and spell == self._spell
-            )
+            return now < expires_at if delete.even_if_silent else trusted and spell == self._spell
 
         return holds
 

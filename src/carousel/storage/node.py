@@ -151,9 +151,9 @@ class StorageNode:
 
     def _receive(self, message: Message) -> None:
         match message:
-            case m.Delete(copies, reason, sequence, unless_whole, even_if_silent):
+            case m.Delete(copies, reason, sequence, unless_whole):
                 self.buffer.delete(
-                    copies, reason, sequence, unless_whole, self._lease.grant(even_if_silent)
+                    copies, reason, sequence, unless_whole, self._lease.grant(message)
                 )
             case m.Barrier(token):
                 self._barrier(token)
