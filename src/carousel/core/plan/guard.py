@@ -19,8 +19,8 @@ from carousel.core.plan.certificate import Split, fit_by_turn, gap_bytes
 from carousel.core.plan.demand import Demand, Ints, sums
 from carousel.core.plan.joins import Joins
 
-# An order that needs less of the buffer than this is good enough, and gets twice its room: nodes
-# fill evenly, so that outlasts the loss of half of them.
+# An order that needs less of the buffer than this is good enough, and gets the room to outlast the
+# loss of a node too: nodes fill evenly, so the others then have that much less to spare.
 SMALL_SHARE = 1 / 8
 FRONT_TURNS = 512  # an early read is judged exactly if it is due within so many unfinished turns
 MAX_IMPROVISING_STEPS = 10**8  # tasks times inputs: about a second
@@ -84,7 +84,8 @@ def _best(
                     break
         if found:
             peak_bytes, turn, spare_bytes = min(found, key=lambda order: order[0])
-            spare_bytes -= peak_bytes if peak_bytes <= SMALL_SHARE * total_bytes else 0
+            if peak_bytes <= SMALL_SHARE * total_bytes:
+                spare_bytes -= peak_bytes // max(total_bytes // max(splits[0]) - 1, 1)
             due = np.full(len(demand.size), -1, np.int32)
             due[joins.files[joins.wanted]] = joins.earliest(turn)[joins.wanted]
             order, on_disk = np.argsort(turn), joins.files[joins.maybe_on_disk]
@@ -138,6 +139,14 @@ class Guard:
         if self._least_bytes - self._early_bytes < wanted_bytes:
             self.first_task()
         return self._least_bytes - self._early_bytes
+
+    def front(self, fallback: Fallback | None) -> tuple[Ints, int]:
+        """The first unfinished turns, if it guards this order, and what more it grants for them."""
+        if not self._reviewed:
+            self._review()
+        if fallback is not self._fallback or not len(self._front):
+            return self._front[:0], 0
+        return self._front, int(self._fallback.spare_bytes[self._front].min()) - self._early_bytes
 
     def count(self, file: int, size: int) -> None:
         if self._is_new_and_early(file):

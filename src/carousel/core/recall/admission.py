@@ -310,6 +310,12 @@ class Admission:
             starter.list_the_rest(campaign)
         if not (starter and starter.has_list(campaign)):
             return True
+        # What is booked becomes a backlog, unless its slots are known to keep up with the drives.
+        account, appetite = self.budgets.accounts[campaign], self.outlook.shares[campaign].appetite
+        if not self.drives <= appetite < np.inf:
+            slots_bytes = max(account.queue.slots * account.queue.task_bytes, account.reserve)
+            most_bytes = slots_bytes + account.soft_limit + course.plan.largest_task_bytes
+            room = min(room, most_bytes - account.charge)
         roomy = starter.start_listed(campaign, course.gates, room)
         if roomy and starter.has_list(campaign):
             self._seen = None

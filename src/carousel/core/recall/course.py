@@ -83,11 +83,11 @@ class Course:
 
     def review(self, drives: int, *, recount: bool) -> None:
         """Work out the shares again."""
-        self._outlook.review(self.progress, self.survey, drives, self._buffer.room_bytes)
         if recount:
             self._recount()
         elif self._budgets.soft:
             self._budgets.reshare(self.progress)
+        self._outlook.review(self.progress, self.survey, drives, self._buffer.room_bytes)
 
     def stale(self) -> bool:
         churn_bytes = self._queues.churn_bytes + self._budgets.churn_bytes(self.progress)
@@ -145,14 +145,25 @@ class Course:
         return not (self.starter and (self.starter.due or clogged))
 
     def start_due(self) -> None:
-        if self.starter and self.starter.due:
-            accounts = self._budgets.accounts.items()
-            able = [c for c, a in accounts if c not in self.gates.closed and not a.queue.single]
-            room_bytes = max(map(self.room_bytes, able), default=0)
-            if self.spare_stakes_bytes < 0:
-                batch_bytes = BATCH_SHARE * self._buffer.room_bytes - self._owed_bytes()
-                room_bytes = min(room_bytes, batch_bytes)
-            self.starter.start_due(self.gates, self.joined_bytes(room_bytes))
+        """If stakes have taken most of what the guard allows, those that are due would only add
+        more. The guard's own order adds none, and frees them as it passes.
+        """
+        starter, guard = self.starter, self.guard
+        if not (starter and (starter.due or self.spare_stakes_bytes < 0)):
+            return
+        accounts = self._budgets.accounts.items()
+        able = [c for c, a in accounts if c not in self.gates.closed and not a.queue.single]
+        room_bytes = max(map(self.room_bytes, able), default=0)
+        if self.spare_stakes_bytes < 0:
+            batch_bytes = BATCH_SHARE * self._buffer.room_bytes
+            if guard and guard.headroom_bytes(batch_bytes) < batch_bytes:
+                turns, granted_bytes = guard.front(self.plan.fallback)
+                granted_bytes -= int(owed_bytes := self._owed_bytes())
+                starter.start_turns(turns, self.gates, min(room_bytes, granted_bytes))
+                if self._owed_bytes() > owed_bytes or owed_bytes:
+                    return
+            room_bytes = min(room_bytes, batch_bytes - self._owed_bytes())
+        starter.start_due(self.gates, self.joined_bytes(room_bytes))
 
     def worth_reading_early(self, file: int, size: int, room_bytes: float) -> bool:
         """Whether to read a minor file in passing, which saves the mount that it would cost."""

@@ -27,6 +27,7 @@ class Starter:
         self._progress, self._starts, self._queues = progress, starts, queues
         fallback = progress.plan.fallback
         self._turns = fallback.turn if fallback else np.arange(len(starts.task))
+        self._by_turn: Ints | None = None
         self._awaited, self._readers = starts.awaited.copy().data, starts.readers.copy().data
         self._first, self._triggered = starts.triggers.first.data, starts.triggers.tasks.data
         self._campaign, self._task = starts.campaign.data, starts.task.data
@@ -80,6 +81,17 @@ class Starter:
             else:
                 room_bytes -= cost_bytes
         return room_bytes
+
+    def start_turns(self, turns: Ints, gates: Gates, room_bytes: float) -> None:
+        """Start the tasks that have these turns in the guard's order."""
+        if self._by_turn is None:
+            self._by_turn = np.argsort(self._turns)
+        tasks = self._by_turn[turns]
+        for task in tasks[~self._started[tasks]].tolist():
+            cost_bytes = self._start(task, gates, gates.due_task, room_bytes)
+            if cost_bytes == NO_ROOM:
+                return
+            room_bytes -= max(cost_bytes, 0)
 
     def list_the_rest(self, campaign: int) -> None:
         """For when no drive will come upon the campaign's remaining tasks by itself."""
