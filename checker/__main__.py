@@ -44,6 +44,7 @@ def parse() -> argparse.Namespace:
     repaired.add_argument("--absent", nargs="*", default=[], help="coordinators that stay off")
     repaired.add_argument("--commits", type=int, default=repair.COMMITS, help="to see after it")
     repaired.add_argument("--limit", type=float, default=repair.LIMIT_S, metavar="SECONDS")
+    command("restored", "record what a restore has kept", cluster=Path, lost_entries=int)
     command("leader", "print the leader's name", cluster=Path)
     command("start", "start this machine's node, and its watcher, unless they run", home=Path)
     strike = command("strike", "play one fault on this machine's node", home=Path)
@@ -129,6 +130,13 @@ def main() -> int:
             from checker import load
 
             load.run(recorder, args.record, args.cluster, args.files, args.seed, args.produce)
+        case "restored":
+            from carousel.client import Client
+            from checker import restored
+
+            with Client(args.cluster) as client:
+                found = restored.look(client)
+            recorder.add("restore", lost_entries=args.lost_entries, collected=[], **found)
         case "local":
             from checker import local
 

@@ -130,13 +130,13 @@ def frees_outputs(h: History) -> Found:
     for p in productions(h):
         for look in p.closing[1:]:
             for name, rows in look["rows"].items():
-                allowed = (
-                    {"deleted"} if p.plan["intermediate"] and name == p.plan["make"] else set()
-                )
-                if p.plan["destinations"].get(name, {}).get("drop"):
-                    allowed.add("dropped")
+                destination = p.plan["destinations"].get(name)
+                if p.plan["intermediate"] and name == p.plan["make"]:
+                    due = "dropped" if destination else "deleted"
+                else:
+                    due = "dropped" if destination and destination["drop"] else "present"
                 ends = Counter(row["output"] for row in rows)
-                if not ends.keys() <= (allowed or {"present"}):
+                if ends.keys() != {due}:
                     yield f"{name}: its outputs end as {dict(ends)}"
 
 

@@ -6,15 +6,11 @@ import time
 from contextlib import ExitStack
 from pathlib import Path
 
-import msgspec
-
-from carousel.protocol.commands import ChangeCampaign
-from checker import archive, partial, scenes, services
+from checker import archive, partial, restored, scenes, services
 from checker.lab import OUTAGE_S, SHORT_S, Lab, both_ways
 from checker.load import fetch
 from checker.local import LAST_SAMPLE_S, checker, noted, until
 from checker.machines import POOL, Machine
-from checker.poll import winners
 from checker.record import Recorder
 
 OTHERS = ["s1", "s2", "s3", "s4", "tape", "w1", "w2"]
@@ -306,11 +302,6 @@ def lose_two_disks(lab: Lab) -> None:
 
 def restore(lab: Lab) -> None:
     """Once the books are closed, every coordinator's disk is lost, and the backup takes over."""
-
-    def settled() -> bool:
-        status = lab.client.status()
-        return not status.buffer.files and all(c.finished_at for c in status.campaigns)
-
     before = [path for machine in lab.of("storage") for path in machine.large_outputs()]
     first, *_ = coordinators = lab.of("coordinator")
     for machine in coordinators:
@@ -322,19 +313,11 @@ def restore(lab: Lab) -> None:
     for machine in coordinators:
         machine.start()
     until(lab.whole, "the restored cluster")
-    for campaign in lab.client.status().campaigns:
-        if campaign.state in ("paused", "suspended"):
-            lab.client.command(ChangeCampaign(campaign=campaign.name, verb="resume"))
-    until(settled, "the restored campaigns to end")
-    campaigns = {
-        c.name: {"winners": winners(lab.client.manifest(c.name)), **fetch(lab.client, c.name)}
-        for c in lab.client.status().campaigns
-    }
+    found = restored.look(lab.client)
     lab.recorder.add(
         "restore",
         lost_entries=json.loads(report)["lost_entries"],
-        campaigns=campaigns,
-        problems=msgspec.to_builtins(lab.client.audit().problems),
+        **found,
         collected=[str(path) for path in before if not path.exists()],
     )
 

@@ -177,8 +177,8 @@ class Productions:
             self._look_until(plan, bool, "ended")
 
     def run(self, seed: int, files: int) -> None:
-        """One production after another, until the load ends."""
-        while not self._load.ending.is_set():
+        """One production after another, until the load ends or RECORD/stop-productions exists."""
+        while not self._load.ending.is_set() and not (self._record / "stop-productions").exists():
             number = next(self._numbers)
             draw = random.Random(f"{seed} production {number}")
             plan = self._plan(draw, number, files)
