@@ -1,5 +1,7 @@
 # A thread for each large transfer, and a process to decrypt a huge one
 
+The decrypting processes have since given way to [native loops](real-bytes.md).
+
 ## The problem
 
 A storage node has to take in 1 GB/s while serving 1.5 GB/s, checksummed, in under 500 MB. Off
@@ -141,7 +143,7 @@ only the `.new` ones. Small copies stay `.new`.
 
 ## Against the revision before
 
-The runs of [the manual](../docs/storage.md#figures) alternated with `ad374cb`. Beside its writes, a third as
+These runs alternated with `ad374cb`. Beside its writes, a third as
 many, a small output took 6 ms at the median and 169 ms at worst.
 
 | `python bench/bytes.py ...` | in, GB/s a node | out | cores | memory | `ad374cb`: in | out |
