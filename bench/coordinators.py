@@ -213,6 +213,11 @@ class Run:
                 "longest_gap_ms": _ms(np.diff(edges).max()),
                 "extra_attempts": int(again.is_between(began * 1e6, ended * 1e6).sum()),
             }
+        if "failover" in self.spans:
+            began, ended = self.spans["failover"]
+            edges = np.arange(began + 1, ended, 2)  # from the kill
+            counts = np.histogram(heard["at"].to_numpy() / 1e6, edges)[0]
+            self.figures["failover"]["commits_per_s_every_2_s"] = (counts // 2).tolist()
         wrong = heard.height - heard.n_unique(["campaign", "task_id"])
         for number, campaign in enumerate(self.client.status().campaigns):
             books = self.client.manifest(campaign.name, inputs=False).select(["task_id", "attempt"])

@@ -17,6 +17,7 @@ from carousel.coordinator.batches import Batch, Segment
 from carousel.coordinator.checkpoints import Checkpoints
 from carousel.coordinator.ledger import campaigns_in
 from carousel.coordinator.offload import Offload
+from carousel.coordinator.pacing import Pacer
 from carousel.coordinator.replica import Replica
 from carousel.core.campaigns.signer import Signature
 from carousel.core.catalog import records as r
@@ -46,7 +47,7 @@ JOB_THREADS = 2
 TURNS_PER_STEP = 8
 # A step takes in messages for this long, and acts on them for a few times longer. The rest wait,
 # since a flood that kept the loop from the heartbeats of the log would cost the leader its term.
-MAX_INTAKE_S = 0.003
+MAX_INTAKE_S = 0.015
 # An append costs as much as fifty commits, so a busy leader pauses after each, by its size.
 APPEND_PAUSE_S_PER_BYTE = 1e-6
 MIN_APPEND_PAUSE_S, MAX_APPEND_PAUSE_S = 0.002, 0.02
@@ -88,6 +89,7 @@ class Leader:
         self._requests = itertools.count()
         self._replies: dict[int, asyncio.Future[Outcome]] = {}
         self._step_due = False
+        self._pacer = Pacer(self.now())
         self._alarm_at = 0.0
         self._alarm: asyncio.TimerHandle | None = None
         self.ended: asyncio.Future[None] = self._loop.create_future()
@@ -172,10 +174,13 @@ class Leader:
         self._inbox.append((peer, messages))
         self._step_soon()
 
-    def _step_soon(self) -> None:
+    def _step_soon(self, *, paced: bool = True) -> None:
         if not self._step_due:
             self._step_due = True
-            self._step_after(TURNS_PER_STEP)
+            if wait_s := paced and self._pacer.wait_s(self.now()):
+                self._loop.call_later(wait_s, self._step_after, TURNS_PER_STEP)
+            else:
+                self._step_after(TURNS_PER_STEP)
 
     def _step_after(self, turns: int) -> None:
         if turns:
@@ -185,12 +190,15 @@ class Leader:
             self._guarded(self._step)
 
     def _step(self) -> None:
+        self._pacer.stepping(self.now())
         self._take_in()
         ready = self.engine.step(self.now())
         self._outbox.carry_out(ready)
         if self._outbox.append_due:
             self._append_due.set()
-        if ready.wake_at < (self._alarm_at if self._alarm else float("inf")):
+        if self._inbox or ready.wake_at <= self.now():  # it has left work undone
+            self._step_soon(paced=False)
+        elif ready.wake_at < (self._alarm_at if self._alarm else float("inf")):
             if self._alarm:
                 self._alarm.cancel()
             self._alarm = self._loop.call_later(max(ready.wake_at - self.now(), 0), self._ring)
@@ -205,8 +213,6 @@ class Leader:
             else:
                 self.engine.receive(now, peer, messages)
             now = self.now()
-        if self._inbox:
-            self._step_soon()
 
     def _ring(self) -> None:
         self._alarm = None

@@ -31,7 +31,7 @@ UNEVEN = 1.05  # a follower with more than this times its share gives up workers
 FIRST_PATIENCE_TICKS = 20  # for those that were moved to arrive; it doubles whenever they do not
 FRESH_TICKS = 4  # a relay that has been silent for longer is given no more workers
 LEASE_TICKS = 8  # a relay that hears no leader lets its workers go
-GATHER_S = 0.005  # for which a follower collects workers' messages into one frame
+GATHER_S = 0.01  # for which a follower collects workers' messages into one frame
 
 
 class Relay:

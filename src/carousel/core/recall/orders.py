@@ -24,7 +24,7 @@ UNMOUNTED_SHARE = 1 / 4  # of that, for a visit that waits for a drive
 START_SHARE = 1 / 4
 FEW_MOUNTS = 2
 MAX_READS_AHEAD = 10_000  # of one visit: as many as CTA wants for a mount
-MAX_READS_ORDERED = 256  # in one step: a burst of orders, and then of arrivals, holds up commits
+MAX_READS_ORDERED = 1_024  # in one step: a burst of orders, and then of arrivals, holds up commits
 
 
 class Lack(Enum):

@@ -20,7 +20,7 @@ OUTPUT_COPIES = 2
 # Attempts wait on busy workers only while at least this many tasks for each slot of the pool are
 # queued. With fewer, one could wait on one worker while another had nothing to do.
 PREFETCH_BACKLOG = 1 / 8
-MAX_ASSIGNED_PER_STEP = 1_000
+MAX_ASSIGNED_PER_STEP = 2_000
 MAX_RUNS_EXAMINED = 4_096  # the oldest, in one look for stragglers
 DUPLICATE_SHARE = 1 / 50  # of a campaign's running tasks may have a second attempt
 TAIL_DUPLICATE_SHARE = 1 / 4  # or so many, when nothing else is left to start

@@ -1,0 +1,36 @@
+"""How often a busy leader steps its core.
+
+A step, and the append and the frames that follow it, cost about the same for one commit as for
+hundreds. A leader that stepped whenever it had news would fill its core at any rate. So the busier
+its loop is, the longer news gathers. A leader with time to spare does not wait at all.
+"""
+
+import time
+from collections.abc import Callable
+
+# Between these shares of a core, the period of the steps grows from nothing to its longest.
+IDLE_SHARE, BUSY_SHARE = 0.4, 0.6
+LONGEST_PERIOD_S = 0.04
+WINDOW_S = 0.25  # over which the share is measured
+
+
+class Pacer:
+    def __init__(self, now: float, cpu_s: Callable[[], float] = time.thread_time) -> None:
+        self._cpu_s = cpu_s
+        self._window = now, cpu_s()  # when it began, and the loop's CPU time then
+        self._period_s = 0.0
+        self._stepped_at = now
+
+    def stepping(self, now: float) -> None:
+        self._stepped_at = now
+        began, before_s = self._window
+        if now - began >= WINDOW_S:
+            self._window = now, self._cpu_s()
+            share = (self._window[1] - before_s) / (now - began)
+            load = min(max((share - IDLE_SHARE) / (BUSY_SHARE - IDLE_SHARE), 0), 1)
+            # Halving damps the swing between a long period and the idle loop that it makes.
+            self._period_s = (self._period_s + load * LONGEST_PERIOD_S) / 2 if load else 0
+
+    def wait_s(self, now: float) -> float:
+        """Until the next step may begin."""
+        return max(self._stepped_at + self._period_s - now, 0)

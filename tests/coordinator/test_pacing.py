@@ -1,0 +1,22 @@
+"""News gathers between a leader's steps only while its loop is busy."""
+
+import pytest
+
+from carousel.coordinator.pacing import LONGEST_PERIOD_S, Pacer
+
+
+def test_the_wait_follows_the_load():
+    cpu_s, now = 0.0, 0.0
+    pacer = Pacer(now, lambda: cpu_s)
+
+    def wait_after(share: float, seconds: int) -> float:
+        nonlocal cpu_s, now
+        for _ in range(100 * seconds):
+            cpu_s, now = cpu_s + share / 100, now + 1 / 100
+            pacer.stepping(now)
+        return pacer.wait_s(now)
+
+    assert wait_after(0.3, 5) == 0
+    assert wait_after(1, 5) == pytest.approx(LONGEST_PERIOD_S, rel=0.01)
+    assert pacer.wait_s(now + LONGEST_PERIOD_S) == pytest.approx(0)
+    assert wait_after(0.1, 1) == 0
