@@ -48,3 +48,19 @@ corrects inventory entries under them.
 Of 1,000 fresh seeds after these, 998 passed. In seeds 5262 and 5637 the inventory grew, which moved the
 nodes' shares, and a node refused a read that had been ordered under its old share. The checker takes
 any such refusal for a fault. With that rule off both finish, and keep every promise. It is not mended.
+
+## At 20 million tasks
+
+This run came before `0a948ca`, which reviews the whole list at each growth, so taking in files may now be slower.
+
+`POLARS_MAX_THREADS=4 python bench/inventory.py 20000000` times whole commands through the client,
+with one coordinator and an open campaign of 20 million tasks that each have a shared input of their
+folder. One run, on a busy 32-core AMD EPYC VM. The leader never took over 0.5 s to answer another call.
+
+| Command | Time |
+| --- | --- |
+| `inventory add` of all, and of 2,000 more | 25 s, and 1.4 s |
+| `inventory list`; `--uncovered`; `--to`, with every file | 2.2 s; 3.6 s; 6.1 s |
+| `submit` | 59 s |
+| Taking in 2,000 more files; `inventory correct`. Each waits for a new plan | 57 s; 56 s |
+| `inventory retire`; `inventory outdated` | 5.6 s; 0.1 s |

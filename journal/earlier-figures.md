@@ -1,0 +1,592 @@
+# Figures of the first release
+
+These are the measurements that the manual gave at `25bf687`, release 0.1.0, in its own words: "now" and
+"here" mean that time. The scheduler, the layout of the core, the judging of peers, delivery and large
+transfers have been replaced since, so **none of this describes today's code**.
+[docs/performance.md](../docs/performance.md) has what does. They are kept for their methods, and as
+something to compare a new run with. Run their commands in a checkout of `25bf687`, or of the revision that they name.
+
+## Commits
+
+The coordinators' figures are from 32-core AMD EPYC VMs with 125 GB and Debian's Python 3.11.2. Each
+ran every process of a benchmark and nothing else, but their hosts have other tenants, and like runs
+differ by 20%. A Python built without optimizations is slower.
+
+`bench/coordinators.py` runs three real coordinators, with etcd, three witnesses, fsync and tokens,
+on loopback. Load generators play the workers, 12 storage nodes and the tape service, and move no
+bytes. A commit's **wait** runs from the end of its task until its worker hears the verdict, so it
+includes up to 80 ms for which a worker holds a report back. Afterwards every acknowledged commit is
+looked up in the manifest. None was wrong in any run here. Every run has a fresh seed.
+
+1,000 connections with skewed slot counts, 200,000 slots and 2 million files, with 20,500 results
+offered a second, over TLS. Ten runs of `67b411f` on two VMs, three of them in turns with Dask.
+
+```
+python bench/coordinators.py --warm-up 20 --seconds 25 --rate 20500 --processes 8 --tls
+python bench/dask_tasks.py --tasks 30000
+```
+
+| | worst | median | best |
+| --- | --- | --- | --- |
+| commits a second | **19,021** | 20,492 | 20,782 |
+| median wait, ms | 1,668 | 156 | 113 |
+| p99 wait, ms | **3,212** | **574** | **291** |
+| leader's cores | 1.02 | 0.96 | 0.91 |
+| Dask's no-op tasks a second, which it does not store | 1,694 | 1,767 | 1,828 |
+
+The target is 20,000 a second with a p99 under 250 ms. **Nine runs reach the rate, and none the p99.** The three beside
+Dask made 10.8, 12.2 and 11.1 times its rate. The p99 depends on the VM: it has held almost only where this
+load took under 0.9 of the leader's core
+([every series](leader-throughput.md#the-same-load-on-other-machines)). With more than 64 workers the
+followers carry their connections, which takes each follower 0.7 cores.
+
+**There is little headroom.** Overloaded, on a faster VM and an earlier revision:
+
+```
+python bench/coordinators.py --warm-up 15 --seconds 15 --rate 36000 --tls --files FILES
+```
+
+| files | commits a second, by run | p99 wait, s |
+| --- | --- | --- |
+| 2 million | 19,806; 23,450; 20,468 | 5.7; 2.0; 4.9 |
+| 20 million | 23,747; 24,346; 20,193 | 2.5; 3.3; 4.5 |
+
+No growth in a commit's cost shows from 2 to 20 million files, though this spread could hide 20%.
+At 20,500 a second, 1,000 workers that start together connect in 8 to 11 s.
+
+## A coordinator with Helix in full
+
+20 million files, 29 million open tasks, 20,000 slots and 5,000 commits a second, which is 500 times
+what Helix needs. Two runs, with TLS. Memory is the larger run's peak, in GB, on the leader's machine.
+
+```
+python bench/coordinators.py --files 20000000 --slots 20000 --rate 5000 --warm-up 10 \
+    --seconds 15 --commands --more 2 --failover --tls
+```
+
+| | seconds | p99 wait meanwhile, ms | leader | bulk process | both, with etcd | mapped |
+| --- | --- | --- | --- | --- | --- | --- |
+| steady | | 118; 124 | 2.1 | | 2.2 | 1.5 |
+| `inventory add` | 35; 29 | no load yet | 0.9 | 5.3 | **5.4** | 0.8 |
+| `plan` of 20 million tasks | 30; 30 | 125; 127 | 2.2 | 1.7 | 4.0 | 1.7 |
+| `status`, which carries `why` | 0.020; 0.027 | | | | | |
+| `story` of a task or a file | 2.8; 2.7 | 122; 119 | 2.2 | 0.4 | 2.7 | 1.7 |
+| `cancel --dry-run` | 0.2; 0.2 | 237; 260 | 2.3 | | 2.4 | 1.7 |
+| `manifest` of 20 million tasks | 16; 16 | 124; 127 | 2.4 | 1.9 | **4.3** | 1.7 |
+| `audit`, with no disks to look through | 0.6; 0.6 | 468; 474 | 2.3 | | 2.4 | 1.7 |
+| `submit` of 20 million tasks, straight after that | 18; 19 | **373; 333** | 3.0 | 1.6 | 4.0 | 1.9 |
+| another, making 68 million open | 19; 18 | 127; 136 | 3.7 | 1.6 | 4.1 | 2.5 |
+| steady again | | 117; 123 | 3.6 | | 3.8 | 2.8 |
+| the longest gap in commits when the leader is killed | 1.6; 1.5 | 2,170; 2,395 | | | | |
+| restarting it, until it has caught up | 15; 9 | | | | | |
+
+- The first three memory columns are anonymous memory. Mapped pages are the inventory, task lists
+  and libraries, which the kernel can drop at the price of speed. A bulk process maps the same
+  files, and may touch more of them, up to their 3 GB or so. That was not measured.
+- Counting mapped pages, the leader's machine holds 3.7 GB in a steady state and 6.6 GB with
+  68 million tasks, within the targets of 4 and 8. **Bulk work at Helix's size passes 4 GB**, at
+  about 6 GB.
+- **The first submission misses the p99 of 250 ms,** probably because the `audit` before it holds back
+  some 2,000 commits that are then counted here. In one run without `--commands`, the two submissions
+  took 19 and 20 s, with p99 waits of 106 and 136 ms.
+
+## Whole system
+
+Rehearsals, with every node real: 1,000 workers with 20,000 slots, three coordinators
+and six storage nodes, on Debian's Python. Each is one run on a fresh seed, on 14 cores of a VM whose
+other cores were busy. The referee found no violation in any.
+
+### Ten weeks in 98 minutes
+
+Half-way through, the leader, a storage node and a tenth of the workers are killed together. They return
+30 s later, which is eight hours of the scenario. This run is of revision `67b411f`.
+
+```
+python bench/workloads.py helix helix --files 20000000 --seed 3001
+carousel rehearse helix --time-scale 1000 --storage-nodes 6 --worker-processes 10 --trace trace \
+    --fault 50:kill:leader:30 --fault 50:kill:s1:30 --fault 50:kill:farm0:30
+python bench/referee.py helix trace
+```
+
+| | |
+| --- | --- |
+| tasks committed | 29,002,460, at 4,950 a second |
+| days | 67.86, against a bound of 66.74 |
+| efficiency | **0.9835**; the target is 0.953 |
+| reads of each file; attempts at each task | 1.007; 1.023 |
+| release lag | 0.17 s at p99; 30 s at most, the length of the outage |
+| outputs | every checksum checked, and both copies of 3 million read back |
+
+A new leader orders no reads while a storage node is away and not yet written off. At this scale the drives
+therefore stand for the whole outage, which costs about 0.35 days.
+With its preparation and checks the run takes two hours and about 40 GB of disk.
+
+### Faster still
+
+A million files. The first row is of revision `b338d18`, on 14 cores; the next two of `8c8bff1`; and the last
+two of `a41738e`, on 22 to 24 cores. Every output was read back.
+
+```
+python bench/workloads.py helix helix --cartridges 300 --seed SEED
+carousel rehearse helix --time-scale 1000 --storage-nodes 6 --trace trace
+python bench/referee.py helix trace
+```
+
+| time scale | commits a second, on average | days | days in `carousel simulate` | release lag p99 |
+| --- | --- | --- | --- | --- |
+| 1,000 | 4,555 | 3.85 | 3.9 | 0.28 s |
+| 1,500 | 6,466 | 3.70 | 3.69 | 0.15 s |
+| 2,000 | 8,661 | 3.78 | 3.71 | 0.17 s |
+| 3,000 | 13,355 | 4.00 | 3.96 | 0.29 s |
+| 4,000 | 16,282 | **4.15** | 3.68 | 0.29 s |
+
+3,000 is the highest that ends within 3% of its simulated time; 4,000 is 13% late. Up to 2% is
+[chance](absent-nodes.md#rehearsals-that-end-late), in which tasks come last.
+
+## Small rehearsals
+
+Helix in full has its figures beside the other speed targets. The rest
+here are one run each, with three coordinators and three storage nodes, on a 32-core VM shared with other
+work, at loads of 30 to 170. The referee found no violation in any.
+
+`bench/workloads.py NAME DIR --files 100000`, at `--time-scale 10000` (commit `87485d6`):
+
+| workload | days | efficiency | days in `carousel simulate` | slowest removal |
+| --- | --- | --- | --- | --- |
+| `helix` | 67.12 | 0.9943 | 67.10 | 0.67 s |
+| `joined` | 67.37 | 0.9907 | 67.11 | 0.65 s |
+| `stalled` | 67.28 | 0.9920 | 67.15 | 0.67 s |
+| `hold` | 77.29 | 0.8635 | 77.26 | 0.48 s |
+| `aside` | 76.85 | 0.8684 | 76.84 | 0.69 s |
+
+`python bench/faults.py` (commit `94529e1`) rehearses twenty seeds of about two minutes, over five
+workloads of 20,000 files, half of them with 100 workers or more. Nineteen passed, through 898
+faults in all, and their slowest removal took 17 s. One failed through a
+[mistake of the judge](checking-histories.md#what-random-faults-found), which has been corrected.
+
+## Scheduling
+
+The reference workloads at a million files, judged by the referee, with no violation in any run.
+The policy was developed on seeds 1 to 3, so 3011 and 3012 are fresh. One full pass is bound by 66.7 days.
+
+    bench/schedule.py --seeds 1 3011 3012
+
+| Workload | Figure | Target | Seed 1 | Seed 3011 | Seed 3012 |
+| --- | --- | --- | --- | --- | --- |
+| `helix` | days | 67.5 | 67.16 | 67.15 | 67.14 |
+| `tight` | days | 67.5 | 67.17 | 67.14 | 67.14 |
+| `late` | days | 84.8 | 83.64 | 83.41 | 83.57 |
+| `joined` | days | 67.8 | 67.37 | 67.38 | 67.37 |
+| `scattered` | days | 73 | 71.16 | 71.15 | 71.15 |
+| `sparse` | efficiency | 0.98 | 0.991 | 0.994 | 0.990 |
+| `busy` | efficiency | 0.97 | 0.974 | 0.974 | 0.975 |
+| `urgent` | days | 68.3 | 68.18 | 68.16 | 68.20 |
+| `urgent` | `skim`, times its bound alone | 1.85 | 1.52 | 1.56 | 1.53 |
+| `stalled` | days | 68 | 67.38 | 67.51 | 67.37 |
+| `slow` | days | 68.7 | 68.48 | 68.42 | 68.46 |
+| `hold` | `survey`, days past its bound alone | 2 | 1.75 | 1.74 | 1.75 |
+| `hold` | days past `reco`'s bound alone | 31 | 30.06 | 29.99 | 30.04 |
+| `aside` | `reco`, days | 68 | 66.88 | 66.84 | 66.91 |
+| `aside` | days | 77.5 | 76.84 | 76.83 | 76.81 |
+
+On one core of a 32-core VM shared with other work. Dispatch resumes once a new leader has its index,
+and new reads once it has a plan. Queued reads go on meanwhile.
+
+| `bench/scheduler_cost.py` | Scenario | CPU | Memory kept | At most |
+| --- | --- | --- | --- | --- |
+| `plan`: the index | `helix --files 20000000` | 1.3 s | 195 MB | 483 MB |
+| `plan`: the plan | `helix --files 20000000` | 2.3 s | 240 MB | 560 MB |
+| `plan`: the plan | `joined --files 20000000` | 23 s | 241 MB | 3.3 GB |
+| `tasks` | `helix --cartridges 300` | 15.5 µs a task | | |
+
+## Baselines
+
+From `bench/schedule.py helix joined lab --policy POLICY`:
+
+| Site | Policy | Days | Mounts | Reads of each file | Drives reading |
+| --- | --- | --- | --- | --- | --- |
+| `helix`, 6,000 cartridges | `carousel` | 67.2 | 6,172 | 1.005 | 99% |
+| | `window` | 104.5 | 57,954 | 1.44 | 91% |
+| | `on-demand` | 111.0 | 115,208 | 1.45 | 86% |
+| | `window-keep` | stuck on day 6.1 | | | |
+| `joined`, 6,000 cartridges | `carousel` | 67.4 | 9,696 | 1.00 | 98% |
+| | `window` | 109.1 | 76,420 | 1.47 | 89% |
+| | `on-demand` | 110.8 | 89,157 | 1.47 | 88% |
+| | `window-keep` | stuck on day 4.1 | | | |
+| `lab`, 20 cartridges | `carousel` | 0.74 | 20 | 1.00 | 98% |
+| | `window` | 6.15 | 1,594 | 1.40 | 16% |
+| | `on-demand` | 15.53 | 12,932 | 1.40 | 7% |
+| | `window-keep` | stuck on day 0.15 | | | |
+
+## Simulation and forecasts
+
+Times on this page are from a 32-core AMD EPYC VM that was shared with other work. Simulated
+results do not depend on the machine.
+
+The forecast runs the scheduler's own planner, deals the plan's mounts to the drives, and draws out
+each stretch in which a pool or the buffer is slower than tape. It knows nothing of outages, retries
+and stragglers to come, and names any stalled campaign that shares files with the new one.
+`bench/forecast.py` compares it with a simulation of the same site:
+
+| Site, at 100,000 files | Forecast, days | Simulated, days | Error |
+| --- | --- | --- | --- |
+| `helix`, `joined`, `scattered`, `sparse`, `lab`, `chain` | | | within 0.2% |
+| `wide`, `busy`, `lumpy` | | | within 3% |
+| `tight` | 66.9 | 69.2 | -3% |
+| `cramped` | 15.5 | 16.2 | -5% |
+| `urgent`, its urgent campaign | 14.5 | 16.1 | -10% |
+
+So it is early when the buffer is tight, or when a campaign of higher priority is short of slots.
+It prints an `Assumes` line when over a third of the buffer is in use, or the campaign outranks
+another.
+
+Tasks with several inputs make a plan slower than usual. For `calib`
+beside `reco` of `workloads.py joined --files 20000000` it takes 63 to 66 s (three runs on 8 cores), which
+misses the aim of 60. One campaign of single inputs on as many files takes 32 s.
+
+| `workloads.py helix` | Tasks | CPU | Memory | Result |
+| --- | --- | --- | --- | --- |
+| a million files | 1.45 million | 53 s | | 67.16 days, no violation |
+| `--files 2000000 --cartridges 600`, seeds 81 to 83 | 2.9 million | 84, 102 and 96 s | 1.0 GB | 7.1 days, no violation |
+| `--files 20000000` | 28.9 million | 13.0 min (12.4 min elapsed) | 6.7 GB | 67.2 days, no violation |
+
+Helix in full misses the aim of 10 minutes, also on an idle machine. The simulation is one thread, and
+about three fifths of its instructions are the core's own. The referee needs 33 GB at that size.
+
+## Seeded trials
+
+| `bench/trials.py` | Revision | Failures |
+| --- | --- | --- |
+| `10000`, in 25 min on 3 cores | `94529e1` | 0 |
+| `20000 --first 9000000` | `67b411f` | **1**, an [early delete](promise-one.md) that `94529e1` fixes |
+| `20000 --first 7000000` | `5c6610c` | **1** |
+
+In the last, seed 7017850, an output was lost. A drain had copied it, and the order to remove the old copy was on
+its way, when one holder's disk was wiped and the other's copy rotted. Two losses within 3 s are past the
+assumptions, and the leader reports the loss. The rule "winner collected" does not
+excuse it.
+
+## The promises, from outside
+
+The checker ran against revision `94529e1`, on Debian's Python and over TLS. **Every
+run kept all 24 checks,** and each was made once.
+
+| | on one machine | on separate machines |
+| --- | --- | --- |
+| what ran | all 16 parts of the `lab` on seed 1, and one on a fresh seed, with 3 to 8 cores each | its schedule, on 11 VMs of one or two cores |
+| faults | 237 | 88, with real partitions and power loss |
+| campaigns; commits; staged copies | 633; 218,099; 137,053 | 209; 58,457; 40,854 |
+| longest time without a commit: a minority of the coordinators struck | 4.1 s | 3.2 s |
+| the same, with a worker away | 1.9 s | 1.1 s |
+| the same, with a storage node away | 2 s; 27 s when no task could do without it | 5.2 s; 17 s when none could |
+| slowest removal | 4.7 s | 9.5 s |
+| peak buffer, of 12,000,000 bytes | 11,993,591 | 11,981,916 |
+
+- Seven checks need troubles that only the `lab` plays, so on separate machines they had nothing to judge.
+- **The 5 s bound needs CPU to spare,** since the lease alone takes 2.6 s. With 72 workers and all nodes on two cores,
+  commits stopped for up to 8.3 s, and some attempts were repeated. Nothing else broke.
+- Attempts are repeated if their worker needs over 7.5 s to find a new link, or reaches a new leader over 3 s after
+  the others.
+- Other seeds, on `27bdcc7`, came closer to the limits: 4.7 s with the leader cut off from the storage nodes, 4.9 s with it
+  killed while one was away, and 9.1 s with a hot file's node killed. Such a node is given 10 s to restart.
+- The slowest answer, 78 s, was to a `submit` that waited for a write-off. On `27bdcc7` one took 46 s while one follower
+  after the other was cut off.
+
+The journal has every finding, [on one machine](independent-check.md) and
+[on several](faults-on-real-machines.md).
+
+## Separate machines
+
+With 1,000 worker processes and 12 storage nodes on 26 machines, the cluster commits 13,200 to 14,300
+tasks a second. Helix needs 10. Up to 6 storage nodes, each adds about 1,400 a second. With 12, the
+limit is the leader's core. After a failover the rate came back to 70%.
+
+### The machines
+
+| | machines | cores each |
+| --- | --- | --- |
+| coordinators | 3 | 4 |
+| storage nodes | 12 | 4 |
+| workers, 100 to a machine | 10 | 8 |
+| the tape service and the client | 1 | 8 |
+
+They are AMD EPYC VMs with 4 GB a core and Debian's Python 3.11.2. **Their speeds differ, and wander:** one
+Python loop took from 7 to 15 ms. Under load it took about 10, 14 and 12 ms on the coordinators `c1`, `c2` and
+`c3`. **Their network is a tunnel that uses their own cores,** about 0.7 of a core on a busy storage machine.
+
+### Throughput
+
+Stand-in workers have 20 slots and hold each for 1 s on average. Each row is one run of the benchmark,
+of 22 to 48 s. The first is on `94529e1`, and the others on `27bdcc7`. Every output was right, and both its copies were
+read back. Cores are those of each process's main thread, but for storage, whose threads share one interpreter lock.
+
+| storage nodes | workers | leader | tasks/s | of a possible | result to verdict, p50 / p99 in ms | cores: leader | busier follower | a storage node | tape |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 3 | 1,000 | `c3` | 4,200 | 20,000 | 553 / 2,830 | 0.40 | 0.36 | 1.11 | 0.32 |
+| 6 | 1,000 | `c1` | 8,900 | 20,000 | 285 / 1,345 | 0.64 | 0.65 | 1.17 | 0.95 |
+| 12 | 500 | `c3` | 9,500 | 10,000 | 109 / 375 | 0.89 | 0.69 | 1.22 | 0.65 |
+| 12 | 1,000 | `c1` | 14,300 | 20,000 | 361 / 711 | 0.94 | 0.88 | 1.18 | 0.97 |
+| 12 | 1,000, again | `c1` | 13,200 | 20,000 | 436 / 738 | 0.95 | 0.87 | 1.22 | 0.87 |
+| 12 | 1,000, **50 ms away** | `c1` | 13,300 | 19,000 | 340 / 820 | 0.93 | 0.86 | 1.20 | 0.97 |
+| 12 | 1,000 **running `sha256sum`**, 2 slots each | `c3` | 4,400 | | 123 / 870 | 0.75 | 0.64 | 0.83 | 0.26 |
+
+On `27bdcc7`, the run with 3 nodes [left one of them hung](separate-machines.md#a-storage-node-that-hung),
+for a cause that has since been fixed. [Older code](separate-machines.md#the-runs-of-each-revision) was
+faster on other machines, above all with 3 and 6 nodes. The revisions were not run in turns.
+
+| what stops it | how it shows |
+| --- | --- |
+| 3 or 6 storage nodes | Each is full. A task is one staged file, a fetch, two stores and a delete, and 1,000 workers send theirs one to a frame. More workers then add only waiting. |
+| 12 storage nodes | The leader's core is full. Each follower spends most of a core on relaying its half of the workers, and storage and the tape service have little to spare. |
+| real commands | The workers' machines are 96% busy starting processes. |
+
+**`why` may blame the drives.** With 12 nodes and 1,000 stand-ins it said only "it goes at the pace of 24 drives",
+though those can give 35,000 files a second. With 3 and 6 nodes it said that in 2 of 9 samples, and in 4 that "drives
+wait for room". In the other 3 it added that reads and mounts took only 25 to 47% of the drives' time, and that the
+rest went on seeks, or on waiting for the storage nodes or the leader.
+
+When 1,000 workers first meet storage nodes, the rate takes about 5 s to rise, for the TLS handshakes. Up to 0.4% of
+a run's tasks got an extra attempt. A stand-in worker takes 47 MB, `carousel worker` 59 MB, a storage
+node up to 280 MB, and the leader 1.1 GB after 3.5 million tasks.
+
+### All workers reconnect
+
+With 1,000 workers and 12 storage nodes, on `27bdcc7`; one run each. No commit was lost.
+
+**The leader and its etcd member are killed, and started 5 s later.** `c3` took over from `c1`. The longest time without
+a commit was 1.3 s, all workers had a new link after 1.4 s, and no attempt was repeated.
+
+| seconds from the kill | tasks/s | cores: `c1` | `c2` | `c3` | |
+| --- | --- | --- | --- | --- | --- |
+| the 15 before | 14,500 | 0.96 | 0.85 | 0.85 | |
+| 0 to 5 | 5,000 | | 0.32 | 0.83 | |
+| 5 to 17 | 2,100 | 0.78 | 0.55 | 0.84 | `c1` rejoins, the leader writes a checkpoint, and up to 80 workers a second are moved |
+| 17 to 115 | 10,000 | 0.77 | 0.80 | 0.96 | from about 20 s, the followers have equal shares of the workers |
+
+The new leader's core is the limit. Its machine is slower, which
+[may not explain all of the loss](separate-machines.md#the-rate-after-a-failover).
+
+| all workers are cut off for 35 s, with `c3` leading | after the network heals |
+| --- | --- |
+| the first commit | 1.4 s |
+| half, and all, of the workers have a new link | 3.3 s, 6.0 s |
+| the rate is over 1,000, and over 10,000 | 6 s, 20 s |
+| extra attempts, since the cut outlasts `worker_grace_s` | 5,800 |
+
+A busy server takes its newest callers first, and skips those that have hung up. Otherwise it would spend
+its core on handshakes with callers that have timed out.
+
+### Real bytes
+
+Files of 2 GB with TLS, checked at both ends, on 4 storage nodes at once (`a41738e`, one run). These
+are smaller machines, with one core and 4 GB. Each has a machine that sends it one file while fetching
+another. Bare rates are from `iperf3`, one stream each way on all four at once, and `dd bs=4M conv=fsync`.
+
+| MB/s | in | bare | out | bare | the disk writes |
+| --- | --- | --- | --- | --- | --- |
+| s1 | 96 | 87 | 113 | 102 | 192 |
+| s2 | 35 | 34 | 53 | 33 | 241 |
+| s3 | 52 | 66 | 84 | 106 | 195 |
+| s4 | 54 | 55 | 60 | 54 | 238 |
+| together | 237 | 242 | 310 | 295 | |
+
+The network is the limit, and its speed wanders, so some rates pass the bare ones. The worst is 79% of
+bare. A node used at most 0.26 of a core and 65 MB. This says nothing about Helix's 7 GB/s, for which see
+storage: no network that fast was to be had.
+
+## The log and failovers
+
+Each is `python -m bench.consensus NAME`, with three coordinators that only keep a log, etcd 3.4.23,
+and loopback on a 32-core VM shared with other work (load 40 to 115).
+
+| `append`: p50 (p99) in ms | 1 kB | 20 kB | 200 kB | 1 MB |
+| --- | --- | --- | --- | --- |
+| three coordinators, three witnesses | 5.0 (19) | 6.6 (19) | 17 (39) | 60 (132) |
+| `--witnesses 0` | 2.3 (10) | 3.6 (8) | 13 (26) | 54 (77) |
+| `--coordinators 1` | 0.4 (1.3) | 0.6 (1.0) | 1.1 (1.5) | 3.2 (4.0) |
+
+| `failover --runs 3`: from the leader's fault to the next commit | median | worst |
+| --- | --- | --- |
+| stopped with SIGTERM | 0.04 s | 0.04 s |
+| it or its etcd killed | 0.5 s | 0.70 s |
+| it, its etcd or both paused | 2.5 to 2.7 s | 2.70 s |
+| it or its etcd cut off, both ways or either | 2.5 to 2.7 s | 2.79 s |
+| cut off from the witnesses | 2.7 s | 2.74 s |
+
+In a whole cluster the other nodes then have to find the new leader: promises.md has
+those figures. `python bench/failover.py --hogs 50` puts a whole cluster on two cores beside 50 busy
+loops, and pauses the leader and its etcd:
+
+| from the pause until, over 20 runs | median | worst |
+| --- | --- | --- |
+| another leads | 2.7 s | 2.9 s |
+| a worker has linked to it | 2.8 s | 3.0 s |
+| that worker hears of a commit | 3.1 s | 3.4 s |
+| a `status` that was asked at once is answered | 3.5 s | 4.2 s |
+
+With 80 loops the worst of 8 commits still came after 3.4 s. With 140, each process has about 1.4% of
+a core: leaders then change unprovoked, and five failovers took 4.2 to 11.6 s.
+
+| | |
+| --- | --- |
+| `starved`: a minute on two cores beside 30 busy loops | no election |
+| `soak --runs 6`: 50 MB of log and a 500 MB bulk file | one is back in 3.4 s, a wiped one in 11 s, all three in 13 s |
+| `together --runs 20`: all start at once after a roll-back or a wipe | nothing lost, with three or five, on etcd 3.4.23, 3.5.30, 3.6.14 and 3.7.0-beta.0 |
+| `chaos --seconds 75`: overlapping faults and lost disks | nothing lost in 7 seeds with three and 7 with five |
+| `model`: every state of the gate's model, over two new generations | 72,195 states, no violation |
+| `model --coordinators 5 --witnesses 5 --generations 1` | 4,418 states, no violation |
+
+A change to an older etcd made commits wait while the log was loaded again: 1 to 2 s for a short one, and 6 to 14 s for
+30,000 to 47,000 entries on a busy machine.
+
+| etcd | tests of consensus and the coordinator | rehearsals with faults | rolling change from and to the row above |
+| --- | --- | --- | --- |
+| 3.4.23 (Debian 12) | pass | pass | |
+| 3.5.30, and in part 3.5.16 (Debian 13) | pass | pass | passes |
+| 3.6.14 | pass | pass | passes |
+| 3.7.0-beta.0 | pass | pass | passes |
+
+**The last two were not etcd's own releases.** They were built from its source against Debian's Go
+libraries, with the Raft library of December 2022. For 3.7.1, only the flags were checked, against its source.
+`python -m bench.consensus upgrade --etcd PROGRAM ...` moves from each program to the next under writes.
+
+## Links
+
+`python bench/link.py --tls` connects 1,000 nodes straight to one process, which answers each report
+with a verdict and does nothing else. On a 32-core VM shared with other work, one core made 18,000 to
+22,000 such round trips a second with TLS and 25,000 to 40,000 without, whenever it had the core to
+itself; idle, the links took 4 to 8% of it. With that process paused, all nodes had joined its
+successor 0.5 to 1.7 s after the successor began to lead.
+
+## Storage nodes
+
+On a 32-core AMD EPYC VM with nothing else on it, though its host had other tenants. The load generators
+run beside the nodes, over loopback, and check every byte. Files are 2 GB, with three streams in and three
+out for each node, all as fast as they go. Each range is three runs of 5 to 8 s, after the VM's
+memory had been written once. Cores and memory include a node's children.
+
+| `python bench/bytes.py ...` | in, GB/s a node | out | cores | memory |
+| --- | --- | --- | --- | --- |
+| `disk --folder /var/tmp --seconds 8 --tls` | 1.49 to 1.78 | 1.86 to 2.13 | 4.8 | 131 MB |
+| the disk alone, which that command measures next | 1.85 to 2.36 | 1.92 to 2.16 | | |
+| `large --folder /dev/shm --seconds 5 --stay-s 1 --tls` | 1.99 to 2.24 | 2.20 to 2.25 | 5.9 | 130 MB |
+| the same with `--nodes 3` | 1.33 to 1.48 | 1.32 to 1.78 | 3.9 | 130 MB |
+| one node without TLS: one run of 6 s, on older code | 3.5 | 7.0 | 4.7 | 74 MB |
+
+`disk` keeps the page cache from helping: a copy counts once it is fsynced, and each file is evicted
+before it is fetched. The disk is a virtual one, with ext4, and its host may cache it. Meanwhile a small
+output took 13 to 15 ms at the median and 363 ms at worst.
+`python bench/disk.py FOLDER` measures a disk by itself.
+
+The aim is 1 GB/s in while serving 1.5 GB/s, in under 500 MB. One node meets it against the disk, with
+TLS. Three on one machine each took in more than that, but served under 1.5 GB/s in two runs of three;
+`--in-gb` and `--out-gb`, which hold the split, were not used.
+
+Helix needs 7 GB/s in and 10 GB/s out with one node down. The counts follow from the worst run of each
+kind, and include the spare node:
+
+| a node is limited by | in / out, GB/s | nodes |
+| --- | --- | --- |
+| the aim itself | 1 / 1.5 | 8 |
+| TLS and this disk | 1.49 / 1.86 | 7 |
+| this disk, without TLS (the disk's own rates) | 1.85 / 1.92 | 7 |
+| TLS, with three nodes and their load on one machine | 1.33 / 1.32 | 9 |
+
+Give each node 8 cores and a 25 Gbit/s link.
+
+Two nodes keep up with 3,000 tiny tasks a second (`python bench/bytes.py small --seconds 8`), each
+staged, fetched, and stored with an fsync on both. At a load of 55 that took 0.75 cores and 80 MB a
+node, and a fetch and a store together took 7 ms at the median and 69 ms at p99. An output of 32
+bytes takes about 100 bytes of disk (`python bench/alternatives/storage_layouts.py`).
+
+Separate workers cost more, since each request comes alone. With 1,000 of them over TLS, on a busy machine,
+a task cost the nodes 0.40 to 0.47 ms of a core in all
+(`small --tls --workers 1000 --streams 4 --tasks-per-s 5000 --seconds 10 --stay-s 30`). That includes
+one handshake for each worker and node: 2.2 ms where OpenSSL is set to prefer P-384, as it was here, and
+0.25 ms with its own defaults.
+
+## Tape
+
+The library, on a 32-core VM shared with other work, over loopback, without TLS:
+
+| what | figure | command |
+| --- | --- | --- |
+| Library: 24 drives, tiny files, an archive of 20 million | 10,400 files/s with 0.29 cores and 230 MB; copies staged 1.9 ms after the read's end (p99 39 ms) | `bench/tape.py --cartridges 6000 --read 96 --size-scale 100000000` |
+| Library: 3 drives, 2 GB files, real speed | 0.87 GB/s, full drive speed, with 0.94 cores and 71 MB. It is one process, so that is near its limit | `bench/tape.py --cartridges 3 --drives 3 --files 1 --time-scale 1 --size-scale 1` |
+
+The gateway, with files of 500 MB, on a 32-core AMD EPYC VM that also runs the site and 8 storage nodes,
+in memory (`TMPDIR=/dev/shm`). Three runs each; they last 5 to 37 s,
+and include the start of the movers. In the slowest run, the VM was waiting for its host's cores.
+
+| `python bench/tape_gateway.py ...` | GB/s | the gateway's cores for each GB/s |
+| --- | --- | --- |
+| `--files 80` | 3.7, 7.4, 8.2 | 1.1 to 1.6 |
+| `--files 64 --tls` | 2.2, 3.9, 4.3 | 2.7 to 3.2 |
+
+With TLS, Helix's 7 GB/s has not been seen. Its 16 movers take 800 MB in all.
+
+Through the gateway, with scenarios from `bench/workloads.py NAME DIR --files 100000`, rehearsed once
+each by `carousel rehearse DIR --time-scale 10000 --tape-api dcache` and judged by `bench/referee.py`:
+
+| scenario | violations | efficiency | pins left at the site |
+| --- | --- | --- | --- |
+| `helix` | none | 0.993 | none |
+| `stalled`, `--faults 1` | none | 0.53, under 452 faults; a wall second is 2.8 hours here | 28, all among the 53 files on record as in doubt |
+
+## A task's overhead
+
+A task costs 12.6 ms beyond its command (median 11.7, p99 25), from one start to the next in one
+slot, with the fetch and two fsynced copies: `python bench/overhead.py`, 1,000 tasks of `gzip -c` on
+10 kB files, on a 32-core VM shared with other work, at a load of about 50. That run did not hide the
+secrets, which adds 0.5 to 1 ms (`python bench/alternatives/hiding.py`).
+
+## Commands
+
+`POLARS_MAX_THREADS=4 python -m bench.commands --files N`: three coordinators, 3,333 files to a
+cartridge, and one campaign of N open tasks, with nothing read or committed. One run each, on a
+32-core VM shared with other work, at a load of 20 to 110. The commands' times include about 0.4 s of
+start-up. With nothing committed, the rows for `outputs` and `story` are the least that they take,
+except `--remainder`, which here lists every task. performance.md times
+the bulk commands on a cluster under load.
+
+| | 1,000 files | 20 million |
+| --- | --- | --- |
+| the page in Chromium: until first drawn; a redraw | 0.13 s; 0.01 s | 0.21 s; 0.03 s |
+| `status`, `why`, `story`, `failures`, `outputs`, `audit`, `page`, `wait` | 0.4 to 0.5 s | 0.4 to 0.5 s |
+| `pause`, `resume`, `amend`, `limit`, `hold`, `drain`, `retry`; `defer` and `abandon` by name; dry runs of `suspend` and `node drain` | 0.4 to 0.5 s | 0.4 to 0.5 s |
+| `cancel` | 0.5 s | 1.2 s |
+| `outputs --fetch`, before the first byte | 0.6 s | 1.2 s |
+| `backup` | 0.5 s | 5.0 s |
+| `submit`; the same again | 0.7 s | 5.9 s; 4.6 s |
+| `plan`; with `--inventory` | 0.7 s; 0.9 s | 8.3 s; 15 s |
+| `outputs --remainder` | 0.7 s | 11 s |
+| `outputs --manifest`, as Parquet; as CSV | 0.6 s | 8.2 s; 16 s |
+| `inventory add`, from Parquet; the same again | 0.7 s; 0.8 s | 27 s; 17 s |
+
+With 6,000 cartridges, 100 campaigns and 600 points of history, a redraw takes 30 to 70 ms in
+headless Chromium on a 32-core VM (`python -m pytest -s tests/web -k helix_in_full` prints it).
+
+## Reading inventories and lists
+
+20 million files, on four threads of a 32-core AMD EPYC VM shared with other work. Memory is the
+peak beyond that of the tables given. One run.
+
+```sh
+python bench/workloads.py joined /tmp/big --files 20000000
+POLARS_MAX_THREADS=4 python bench/inputs.py /tmp/big
+```
+
+| Step | Where | Time | Memory |
+| --- | --- | --- | --- |
+| Read and check Parquet | client | 5.5 s | 4.8 GB |
+| Read and check CSV | client | 16.8 s | 8.2 GB |
+| Compare with an empty inventory | leader | 5.4 s | 3.7 GB |
+| Compare with the same 20 million | leader | 6.8 s | 5.2 GB |
+| Resolve a list into 20 million tasks | leader | 4.6 s | 1.5 GB |
+| Resolve a task table of 22.5 million rows | leader | 5.4 s | 1.6 GB |
+| The same, shuffled and with names as text | leader | 8.7 s | 1.9 GB |
+| Resolve `datasets = ["*"]`, one file to a task | leader | 1.9 s | 1.1 GB |
+| The same, five files to a task | leader | 2.7 s | 1.8 GB |
+
+The inventory itself takes 2.2 GB as a table, and a list of all its files 1.1 GB more. The leader does
+its steps in a child process.
