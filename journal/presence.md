@@ -110,3 +110,16 @@ separate machines the workers' own cores were the limit, and calm stretches of 8
 Three faults came out under 85% there, all inside that range, so that run neither shows those misses to be real nor rules
 them out. Likewise a sound cluster rests its drives for 10 s and more when its slots are behind, so a gap in reads counts
 only while the healthy nodes are under a quarter full.
+
+## What still fails
+
+The lab draws these, and `in_time` breaks on them.
+
+- **Starvation.** With every process of the lab confined to two cores, on a machine at a load of 60 to 85, etcd answered
+  nothing for a lease, the leader changed, and commits stopped for 46 s of a 40 s fault. No node was written off, and no promise
+  broken. We suspected the probes, since giving one up costs the next a TLS handshake. Letting late ones run on, four at most,
+  did not help (23 s without a commit in a fault of 25 s), and delayed a node's return by up to 4 s, so it was taken out again.
+  We have no run of the last release to compare, and none on a quiet machine.
+- **The tape service, cut off from every coordinator.** Nothing orders reads, so commits stopped for 16 s of 22. An alarm came
+  after 7 s. Only a second tape service, or a way through the storage nodes, would help.
+- **A worker whose own disk hangs** costs its slots and no more, but no alarm names it.
