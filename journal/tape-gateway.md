@@ -85,7 +85,7 @@ order, and a machine that fails is shunned. Its rate across machines has not bee
 
 ## Against the revision before
 
-The runs of [the manual](../docs/tape.md#figures) alternated with `ad374cb`.
+The runs of [the first release](earlier-figures.md#tape) alternated with `ad374cb`.
 
 | `python bench/tape_gateway.py ...` | GB/s | the gateway's cores for each GB/s | `ad374cb`: GB/s | cores |
 | --- | --- | --- | --- | --- |
