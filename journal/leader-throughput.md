@@ -226,3 +226,44 @@ machine and not the revision, and we had published the figure of the fastest mac
 
 In turns with `8c8bff1`, the tag `first-end-to-end` made 12,482, 15,780 and 14,669 a second without TLS, with p99
 waits of 5 to 9 s, and 11,517 with it.
+
+## Larger steps
+
+The aim became 20,500 a second at 70% of a core. The plan on paper was to send reports and commits as columns.
+
+A profile at only 8,000 a second (busy, 300 workers) showed the leader at 0.83 cores. It stepped whenever it had news, and
+each step brought its own look at admission, its look-up of names, its frames and its append. `perf` showed no hot spot
+to rewrite: 24% in the interpreter's loop, 8% in dictionary look-ups and 8% in the allocator, which we read as cache
+misses, and 6% in the kernel. So we tried fewer steps first.
+
+**The first try lost.** News gathered for up to 40 or 70 ms once the loop was over 40% busy, and a step took in messages
+for 15 ms, not 3. At 8,000 a second the leader fell to 0.63 and 0.69 cores. But at 20,500 offered (quiet, 32 cores, two
+clusters at once, three runs) the rate fell from 16,300-21,200 to 13,200-15,400 with 40 ms, and 12,400-14,600 with 70. We
+had forgotten that a step orders at most 256 reads. So a step that leaves work undone is now followed at once.
+
+Commits a second at 20,500 offered, with TLS, on 8-core EPYC VMs that also ran the load. Each figure is one run. Eight
+more runs were cut off by our own time limit, and what they left behind may have slowed the next.
+
+| | commits a second |
+| --- | --- |
+| before | 11,429; 12,034; 12,307; 13,328; 13,549 |
+| gathering, and 15 ms of intake | 13,334; 14,263; 14,320 |
+| and 1,024 reads and 2,000 attempts a step, relays that gather for 10 ms, and huge pages made every 8 s, not 2 | 16,507; 18,817 |
+
+The last row's four changes were not measured apart. Its longest gaps were 0.8 and 0.9 s, so the huge pages went back to
+every 2 s. What was kept, in pairs on the same VMs, before and then after:
+
+| offered | commits a second | leader's cores | p99 wait, ms | longest gap, ms |
+| --- | --- | --- | --- | --- |
+| 10,000 | 10,947; 9,977 | 0.98; 0.74 | 1,731; 316 | 114; 195 |
+| 10,000 | 9,978; 10,032 | 0.93; 0.77 | **268; 309** | 117; 217 |
+| 10,000 | 8,966; 10,000 | 1.00; 0.99 | 2,420; 739 | 142; 303 |
+| 14,000 | 12,961; 13,971 | 1.00; 1.00 | 3,748; 1,409 | 143; 404 |
+| 14,000 | 12,882; 12,597 | 1.01; 1.00 | 2,780; 1,804 | 217; 362 |
+| 14,000 | 10,725; 14,347 | 1.01; 1.00 | 5,373; 1,185 | 233; 345 |
+
+The price is in the last column, and in the second row: a leader that kept up before now makes each commit wait about
+40 ms longer. One that is under 40% busy waits for nothing.
+
+Columns were again not built. The cost that is left is spread over the objects of each attempt and each copy, which are
+cold at every use. Columns would have to replace those too, and not only the messages, and that is most of `tasks/`.
