@@ -123,3 +123,22 @@ The lab draws these, and `in_time` breaks on them.
 - **The tape service, cut off from every coordinator.** Nothing orders reads, so commits stopped for 16 s of 22. An alarm came
   after 7 s. Only a second tape service, or a way through the storage nodes, would help.
 - **A worker whose own disk hangs** costs its slots and no more, but no alarm names it.
+
+## Alarms on separate machines
+
+These come from the run that gave [the manual's table](../docs/performance.md#faults). The node that was cut off from
+tape held nothing and was sent nothing, so nobody noticed. The patrol of idle nodes was added for that, and alarms
+were made to rise 3 s sooner. Neither change has been timed on separate machines.
+
+| Fault | Alarm, s |
+| --- | --- |
+| *target* | *15* |
+| a storage node killed; paused; its disk frozen | 11 |
+| at 10 IOPS; at 2 Mbit/s | 11 |
+| cut off from the workers: both ways; out; in | 11 |
+| from tape; from the coordinators | **none**; 10 |
+| the leader cut off from the workers, also one way; from tape and clients; from the storage nodes | 4 |
+| the leader at 2 Mbit/s; its disk frozen | 5 |
+| the leader and a storage node killed; paused; a node dead through two failovers | 11 |
+| a worker killed; paused; at 2 Mbit/s; cut off from storage; from the coordinators | 14 |
+| 5% of all packets lost | none, and no new leader |
