@@ -40,6 +40,19 @@ def test_competing_campaigns_are_forecast_within_a_tenth_and_steadily(seconds, p
         assert len(found) > 5 and np.abs(found).max() < 0.1 and np.abs(np.diff(found)).max() < 0.06
 
 
+def test_more_equal_campaigns_than_slots_all_advance_and_end_as_forecast():
+    site = Site(tidy(20), pools={"grid": (1, 2)})
+    for n in range(10):
+        site.submit(f"c{n}", each(range(20)), seconds=100, estimate_s=100)
+    site.wait(3_000)
+    rows = site.status().campaigns
+    assert min(row.committed for row in rows) >= 4
+    site.finish()
+    assert [row.forecast_at for row in rows] == pytest.approx(
+        [site.ends[row.name] for row in rows], rel=0.1
+    )
+
+
 def test_plan_foresees_an_urgent_request_as_status_then_does():
     site = Site(tidy(2_000), shares=(60, 60, 60), drives=3)
     site.submit("pass", each(range(2_000)), estimate_s=20)

@@ -277,7 +277,7 @@ class Dispatcher:
                     Attempt(attempt, queue.id, task, revision, number, inputs, "", *grown)
                 )
                 attempt += 1
-        context.next_id = attempt
+        context.next_id = queue.last_served = attempt
         return attempts
 
 
@@ -290,8 +290,9 @@ def _late(runs: list[Run], times: RunTimes, now: float) -> list[tuple[Run, float
     return [(runs[row], lateness[row]) for row in np.flatnonzero(lateness > 1).tolist()]
 
 
-def _urgency(queue: TaskQueue) -> float:
-    return (len(queue.runs) + 1) / queue.slot_weight
+def _urgency(queue: TaskQueue) -> tuple[float, int]:
+    """Equals take turns, since there may be more of them than slots."""
+    return (len(queue.runs) + 1) / queue.slot_weight, queue.last_served
 
 
 def _payload(queue: TaskQueue) -> Payload:
