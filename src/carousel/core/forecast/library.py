@@ -12,6 +12,7 @@ from carousel.core.plan.shares import Share
 from carousel.core.recall.routes import LAST_ROUNDS, MAX_TRIES
 from carousel.protocol.travel import travel_s
 
+ROUNDING = 1e-10
 SAMPLED_CARTRIDGES = 12  # on which the cost of a visit is worked out read by read
 
 
@@ -58,6 +59,8 @@ class Library:
         self.inflow = np.zeros(len(live))  # in drives
         self._arrived = np.zeros(len(live))
         self.last_read_s = np.zeros(len(live))
+        # Sums of petabytes are not exact to the byte.
+        self._dust: Floats = np.maximum(ROUNDING * self.unread, 1 / 2)
         self.visits: dict[int, Visit] = {}  # by drive
         self._free = [(0.0, drive) for drive in range(scene.drives)]
         self._busy: set[int] = set()
@@ -120,7 +123,7 @@ class Library:
         return arrived
 
     def being_read(self, column: int) -> bool:
-        return self.unread[column] >= 1 or bool(self._queued) or self.coming[column] >= 1
+        return bool(self._queued) or bool((self.unread + self.coming > self._dust)[column])
 
     def begin(
         self, now: float, drive: int, column: int, open_: Flags, narrow: Flags | None, share: Share
