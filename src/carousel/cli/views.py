@@ -25,7 +25,7 @@ def status(now: Status, everything: bool) -> str:
     ended = [c for c in now.campaigns if c.state in ("done", "cancelled")]
     hidden = {c.name for c in ([] if everything else ended[:-ENDED_ROWS])}
     shown = [c for c in now.campaigns if c.name not in hidden]
-    shown.sort(key=lambda c: ATTENTION.index(c.attention))
+    shown.sort(key=lambda c: (ATTENTION.index(c.attention), c.state in ("done", "cancelled")))
     parts = [
         SETTLING * now.settling,
         "\n".join(f"ALARM: {alarm}" for alarm in now.alarms),

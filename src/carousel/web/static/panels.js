@@ -227,8 +227,9 @@ function taskRate(perS) {
   return perS >= 0.1 ? `${rounded(perS)}/s` : `${rounded(perS * 3600)}/h`;
 }
 
-function statePill({ state, stalled_s }) {
+function statePill({ state, stalled_s, attention }) {
   if (state === "running" && stalled_s !== null) return pill("stalled", "bad");
+  if (state === "running" && attention !== "none") return pill(state, ATTENTION_TONES[attention]);
   return pill(state, own(STATE_TONES, state) ?? "warn");
 }
 
