@@ -1,7 +1,6 @@
 # The first whole version
 
-The tag `first-end-to-end` is commit `84f9ff9e379f03a7ff2a0cf3894f18514ce9b84d`. Later versions are
-measured against it.
+The first version that ran from end to end is commit `84f9ff9`. Later versions are measured against it.
 
 What was seen on exactly that commit, on one 32-core machine whose load was 60 to 120 from other work.
 Each rehearsal had three coordinators and three storage nodes, `--files 100000` and

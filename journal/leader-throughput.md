@@ -224,7 +224,7 @@ machine and not the revision, and we had published the figure of the fastest mac
 | `a92a7d1`, then `67b411f` | 542; 503; 349, and 3,212; 567; 898 | 0.96 to 1.02 | `67b411f`: 19,021 | 1,496 to 1,828 |
 | the same on another VM, since that looked like a regression | 315; 428; 239; 1,179; 1,909; 2,255; 253, and 344; 498; 505; 939; 1,299; 580; 291 | 0.88 to 1.00 | | |
 
-In turns with `8c8bff1`, the tag `first-end-to-end` made 12,482, 15,780 and 14,669 a second without TLS, with p99
+In turns with `8c8bff1`, the first whole version, `84f9ff9`, made 12,482, 15,780 and 14,669 a second without TLS, with p99
 waits of 5 to 9 s, and 11,517 with it.
 
 ## Larger steps
