@@ -9,8 +9,14 @@ import typer
 from carousel.cli.main import build
 
 ROOT = Path(__file__).parent.parent
-PAGES = [*ROOT.glob("*.md"), *ROOT.glob("docs/*.md"), *ROOT.glob("examples/*/README.md")]
-each_page = pytest.mark.parametrize("page", sorted(PAGES), ids=lambda p: str(p.relative_to(ROOT)))
+MANUAL = [*ROOT.glob("docs/*.md"), ROOT / "checker/README.md", *ROOT.glob("examples/*/README.md")]
+PAGES = [*ROOT.glob("*.md"), *MANUAL]
+JOURNAL = list(ROOT.glob("journal/*.md"))
+BASELINE = "84f9ff9"
+
+
+def each(pages: list[Path]) -> pytest.MarkDecorator:
+    return pytest.mark.parametrize("page", sorted(pages), ids=lambda p: str(p.relative_to(ROOT)))
 
 
 def anchors(page: Path) -> set[str]:
@@ -18,7 +24,7 @@ def anchors(page: Path) -> set[str]:
     return {re.sub(r"[^\w -]", "", heading.lower()).replace(" ", "-") for heading in headings}
 
 
-@each_page
+@each(PAGES + JOURNAL)
 def test_links_lead_somewhere(page):
     broken = []
     for name, anchor in re.findall(r"]\(([^):#]*)(?:#([^)]*))?\)", page.read_text()):
@@ -28,13 +34,13 @@ def test_links_lead_somewhere(page):
     assert broken == []
 
 
-@each_page
+@each(PAGES)
 def test_named_files_exist(page):
     named = re.findall(r"(?<![\w/])(?:bench|tests|deploy|scripts)/[\w/.-]*\w", page.read_text())
     assert [name for name in named if not (ROOT / name).exists()] == []
 
 
-@each_page
+@each(PAGES)
 def test_commands_have_the_options_that_they_are_given(page):
     top, unknown = typer.main.get_command(build()), []
     text = page.read_text().replace("\\\n", " ")
@@ -52,3 +58,9 @@ def test_the_tests_that_hold_the_promises_exist():
     assert rows
     for file, name in rows:
         assert f"def test_{name}(" in (ROOT / "tests" / file).read_text(), (file, name)
+
+
+@each(MANUAL)
+def test_the_manual_cites_no_revision_but_the_baseline(page):
+    cited = re.findall(r"\b(?=\d*[a-f])(?=[a-f]*\d)(?:[\da-f]{7}|[\da-f]{40})\b", page.read_text())
+    assert set(cited) <= {BASELINE}
