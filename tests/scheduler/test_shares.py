@@ -122,7 +122,7 @@ def test_a_later_pass_leaves_its_second_reads_until_the_first_has_ended():
     assert site.ends["first"] < 1.15 * 2_400 * READ_S / 4
 
 
-def test_a_site_with_two_slots_does_not_spend_its_time_mounting():
+def test_a_site_with_two_slots_keeps_them_busy():
     site = Site(tidy(400, 100), pools={"grid": (1, 2)})
     site.submit("all", each(range(400)), seconds=100)
     site.finish()
