@@ -1,5 +1,7 @@
 # Admission: room, gridlock and stalled campaigns
 
+The scheduler no longer works this way. [steering.md](steering.md) says what replaced it, and why.
+
 ## The problem
 
 Promise 1 forbids eviction, so every mistake in admission is permanent. Two things can stop the

@@ -1,5 +1,7 @@
 # The order of the reads
 
+The scheduler no longer works this way. [steering.md](steering.md) says what replaced it, and why.
+
 ## The problem
 
 One pass takes 66.7 days and the user has 70. A mount with its locates costs about 210 s, so each
