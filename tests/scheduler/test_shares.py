@@ -1,8 +1,15 @@
 """Whom the drives and the slots work for, and who may hold how much of the buffer."""
 
+import subprocess
+import sys
+from pathlib import Path
+
+from carousel.core.scheduler import Scheduler
+from carousel.sim import scenario, world
 from carousel.sim.scenario import Event
 from tests.scheduler.rig import FILE_BYTES, READ_S, Site, each, groups, inventory, tidy
 
+SITES = Path(__file__).parents[2] / "bench" / "sites.py"
 TWO_POOLS = {"grid": (3, 4), "partner": (1, 4)}
 
 
@@ -34,6 +41,17 @@ def test_a_small_request_does_not_wait_for_the_pass():
     site.submit("request", each(range(3, 2_000, 400)))
     site.finish()
     assert site.ends["request"] < 1_600 and site.ends["pass"] < 1.04 * pass_s(2_000)
+
+
+def test_an_urgent_request_overtakes_a_pass_that_always_has_tasks_due(tmp_path):
+    """The pass's much-read files keep its stakes at their limit for days."""
+    subprocess.run([sys.executable, SITES, tmp_path / "site", "--seed=1"], check=True)
+    site = scenario.load(tmp_path / "site")
+    endings = world.simulate(site, Scheduler).summary.campaigns
+    waits_s = [
+        e.end_s - c.start_s for c, e in zip(site.campaigns, endings, strict=True) if c.priority
+    ]
+    assert len(waits_s) == 4 and max(waits_s) < 1.5 * 86_400
 
 
 def test_campaigns_of_equal_priority_on_one_pool_all_advance():

@@ -144,6 +144,15 @@ class Course:
         clogged = self.spare_stakes_bytes < 0 and self._owed_bytes() > 0
         return not (self.starter and (self.starter.due or clogged))
 
+    def overtaking_bytes(self, campaign: int, room_bytes: float) -> float:
+        """Of that room, what it may book even so. A short or urgent campaign's reserve is its own,
+        or it would wait as long as a long pass beside it has tasks due.
+        """
+        share, account = self._outlook.shares.get(campaign), self._budgets.accounts.get(campaign)
+        if not (share and account and (share.urgent or share.favoured)):
+            return 0
+        return self.joined_bytes(min(room_bytes, account.reserve - account.charge))
+
     def start_due(self) -> None:
         """If stakes have taken most of what the guard allows, those that are due would only add
         more. The guard's own order adds none, and frees them as it passes.

@@ -110,7 +110,10 @@ class Orders:
         shelf, roles, taken = route.shelf.data, course.plan.kinds.role.data, takes.data
         lot_at, kind_at = progress.lot_at, progress.kind_at
         room_bytes = course.room_bytes(route.campaign)
-        joined_bytes = course.joined_bytes(room_bytes) if starter and course.may_lead() else 0
+        in_turn = course.may_lead()
+        joined_bytes = course.joined_bytes(room_bytes) if starter and in_turn else 0
+        if not in_turn:
+            joined_bytes = course.overtaking_bytes(route.campaign, room_bytes)
         largest_bytes = max(self._buffer.shares, default=0)
         doubtful = bool(self._media.detours) or any(q.held for q in self._queues.live.values())
         for place in places.data:
@@ -122,7 +125,7 @@ class Orders:
             if not (owed or taken[kind]) and not (
                 role == MINOR
                 and gates.due_task[kind]
-                and course.worth_reading_early(file, size, joined_bytes)
+                and course.worth_reading_early(file, size, joined_bytes * in_turn)
             ):
                 continue
             if visit.pending_bytes >= self._ahead_bytes and self._has_few(visit):
@@ -149,9 +152,11 @@ class Orders:
             if role and starter:
                 if role == MINOR and not owed:
                     course.stake(size)
-                starter.ordered(file)
-                if starter.due and joined_bytes > 0:
-                    starter.start_due(gates, joined_bytes - size * (not owed))
+                due, left_bytes = starter.ordered(file), joined_bytes - size * (not owed)
+                if joined_bytes > 0 and not in_turn:
+                    joined_bytes *= starter.overtake(due, route.campaign, gates, left_bytes)
+                elif joined_bytes > 0 and starter.due:
+                    starter.start_due(gates, left_bytes)
                     joined_bytes *= not starter.due
             room_bytes -= progress.booked_bytes - booked_bytes
             joined_bytes -= progress.booked_bytes - booked_bytes
