@@ -30,6 +30,8 @@ no timeout on a wait for tape is needed. And `error` can come with `onDisk: true
 
 ## One process is too slow
 
+The movers of this section and the next have since [given way to nodes that fetch](nodes-pull-from-tape.md).
+
 The first gateway copied every file itself. `bench/tape_gateway.py`, with 500 MB files to 6 storage nodes
 on a shared 32-core VM:
 
