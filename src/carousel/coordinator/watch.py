@@ -4,6 +4,7 @@ import asyncio
 import logging
 import math
 from typing import NoReturn
+from weakref import WeakKeyDictionary
 
 import aiohttp
 import msgspec
@@ -34,12 +35,25 @@ class Watch:
         self._others: dict[str, CoordinatorStatus] = {}
         self._counting = asyncio.Lock()
         self._forecasting: asyncio.Task[None] | None = None
+        # Empty until it is worked out. It must not keep a deposed leader's catalog alive.
+        self._answers: WeakKeyDictionary[Leader, list[Status]] = WeakKeyDictionary()
         self.history: list[Sample] = []
         self.client_detoured_at = -math.inf  # on the monotonic clock
 
     async def status(self, leader: Leader) -> Status:
+        """Those who ask together share one answer, worked out after the last of them has asked.
+        So a leader that has fallen behind does not fall further behind for each who waits.
+        """
         await self._count_buffer(leader)
         await self._forecast(leader)
+        answer = self._answers.setdefault(leader, [])
+        await asyncio.sleep(0)  # for the other requests that have come in
+        if not answer:
+            self._answers.pop(leader, None)
+            answer.append(self._status(leader))
+        return answer[0]
+
+    def _status(self, leader: Leader) -> Status:
         engine = leader.engine_now()
         status = engine.scheduler.figures.status()
         doubted = engine.outputs.doubted()

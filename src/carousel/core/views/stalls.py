@@ -103,6 +103,8 @@ class Stalls:
         """The first attempts of tasks whose every attempt has run far too long, oldest first.
         One with more input than usual is given more time in proportion.
         """
+        if not queue.runs:
+            return []
         now, patience_s = self._context.now, self.run_patience_s(queue)
         sizes = [size for size, _ in queue.times.samples]
         usual_bytes = max(
