@@ -59,3 +59,40 @@ Aborting by key at a restart would kill the other holder's live upload of the sa
 notes the upload's id on its own disk and aborts just that, and aborts by key only once the object
 exists. The same note clears drafts from folders, which leaked too whenever the other holder made
 the second try.
+
+## Speed with large outputs
+
+The aim was 1 GB/s each for `outputs --fetch` and for delivery. A core of this machine hashed about
+1.05 GB/s while busy, so the plan was to hash each byte once and to keep several streams going.
+
+`bench/outputs.py --gb 6 --file-mb 500 --tls`, on `/dev/shm` of a quiet 32-core VM, three runs of
+25bf687 and of 3927b39 in turns. The last three rows are 3927b39 with one change taken out.
+
+| GB/s | fetch | delivery to a folder |
+| --- | --- | --- |
+| 25bf687 | 0.22 to 0.26 | 0.79 to 1.08 |
+| 3927b39 | 2.16 to 2.61 | 3.25 to 3.52 |
+| without the fetch in one thread | 0.65 to 0.73 | |
+| with one order a node, not four | | 1.51 to 1.91 |
+| with each byte hashed twice | | 2.50 to 2.60 |
+
+The first two of those three were taken out in the same run, since neither is on the other's path.
+
+- **Fetch.** The new transport alone gave 0.7 GB/s, and I had expected it to do the whole job. Each
+  4 MB was still a fresh allocation that went from a thread to the loop and on to another thread.
+  Now one thread receives, hashes and writes a whole output through one buffer: 3.5 times as fast.
+- **Orders.** An order ended at 1 GB, so with outputs of 2 GB each node had one stream, however many
+  threads it had. And every other node waited for the whole first order, which makes the folder. Now
+  the first order is empty, orders end at 64 MB, and a node has four. The empty first order was not
+  measured alone.
+- **Hashing.** 25bf687 hashed each byte four times. A folder's draft is now written unchecked and read
+  back before it gets its name, which checks the node's copy and the write in one pass.
+
+**Missed.** Delivery to MinIO on the same machine made 0.86 to 0.93 GB/s. An object has no draft to
+read, so each byte is hashed on the way out and again on the way back, in parts of 8 MiB, two at a
+time. It was not profiled, and larger parts were not tried. One 2 GB output alone is fetched at 0.39
+to 0.42 GB/s and delivered at 0.67 to 0.72, since one thread does everything for it in turn.
+
+While reading the fetch for speed I found that it never flushed. With `--fetch --delete`, a power cut
+could have taken the only copies. It now ends with one `syncfs`, which on `/dev/shm` costs nothing,
+so these figures say nothing of a real disk.
