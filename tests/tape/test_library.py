@@ -125,6 +125,34 @@ async def test_a_bad_read_is_never_staged_even_with_no_checksum_on_record(tmp_pa
     assert rig.trace()[1]["delivered"].to_list() == [False, True]
 
 
+@pytest.mark.parametrize("size", [SMALL, LARGE])
+@pytest.mark.parametrize("harm", ["cut short", "gone"])
+async def test_a_cartridge_that_is_harmed_after_its_first_mount_gives_bad_reads(
+    tmp_path, size, harm
+):
+    site, files = prepare(tmp_path, [size])
+    path = Shelf(site.folder / "tape").path("T0")
+    async with rigged(site, files) as rig, rig.tape():
+        await rig.check_bytes(rig.recall(1, "T0"))
+        data = path.read_bytes()
+        path.unlink()
+        if harm == "cut short":
+            path.write_bytes(data[: size // SCALE // 2])
+        assert await rig.outcomes(rig.recall(2, "T0")) == ["media"]
+
+
+async def test_a_large_file_that_no_server_can_find_is_a_bad_read(tmp_path):
+    site, files = prepare(tmp_path, [SMALL, SMALL, LARGE])
+    path = Shelf(site.folder / "tape").path("T0")
+    async with rigged(site, files) as rig, rig.tape():
+        small, *_, large = rig.reads("T0")
+        await rig.check_bytes(rig.recall(1, "T0", [small]))
+        data = path.read_bytes()
+        path.unlink()
+        path.write_bytes(data[:-1])  # the index is at the end, and only the drive has it in memory
+        assert await rig.outcomes(rig.recall(2, "T0", [large])) == ["media"]
+
+
 async def test_a_drive_dies_in_mid_stream(tmp_path):
     config, sizes = LibraryConfig(drives=2, mount_s=0, size_scale=SCALE), [LARGE, SMALL]
     site, files = prepare(tmp_path, sizes, config)

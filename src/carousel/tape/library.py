@@ -175,12 +175,15 @@ class Library(Machine):
                 self.settle()
 
     async def _hand_over(self, transfer: _Transfer, how: str | None) -> ReadFailure | None:
-        read, broke = transfer.read, ""
-        if read.size <= SMALL_BYTES:
-            try:
-                return await self._courier.deliver(read, damage(transfer.extent.read(), how))
-            except Corrupt as error:
-                return ReadFailure(read.copy, "media", str(error))
+        read, extent, broke, statuses = transfer.read, transfer.extent, "", set()
+        try:
+            if read.size <= SMALL_BYTES:
+                return await self._courier.deliver(read, damage(extent.read(), how))
+            # A node could not tell a cartridge that ends too soon from a link that breaks.
+            if extent.length and not extent.read(extent.length - 1):
+                raise Corrupt(f"the cartridge ends before the end of {read.path}")
+        except Corrupt as error:
+            return ReadFailure(read.copy, "media", str(error))
         for server in sorted(self._servers.urls, key=self._load.__getitem__):
             source = self._servers.source(server, transfer.cartridge, read.path, how)
             self._load[server] += 1
@@ -188,6 +191,7 @@ class Library(Machine):
                 return await self._courier.deliver(read, source)
             except SourceBroke as error:
                 broke = broke or str(error)
+                statuses.add(error.status)
                 # With nothing to do, a server that is down would draw every file.
                 self._load[server] += SHUN_FILES
                 asyncio.get_running_loop().call_later(
@@ -195,7 +199,8 @@ class Library(Machine):
                 )
             finally:
                 self._load[server] -= 1
-        return ReadFailure(read.copy, "drive", broke)
+        # If every server answers and none can find the file, ordering it again will not help.
+        return ReadFailure(read.copy, "media" if statuses == {404} else "drive", broke)
 
     def _relieve(self, transfer: _Transfer) -> bool:
         """Take a file out of the drive's buffer. True if that has set the drive going again."""
