@@ -1,5 +1,6 @@
 import asyncio
 import contextlib
+import os
 import signal
 import sys
 import time
@@ -253,6 +254,17 @@ async def test_listed_servers_send_the_files_and_one_that_is_down_costs_no_read(
         assert await rig.outcomes(rig.recall(1, "T0")) == ["drive"]
         async with running(server.run(site, "up")):
             await rig.check_bytes([read for n in range(3) for read in rig.recall(n + 2, f"T{n}")])
+
+
+@pytest.mark.parametrize("size", [SMALL, LARGE])
+@pytest.mark.parametrize("how", ["cut", "gone"])
+async def test_a_cartridge_that_fails_while_it_is_in_use_gives_a_bad_read(tmp_path, size, how):
+    async with rigged(*prepare(tmp_path, [size])) as rig, rig.tape():
+        await rig.check_bytes(rig.recall(1, "T0"))
+        path = Shelf(rig.site.folder / "tape").path("T0")
+        path.chmod(0o644)
+        os.truncate(path, size // SCALE // 2) if how == "cut" else path.unlink()
+        assert await rig.outcomes(rig.recall(2, "T0")) == ["media"]
 
 
 async def test_a_tape_server_gives_nothing_without_the_token(tmp_path):

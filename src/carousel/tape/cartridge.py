@@ -66,6 +66,12 @@ class Extent(msgspec.Struct, gc=False):
         except OSError as error:
             raise Corrupt(f"{self.path} cannot be read: {error.strerror}") from None
 
+    def read_through(self) -> None:
+        """Raises Corrupt if the cartridge does not give all its bytes."""
+        for start in range(0, self.length if self.recipe is None else 0, CHUNK_BYTES):
+            if len(self.read(start)) < min(CHUNK_BYTES, self.length - start):
+                raise Corrupt(f"{self.path} ends in the middle of a file")
+
 
 class Cartridge:
     def __init__(self, path: Path) -> None:

@@ -165,7 +165,13 @@ class Library(Machine):
         return drives
 
     async def _deliver(self, transfer: _Transfer) -> None:
-        if failure := await self._hand_over(transfer, self.next_damage()):
+        failure = await self._hand_over(transfer, self.next_damage())
+        if failure and failure.cause == "drive":  # a server hangs up if its cartridge fails, too
+            try:
+                await asyncio.to_thread(transfer.extent.read_through)
+            except Corrupt as error:
+                failure = ReadFailure(failure.copy, "media", str(error))
+        if failure:
             transfer.task = None
             self.drives.fail(self.now(), transfer.visit, failure)
             self.settle()
