@@ -1,5 +1,8 @@
 # Forecasting without simulating
 
+This is the first forecast, for the scheduler that followed one fixed plan.
+[one-forecast.md](one-forecast.md) replaced it.
+
 ## The problem
 
 `carousel plan` has 60 s for 20 million files, and runs on a live leader. A simulation of that size
