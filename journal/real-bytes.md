@@ -95,6 +95,26 @@ up side by side, and then timed one at a time. The old revision got less data, w
 | 10 | 0.095, 0.098 | 0.87, 0.85, 0.88 | 36 to 38 | 16.5 to 17.2 |
 | 0.5 | 0.015, 0.015 | 0.091, 0.114, 0.110 | 251 to 259 | 120 to 135 |
 
+## Separate machines
+
+`bench/full_rate.py`, on 167 VMs of 4 cores whose network is tunnelled. A link carried 0.03 to 0.35 GB/s,
+whatever the number of cores, which is less than one drive gives. A drive's files all came from one tape
+server, so no number of machines would have helped: each file now comes from the least busy one.
+`iperf3` ran once, for 10 s, from each tape server to a storage node, while workers drew from the nodes.
+
+| drives | `iperf3`, GB/s | staged | share | window |
+| --- | --- | --- | --- | --- |
+| 4 | 1.35 | 0.91 | 68% | 40 to 90 s; stopped with 39 of 40 tasks done, so its outputs were not checked |
+| 12 | 3.55 | 2.97 | 84% | 40 to 90 s; all 120 outputs right |
+| 24 | 7.30 | 5.80 | 79% | 50 to 350 s; all 1,128 outputs right |
+
+The two small runs went side by side, and are too short to say much. In the large one, single samples of
+10 s ran from 4.3 to 7.1 GB/s. A storage node was killed at about 185 s, with no dip that stands out from
+those, and two attempts lost their input. All 24 drives showed as reading from 50 to 330 s, held back by
+their receivers. It took 50 s for all to start, which was not looked into. The aim of 7 GB/s was missed.
+With 4% to spare and links that differ tenfold, the network probably was the limit; a run with more
+machines would tell, and was not made. Copies are placed with no regard to a node's speed.
+
 ## What is left
 
 - **The kernel's pages.** In a profile of the job on 12 cores, writing, reading and freeing tmpfs pages
