@@ -2,13 +2,15 @@
 
 import random
 import socket
+from pathlib import Path
 
 from carousel.errors import Unavailable
 
-# Below the range that the kernel gives to outgoing connections, one of which could otherwise
-# take the port of a node while it restarts.
 FIRST_PORT, END_PORT = 10_000, 32_000
 BLOCK = 50
+# The kernel gives these to outgoing connections, one of which could take a node's port before it
+# listens. So they are drawn last.
+OUTGOING = Path("/proc/sys/net/ipv4/ip_local_port_range")
 
 _claims: list[socket.socket] = []
 _spare: list[int] = []
@@ -22,8 +24,10 @@ def bind(host: str, port: int) -> socket.socket:
 
 def claim_block() -> range:
     """Ports that no other caller draws while this process lives: it holds the one before."""
-    blocks = range(FIRST_PORT, END_PORT, BLOCK)
-    for first in random.SystemRandom().sample(blocks, len(blocks)):
+    blocks = list(range(FIRST_PORT, END_PORT, BLOCK))
+    random.SystemRandom().shuffle(blocks)
+    low, high = map(int, OUTGOING.read_text().split())
+    for first in sorted(blocks, key=lambda first: low - BLOCK < first <= high):
         block = range(first + 1, first + BLOCK)
         try:
             for port in block:
