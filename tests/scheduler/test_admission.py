@@ -65,6 +65,18 @@ def test_a_stalled_campaign_delays_only_the_tasks_that_share_its_files(width):
     assert set(site.reads.values()) == {1}
 
 
+def test_a_small_campaign_whose_files_are_kept_out_for_a_larger_one_is_told_who_is_stalled():
+    site = Site(tidy(800, 50), (40, 40, 40), pools=TWO_POOLS)
+    site.set_pool("partner", up=False)
+    site.submit("stalled", each(range(400)), pools=["partner"])
+    site.submit("twin", each(range(400)), pools=["grid"])
+    site.wait(3_000)
+    site.submit("small", each(range(5, 400, 50)), pools=["grid"])
+    site.wait(3_000)
+    why = site.status("small").why
+    assert (why.blockers, why.commands) == (["stalled"], ["carousel suspend stalled"])
+
+
 @pytest.mark.parametrize("head_start_s", [0, 2_000])
 def test_tasks_that_wait_for_a_stalled_campaign_do_not_fill_the_buffer(head_start_s):
     """Every other task of `chain` is free to run, but would leave files for its neighbours."""

@@ -287,7 +287,7 @@ def _by_others(context: Context, of: Observed, queue: TaskQueue) -> Why | None:
         for other, since in sorted(admission.over_budget_since.items())
         if other != queue.id
         and _lasting(context, of.queues.all[other], since)
-        and admission.holds_up(other, queue.id)
+        and (admission.holds_up(other, queue.id) or _waits_with_others(of, queue, other))
     ]
     if not blockers:
         return None
@@ -304,6 +304,21 @@ def _by_others(context: Context, of: Observed, queue: TaskQueue) -> Why | None:
         f"can get slots in {', '.join(pools)}",
         blockers=pools + [other.campaign.name for other in blockers],
         commands=[f"carousel worker --pool {pool}" for pool in pools],
+    )
+
+
+def _waits_with_others(of: Observed, queue: TaskQueue, other: int) -> bool:
+    """The few files that it shares with `other` would fit. But they are not read while a campaign
+    that shares too many wants them as well.
+    """
+    admission = of.admission
+    if of.visits.reading or queue.runs or not admission.course:
+        return False
+    column, budgets = admission.course.progress.column, admission.budgets
+    return (
+        any(one == other for one, _ in budgets.barring)
+        and {other, queue.id} <= column.keys()
+        and bool(budgets.shared[column[other], column[queue.id]])
     )
 
 
