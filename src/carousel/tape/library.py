@@ -181,15 +181,12 @@ class Library(Machine):
                 self.settle()
 
     async def _hand_over(self, transfer: _Transfer, how: str | None) -> ReadFailure | None:
-        read, extent, broke, statuses = transfer.read, transfer.extent, "", set()
-        try:
-            if read.size <= SMALL_BYTES:
-                return await self._courier.deliver(read, damage(extent.read(), how))
-            # A node could not tell a cartridge that ends too soon from a link that breaks.
-            if extent.length and not extent.read(extent.length - 1):
-                raise Corrupt(f"the cartridge ends before the end of {read.path}")
-        except Corrupt as error:
-            return ReadFailure(read.copy, "media", str(error))
+        read, broke, statuses = transfer.read, "", set()
+        if read.size <= SMALL_BYTES:
+            try:
+                return await self._courier.deliver(read, damage(transfer.extent.read(), how))
+            except Corrupt as error:
+                return ReadFailure(read.copy, "media", str(error))
         for server in sorted(self._servers.urls, key=self._load.__getitem__):
             source = self._servers.source(server, transfer.cartridge, read.path, how)
             self._load[server] += 1
