@@ -267,3 +267,23 @@ The price is in the last column, and in the second row: a leader that kept up be
 
 Columns were again not built. The cost that is left is spread over the objects of each attempt and each copy, which are
 cold at every use. Columns would have to replace those too, and not only the messages, and that is most of `tasks/`.
+
+### Against the first release: a miss, and a worse tail
+
+`25bf687` and `c5edf86` in turns, on a quiet 32-core VM, at 20,500 offered with TLS, after 15 s of warm-up.
+
+| | commits a second | p99 wait, ms | longest gap, ms | leader's cores |
+| --- | --- | --- | --- | --- |
+| `25bf687` | 20,124; 20,503; 20,530 | 471; 285; 312 | 148; 85; 90 | 1.00; 0.96; 0.97 |
+| `c5edf86` | 23,045; 24,104; 18,888 | **2,718; 3,529; 1,857** | 787; 1,126; 630 | 0.88; 0.99; 1.01 |
+
+The tail had grown before the larger steps: `a4ba459` had p99s of 1,469 to 3,350 ms, though with two clusters on the VM
+at once. We did not find which of the changes between did that. In two runs the leader was still working off a backlog,
+so a longer warm-up would flatter it; the third had a p99 of 700 ms a minute later, after a failover.
+
+The long gaps do belong to the larger steps, since `a4ba459` had none over 225 ms. Our guess, untested, is that an append
+needs many turns of the loop, and a backlog now puts a long step between every eight. The next thing to try is to let an
+append in flight finish before a step that follows at once.
+
+After the leader was killed, commits a second in each 2 s were 0; 4,784; 13,297; 8,053; 10,670; 14,903; 16,858; 15,467;
+21,058; 12,224. That is one run. Nothing was changed for the sake of recovery.
