@@ -142,7 +142,9 @@ def frees_outputs(h: History) -> Found:
 
 def notifies(h: History) -> Found:
     """A hook hears of each campaign's end under one id, and a repeat says that it may be one."""
-    notices = [row["notice"] for row in h.rows["notice"]]
+    # After a restore, tasks run again and their campaigns really end a second time.
+    again = [row["at"] for row in h.between("started", h.closed_at, math.inf) if h.rows["restore"]]
+    notices = [row["notice"] for row in h.between("notice", 0, min(again, default=math.inf))]
     for name in h.final if h.rows["hook"] else ():
         ids = {notice["id"] for notice in notices if notice["campaign"] == name}
         if len(ids) != 1:
