@@ -64,3 +64,9 @@ def test_the_tests_that_hold_the_promises_exist():
 def test_the_manual_cites_no_revision_but_the_baseline(page):
     cited = re.findall(r"\b(?=\d*[a-f])(?=[a-f]*\d)(?:[\da-f]{7}|[\da-f]{40})\b", page.read_text())
     assert set(cited) <= {BASELINE}
+
+
+def test_the_journals_index_has_one_line_for_each_entry():
+    index = ROOT / "journal/README.md"
+    listed = re.findall(r"^\| \[[^]]+]\(([^)]+)\) \|", index.read_text(), re.MULTILINE)
+    assert sorted(listed) == sorted(entry.name for entry in JOURNAL if entry != index)

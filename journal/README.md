@@ -1,0 +1,122 @@
+# The journal
+
+Each entry records one decision: the problem, what was tried, with its numbers, and why one option was chosen.
+An entry tells of the code as it was when it was written. [The manual](../README.md#manual) describes today's, and
+[docs/performance.md](../docs/performance.md) has the current figures.
+
+An entry marked **Replaced** describes a design that is gone, wholly or in the part named. *The starting design* is the sketch from which
+the project began. Commit `84f9ff9` is the first whole version, and `25bf687` is release 0.1.0.
+
+## Scheduling
+
+| entry | about |
+| --- | --- |
+| [steering](steering.md) | steering each drive by shares, windows and debts, with no fixed plan |
+| [random-sites](random-sites.md) | judging the scheduler on sites that it was not tuned for |
+| [ordering](ordering.md) | the order of reads in a fixed plan. **Replaced** by [steering](steering.md) |
+| [admission](admission.md) | room, certificates and budgets in a fixed plan. **Replaced** by [steering](steering.md) |
+| [stalls-and-joins](stalls-and-joins.md) | why a stalled campaign must delay some tasks with several inputs. **Replaced**, in its remedy, by [steering](steering.md) |
+| [gridlock](gridlock.md) | the guard that keeps a way to finish after any fault |
+| [dispatch](dispatch.md) | stragglers, and whose fault a failure is. **Replaced**, in its order of tasks, by [steering](steering.md) |
+| [retries](retries.md) | when a task is tried again |
+
+## Claims and deletes
+
+| entry | about |
+| --- | --- |
+| [promise-one](promise-one.md) | what it means that a file stays until its last reader has committed |
+| [claims](claims.md) | counting claims, and the numbers that void old work |
+| [judging-deletes](judging-deletes.md) | when a staged copy may be deleted |
+| [barriers](barriers.md) | how a storage node says that earlier deletes have ended |
+
+## Coordinators and faults
+
+| entry | about |
+| --- | --- |
+| [consensus](consensus.md) | etcd for the log, and little else |
+| [start-gate](start-gate.md) | why etcd is never restarted on its old disk; witnesses |
+| [link](link.md) | how nodes leave a silent leader |
+| [presence](presence.md) | judging a peer by its work, and carrying on without it |
+| [absent-nodes](absent-nodes.md) | one absent node, one paused worker. **Replaced**, for storage nodes, by [presence](presence.md) |
+| [core-ownership](core-ownership.md) | one owner for each state in the core |
+
+## The coordinator's speed
+
+| entry | about |
+| --- | --- |
+| [leader-throughput](leader-throughput.md) | how many commits one leader can make |
+| [cost-of-a-task](cost-of-a-task.md) | what a task costs the core and the simulator |
+| [full-size](full-size.md) | a coordinator with 20 million files |
+| [finding-names](finding-names.md) | finding 20 million names among 20 million |
+| [abandoned-requests](abandoned-requests.md) | dropping bulk requests whose callers have left |
+| [separate-machines](separate-machines.md) | a thousand workers on separate machines |
+
+## Storage and transfers
+
+| entry | about |
+| --- | --- |
+| [real-bytes](real-bytes.md) | large files, from tape to committed outputs |
+| [large-transfers](large-transfers.md) | a thread for each large transfer. **Replaced**, in its decrypting processes, by [real-bytes](real-bytes.md) |
+| [tiny-outputs](tiny-outputs.md) | batches and rows for tiny files |
+| [custody](custody.md) | keeping two copies of 60 million outputs |
+| [delivery](delivery.md) | delivering outputs to a folder or an object store |
+
+## Tape
+
+| entry | about |
+| --- | --- |
+| [library-clock](library-clock.md) | how the simulated library keeps time |
+| [tape-gateway](tape-gateway.md) | staging and releasing at most once. **Replaced**, in its copying processes, by [nodes-pull-from-tape](nodes-pull-from-tape.md) |
+| [nodes-pull-from-tape](nodes-pull-from-tape.md) | why storage nodes fetch from tape themselves |
+| [mount-rules](mount-rules.md) | keeping pace at a site that chooses its mounts |
+| [site-trouble](site-trouble.md) | telling a site's trouble from a file's |
+
+## Workers
+
+| entry | about |
+| --- | --- |
+| [whole-results](whole-results.md) | why an exit status of 0 is not a whole result |
+| [containing-commands](containing-commands.md) | leaving no process behind |
+| [hiding-secrets](hiding-secrets.md) | hiding the cluster's secrets from a payload |
+
+## Campaigns and the inventory
+
+| entry | about |
+| --- | --- |
+| [reading-users-files](reading-users-files.md) | refusing rather than guessing, in the files that users write |
+| [correcting-the-inventory](correcting-the-inventory.md) | correcting an entry while campaigns run |
+| [open-campaigns](open-campaigns.md) | campaigns that grow |
+| [redo](redo.md) | a redo that holds, and one account of it |
+| [steps](steps.md) | campaigns that read other campaigns' outputs |
+
+## Operating a cluster
+
+| entry | about |
+| --- | --- |
+| [a-bad-week](a-bad-week.md) | what an operator's bad week showed |
+| [stalls](stalls.md) | noticing that a campaign has stopped |
+| [one-forecast](one-forecast.md) | one forecast, by replaying the scheduler's rules |
+| [forecast](forecast.md) | forecasting from a fixed plan. **Replaced** by [one-forecast](one-forecast.md) |
+| [drawing-the-sweep](drawing-the-sweep.md) | the live page |
+| [being-told](being-told.md) | hooks and logs |
+| [people](people.md) | named tokens, and who decided what |
+| [secrets](secrets.md) | which machine holds which secret |
+
+## Testing
+
+| entry | about |
+| --- | --- |
+| [simulated-time](simulated-time.md) | how the simulator spends its time |
+| [trials](trials.md) | seeded trials of the core |
+| [checking-histories](checking-histories.md) | checking a rehearsal's history by cause, not by clock |
+| [independent-check](independent-check.md) | checking the promises from outside |
+| [faults-on-real-machines](faults-on-real-machines.md) | the same on separate machines |
+
+## Past runs and releases
+
+| entry | about |
+| --- | --- |
+| [first-end-to-end](first-end-to-end.md) | the first whole version, which later ones are measured against |
+| [helix-in-full](helix-in-full.md) | rehearsing 20 million files on a real cluster |
+| [earlier-figures](earlier-figures.md) | all that the manual of 0.1.0 measured. **Replaced** by [today's figures](../docs/performance.md) |
+| [earlier-changes](earlier-changes.md) | the changes that led up to 0.1.0 |
