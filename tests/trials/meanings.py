@@ -121,7 +121,14 @@ class Meanings:
         account = self._books.account(getattr(command, "campaign", ""))
         match command:
             case c.ChangeCampaign(verb="cancel") if account:
-                require(account.over, "a cancelled campaign goes on", command.campaign)
+                # It may have found the campaign finished, just before a retry took tasks back.
+                retried = all(
+                    self._changed_at.get((command.campaign, task), -1) >= asked_at
+                    and state in (TaskState.OPEN, TaskState.DEFERRED)
+                    for task, state in enumerate(account.states)
+                    if state not in (TaskState.COMMITTED, TaskState.ABANDONED)
+                )
+                require(account.over or retried, "a cancelled campaign goes on", command.campaign)
             case c.ChangeTasks(verb="retry") if account and account.phase != Phase.CANCELLED:
                 for task in tasks or range(len(account.states)):
                     untouched = self._changed_at.get((command.campaign, task), -1) < asked_at

@@ -92,3 +92,8 @@ def test_a_copy_that_comes_whole_after_its_read_was_given_up_is_kept(monkeypatch
     monkeypatch.setattr(storage, "Delete", lambda copies, why, **_: Delete(copies, why))
     with pytest.raises(Violation, match="early delete"):
         reach(range(batch(12).start, batch(30).stop))  # as many as it takes to meet the case
+
+
+@pytest.mark.parametrize("seed", [31016679, 31005184, 31010130, 31000566])
+def test_a_waiting_campaign_comes_in_when_the_buffer_has_emptied_and_does_not_flap(seed):
+    assert reach([seed])["commits"]

@@ -94,7 +94,8 @@ class Preemption:
         queued &= queue.stalled and bool(queue.open_tasks) and not self._replanner.busy
         if (in_the_way and stuck) or queued or waste_s > IDLE_SHARE * self._fill_s():
             if queue.slots and not queue.campaign.facts.paused:  # nothing will tell when it is well
-                away_s = self._away_s[queue.id] = 2 * self._away_s.get(queue.id, self._fill_s())
+                away_s = 2 * max(self._away_s.get(queue.id, 0), self._fill_s())
+                self._away_s[queue.id] = away_s
                 self._back_at[queue.id] = self._context.now + away_s
                 self._context.timers.set(self._back_at[queue.id], self._consider_return, queue)
             self._waste_s[queue.id] = 0

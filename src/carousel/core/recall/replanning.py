@@ -53,6 +53,8 @@ class Replanner:
         self._tape_known = not any(c.facts.spans for c in context.catalog.campaigns)
         self._copies_known = False  # all that earlier leaders ordered
         self._retry_below: int | None = None  # open tasks
+        self._planned_tasks = 0  # that were open when the last plan was begun
+        self._retry_when_empty = False  # it had to allow for copies
         self._drain_to_bytes = 0
         context.barrier(self._storage_is_known)
 
@@ -72,8 +74,9 @@ class Replanner:
             self._tape_known = True
             self._stale |= any(self._waits(queue) for queue in queues.on_tape)
         self._stale |= admission.unsure
-        if self._retry_below is not None and self._open_tasks() < self._retry_below:
-            self._stale = True
+        if self._retry_below is not None:
+            self._stale |= self._open_tasks() < self._retry_below
+            self._stale |= self._retry_when_empty and not self._buffer.used_bytes
         if admission.frozen:
             self._stale |= self._buffer.used_bytes <= self._drain_to_bytes or admission.quiet
         if not self._stale:
@@ -215,6 +218,8 @@ class Replanner:
         )
         joiners = [self._want(queue, joining=True) for queue in waiting]
         self.busy, self._stale, self._retry_below = True, False, None
+        self._planned_tasks = self._open_tasks()
+        self._retry_when_empty = self._buffer.used_bytes > 0
         full_shares = self._nominal_shares(draining=False)
         work = partial(propose, demand, joiners, full_shares)
         additions = Additions(self._context, queues, [queue.campaign for queue in waiting])
@@ -310,7 +315,7 @@ class Replanner:
         )
 
     def _retry_after(self, share: float) -> None:
-        open_tasks = self._open_tasks()
+        open_tasks = max(self._open_tasks(), self._planned_tasks)
         self._retry_below = open_tasks - int(share * open_tasks)
 
     def _let_in(self, joiners: list[int], plan: Plan) -> None:
