@@ -43,8 +43,7 @@ def test_a_small_request_does_not_wait_for_the_pass():
     assert site.ends["request"] < 1_600 and site.ends["pass"] < 1.04 * pass_s(2_000)
 
 
-def test_an_urgent_request_overtakes_a_pass_that_always_has_tasks_due(tmp_path):
-    """The pass's much-read files keep its stakes at their limit for days."""
+def test_urgent_requests_do_not_wait_behind_a_pass_with_much_read_files(tmp_path):
     subprocess.run([sys.executable, SITES, tmp_path / "site", "--seed=1"], check=True)
     site = scenario.load(tmp_path / "site")
     endings = world.simulate(site, Scheduler).summary.campaigns

@@ -21,12 +21,12 @@ from carousel.protocol.tape import Timing
 CHURN_SHARE = 1 / 32  # of the buffer: the budgets are worked out again after so much movement
 RECOUNT_SHARE = 1 / 4  # and the charges, which are estimated in between, are counted afresh
 WHOLE_SHARE = 0.8  # of the room that is not running or sick: for reading cartridges whole
-STAKE_SHARE = 0.45  # of the same room: past this, stakes are settled before new tasks start
+STAKE_SHARE = 0.6  # of the same room: past this, stakes are settled before new tasks start
 BATCH_SHARE = 1 / 8  # of the buffer: what may be owed meanwhile
 SLACK_SHARE = 0.1  # of the buffer: reading early leaves this much for the sweep itself
 # A file is read early if its bytes times its wait are below a price that falls as the stakes near
-# their limit. With this factor they settle at about four fifths of it.
-EARLY_FACTOR = 16
+# their limit. A larger factor fills the limit, and leaves no room for the sweep's own stakes.
+EARLY_FACTOR = 8
 
 
 class Course:
@@ -143,15 +143,6 @@ class Course:
         """Whether a drive may come upon new tasks, or those that are due must go first."""
         clogged = self.spare_stakes_bytes < 0 and self._owed_bytes() > 0
         return not (self.starter and (self.starter.due or clogged))
-
-    def overtaking_bytes(self, campaign: int, room_bytes: float) -> float:
-        """Of that room, what it may book even so. A short or urgent campaign's reserve is its own,
-        or it would wait as long as a long pass beside it has tasks due.
-        """
-        share, account = self._outlook.shares.get(campaign), self._budgets.accounts.get(campaign)
-        if not (share and account and (share.urgent or share.favoured)):
-            return 0
-        return self.joined_bytes(min(room_bytes, account.reserve - account.charge))
 
     def start_due(self) -> None:
         """If stakes have taken most of what the guard allows, those that are due would only add

@@ -110,10 +110,7 @@ class Orders:
         shelf, roles, taken = route.shelf.data, course.plan.kinds.role.data, takes.data
         lot_at, kind_at = progress.lot_at, progress.kind_at
         room_bytes = course.room_bytes(route.campaign)
-        in_turn = course.may_lead()
-        joined_bytes = course.joined_bytes(room_bytes) if starter and in_turn else 0
-        if not in_turn:
-            joined_bytes = course.overtaking_bytes(route.campaign, room_bytes)
+        joined_bytes = course.joined_bytes(room_bytes) if starter and course.may_lead() else 0
         largest_bytes = max(self._buffer.shares, default=0)
         doubtful = bool(self._media.detours) or any(q.held for q in self._queues.live.values())
         for place in places.data:
@@ -125,7 +122,7 @@ class Orders:
             if not (owed or taken[kind]) and not (
                 role == MINOR
                 and gates.due_task[kind]
-                and course.worth_reading_early(file, size, joined_bytes * in_turn)
+                and course.worth_reading_early(file, size, joined_bytes)
             ):
                 continue
             if visit.pending_bytes >= self._ahead_bytes and self._has_few(visit):
@@ -152,11 +149,9 @@ class Orders:
             if role and starter:
                 if role == MINOR and not owed:
                     course.stake(size)
-                due, left_bytes = starter.ordered(file), joined_bytes - size * (not owed)
-                if joined_bytes > 0 and not in_turn:
-                    joined_bytes *= starter.overtake(due, route.campaign, gates, left_bytes)
-                elif joined_bytes > 0 and starter.due:
-                    starter.start_due(gates, left_bytes)
+                starter.ordered(file)
+                if starter.due and joined_bytes > 0:
+                    starter.start_due(gates, joined_bytes - size * (not owed))
                     joined_bytes *= not starter.due
             room_bytes -= progress.booked_bytes - booked_bytes
             joined_bytes -= progress.booked_bytes - booked_bytes

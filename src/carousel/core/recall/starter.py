@@ -47,9 +47,8 @@ class Starter:
         self._next = dict.fromkeys(self._lists, 0)
         self._passed: dict[int, int] = {}  # where a list has its first task that was left out
 
-    def ordered(self, file: int) -> list[int]:
-        """Return the tasks that are due by it."""
-        awaited, due = self._awaited, []
+    def ordered(self, file: int) -> None:
+        awaited = self._awaited
         if self._readers[file] and file not in self._stakes:
             self._stakes[file] = kind = self._progress.kind_of(file)
             self._staked[kind] += self._size[file]
@@ -57,8 +56,6 @@ class Starter:
             awaited[task] -= 1
             if not awaited[task]:
                 self._make_due(task)
-                due.append(task)
-        return due
 
     def gone(self, files: Iterable[int]) -> None:
         for file in files:
@@ -84,16 +81,6 @@ class Starter:
             else:
                 room_bytes -= cost_bytes
         return room_bytes
-
-    def overtake(self, tasks: list[int], campaign: int, gates: Gates, room_bytes: float) -> bool:
-        """Start the campaign's own of these due tasks, out of turn. Say whether they had room."""
-        for task in tasks:
-            if self._campaign[task] == campaign:
-                cost_bytes = self._start(task, gates, gates.due_task, room_bytes)
-                if cost_bytes == NO_ROOM:
-                    return False
-                room_bytes -= max(cost_bytes, 0)
-        return True
 
     def start_turns(self, turns: Ints, gates: Gates, room_bytes: float) -> None:
         """Start the tasks that have these turns in the guard's order."""
