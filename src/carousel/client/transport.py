@@ -136,7 +136,8 @@ class Transport:
                         self._members[moved.name] = hint
                         return hint
                 answers[name], now = answer, time.monotonic()
-                if not hears:
+                reached = (n for n, said in answers.items() if isinstance(said, CoordinatorStatus))
+                if not hears or hint in map(self._members.get, reached):
                     hearing_since.pop(name, None)
                 elif now - hearing_since.setdefault(name, now) >= DETOUR_AFTER_S:
                     return url + wire.THROUGH
