@@ -34,11 +34,18 @@ COORDINATOR = {
     r"GET /v1/(member|history)": READERS | NODES,
     r"GET /(metrics|v1/(status|cartridges|story))": READERS,
     r"GET /v1/campaigns/x(/failures|/skipped|/manifest)?": READERS,
+    r"GET /v1/(inventory|people|decisions|hooks|campaigns/x/(outdated|log))": READERS,
+    r"GET /through/v1/x": READERS,
     r"GET /v1/(uploads/x|consensus/backup)": OPERATORS,
     r"POST /v1/(uploads|inventory|campaigns|plan|commands|audit)": OPERATORS,
-    r"(POST|PUT|GET) /v1/consensus/(standing|invite|reach|hold|blobs/x)": NODES,
+    r"POST /through/v1/x": OPERATORS,
+    r"OPTIONS /v1/(status|history|cartridges)": ANYONE,  # a browser's preflight
+    r"(POST|PUT|GET) /v1/consensus/(standing|invite|reach|hold|echo|rival|blobs/x)": NODES,
 }
-STORAGE = {r"GET /v1/transfers": {"operator", "worker", "node"}, r"POST /v1/witness": NODES}
+STORAGE = {
+    r"GET /v1/transfers|POST /v1/probe": {"operator", "worker", "node"},
+    r"POST /v1/witness": NODES,
+}
 
 
 async def admitted(site, method: str, url: str) -> set[str]:
@@ -74,7 +81,11 @@ async def test_every_route_admits_exactly_its_roles(tmp_path, monkeypatch, name,
     listener = next(one for one in site.cluster.listeners if one.name == name)
     async with running(run(site, name, site.data(name))):
         await listening(listener)
-        routes = [(route.method, route.resource.canonical) for route in apps[0].router.routes()]
+        routes = [
+            (method, route.resource.canonical)
+            for route in apps[0].router.routes()
+            for method in (("GET", "POST") if route.method == "*" else (route.method,))
+        ]
         assert len(routes) >= len(allowed)
         for method, template in routes:
             path = re.sub(r"{\w+}", "x", template)

@@ -124,15 +124,13 @@ def test_an_output_too_large_for_the_room_left_is_named_until_its_task_is_given_
     wait(lambda: not alarms(carousel))
 
 
-def test_a_submission_that_waits_for_an_absent_node_says_so(carousel):
+def test_a_new_leader_takes_a_submission_while_a_storage_node_is_absent(carousel):
     for name in ("c1", "s1"):
         carousel.local.kill(name)
     carousel.local.start("c1")
-    wait(lambda: "reading from tape waits for storage node s1" in alarms(carousel))
+    wait(lambda: "storage node s1" in alarms(carousel))
     command = [*carousel.command, "submit", carousel.campaign("copy", COPY, TEN)]
-    with subprocess.Popen(
-        command, cwd=carousel.folder, stderr=subprocess.PIPE, text=True
-    ) as submit:
-        assert any("storage node s1, which is written off in" in line for line in submit.stderr)
-        carousel.local.start()
+    submit = subprocess.run(command, cwd=carousel.folder, capture_output=True, text=True)
+    assert "queued" not in submit.stdout
+    carousel.local.start()
     assert submit.returncode == 0
