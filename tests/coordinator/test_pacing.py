@@ -20,3 +20,20 @@ def test_the_wait_follows_the_load():
     assert wait_after(1, 5) == pytest.approx(LONGEST_PERIOD_S, rel=0.01)
     assert pacer.wait_s(now + LONGEST_PERIOD_S) == pytest.approx(0)
     assert wait_after(0.1, 1) == 0
+
+
+def test_a_step_gives_way_to_an_append_but_not_for_long():
+    now = 0.0
+    pacer = Pacer(now, lambda: now)
+    pacer.appending(now)
+    assert not pacer.gives_way(now, has_intake=False)  # a leader with time to spare
+    for _ in range(10):
+        now += 1
+        pacer.stepping(now)
+
+    pacer.appending(now)
+    assert pacer.gives_way(now + LONGEST_PERIOD_S / 2, has_intake=False)
+    assert not pacer.gives_way(now + LONGEST_PERIOD_S, has_intake=False)
+    assert pacer.gives_way(now + LONGEST_PERIOD_S, has_intake=True)
+    pacer.appended()
+    assert not pacer.gives_way(now, has_intake=True)

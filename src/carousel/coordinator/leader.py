@@ -48,6 +48,8 @@ TURNS_PER_STEP = 8
 # A step takes in messages for this long, and acts on them for a few times longer. The rest wait,
 # since a flood that kept the loop from the heartbeats of the log would cost the leader its term.
 MAX_INTAKE_S = 0.015
+# While a step gives way to an append, its messages are taken in by slices of this length.
+INTAKE_SLICE_S = 0.001
 # An append costs as much as fifty commits, so a busy leader pauses after each, by its size.
 APPEND_PAUSE_S_PER_BYTE = 1e-6
 MIN_APPEND_PAUSE_S, MAX_APPEND_PAUSE_S = 0.002, 0.02
@@ -89,6 +91,7 @@ class Leader:
         self._requests = itertools.count()
         self._replies: dict[int, asyncio.Future[Outcome]] = {}
         self._step_due = False
+        self._intake_left_s = MAX_INTAKE_S  # of the next step's
         self._pacer = Pacer(self.now())
         self._alarm_at = 0.0
         self._alarm: asyncio.TimerHandle | None = None
@@ -185,13 +188,18 @@ class Leader:
     def _step_after(self, turns: int) -> None:
         if turns:
             self._loop.call_soon(self._step_after, turns - 1)
+        elif self._pacer.gives_way(self.now(), self._has_intake()) and not self.ended.done():
+            self._guarded(self._take_in, INTAKE_SLICE_S)
+            rest_s = 0 if self._has_intake() else INTAKE_SLICE_S
+            self._loop.call_later(rest_s, self._step_after, TURNS_PER_STEP)
         else:
             self._step_due = False
             self._guarded(self._step)
 
     def _step(self) -> None:
         self._pacer.stepping(self.now())
-        self._take_in()
+        self._take_in(MAX_INTAKE_S)
+        self._intake_left_s = MAX_INTAKE_S
         ready = self.engine.step(self.now())
         self._outbox.carry_out(ready)
         if self._outbox.append_due:
@@ -204,15 +212,20 @@ class Leader:
             self._alarm = self._loop.call_later(max(ready.wake_at - self.now(), 0), self._ring)
             self._alarm_at = ready.wake_at
 
-    def _take_in(self) -> None:
+    def _has_intake(self) -> bool:
+        return bool(self._inbox) and self._intake_left_s > 0
+
+    def _take_in(self, most_s: float) -> None:
         now = began = self.now()
-        while self._inbox and now - began < MAX_INTAKE_S:
+        until = began + min(most_s, self._intake_left_s)
+        while self._inbox and now < until:
             peer, messages = self._inbox.popleft()
             if messages is None:
                 self.engine.gone(now, peer)
             else:
                 self.engine.receive(now, peer, messages)
             now = self.now()
+        self._intake_left_s -= now - began
 
     def _ring(self) -> None:
         self._alarm = None
@@ -267,8 +280,10 @@ class Leader:
             sequence = entries[-1].sequence
             replica.note_spans(sequence, batch)
             self._checkpoints.offer(sequence)
+            self._pacer.appending(self.now())
             for entry in entries:
                 await self.term.append(entry)
+            self._pacer.appended()
             replica.note_durable(sequence, batch, data, campaigns)
             self._checkpoints.durable(sequence)
             self._outbox.appended()

@@ -3,6 +3,10 @@
 A step, and the append and the frames that follow it, cost about the same for one commit as for
 hundreds. A leader that stepped whenever it had news would fill its core at any rate. So the busier
 its loop is, the longer news gathers. A leader with time to spare does not wait at all.
+
+An append needs the loop about five times, and each time would wait behind one of those large steps.
+So they give way to it while they have news to take in. They idle for it for one period at most,
+since a slow log must not stop dispatch.
 """
 
 import time
@@ -20,6 +24,18 @@ class Pacer:
         self._window = now, cpu_s()  # when it began, and the loop's CPU time then
         self._period_s = 0.0
         self._stepped_at = now
+        self._appending_since: float | None = None
+
+    def appending(self, now: float) -> None:
+        self._appending_since = now
+
+    def appended(self) -> None:
+        self._appending_since = None
+
+    def gives_way(self, now: float, has_intake: bool) -> bool:
+        """Whether a step that is due should wait for the append in flight."""
+        since = self._appending_since
+        return since is not None and (has_intake or now < since + self._period_s)
 
     def stepping(self, now: float) -> None:
         self._stepped_at = now
