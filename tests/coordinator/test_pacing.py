@@ -2,7 +2,7 @@
 
 import pytest
 
-from carousel.coordinator.pacing import LONGEST_PERIOD_S, Pacer
+from carousel.coordinator.pacing import LONGEST_PERIOD_S, STALE_S, THREAD_SHARE, Pacer, Rests
 
 
 def test_the_wait_follows_the_load():
@@ -37,3 +37,22 @@ def test_a_step_gives_way_to_an_append_but_not_for_long():
     assert pacer.gives_way(now + LONGEST_PERIOD_S, has_intake=True)
     pacer.appended()
     assert not pacer.gives_way(now, has_intake=True)
+
+
+def test_a_leader_that_has_stopped_stepping_is_not_busy():
+    now = 0.0
+    pacer = Pacer(now, lambda: now)
+    now += 1
+    pacer.stepping(now)
+    assert pacer.busy(now)
+    assert not pacer.busy(now + STALE_S)
+
+
+@pytest.mark.parametrize(("busy", "share"), [(True, THREAD_SHARE), (False, 1)])
+def test_a_thread_rests_only_beside_a_busy_loop(busy, share):
+    spent = [0.0]
+    rest = Rests(lambda: busy, lambda: sum(spent), spent.append)
+    for _ in range(1_000):
+        spent[0] += 0.001
+        rest()
+    assert spent[0] / sum(spent) == pytest.approx(share, rel=0.01)

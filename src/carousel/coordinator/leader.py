@@ -17,7 +17,7 @@ from carousel.coordinator.batches import Batch, Segment
 from carousel.coordinator.checkpoints import Checkpoints
 from carousel.coordinator.ledger import campaigns_in
 from carousel.coordinator.offload import Offload
-from carousel.coordinator.pacing import Pacer
+from carousel.coordinator.pacing import Pacer, Rests
 from carousel.coordinator.replica import Replica
 from carousel.core.campaigns.signer import Signature
 from carousel.core.catalog import records as r
@@ -48,8 +48,9 @@ TURNS_PER_STEP = 8
 # A step takes in messages for this long, and acts on them for a few times longer. The rest wait,
 # since a flood that kept the loop from the heartbeats of the log would cost the leader its term.
 MAX_INTAKE_S = 0.015
-# While a step gives way to an append, its messages are taken in by slices of this length.
-INTAKE_SLICE_S = 0.001
+# While a step gives way to an append, it takes in messages by slices, and up to a larger total: a
+# leader with a backlog must not idle through the append.
+INTAKE_SLICE_S, MAX_SLICED_INTAKE_S = 0.001, 0.03
 # An append costs as much as fifty commits, so a busy leader pauses after each, by its size.
 APPEND_PAUSE_S_PER_BYTE = 1e-6
 MIN_APPEND_PAUSE_S, MAX_APPEND_PAUSE_S = 0.002, 0.02
@@ -91,7 +92,7 @@ class Leader:
         self._requests = itertools.count()
         self._replies: dict[int, asyncio.Future[Outcome]] = {}
         self._step_due = False
-        self._intake_left_s = MAX_INTAKE_S  # of the next step's
+        self._intake_s = 0.0  # spent for the next step
         self._pacer = Pacer(self.now())
         self._alarm_at = 0.0
         self._alarm: asyncio.TimerHandle | None = None
@@ -104,6 +105,11 @@ class Leader:
     def now(self) -> float:
         """Unix time that never jumps."""
         return time.monotonic() + self._clock_offset
+
+    def rests(self) -> Rests:
+        """For a thread whose work can wait. It holds nothing of the term but its pace."""
+        pacer, offset = self._pacer, self._clock_offset
+        return Rests(lambda: pacer.busy(time.monotonic() + offset))
 
     async def run(self) -> None:
         """Return when the term is over. The replica is then ahead of the log, and of no use."""
@@ -189,7 +195,8 @@ class Leader:
         if turns:
             self._loop.call_soon(self._step_after, turns - 1)
         elif self._pacer.gives_way(self.now(), self._has_intake()) and not self.ended.done():
-            self._guarded(self._take_in, INTAKE_SLICE_S)
+            if self._has_intake():
+                self._guarded(self._take_in, INTAKE_SLICE_S)
             rest_s = 0 if self._has_intake() else INTAKE_SLICE_S
             self._loop.call_later(rest_s, self._step_after, TURNS_PER_STEP)
         else:
@@ -198,8 +205,8 @@ class Leader:
 
     def _step(self) -> None:
         self._pacer.stepping(self.now())
-        self._take_in(MAX_INTAKE_S)
-        self._intake_left_s = MAX_INTAKE_S
+        self._take_in(MAX_INTAKE_S - self._intake_s)
+        self._intake_s = 0
         ready = self.engine.step(self.now())
         self._outbox.carry_out(ready)
         if self._outbox.append_due:
@@ -213,19 +220,18 @@ class Leader:
             self._alarm_at = ready.wake_at
 
     def _has_intake(self) -> bool:
-        return bool(self._inbox) and self._intake_left_s > 0
+        return bool(self._inbox) and self._intake_s < MAX_SLICED_INTAKE_S
 
     def _take_in(self, most_s: float) -> None:
         now = began = self.now()
-        until = began + min(most_s, self._intake_left_s)
-        while self._inbox and now < until:
+        while self._inbox and now - began < most_s:
             peer, messages = self._inbox.popleft()
             if messages is None:
                 self.engine.gone(now, peer)
             else:
                 self.engine.receive(now, peer, messages)
             now = self.now()
-        self._intake_left_s -= now - began
+        self._intake_s += now - began
 
     def _ring(self) -> None:
         self._alarm = None

@@ -16,6 +16,10 @@ from collections.abc import Callable
 IDLE_SHARE, BUSY_SHARE = 0.4, 0.6
 LONGEST_PERIOD_S = 0.04
 WINDOW_S = 0.25  # over which the share is measured
+STALE_S = 1  # a leader that has not stepped for this long is idle, or has been deposed
+# Beside a busy loop, a thread works for a turn, and has this share of the time.
+THREAD_TURN_S, THREAD_SHARE = 0.002, 1 / 10
+LONGEST_REST_S = 0.1
 
 
 class Pacer:
@@ -25,6 +29,9 @@ class Pacer:
         self._period_s = 0.0
         self._stepped_at = now
         self._appending_since: float | None = None
+
+    def busy(self, now: float) -> bool:
+        return self._period_s > 0 and now < self._stepped_at + STALE_S
 
     def appending(self, now: float) -> None:
         self._appending_since = now
@@ -50,3 +57,27 @@ class Pacer:
     def wait_s(self, now: float) -> float:
         """Until the next step may begin."""
         return max(self._stepped_at + self._period_s - now, 0)
+
+
+class Rests:
+    """A thread calls it often, to leave the interpreter lock to a busy loop.
+
+    A thread that runs Python flat out takes most of the loop's time. A leader with little slack
+    then needs ten seconds to work off the backlog of one.
+    """
+
+    def __init__(
+        self,
+        busy: Callable[[], bool],
+        clock: Callable[[], float] = time.monotonic,
+        sleep: Callable[[float], None] = time.sleep,
+    ) -> None:
+        self._busy, self._clock, self._sleep = busy, clock, sleep
+        self._working_since = clock()
+
+    def __call__(self) -> None:
+        worked_s = self._clock() - self._working_since
+        if worked_s >= THREAD_TURN_S:
+            if self._busy():
+                self._sleep(min(worked_s * (1 / THREAD_SHARE - 1), LONGEST_REST_S))
+            self._working_since = self._clock()

@@ -124,8 +124,10 @@ class Watch:
                 await asyncio.sleep(HISTORY_COPY_S)
 
     async def _forecast(self, leader: Leader) -> None:
-        """A large site's takes a second or so. Meanwhile `status` gives the last one."""
-        if job := leader.engine_now().scheduler.figures.forecaster.job():
+        """A large site's takes a second or so, and ten if the leader is busy. Meanwhile `status`
+        gives the last one.
+        """
+        if job := leader.engine_now().scheduler.figures.forecaster.job(leader.rests()):
             self._forecasting = asyncio.create_task(_work_out(job))
             await asyncio.wait([self._forecasting], timeout=FORECAST_WAIT_S)
 

@@ -1,5 +1,6 @@
 """The running campaigns' ends, worked out when somebody asks and kept for a while."""
 
+from collections.abc import Callable
 from dataclasses import dataclass, field
 from functools import partial
 
@@ -32,13 +33,13 @@ class Forecaster:
         self.measures = Measures(context, parts)
         self._made, self._making = _Made(), False
 
-    def job(self) -> Job | None:
+    def job(self, rest: Callable[[], None]) -> Job | None:
         """If a new forecast is due. Its `then` must be called, with None if the work has failed."""
         made = self._made
         too_soon = self._context.now < made.at + LEAST_KEPT_SHARE * (made.until - made.at)
-        return None if too_soon else self._job()
+        return None if too_soon else self._job(rest)
 
-    def _job(self) -> Job | None:
+    def _job(self, rest: Callable[[], None] = lambda: None) -> Job | None:
         of, course, now = self._of, self._of.admission.course, self._context.now
         if self._making or not (course and of.timing and of.buffer.room_bytes):
             return None
@@ -64,7 +65,7 @@ class Forecaster:
             tape_factor=self.measures.tape_factor,
         )
         self._making = True
-        return Job(partial(replay.ends, scene), partial(self._keep, now, basis, asked))
+        return Job(partial(replay.ends, scene, rest), partial(self._keep, now, basis, asked))
 
     def played(self) -> list[TaskQueue]:
         """Those that run, or whose workers are away for now. The others wait for a person."""

@@ -5,6 +5,7 @@ backlogs, which the pools work off by weight, and the backlogs steer the drives 
 """
 
 import math
+from collections.abc import Callable
 from dataclasses import dataclass, replace
 
 import numpy as np
@@ -37,7 +38,8 @@ class Ends:
     effort: int  # visits and steps that were played, weighted by the campaigns in them
 
 
-def ends(scene: Scene) -> Ends:
+def ends(scene: Scene, rest: Callable[[], None] = lambda: None) -> Ends:
+    """`rest` is called between steps, so that a thread can leave the interpreter to others."""
     plan = scene.progress.plan
 
     def planned(files: Ints, cartridge: int) -> Ints:
@@ -50,7 +52,7 @@ def ends(scene: Scene) -> Ends:
         for v in scene.visits
         if 0 <= v.cartridge < len(plan.rank)
     ]
-    return _Replay(replace(scene, visits=visits)).run()
+    return _Replay(replace(scene, visits=visits)).run(rest)
 
 
 class _Replay:
@@ -91,7 +93,7 @@ class _Replay:
         self._now, self._effort = 0.0, 0
         self._ends: dict[int, End] = {}
 
-    def run(self) -> Ends:
+    def run(self, rest: Callable[[], None]) -> Ends:
         library, scene = self._library, self._scene
         tape_s = self._survey.all_s(library.unread_bytes) * scene.tape_factor / scene.drives
         length_s = max(tape_s, float(self._alone_s().max(initial=0)), 1e-6)
@@ -104,6 +106,7 @@ class _Replay:
             longest_s = max(length_s, self._now) / steps
             own_s = max(self._alone_s()[self._going].min(), self._now / 2) / OWN_STEPS
             self._step(min(longest_s, max(own_s, longest_s / 1_000)))
+            rest()
         return Ends(self._ends, self._effort)
 
     def _column(self, field: str) -> Floats:
