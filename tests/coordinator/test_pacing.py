@@ -2,7 +2,14 @@
 
 import pytest
 
-from carousel.coordinator.pacing import LONGEST_PERIOD_S, STALE_S, THREAD_SHARE, Pacer, Rests
+from carousel.coordinator.pacing import (
+    LATEST_STEP_S,
+    LONGEST_PERIOD_S,
+    STALE_S,
+    THREAD_SHARE,
+    Pacer,
+    Rests,
+)
 
 
 def test_the_wait_follows_the_load():
@@ -35,6 +42,7 @@ def test_a_step_gives_way_to_an_append_but_not_for_long():
     assert pacer.gives_way(now + LONGEST_PERIOD_S / 2, has_intake=False)
     assert not pacer.gives_way(now + LONGEST_PERIOD_S, has_intake=False)
     assert pacer.gives_way(now + LONGEST_PERIOD_S, has_intake=True)
+    assert not pacer.gives_way(now + LATEST_STEP_S, has_intake=True)
     pacer.appended()
     assert not pacer.gives_way(now, has_intake=True)
 

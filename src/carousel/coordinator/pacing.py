@@ -16,6 +16,9 @@ from collections.abc import Callable
 IDLE_SHARE, BUSY_SHARE = 0.4, 0.6
 LONGEST_PERIOD_S = 0.04
 WINDOW_S = 0.25  # over which the share is measured
+# No step gives way for longer than this after the last one began. While hundreds of links open at
+# once, a turn of the loop is slow, and slices between turns would take in next to nothing.
+LATEST_STEP_S = 0.15
 STALE_S = 1  # a leader that has not stepped for this long is idle, or has been deposed
 # Beside a busy loop, a thread works for a turn, and has this share of the time.
 THREAD_TURN_S, THREAD_SHARE = 0.002, 1 / 10
@@ -42,7 +45,9 @@ class Pacer:
     def gives_way(self, now: float, has_intake: bool) -> bool:
         """Whether a step that is due should wait for the append in flight."""
         since = self._appending_since
-        return since is not None and (has_intake or now < since + self._period_s)
+        if since is None or now >= self._stepped_at + LATEST_STEP_S:
+            return False
+        return has_intake or now < since + self._period_s
 
     def stepping(self, now: float) -> None:
         self._stepped_at = now
