@@ -287,3 +287,32 @@ append in flight finish before a step that follows at once.
 
 After the leader was killed, commits a second in each 2 s were 0; 4,784; 13,297; 8,053; 10,670; 14,903; 16,858; 15,467;
 21,058; 12,224. That is one run. Nothing was changed for the sake of recovery.
+
+### The tail: a forecast's thread, and appends behind steps
+
+A profile of the leader was flat, so we logged the age of its inbox, and the length of its steps and appends, every 2 s.
+
+- **The forecast.** The benchmark asks for `status` just before it measures, which starts a forecast in a thread. For the
+  next 2 s the loop took in 2,400 results a second of 8,000, and its inbox grew 1.5 s old. With little slack that backlog
+  lasts for the whole measurement. The thread now has a tenth of the time while the loop is busy (`Rests`). A process
+  was not tried: the scene has arrays by file, which would have to be copied.
+- **Appends.** The guess above was right: at saturation an append took five steps, 200 to 350 ms. With steps that give
+  way and take in their news by slices, it took 30 to 50 ms. Alone, this did not mend the p99 (2,232 ms at 12,000).
+- **A mistake.** At first nothing bounded the giving way on the clock. While 1,000 workers connected, turns were slow,
+  and the inbox grew 5 to 17 s old. With `LATEST_STEP_S` it was 1.7 s, in one run, against 1.2 to 3.6 s before the change.
+
+One run each, with TLS, on a shared 32-core machine. The runs of a pair went side by side, with one seed.
+
+| offered | load | | commits a second | p99 wait, ms | longest gap, ms |
+| --- | --- | --- | --- | --- | --- |
+| 8,000 | 90 | before; both changes, unbounded | 9,274; 7,665 | 2,075; **6,477** | 249; 373 |
+| 8,000 | 50 | before; both changes, unbounded | 8,989; 8,249 | 1,440; 255 | 204; 107 |
+| 8,000 | 35 | `25bf687`; `7d7071c` | 8,257; 8,279 | 213; 212 | 97; 99 |
+| 20,500 | 12 | `25bf687`; `7d7071c` | 17,010; **16,108** | 3,168; **4,492** | 113; 254 |
+
+Neither release keeps up with 20,500 on that machine, so the comparison on a quiet VM is still owed. At 14,000, our time
+limit of 95 s cut off the runs before and after the change, but not that of `25bf687` (12,081 a second, p99 2,250 ms).
+
+Two costs were seen and left. Ordering reads takes 8% of the leader's time, against 4% in `25bf687`. And when storage
+nodes fall silent beside 200,000 attempts, `stranded.review`, `silence.review` and `_follow_the_nodes` make steps of 0.4
+to 1.9 s. That showed after the workers were stopped, and silences slowed the leader while they connected too.
