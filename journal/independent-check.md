@@ -439,3 +439,46 @@ seed that this plan left out, and neither fix bears on it.
 
 Nodes logged four tracebacks, and no check broke with them. Three came from aiohttp's shutdown, in two leaders that were
 being stopped. One was an error that nobody retrieved, from copying an input on a worker whose disk was full.
+
+## Steps, delivery and the gateway, after the scheduler was replaced
+
+Since `94529e1` the scheduler, the transport and the judging of peers had been rewritten, and steps, delivery by the
+nodes and hooks were new. `redo`, delivery and the Tape REST gateway had never been checked from outside. A model that
+had written none of that code extended the checker from the manual.
+
+### How a production is judged
+
+A redo changes winners and lowers counts, which `one_winner` and `never_backwards` forbid. Teaching them about redos
+would have loosened them for every campaign. So productions have names of their own, which those checks skip, and
+five checks of their own. They read the same files as the other campaigns, and their claims count for promise 1.
+
+Each run records the SHA-256 of what it read and wrote, and whether its release is the bad one. That gives the whole
+lineage with no word from the catalog: an output is void if a bad run made it, or a run that read a void one.
+
+### What it found
+
+| finding | where | cause | fix |
+| --- | --- | --- | --- |
+| A cartridge that ended in a file of 1.2 MB never had its tasks held. The file was ordered again for 400 s, until the scene gave up | `reads` | Nodes now fetch large files themselves, and saw only a download that broke off | The library reads the file through after such a failure. If no tape server can find a file, that is a bad read too |
+| Six small campaigns that waited for a stalled one were told that they went "at the pace of 4 drives", with every drive idle | `stalls` | The budgets let a small campaign through, but its files stay unread if a larger one that is held up reads them too. `why` asked only the budgets | `why` names the stalled campaign to them as well |
+| One task of 708 waited for a stalled campaign, though no unfinished task linked it to that | `stalls` | Probably that the links between files are those of the last plan, and so include tasks that have committed since. Not proven | None |
+| The leader used a whole core for about 30 commits a second | a profile of `reads` and `stalls` | `status` had 40% of the interpreter's samples. Over a third of that went on the run times of campaigns with nothing running | Those are skipped, and all who ask together share one answer. The gain was not measured |
+| `tests/checker` failed | | `in_time` had no doctored record | It has one |
+| The manual did not say what a restore does to productions | one restore with two under way | Removed intermediates were reported as lost, and tasks that ran again met their first outputs at the destination. Each raised an alarm that named a cure | [recovery.md](../docs/recovery.md#backup-and-restore) says so |
+
+### Stalls that were not explained
+
+Three of the first runs broke `resumes`, with 5.7, 10 and 18 s, and one of them read 16 files again. Each time a
+coordinator stopped answering for seconds, even about itself, well after the election and while another rejoined.
+Two came in the same minute, when the machine had a load of 115 on 32 cores and the labs shared its disk with other
+work. The third came with the disks in memory, at a load of 30 to 60, and has no such excuse. The first guess was the
+leader's collapsing of huge pages. A sampler of the coordinators' kernel stacks caught no stall of that size, and found
+the cost of `status` instead. That may be the cause, since the checker goes on asking ten times a second, but nothing
+shows it.
+
+### Mistakes of the check itself
+
+- `frees_outputs` expected `deleted` for an intermediate that had been delivered, and the manifest says `dropped`. The
+  manual allowed either reading. It now says which, and the check accepts exactly one word for each case.
+- `notifies` took a campaign's second end, after a restore had reopened it, for a repeat. It now stops counting at the
+  first command that runs after a restore.
