@@ -462,6 +462,8 @@ lineage with no word from the catalog: an output is void if a bad run made it, o
 | A cartridge that ended in a file of 1.2 MB never had its tasks held. The file was ordered again for 400 s, until the scene gave up | `reads` | Nodes now fetch large files themselves, and saw only a download that broke off | The library reads the file through after such a failure. If no tape server can find a file, that is a bad read too |
 | Six small campaigns that waited for a stalled one were told that they went "at the pace of 4 drives", with every drive idle | `stalls` | The budgets let a small campaign through, but its files stay unread if a larger one that is held up reads them too. `why` asked only the budgets | `why` names the stalled campaign to them as well |
 | One task of 708 waited for a stalled campaign, though no unfinished task linked it to that | `stalls` | Probably that the links between files are those of the last plan, and so include tasks that have committed since. Not proven | None |
+| After that fix, one campaign was still told "drives" | `stalls` again | Its last file waited only through another campaign's task of several inputs | None |
+| Beside a paused campaign, a new one ran 1.8 tasks a second for over a minute, with most of 32 slots idle and over 50 unlinked tasks waiting | `stalls` again | Perhaps it had no room but the one task that a starved campaign is always allowed. Not traced | None |
 | The leader used a whole core for about 30 commits a second | a profile of `reads` and `stalls` | `status` had 40% of the interpreter's samples. Over a third of that went on the run times of campaigns with nothing running | Those are skipped, and all who ask together share one answer. The gain was not measured |
 | `tests/checker` failed | | `in_time` had no doctored record | It has one |
 | The manual did not say what a restore does to productions | one restore with two under way | Removed intermediates were reported as lost, and tasks that ran again met their first outputs at the destination. Each raised an alarm that named a cure | [recovery.md](../docs/recovery.md#backup-and-restore) says so |
@@ -482,3 +484,38 @@ shows it.
   manual allowed either reading. It now says which, and the check accepts exactly one word for each case.
 - `notifies` took a campaign's second end, after a restore had reopened it, for a repeat. It now stops counting at the
   first command that runs after a restore.
+
+### The runs
+
+On one machine, mostly at a load of 30 to 120 on 32 cores, with seeds from 7101 to 7130. Every run is listed, but for trials of
+the restore and of the set-up for separate machines. Faults are counted as noted: one for each node struck, copies of disks included.
+`074ee31` had the checker's new parts laid over it.
+
+| revision | parts | faults | commits, without productions | checks broken |
+| --- | --- | --- | --- | --- |
+| `24dfec2` | `five`, `upkeep` | 55 | 15,484 | none |
+| `074ee31` | `dcache`, `productions` | 55 | 17,230 | `dcache`: `resumes`, `no_rereads`; `productions`: `resumes`, `frees_outputs` |
+| `8302efa` | `eos` | 22 | 5,161 | `eos`: `resumes` |
+| `e66a241` | `crashes`, `dcache`, `drives`, `outputs`, `productions`, `reads`, `retries`, `stalls` | 121 | 100,483 | `reads`: `complete`, `removal`, `books`; `stalls`: `delays_only_the_linked` |
+| `c5edf86` | `others`, `outages`, `partitions`, `storage` | 69 | 37,238 | none |
+| `5742ccf` | `reads` | 4 | 12,775 | none |
+| `372164c` | `crashes`, `drives`, `eos`, `five`, `partial`, `productions`, `stalls`, `storm`, `upkeep` | 178 | 111,017 | `partial`: `in_time`; `stalls`: `delays_only_the_linked` |
+| `37f68e0` | `reads` | 4 | 15,677 | none |
+| `9059934` | `five`, `productions` | 69 | 19,624 | none |
+
+The stuck `reads` left its campaigns unfinished, which is what its three checks say. `partial`, at a load of about 100, kept
+73% and 78% of its pace with a slow disk, where 85% is due, and read one file again after a pause of 7 s. `crowd`, `relays`,
+`flaps` and `aimed` were not run.
+
+One run was made on 13 VMs, on `9059934` with seed 7140, and **kept all 30 checks**; seven of them had nothing to judge. It had five
+coordinators, four storage nodes, the gateway to a simulated dCache, and productions that delivered to MinIO. The site and MinIO were
+on the client's machine, and reached through a TCP forwarder on each node's loopback. Faults came at fixed times for five minutes:
+the leader and a follower killed, paused, wiped and rolled back; two coordinators cut off, and two muted; three sides; storage nodes
+killed, wiped, rolled back, slowed and cut off from the workers; the gateway wiped; workers killed and paused; a power cut of all
+twelve. Last came a restore, which lost 2,127 entries and said so.
+
+| | |
+| --- | --- |
+| load | 36 faults noted; 10,492 commits; 41 productions, each with a redo, 2,476 valid outputs and 3,066 delivered files |
+| longest without a commit: two coordinators struck; a storage node or a worker alone | 2.9 s; 0.9 s |
+| peak buffer; slowest removal; slowest answer | 11,935,516 bytes of 12,000,000; 6.7 s; 8.0 s |
