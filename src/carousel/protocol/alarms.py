@@ -29,7 +29,6 @@ AlarmKind = Literal[
     # The subject is a node.
     "storage_awaited",
     "storage_away",
-    "storage_slow",
     "coordinator_missing",
     "leader_out_of_reach",
     "node_out_of_reach",
