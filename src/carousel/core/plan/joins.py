@@ -94,6 +94,17 @@ class Joins:
         position = demand.position[self.files][inputs] * layout.leads
         return np.lexsort((np.maximum.reduceat(position, np.cumsum(counts) - counts), layout.turn))
 
+    def chains(self, linking: Flags) -> Ints:
+        """For each open task, the number that it has in common with all those that a chain of
+        `linking` files and other open tasks leads to.
+        """
+        edges, tasks = linking[self.inputs], len(self.counts)
+        reader = np.zeros(len(self.files), np.int32)
+        reader[self.inputs] = self.task
+        links = _graph(self.task[edges], reader[self.inputs[edges]], tasks)
+        chains: Ints = connected_components(links, directed=False)[1]
+        return chains
+
     def earliest(self, turn: Ints) -> Ints:
         """For each file, the first turn of a task that reads it."""
         first = np.full(len(self.files), np.iinfo(turn.dtype).max, turn.dtype)

@@ -239,16 +239,18 @@ def _starts(demand: Demand, joins: Joins, layout: Layout, fallback: Fallback | N
 
 
 def _neighbours(joins: Joins, starts: Starts, readers: Masks) -> tuple[Masks, Masks]:
-    """For each file, whom reading it may keep waiting: at one remove, and at any."""
+    """For each file, whom reading it may keep waiting: at one remove, and at any. A file that
+    is on disk stays there whichever task runs, so it links none.
+    """
     partners, linked = readers.copy(), readers.copy()
     to_read = (readers[joins.files] * ~joins.on_disk[:, None])[joins.inputs]
     of_task = np.bitwise_or.reduceat(to_read, joins.starts)
     np.bitwise_or.at(partners, starts.inputs[starts.leads], of_task[joins.task[starts.leads]])
-    cold = ~joins.hot[joins.inputs]
-    of_cluster = np.zeros((int(joins.cluster.max()) + 1, readers.shape[1]), np.uint8)
+    cold, chain = ~joins.hot[joins.inputs], joins.chains(~(joins.hot | joins.on_disk))
+    of_chain = np.zeros((int(chain.max()) + 1, readers.shape[1]), np.uint8)
     of_task = np.bitwise_or.reduceat(to_read * cold[:, None], joins.starts)
-    np.bitwise_or.at(of_cluster, joins.cluster, of_task)
-    linked[starts.inputs[cold]] |= of_cluster[joins.cluster[joins.task[cold]]]
+    np.bitwise_or.at(of_chain, chain, of_task)
+    linked[starts.inputs[cold]] |= of_chain[chain[joins.task[cold]]]
     return partners, linked | partners
 
 

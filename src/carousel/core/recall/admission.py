@@ -43,6 +43,7 @@ class Admission:
         self.lack = Lack.NOTHING  # why a drive is without a visit
         self.over_budget_since: dict[int, float] = {}
         self._routes: dict[int, Route] = {}  # by visit
+        self._tangled: frozenset[int] = frozenset()  # under the last plan: see Gates
         self._bound = False  # the open visits have their routes from this plan
         self._stuck: dict[int, Visit] = {}  # they have too little on order, and may get no more
         self._seen: object = None  # how things stood when those were last tried
@@ -85,6 +86,7 @@ class Admission:
             self.course.starter.gone(files)
 
     def follow(self, progress: Progress) -> None:
+        self._tangled = self.course.tangled if self.course else self._tangled
         self.progress, self.course, self._bound = progress, None, False
         gap_bytes = progress.plan.starts.gap_bytes if progress.plan.starts else 0
         self._buffer.pack(gap_bytes > PACKING_SHARE * self._buffer.room_bytes)
@@ -118,7 +120,8 @@ class Admission:
             self._account()
         if not self.course and self.progress and visits.timing:
             parts = buffer, self._queues, self.outlook, self.budgets
-            self.course, self._review_due = Course(self.progress, visits.timing, parts), True
+            self.course = Course(self.progress, visits.timing, parts, self._tangled)
+            self._review_due = True
         if not (course := self.course):
             return
         course.guard = self.guard

@@ -35,6 +35,7 @@ class Course:
         progress: Progress,
         timing: Timing,
         parts: tuple[Buffer, TaskQueues, Outlook, Budgets],
+        tangled: frozenset[int] = frozenset(),
     ) -> None:
         self.progress, self.plan, self._rate = progress, progress.plan, timing.drive_bytes_per_s
         self._buffer, self._queues, self._outlook, self._budgets = parts
@@ -49,9 +50,11 @@ class Course:
         self.router = Router(progress, self.survey.toll_bytes)
         self._budgets.recount(progress)
         self._budgets.update(progress, np.zeros(len(progress.campaigns)), self._rate, spill=True)
-        self.gates = Gates(progress, self._budgets, frozenset())
+        self.tangled = tangled & self._budgets.accounts.keys()
+        self.gates = Gates(progress, self._budgets, self.tangled)
+        self.links_outdated = False  # a new plan might free tasks that this one's links hold up
+        self._unread_at_first = progress.by_campaign(progress.unread_by_kind)
         self.spare_stakes_bytes = math.inf  # below their limit
-        self._tangled: frozenset[int] = frozenset()
         self._draining: frozenset[int] = frozenset()  # to look at again when their queues run dry
         self._counted_bytes, self._settled = progress.booked_bytes, (-1, -1)
         self._stakes_bytes = self._least_stakes_bytes = self._early_price = 0.0
@@ -111,14 +114,16 @@ class Course:
                 if campaign in budgets.accounts
                 and kept_bytes > budgets.accounts[campaign].soft_limit / 2
             )
-            tangled |= self._tangled & {other for _, other in budgets.barring}
-            changed, self._tangled = changed or tangled != self._tangled, tangled
+            tangled |= self.tangled & {other for _, other in budgets.barring}
+            changed, self.tangled = changed or tangled != self.tangled, tangled
         if changed:
-            self.gates = Gates(progress, budgets, self._tangled)
+            self.gates = Gates(progress, budgets, self.tangled)
         if starter:
             if changed:
                 starter.gates_changed()
             self._weigh_stakes(starter, idle_bytes)
+            held_up = {other for one, other in budgets.barring if one in budgets.standing}
+            self.links_outdated = any(map(self._stopped_since_the_plan, held_up))
         return changed
 
     def room_bytes(self, campaign: int) -> float:
@@ -178,6 +183,16 @@ class Course:
         """A minor file has been ordered before any task asked for it."""
         self._stakes_bytes += size
         self.spare_stakes_bytes -= size
+
+    def _stopped_since_the_plan(self, campaign: int) -> bool:
+        """Whether files have been read for its joined tasks, and now the gates let in no more."""
+        progress, kinds = self.progress, self.plan.kinds
+        queue, column = self._queues.all[campaign], progress.column[campaign]
+        if queue.single or queue.runs or queue.ready:
+            return False
+        unread = progress.unread_by_kind * kinds.readers[:, column]
+        passing = unread @ (self.gates.new_visit & self.router.anything)
+        return not passing and unread.sum() < self._unread_at_first[column] - 1 / 2
 
     def _not_struck(self) -> list[int]:
         files = self._buffer.files()

@@ -33,9 +33,21 @@ class Gates:
                 passes &= ~(barred & wanting).any(axis=1)
             return passes
 
+        self._kinds, self._soft, self._barring, self._chained = kinds, soft, barring, chained
+        self._wanting = live & ~soft
         self.new_visit = passing(soft, kinds.partners, kinds.linked)
         self.open_visit = passing(hard, kinds.partners, kinds.linked)
         self.due_task = passing(hard, kinds.readers, kinds.readers)  # for one with an input in
         self.debt: Flags = kinds.readers @ (live & ~progress.flags(budgets.stalled))
         self.stalled: Flags = kinds.readers @ progress.flags(budgets.stalled)
         self.closed = budgets.hard  # campaigns that may start no task
+
+    def keepers(self, kinds: Flags) -> Flags:
+        """By column, the campaigns for whose sake new visits leave out any of these kinds."""
+        table, shut = self._kinds, kinds & ~self.new_visit
+        wanting = table.readers[shut] & self._wanting
+        barred = table.partners[shut] & (wanting @ self._barring.T)
+        barred |= table.linked[shut] & ((wanting & self._chained) @ self._barring.T)
+        barred |= table.readers[shut] & ~wanting.any(axis=1, keepdims=True)
+        keepers: Flags = barred.any(axis=0) & self._soft
+        return keepers

@@ -74,6 +74,7 @@ class Replanner:
             self._tape_known = True
             self._stale |= any(self._waits(queue) for queue in queues.on_tape)
         self._stale |= admission.unsure
+        self._stale |= bool(admission.course and admission.course.links_outdated)
         if self._retry_below is not None:
             self._stale |= self._open_tasks() < self._retry_below
             self._stale |= self._retry_when_empty and not self._buffer.used_bytes

@@ -282,12 +282,13 @@ def _by_others(context: Context, of: Observed, queue: TaskQueue) -> Why | None:
     admission = of.admission
     if admission.lack is Lack.NOTHING:
         return None
+    indirect = set() if queue.runs else keepers(of, queue)
     blockers = [
         of.queues.all[other]
         for other, since in sorted(admission.over_budget_since.items())
         if other != queue.id
         and _lasting(context, of.queues.all[other], since)
-        and (admission.holds_up(other, queue.id) or _waits_with_others(of, queue, other))
+        and (admission.holds_up(other, queue.id) or other in indirect)
     ]
     if not blockers:
         return None
@@ -307,19 +308,17 @@ def _by_others(context: Context, of: Observed, queue: TaskQueue) -> Why | None:
     )
 
 
-def _waits_with_others(of: Observed, queue: TaskQueue, other: int) -> bool:
-    """The few files that it shares with `other` would fit. But they are not read while a campaign
-    that shares too many wants them as well.
+def keepers(of: Observed, queue: TaskQueue) -> set[int]:
+    """The campaigns for whose sake the gates leave some of its files on tape. They may share none
+    with it, and only hold up another campaign that reads those files too.
     """
-    admission = of.admission
-    if of.visits.reading or queue.runs or not admission.course:
-        return False
-    column, budgets = admission.course.progress.column, admission.budgets
-    return (
-        any(one == other for one, _ in budgets.barring)
-        and {other, queue.id} <= column.keys()
-        and bool(budgets.shared[column[other], column[queue.id]])
-    )
+    course = of.admission.course
+    if not course or queue.id not in course.progress.column:
+        return set()
+    progress = course.progress
+    left = progress.unread_by_kind + progress.owed_by_kind > 0
+    found = course.gates.keepers(left & course.plan.kinds.readers[:, progress.column[queue.id]])
+    return {progress.campaigns[column] for column in found.nonzero()[0]}
 
 
 def _names(queues: list[TaskQueue]) -> str:
