@@ -48,6 +48,42 @@ killer sends and what `subprocess.run(timeout=...)` does. A filter of twelve ins
 *sender* of a `KILL`, and the keeper notes the target. A single flag, "this command has sent a KILL",
 would be shorter, but one dismissed helper would then excuse a lost stage hours later.
 
+## Where `ptrace` is forbidden
+
+Such a machine used to run commands untraced, and logged a warning: the first four faults were back, for whoever
+did not read it. So were they under `--no-hide-secrets`.
+
+| way | verdict |
+| --- | --- |
+| Refuse such workers | Safe, but a site that sets Yama to 2 could run nothing. Kept for machines that allow nothing else |
+| Preload a library that wraps `wait` | Misses static programs, and breaks containers with another C library. Not built |
+| Poll /proc, or keep a pidfd for each process | The parent reaps first, and before Linux 6.15 the status goes with it. Not built |
+| Count forks against exits, with a seccomp listener | It sees that a process was killed but not by what, so `yes \| head` would fail. Kept as the net under the next |
+| **Hold each `wait` with a seccomp listener until the zombie has been read** | Chosen |
+
+Two things went wrong on the way. The kernel reaps the oldest zombie, which can be a writer that died after the look: so a
+running sibling gets a tick of the processor first. And a signal interrupts a call that waits for the listener. In `dash`,
+`kill $a $b` then lost its second `kill` to the first one's `SIGCHLD`, and a test of 150 such pairs hung. Now the keeper
+sends that signal itself, and answers once the child has died. That needs calls that are not interrupted once heard, and so Linux 5.19.
+
+Medians with `sh`, on a 32-core VM at a load of 20 to 40:
+
+| | unwatched | `ptrace` | listener |
+| --- | --- | --- | --- |
+| 500 forks, ms (one run) | 656 | 747 | 2,823 |
+| 50 times `yes \| head`, ms | 179 | 228 | 473 |
+| false alarms in 1,000 such pipelines, with `sh` and `bash` | | 0 | 0 |
+| a crashed first stage seen, of 400 | 0 | 400 | 400 |
+
+The listener cannot see a signal that a process handles. One sent to the whole job reaches the keeper too. One sent to a single
+process, which then exits with 0, is still missed there.
+
+Setuid programs gain nothing under either. They used to switch watching off for the whole worker, and so for other people's
+campaigns. Now the campaign says so, since its owner bears the risk.
+
+A `signalfd` takes a signal with no stop. A filter cannot know which descriptor it will be, so a process that opens one is stepped from call
+to call. Those that take only `SIGCHLD` that way, as most launchers do, are left alone.
+
 ## Children that outlive the command
 
 Killing them and failing is right, but fails `> >(gzip > OUT)` always, since `bash` never waits for it.

@@ -40,6 +40,29 @@ child = subprocess.Popen(["sleep", "600"])
 signal.pidfd_send_signal(os.pidfd_open(child.pid), signal.SIGKILL)
 child.wait()
 """
+REAPING = [
+    "os.wait()",
+    "os.waitpid(pid, os.WUNTRACED)",
+    "os.waitpid(0, 0)",
+    "os.waitid(os.P_PIDFD, os.pidfd_open(pid), os.WEXITED)",
+    "while not os.waitpid(pid, os.WNOHANG)[0]: pass",
+]
+BY_SIGNALFD = """
+import ctypes, os, signal, threading
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM, signal.SIGUSR2])
+opened = threading.Event()
+def take():
+    opened.wait()
+    os.read(signals, 1024)
+    print("half", flush=True)
+    os.system('echo $PPID > "$PIDS.new"; mv "$PIDS.new" "$PIDS"')
+    os.read(signals, 1024)
+threading.Thread(target=take).start()
+mask = ctypes.c_uint64(1 << signal.SIGTERM - 1 | 1 << signal.SIGUSR2 - 1)
+signals = ctypes.CDLL(None).signalfd(-1, ctypes.byref(mask), 0)
+os.kill(os.getpid(), signal.SIGUSR2)
+opened.set()
+"""
 TIED = 'setpriv --pdeathsig KILL sh -c "touch ready; exec sleep 600" &'
 TIED += " until [ -e ready ]; do sleep 0.01; done"
 
@@ -47,6 +70,13 @@ TIED += " until [ -e ready ]; do sleep 0.01; done"
 @pytest.fixture(autouse=True)
 def no_notice(monkeypatch):
     monkeypatch.setattr(endings, "PREEMPTION_NOTICE_S", 0)
+
+
+@pytest.fixture(params=["with ptrace", "without"])
+def anywhere(request, bench):
+    """Whether the machine allows ptrace."""
+    bench.runner._processes._may_trace = request.param == "with ptrace"
+    return request.param == "with ptrace"
 
 
 async def signalled(bench, run, *numbers, whom=lambda pid: pid):
@@ -63,7 +93,7 @@ def state_and_parent(pid):
     return state, int(parent)
 
 
-async def test_a_child_that_is_still_writing_is_waited_for(bench):
+async def test_a_child_that_is_still_writing_is_waited_for(bench, anywhere):
     data = random.Random(1).randbytes(3_000_000)
     script = "cat {input} > >(sleep 0.2; gzip > {output}/x)"
     for content in (data, data[:100]):
@@ -100,21 +130,35 @@ async def test_so_is_one_that_takes_the_signal_with_sigwait(bench):
     assert (why.outcome, why.cause) == ("returned", "signal 15 (Terminated) from outside")
 
 
+async def test_so_is_one_that_reads_the_signal_from_a_signalfd(bench):
+    why = await signalled(bench, bench.fail(sys.executable, "-c", BY_SIGNALFD, ">", "x"), 15)
+    assert (why.outcome, why.cause) == ("returned", "signal 15 (Terminated) from outside")
+
+
 @pytest.mark.parametrize("script", [f"{STAGE} | cat", f"{STAGE}; true", f"{STAGE} & wait"])
 @pytest.mark.parametrize(
     ("number", "outcome"), [(signal.SIGTERM, "returned"), (signal.SIGKILL, "failed")]
 )
-async def test_a_stage_that_is_ended_from_outside_gives_no_result(bench, script, number, outcome):
+async def test_a_stage_that_is_ended_from_outside_gives_no_result(
+    bench, anywhere, script, number, outcome
+):
     # A KILL of the command's own must not excuse the other.
     run = bench.fail("sh", "-c", f"sleep 600 & kill -9 $!; {script}", ">", "x")
     why = await signalled(bench, run, number)
-    assert why.outcome == outcome and f"signal {number}" in why.cause
+    assert why.outcome == (outcome if anywhere else "failed") and f"signal {number}" in why.cause
 
 
 @pytest.mark.parametrize("name", ["SEGV", "ABRT", "KILL", "TERM"])
-async def test_a_stage_that_crashes_fails_the_attempt(bench, name):
+async def test_a_stage_that_crashes_fails_the_attempt(bench, anywhere, name):
     why = await bench.fail("sh", "-c", f"sh -c 'echo half; kill -{name} $$' | cat", ">", "x")
     assert why.outcome == "failed" and "sh was ended by signal" in why.log_tail
+
+
+@pytest.mark.parametrize("reaps", REAPING)
+async def test_a_crash_is_seen_however_the_parent_reaps(bench, anywhere, reaps):
+    program = f"import os, signal, time\npid = os.fork() or time.sleep(0.1) or os.abort()\n{reaps}"
+    why = await bench.fail(sys.executable, "-c", f"{program}\nprint('half')", ">", "x")
+    assert why.outcome == "failed" and "was ended by" in why.log_tail
 
 
 async def test_a_task_that_is_signalled_every_time_fails_in_the_end(bench):
@@ -133,7 +177,7 @@ async def test_a_signal_that_the_command_ignores_does_no_harm(bench):
     assert await signalled(bench, run, signal.SIGUSR1, signal.SIGWINCH) == {"x": b"half\nrest\n"}
 
 
-async def test_a_suspended_command_stands_still_and_then_finishes(bench):
+async def test_a_suspended_command_stands_still_and_then_finishes(bench, anywhere):
     running = asyncio.create_task(bench.run("sh", "-c", WAITS, ">", "x"))
     await until(bench.pids.exists)
     pid = int(bench.pids.read_text())
@@ -147,10 +191,11 @@ async def test_a_suspended_command_stands_still_and_then_finishes(bench):
 @pytest.mark.parametrize(
     "script",
     [
-        "yes | head -n 1 > /dev/null",
+        "for n in $(seq 30); do yes | head -n 1 > /dev/null; done",
         "grep absent {input} | cat",
         "sleep 600 & kill $!",
         "sleep 600 & kill -9 $!",
+        "for n in 1 2 3 4 5; do sleep 600 & a=$!; sleep 600 & kill $a $! || exit; wait; done",
         "timeout 0.01 sleep 600",
         "timeout -s KILL 0.01 sleep 600",
         "for n in $(seq 300); do /bin/true & done; wait",
@@ -160,7 +205,7 @@ async def test_a_suspended_command_stands_still_and_then_finishes(bench):
         "unshare -Urpf sh -c 'sleep 600 & kill -9 $!; sleep 600 & sleep 0.1; kill $!; wait'",
     ],
 )
-async def test_what_a_command_does_to_its_own_processes_is_its_business(bench, script):
+async def test_what_a_command_does_to_its_own_processes_is_its_business(bench, anywhere, script):
     env = {"PYTHON": sys.executable, "POOL": POOL, "BY_PIDFD": BY_PIDFD}
     assert await bench.run("sh", "-c", f"{script}\necho", ">", "x", env=env) == {"x": b"\n"}
 

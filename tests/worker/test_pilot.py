@@ -39,6 +39,16 @@ WAITS += '; until [ -e "$0/go" ]; do sleep 0.01; done; kill $(cat "$0/daemon")'
 AS_USER = ["unshare", "--map-user=1000", "--map-group=1000"]
 AS_ROOT = ["unshare", "--map-root-user"]
 WITHOUT_NAMESPACES = [*AS_ROOT, "setpriv", "--bounding-set=-sys_admin"]
+# Runs a command on a machine whose filter refuses ptrace (101 on x86-64) and, with "seccomp", that.
+FORBIDDING = """
+import os, sys
+from carousel.worker import seccomp
+calls = [101] + [seccomp.CALLS.seccomp] * (sys.argv[1] == "seccomp")
+seccomp.install(seccomp.program(*[(call, (), 0x5_0001) for call in calls]))
+os.execv(sys.argv[2], sys.argv[2:])
+"""
+on_x86 = pytest.mark.skipif(os.uname().machine != "x86_64", reason="it names a call by number")
+CRASHES = "sh -c 'echo half; kill -SEGV $$' | cat"
 needs_namespaces = pytest.mark.skipif(
     subprocess.run([*AS_ROOT, "--mount", "true"]).returncode != 0,
     reason="this machine allows no user namespaces",
@@ -211,6 +221,30 @@ async def test_commands_run_unhidden_where_they_must(capfd, pilot, site, flags):
     found = await pilot.output_of('cat "$0/worker.token"', site.secrets)
     assert found.strip() == security.token(site, "worker")
     assert ("commands can read the cluster's secrets" in capfd.readouterr().err) == (not flags)
+
+
+@on_x86
+@needs_namespaces
+@pytest.mark.parametrize(
+    ("wrapper", "flags"),
+    [([sys.executable, "-c", FORBIDDING, "ptrace"], []), (AS_USER, ["--no-hide-secrets"])],
+)
+@pytest.mark.parametrize("script", [CRASHES, "yes | head -n 1"])
+async def test_a_crash_is_seen_without_ptrace_and_without_hiding(pilot, script):
+    pilot.assign("sh", "-c", script, ">", "x")
+    await until(lambda: pilot.told("results") or pilot.told("ended"))
+    causes = [ended.cause for ended in pilot.told("ended")]
+    assert causes == ["a process got signal 11 (Segmentation fault)"] * (script == CRASHES)
+
+
+@on_x86
+@pytest.mark.parametrize("wrapper", [[sys.executable, "-c", FORBIDDING, "seccomp"]])
+@pytest.mark.parametrize("trace", [True, False])
+async def test_a_machine_that_can_watch_nothing_runs_only_what_need_not_be(pilot, trace):
+    pilot.assign("sh", "-c", CRASHES, ">", "x", trace_processes=trace)
+    await until(lambda: pilot.told("results") or pilot.told("ended"))
+    told = [(x.outcome, "trace_processes = false" in x.log_tail) for x in pilot.told("ended")]
+    assert told == [("worker", True)] * trace
 
 
 async def test_term_hands_work_back_even_if_the_command_gets_it_first(pilot):

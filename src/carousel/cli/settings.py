@@ -28,6 +28,7 @@ TemporaryCodes = Annotated[Text, _option("They use no retry; or `none`.", "N,N")
 MemoryGrowth = Annotated[float | None, _option("For a task that ran out of memory.", "FACTOR")]
 TimeGrowth = Annotated[float | None, _option("For a task that ran out of time.", "FACTOR")]
 KeepLogs = Annotated[bool | None, _option("Of tasks that succeed, in their outputs.")]
+TraceProcesses = Annotated[bool | None, _option("Turn it off for tracers and setuid programs.")]
 Intermediate = Annotated[bool | None, _option("Remove outputs once their steps have read them.")]
 
 

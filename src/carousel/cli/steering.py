@@ -167,6 +167,7 @@ def amend(
     time_growth: settings.TimeGrowth = None,
     intermediate: settings.Intermediate = None,
     keep_logs: settings.KeepLogs = None,
+    trace_processes: settings.TraceProcesses = None,
     dry_run: DryRunOption = False,
     cluster: ClusterOption = DEFAULT_CLUSTER,
     as_json: JsonOption = False,
@@ -186,7 +187,7 @@ def amend(
         (time_limit, memory, scratch), (env, unset_env), pools,
         (final_exit_codes, temporary_exit_codes), cores=cores, retries=retries,
         intermediate=intermediate, memory_growth=memory_growth, time_growth=time_growth,
-        keep_logs=keep_logs,
+        keep_logs=keep_logs, trace_processes=trace_processes,
     )  # fmt: skip
     change = commands.Amend(
         campaign=campaign,

@@ -100,6 +100,7 @@ class SettingsChange(Strict, frozen=True, kw_only=True):
     retries: Retries | None = None
     intermediate: bool | None = None
     keep_logs: bool | None = None
+    trace_processes: bool | None = None
     final_exit_codes: ExitCodes | None = None
     temporary_exit_codes: ExitCodes | None = None
     memory_growth: Growth | None = None

@@ -56,11 +56,9 @@ class CommandRunner:
         self._removals: set[asyncio.Future[None]] = set()
 
     async def prepare(self, secrets: Path | None) -> None:
-        """Hide `secrets` from commands. With none, let them use setuid programs instead."""
+        """Hide `secrets` from commands. With none, those that are not traced can use setuid."""
         if secrets:
             await self.hide(secrets)
-        else:
-            self._processes.allow_setuid()
         await self._processes.check_tracing()
 
     async def hide(self, secrets: Path) -> None:

@@ -7,10 +7,12 @@ import signal
 from carousel.protocol.worker import Attempt
 from carousel.worker.job import NoResult
 from carousel.worker.processes import Answer
+from carousel.worker.tracer import UNKNOWN_SIGNAL
+from carousel.worker.warden import CANNOT_WATCH
 
 # The command could not start for want of something on this machine, whatever the task.
 MACHINE_ERRORS = {errno.ENOMEM, errno.EAGAIN, errno.ENOSPC, errno.EDQUOT, errno.EMFILE}
-MACHINE_ERRORS |= {errno.ENFILE, errno.EIO, errno.EROFS}
+MACHINE_ERRORS |= {errno.ENFILE, errno.EIO, errno.EROFS, CANNOT_WATCH}
 # A KILL may be for the task's use of memory or for the pilot's end, and an untraced TERM may be
 # anyone's. If the worker is told to leave within this time, the attempt is handed back instead.
 PREEMPTION_NOTICE_S = 2.0
@@ -30,7 +32,8 @@ async def judge(answer: Answer, attempt: Attempt) -> None:
     if answer.signalled and attempt.number < MOST_HAND_BACKS:
         raise NoResult("returned", cause, tail)
     killed = answer.killed and answer.killed[0] == signal.SIGKILL
-    terminated = not answer.traced and answer.status in (-signal.SIGTERM, 128 + signal.SIGTERM)
+    ends = answer.status, answer.killed and -answer.killed[0]
+    terminated = not answer.traced and (-signal.SIGTERM in ends or 128 + signal.SIGTERM in ends)
     if answer.signalled or killed or terminated:
         await asyncio.sleep(PREEMPTION_NOTICE_S)
     if answer.status is None:
@@ -61,4 +64,6 @@ def _fault(answer: Answer) -> tuple[str, str] | None:
 
 
 def _signal(number: int) -> str:
+    if number == UNKNOWN_SIGNAL:
+        return "a signal"
     return f"signal {number} ({signal.strsignal(number)})"

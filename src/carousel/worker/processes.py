@@ -3,7 +3,6 @@
 import asyncio
 import json
 import logging
-import os
 import socket
 import subprocess
 import sys
@@ -64,18 +63,14 @@ class Processes:
         self._may_trace = True
         self._start_warden()
 
-    def allow_setuid(self) -> None:
-        """Only root can trace a setuid program and leave it its rights."""
-        self._may_trace = os.geteuid() == 0
-
     async def check_tracing(self) -> None:
-        """Trace later commands only if this machine allows it."""
+        """Use `ptrace` on later commands only if this machine allows it."""
         try:
             self._may_trace = (await self.run(PROBE)).traced
         except ChildProcessError:  # a filter of system calls may kill rather than refuse
             self._may_trace = False
         if not self._may_trace:
-            log.warning("commands are not traced: a signal to one of their processes may be missed")
+            log.info("this machine forbids ptrace, so commands are watched through seccomp")
 
     async def hide(self, paths: Sequence[Path]) -> None:
         """From every later command, if this machine allows it."""
@@ -130,7 +125,7 @@ class Processes:
 
     def _line(self, order: Order) -> bytes:
         fields = msgspec.structs.asdict(order) | {"hidden": self._hidden, "label": self._label}
-        fields |= {"trace": order.trace and self._may_trace}
+        fields |= {"ptrace": self._may_trace}
         # The standard encoder, since an environment may hold bytes that are not UTF-8.
         return json.dumps(fields).encode() + b"\n"
 

@@ -5,8 +5,9 @@ exit with 0 on TERM. So a keeper traces its command. The kernel stops a traced p
 forks or gets a signal, and otherwise lets it run at full speed.
 
 A signal says who sent it, except KILL. A seccomp filter therefore shows the keeper each KILL that
-the command itself sends, and any other is the machine's. It also shows each `sigwait`, which takes
-a signal without a stop. This file imports only the standard library, as the warden does.
+the command itself sends, and any other is the machine's. It also shows each `sigwait` and
+`signalfd`, which take a signal without a stop. This file imports only the standard library, as the
+warden does.
 """
 
 import contextlib
@@ -30,8 +31,11 @@ from signal import (
     SIGXCPU,
 )
 
+from carousel.worker import seccomp
+from carousel.worker.seccomp import CALLS, PR_SET_PDEATHSIG, TRACE
+
 PTRACE_CONT, PTRACE_GETEVENTMSG, PTRACE_GETSIGINFO = 7, 0x4201, 0x4202
-PTRACE_SEIZE, PTRACE_LISTEN = 0x4206, 0x4208
+PTRACE_SEIZE, PTRACE_INTERRUPT, PTRACE_LISTEN = 0x4206, 0x4207, 0x4208
 PTRACE_SYSCALL, PTRACE_GET_SYSCALL_INFO = 24, 0x420E
 MARK_RETURNS, RETURNED = 1, SIGTRAP | 0x80  # an option, and the stops that it marks
 EVENT_FORK, EVENT_VFORK, EVENT_CLONE, EVENT_SECCOMP, EVENT_STOP = 1, 2, 3, 7, 128
@@ -39,26 +43,24 @@ BIRTHS = (EVENT_FORK, EVENT_VFORK, EVENT_CLONE)
 KILL_WITH_TRACER = 1 << 20
 SI_USER, SI_QUEUE, SI_TKILL, SI_KERNEL = 0, -1, -6, 0x80
 SIGINFO_BYTES = 128
+CALL_BEGINS = 1
+UNKNOWN_SIGNAL = 0
 # A batch system suspends and resumes a job with some of these. None asks a program to end.
 HARMLESS = {SIGCHLD, SIGCONT, SIGSTOP, SIGTSTP, SIGTTIN, SIGTTOU, SIGURG, SIGWINCH}
 # A signal can be taken after its sender has ended, so this many of the ended are remembered.
 REMEMBERED = 1_024
 
-# By machine: its audit number, and those of the calls seccomp, kill, prctl and rt_sigtimedwait.
-ARCHITECTURES = {
-    "x86_64": (0xC000_003E, 317, 62, 157, 128),
-    "aarch64": (0xC000_00B7, 277, 129, 167, 137),
-    "ppc64le": (0xC000_0015, 358, 37, 171, 176),
-}
-PIDFD_SEND_SIGNAL = 424
-PR_SET_PDEATHSIG, PR_SET_NO_NEW_PRIVS = 1, 38
-SECCOMP_SET_MODE_FILTER, SECCOMP_KEEP_SPECULATION = 1, 4
-BPF_LOAD, BPF_JUMP_IF_EQUAL, BPF_RETURN = 0x20, 0x15, 0x06
-SECCOMP_ALLOW, SECCOMP_TRACE = 0x7FFF_0000, 0x7FF0_0000
+# The calls that can kill take their signal second.
+FILTER = seccomp.program(
+    (CALLS.sigtimedwait, (), TRACE),
+    (CALLS.signalfd, (), TRACE),
+    (CALLS.kill, (None, SIGKILL), TRACE),
+    (CALLS.pidfd_send_signal, (None, SIGKILL), TRACE),
+    (CALLS.prctl, (PR_SET_PDEATHSIG, SIGKILL), TRACE),
+)
 
 _libc = ctypes.CDLL(None, use_errno=True)
 _libc.ptrace.argtypes = [ctypes.c_long, ctypes.c_long, ctypes.c_void_p, ctypes.c_void_p]
-_AUDIT, _SECCOMP, _KILL, _PRCTL, _SIGWAIT = ARCHITECTURES.get(os.uname().machine, (0, -1, 0, 0, 0))
 
 
 def seize(pid: int) -> bool:
@@ -68,29 +70,8 @@ def seize(pid: int) -> bool:
 
 
 def show_own_kills() -> None:
-    """For a traced process, before its exec. The calls that can kill take their signal second."""
-    steps = [  # each: the operation, the steps to skip if equal and if not, the operand
-        (BPF_LOAD, 0, 0, 4),  # the architecture
-        (BPF_JUMP_IF_EQUAL, 0, 10, _AUDIT),
-        (BPF_LOAD, 0, 0, 0),  # the call
-        (BPF_JUMP_IF_EQUAL, 7, 0, _SIGWAIT),
-        (BPF_JUMP_IF_EQUAL, 4, 0, _KILL),
-        (BPF_JUMP_IF_EQUAL, 3, 0, PIDFD_SEND_SIGNAL),
-        (BPF_JUMP_IF_EQUAL, 0, 5, _PRCTL),
-        (BPF_LOAD, 0, 0, 16),  # its first argument
-        (BPF_JUMP_IF_EQUAL, 0, 3, PR_SET_PDEATHSIG),
-        (BPF_LOAD, 0, 0, 24),  # its second
-        (BPF_JUMP_IF_EQUAL, 0, 1, SIGKILL),
-        (BPF_RETURN, 0, 0, SECCOMP_TRACE),
-        (BPF_RETURN, 0, 0, SECCOMP_ALLOW),
-    ]
-    code = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *step) for step in steps))
-    program = struct.pack("HP", len(steps), ctypes.addressof(code))
-    arguments = (_SECCOMP, SECCOMP_SET_MODE_FILTER, SECCOMP_KEEP_SPECULATION, program)
-    if _libc.syscall(*arguments):
-        # Without a capability it takes this. Being traced has made setuid void already.
-        _libc.prctl(PR_SET_NO_NEW_PRIVS, *map(ctypes.c_ulong, (1, 0, 0, 0)))
-        _libc.syscall(*arguments)
+    """For a traced process, before its exec."""
+    seccomp.install(FILTER)
 
 
 def _ask(request: int, thread: int) -> bytes:
@@ -119,6 +100,20 @@ def describe(pid: int) -> dict[str, list[str]]:
     return _fields(f"/proc/{pid}/status")
 
 
+def pid_of_pidfd(thread: int, pidfd: int) -> set[int]:
+    return {int(pid) for pid in _fields(f"/proc/{thread}/fdinfo/{pidfd}").get("Pid", ())}
+
+
+def _memory(thread: int, address: int, size_bytes: int) -> bytes:
+    with open(f"/proc/{thread}/mem", "rb", buffering=0) as memory:
+        return os.pread(memory.fileno(), size_bytes, address)
+
+
+def _sent(siginfo: bytes) -> tuple[int, int, int]:
+    """A signal's number, its code and its sender."""
+    return struct.unpack_from("i4xi4xi", siginfo)
+
+
 def name_of(pid: int) -> str:
     with contextlib.suppress(OSError):
         return " ".join(describe(pid)["Name"])
@@ -134,28 +129,46 @@ class Tracer:
         self._live = {command}  # threads too
         self._ended: OrderedDict[int, None] = OrderedDict()
         self._dismissals: dict[int, set[int]] = {}  # by process: the signals that others sent it
-        self._tied: dict[int, str] = {}  # by process: the parent with which it has asked to die
+        # By process: the parent with which it has asked to die, and of what signal.
+        self._tied: dict[int, tuple[str, int]] = {}
+        # Threads that may read a signal from a signalfd. They stop at every system call.
+        self._stepped: set[int] = set()
 
     def stopped(self, thread: int, status: int) -> None:
         """Look at a stopped thread, and let it go on as if nobody had."""
         event, number = status >> 8, status & 0xFF
         self._live.add(thread)
-        onward = PTRACE_LISTEN if event == EVENT_STOP and number != SIGTRAP else PTRACE_CONT
+        waits = False
         # It may be killed at any moment, and its end is then reported in its turn.
         with contextlib.suppress(OSError):
             if event in BIRTHS:
-                self._born(thread)
+                self._forked(thread)
             elif event == EVENT_SECCOMP:
-                call, first, _ = _call_of(thread)
-                if call == _SIGWAIT:
-                    onward = PTRACE_SYSCALL
-                else:
-                    self._orders_kill(thread, call, first)
+                call, first, second = _call_of(thread)
+                waits = call == CALLS.sigtimedwait
+                if call == CALLS.signalfd:
+                    self._opens_signalfd(thread, second)
+                elif not waits:
+                    self.sends(thread, call, ctypes.c_int(first).value, SIGKILL)
             elif number == RETURNED:
-                self._waited(thread)
+                self._at_call(thread)
             elif not event and number not in HARMLESS:
-                self._gets(thread, _ask(PTRACE_GETSIGINFO, thread))
+                self._gets(thread, *_sent(_ask(PTRACE_GETSIGINFO, thread)))
+        onward = PTRACE_SYSCALL if waits or thread in self._stepped else PTRACE_CONT
+        if event == EVENT_STOP and number != SIGTRAP:
+            onward = PTRACE_LISTEN
         _libc.ptrace(onward, thread, 0, 0 if event or number == RETURNED else number)
+
+    def born(self, thread: int) -> None:
+        if thread in self._ended:  # the number is in use again
+            self._forget(thread)
+        self._live.add(thread)
+
+    def vanished(self, pid: int) -> None:
+        """It did not exit, and was reaped before its signal could be seen."""
+        if pid not in self._ended and not self.dismissed(pid):
+            self.killed = self.killed or (UNKNOWN_SIGNAL, f"process {pid}")
+        self.ended(pid, 0)
 
     def ended(self, thread: int, status: int) -> None:
         """Call before it is reaped. `status` is negative for a signal."""
@@ -164,6 +177,7 @@ class Tracer:
             with contextlib.suppress(OSError):
                 self._died(thread, -status)
         self._live.discard(thread)
+        self._stepped.discard(thread)
         self._ended[thread] = None
         if len(self._ended) > REMEMBERED:
             self._forget(next(iter(self._ended)))
@@ -176,29 +190,53 @@ class Tracer:
         for table in (self._ended, self._dismissals, self._tied):
             table.pop(pid, None)
 
-    def _born(self, parent: int) -> None:
+    def _forked(self, parent: int) -> None:
         child = ctypes.c_ulong()
         _libc.ptrace(PTRACE_GETEVENTMSG, parent, None, ctypes.byref(child))
-        if child.value in self._ended:  # the number is in use again
-            self._forget(child.value)
-        self._live.add(child.value)
+        self.born(child.value)
+        if parent in self._stepped:
+            self._step(child.value)
 
     def _died(self, thread: int, number: int) -> None:
         fields = describe(thread)
         if int(fields["Tgid"][0]) != thread or number == SIGPIPE:  # its reader has had enough
             return
-        orphaned = self._tied.get(thread, fields["PPid"][0]) != fields["PPid"][0]
-        if number not in self._dismissals.get(thread, ()) and not (orphaned and number == SIGKILL):
+        parent, asked = self._tied.get(thread, ("", 0))
+        orphaned = number == asked and parent != fields["PPid"][0]
+        if number not in self._dismissals.get(thread, ()) and not orphaned:
             self.killed = number, " ".join(fields["Name"])
 
-    def _waited(self, thread: int) -> None:
-        (taken,) = struct.unpack_from("24xq", _ask(PTRACE_GET_SYSCALL_INFO, thread))
-        if taken > 0 and taken not in HARMLESS and (address := _call_of(thread)[2]):
-            with open(f"/proc/{thread}/mem", "rb", buffering=0) as memory:
-                self._gets(thread, os.pread(memory.fileno(), SIGINFO_BYTES, address))
+    def _opens_signalfd(self, thread: int, mask_at: int) -> None:
+        mask = int.from_bytes(_memory(thread, mask_at, 8), "little")
+        if mask & ~sum(1 << (number - 1) for number in HARMLESS):
+            self._stepped.add(thread)
+            for other in os.listdir(f"/proc/{thread}/task"):
+                self._step(int(other))
 
-    def _gets(self, thread: int, siginfo: bytes) -> None:
-        number, code, sender = struct.unpack_from("i4xi4xi", siginfo)
+    def _step(self, thread: int) -> None:
+        if thread not in self._stepped:
+            self._stepped.add(thread)
+            _libc.ptrace(PTRACE_INTERRUPT, thread, None, None)  # in case it is running
+
+    def _at_call(self, thread: int) -> None:
+        moment, value = struct.unpack_from("B23xq", _ask(PTRACE_GET_SYSCALL_INFO, thread))
+        if moment == CALL_BEGINS:
+            if value == CALLS.execve:
+                self._stepped.discard(thread)
+            return
+        if value <= 0:
+            return
+        call, first, address = _call_of(thread)
+        taken = []
+        if call == CALLS.sigtimedwait and address:
+            taken = [_sent(_memory(thread, address, SIGINFO_BYTES))]
+        elif call == CALLS.read and "[signalfd]" in os.readlink(f"/proc/{thread}/fd/{first}"):
+            taken = list(struct.iter_unpack("I4xiI112x", _memory(thread, address, value)))
+        for number, code, sender in taken:
+            if number not in HARMLESS:
+                self._gets(thread, number, code, sender)
+
+    def _gets(self, thread: int, number: int, code: int, sender: int) -> None:
         from_process = code in (SI_USER, SI_QUEUE, SI_TKILL)
         if not from_process and (code != SI_KERNEL or number not in (SIGHUP, SIGXCPU)):
             return  # a timer or a fault, which matters only if the process dies of it
@@ -217,25 +255,25 @@ class Tracer:
         elif not int(fields["SigIgn"][0], 16) >> (number - 1) & 1:
             self.signalled = self.signalled or (number, name)
 
-    def _orders_kill(self, thread: int, call: int, first: int) -> None:
-        target, sender = ctypes.c_int(first).value, describe(thread)
+    def sends(self, thread: int, call: int, target: int, number: int) -> None:
+        """One of the command's processes is about to send a signal, or to ask for one."""
+        sender = describe(thread)
         process = int(sender["Tgid"][0])
-        if call == _PRCTL:
-            self._tied[process] = sender["PPid"][0]
+        if call == CALLS.prctl:
+            self._tied[process] = sender["PPid"][0], number
             return
-        if call == PIDFD_SEND_SIGNAL:
-            named = _fields(f"/proc/{thread}/fdinfo/{target}").get("Pid", ())
-            victims = {int(pid) for pid in named} - {process}
+        if call == CALLS.pidfd_send_signal:
+            victims = pid_of_pidfd(thread, target) - {process}
         elif target > 0:
-            victims = self._having("NStgid", target, sender) - {process}
+            victims = self.named(thread, target) - {process}
         else:
-            victims = self._having("NSpgid", -target or int(sender["NSpgid"][-1]), sender)
+            victims = self.named(thread, -target or int(sender["NSpgid"][-1]), "NSpgid")
         for victim in victims:
-            self._dismissals.setdefault(victim, set()).add(SIGKILL)
+            self._dismissals.setdefault(victim, set()).add(number)
 
-    def _having(self, field: str, number: int, sender: dict[str, list[str]]) -> set[int]:
-        """The processes whose id, or group, is `number` in the sender's PID namespace."""
-        depth, found = len(sender[field]) - 1, set()
+    def named(self, by: int, number: int, field: str = "NStgid") -> set[int]:
+        """The processes whose id, or group, is `number` in the PID namespace of thread `by`."""
+        depth, found = len(describe(by)[field]) - 1, set()
         for thread in self._live:
             with contextlib.suppress(OSError):
                 if describe(thread)[field][depth : depth + 1] == [str(number)]:

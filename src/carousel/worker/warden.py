@@ -21,7 +21,7 @@ import socket
 import time
 from typing import Any, NoReturn
 
-from carousel.worker import tracer
+from carousel.worker import tracer, wait_watcher
 from carousel.worker.log import Log
 
 LOG_TAIL_BYTES = 4_096
@@ -31,6 +31,11 @@ LONGEST_POLL_S = 3_600
 EVENTS_AT_ONCE = 100  # then the clock, the log and the worker get their turn
 NAMED_AT_MOST = 10
 CANNOT_HIDE = errno.EAGAIN  # whatever the cause: it is the machine's trouble, not the task's
+CANNOT_WATCH = errno.ENOSYS
+UNWATCHABLE = (
+    "this machine allows neither ptrace nor a seccomp listener (Linux 5.19), so a crash inside the "
+    "command would go unseen. Only campaigns with `trace_processes = false` can run here"
+)
 PR_SET_CHILD_SUBREAPER = 36
 CLONE_NEWNS, CLONE_NEWUSER = 0x2_0000, 0x1000_0000
 MS_RDONLY, MS_BIND, MS_REC, MS_SLAVE = 0x1, 0x1000, 0x4000, 0x8_0000
@@ -127,7 +132,7 @@ def _kill_descendants() -> None:
                 os.waitpid(-1, 0)
 
 
-def _become(order: dict[str, Any], log: int, traced: int, errors: int) -> NoReturn:
+def _become(order: dict[str, Any], log: int, keeper: socket.socket, errors: int) -> NoReturn:
     """The command's process until its exec. It waits for a byte that says if it is traced."""
     try:
         os.setsid()
@@ -137,8 +142,11 @@ def _become(order: dict[str, Any], log: int, traced: int, errors: int) -> NoRetu
         os.dup2(os.open(order["stdin"] or os.devnull, os.O_RDONLY), 0)
         os.dup2(os.open(order["stdout"], create, 0o666) if order["stdout"] else log, 1)
         os.dup2(log, 2)
-        if os.read(traced, 1)[0]:
+        if keeper.recv(1)[0]:
             tracer.show_own_kills()
+        elif order["trace"]:
+            wait_watcher.show_waits(keeper)
+            keeper.recv(1)  # if there is no watcher, it is killed instead
         os.execvpe(order["argv"][0], order["argv"], order["env"])
     except (OSError, ValueError) as error:
         code, name = getattr(error, "errno", None) or 0, order["argv"][0][:LOG_TAIL_BYTES]
@@ -160,21 +168,37 @@ class _Attempt:
         self.outlived: tuple[int, str] | None = None  # a bad end that came after the command's
         tripwire, self._taut = os.pipe()
         os.set_inheritable(tripwire, True)
-        traced, tell = os.pipe()
+        command, keeper = socket.socketpair()
         self._errors, errors = os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC)
         self.pid = os.fork()
         if not self.pid:
-            os.close(tell)
-            _become(order, log, traced, errors)
+            command.close()
+            _become(order, log, keeper, errors)
+        keeper.close()
         fcntl.fcntl(tripwire, fcntl.F_SETOWN, -self.pid)
         fcntl.fcntl(tripwire, fcntl.F_SETSIG, signal.SIGKILL)
         fcntl.fcntl(tripwire, fcntl.F_SETFL, os.O_ASYNC)
         self.tracer = tracer.Tracer(self.pid)
-        self.traced: bool = order["trace"] and tracer.seize(self.pid)
-        os.write(tell, bytes([self.traced]))
+        self.traced: bool = order["trace"] and order["ptrace"] and tracer.seize(self.pid)
+        self.watcher: wait_watcher.WaitWatcher | None = None
+        with contextlib.suppress(ConnectionError):  # it has failed to start
+            command.send(bytes([self.traced]))
+            if order["trace"] and not self.traced:
+                self._watch_waits(command)
+
+    def _watch_waits(self, command: socket.socket) -> None:
+        message, listeners, _, _ = socket.recv_fds(command, 1, 1)
+        if listeners:
+            self.watcher = wait_watcher.WaitWatcher(listeners[0], self.tracer)
+            command.send(b".")
+        elif message:
+            self.kill()
+            raise OSError(CANNOT_WATCH, UNWATCHABLE)
 
     def runs(self, *, after_command: bool) -> bool:
         """Deal with the processes that have stopped or ended. False once none is left."""
+        if self.watcher:
+            self.watcher.look()
         try:
             for _ in range(EVENTS_AT_ONCE):
                 if not (info := os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOHANG | os.WNOWAIT)):
@@ -185,6 +209,8 @@ class _Attempt:
                     sign = 1 if info.si_code == os.CLD_EXITED else -1
                     self._ended(info.si_pid, sign * info.si_status, after_command)
         except ChildProcessError:
+            if self.watcher:
+                self.watcher.look()
             return False
         signal.raise_signal(signal.SIGCHLD)  # to come back for the rest
         return True
@@ -195,7 +221,7 @@ class _Attempt:
         elif after_command and status > 0 and not self.outlived and self._unanswered(pid, status):
             self.outlived = status, tracer.name_of(pid)
         # Untraced, there is no telling who sent a signal. Commands dismiss their helpers with TERM.
-        if self.traced or status != -signal.SIGTERM:
+        if self.traced or self.watcher or status != -signal.SIGTERM:
             self.tracer.ended(pid, status)
         os.waitpid(pid, 0)
 
@@ -240,7 +266,7 @@ def _watch(order: dict[str, Any], channel: socket.socket) -> dict[str, Any]:
     try:
         attempt = _Attempt(order, log_end)
     except OSError as error:
-        return {"errno": error.errno, "tail": str(error)}
+        return {"errno": error.errno, "tail": error.strerror}
     deadline = time.monotonic() + (order["time_limit_s"] or float("inf"))
     printed, signals, lingering = Log(keep=bool(order["keep_log"])), set[int](), False
     while (runs := attempt.runs(after_command=lingering)) and not attempt.status:
@@ -249,7 +275,11 @@ def _watch(order: dict[str, Any], channel: socket.socket) -> dict[str, Any]:
         if (left_s := deadline - time.monotonic()) <= 0:
             break
         wait_s = min(left_s, LONGEST_POLL_S)
-        ready = select.select([woken, log, channel.fileno()], [], [], wait_s)[0]
+        sources = [woken, log, channel.fileno()]
+        if watcher := attempt.watcher:
+            sources.append(watcher.fileno())
+            wait_s = min(wait_s, max(watcher.due - time.monotonic(), 0))
+        ready = select.select(sources, [], [], wait_s)[0]
         if channel.fileno() in ready and not _show(printed, channel):
             break
         if woken in ready:

@@ -1,0 +1,68 @@
+"""Filters that show a keeper some of its command's system calls. They forbid nothing.
+
+This file imports only the standard library, as the warden does.
+"""
+
+import ctypes
+import os
+import struct
+from collections.abc import Sequence
+from typing import NamedTuple
+
+ALLOW, TRACE, NOTIFY = 0x7FFF_0000, 0x7FF0_0000, 0x7FC0_0000
+SET_MODE_FILTER, KEEP_SPECULATION, NEW_LISTENER, UNINTERRUPTED_ONCE_HEARD = 1, 4, 8, 32
+LOAD, JUMP_IF_EQUAL, RETURN = 0x20, 0x15, 0x06
+CALL_AT, ARCHITECTURE_AT, ARGUMENTS_AT = 0, 4, 16
+PR_SET_PDEATHSIG, PR_SET_NO_NEW_PRIVS = 1, 38
+
+
+class Calls(NamedTuple):
+    """A machine's audit number, and those of its system calls."""
+
+    architecture: int
+    seccomp: int
+    kill: int
+    prctl: int
+    sigtimedwait: int
+    signalfd: int
+    read: int
+    execve: int
+    wait4: int
+    waitid: int
+    exit_group: int
+    pidfd_send_signal: int = 424
+
+
+CALLS = {
+    "x86_64": Calls(0xC000_003E, 317, 62, 157, 128, 289, 0, 59, 61, 247, 231),
+    "aarch64": Calls(0xC000_00B7, 277, 129, 167, 137, 74, 63, 221, 260, 95, 94),
+    "ppc64le": Calls(0xC000_0015, 358, 37, 171, 176, 313, 3, 11, 114, 272, 234),
+}.get(os.uname().machine, Calls(*[-1] * len(Calls._fields)))
+
+_libc = ctypes.CDLL(None, use_errno=True)
+
+
+def program(*rules: tuple[int, Sequence[int | None], int]) -> bytes:
+    """Each rule is a call, its first arguments (None for any), and a verdict. The first counts."""
+    # Each step: the operation, the steps to skip if equal and if not, the operand.
+    steps = [(LOAD, 0, 0, ARCHITECTURE_AT), (JUMP_IF_EQUAL, 1, 0, CALLS.architecture)]
+    steps.append((RETURN, 0, 0, ALLOW))
+    for call, arguments, verdict in rules:
+        tests = [(ARGUMENTS_AT + 8 * n, x) for n, x in enumerate(arguments) if x is not None]
+        for passed, (place, value) in enumerate([(CALL_AT, call), *tests]):
+            steps += [(LOAD, 0, 0, place), (JUMP_IF_EQUAL, 0, 2 * (len(tests) - passed) + 1, value)]
+        steps.append((RETURN, 0, 0, verdict))
+    steps.append((RETURN, 0, 0, ALLOW))
+    return b"".join(struct.pack("HBBI", *step[:3], step[3] & 0xFFFF_FFFF) for step in steps)
+
+
+def install(steps: bytes, flags: int = 0) -> int:
+    """For this process and all that it starts. Negative where the machine does not allow it."""
+    code = ctypes.create_string_buffer(steps)
+    header = struct.pack("HP", len(steps) // 8, ctypes.addressof(code))
+    arguments = (CALLS.seccomp, SET_MODE_FILTER, KEEP_SPECULATION | flags, header)
+    if (answer := _libc.syscall(*arguments)) < 0:
+        # Without a capability it takes this, after which setuid programs gain nothing.
+        _libc.prctl(PR_SET_NO_NEW_PRIVS, *map(ctypes.c_ulong, (1, 0, 0, 0)))
+        answer = _libc.syscall(*arguments)
+    return int(answer)
