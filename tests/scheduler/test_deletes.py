@@ -138,6 +138,27 @@ def test_a_spare_is_kept_if_the_other_copy_is_lost_before_its_delete_can_be_sent
     assert site.reads[0] == 2
 
 
+def test_a_file_is_not_read_again_while_a_spare_is_on_a_node_that_is_briefly_away():
+    site = four_nodes(1, grace_s=60)
+    site.submit("one", [[0]], seconds=50_000)
+    site.until(lambda: site.runs)
+    first = holder(site, 0)
+    first.kill(site.now)
+    site.until(lambda: site.reads[0] == 2)
+    site.wait(5)
+    (second,) = (n for n in site.nodes.storage.values() if n is not first and copies_of(0, n))
+    second.kill(site.now)
+    site.wait(1)
+    bring_back(site, first)
+    site.wait(1)
+    first.lose(copies_of(0, first), site.now)
+    site.wait(5)
+    assert not site.nodes.tape.drives.visits()
+    bring_back(site, second)
+    site.finish()
+    assert site.reads[0] == 2
+
+
 def test_a_delete_that_was_lost_is_not_sent_again_once_its_file_is_claimed_anew():
     site = four_nodes(10)
     node = lose_a_delete(site)

@@ -57,6 +57,7 @@ class Books:
         self.floors: Counter[str] = Counter()  # copies below these were written off
         self.destroyed_floors: Counter[str] = Counter()  # and below these, for good
         self.written_off: set[str] = set()
+        self.absent_s: dict[str, float] = {}
         self._census: Sequence[int] = [0]  # the next number then, and the copies on hand
 
     def account(self, name: str) -> Account | None:
@@ -129,6 +130,8 @@ class Books:
                 self.written_off.discard(name)
             case r.CopiesListed():
                 self._census = [record.floor, *array("q", record.copies)]
+            case r.Absent():
+                self.absent_s[self.nodes[record.node]] = record.seconds
             case r.ShareChanged():
                 self.shares[self.nodes[record.node]] = record.share_bytes
             case r.WrittenOff():

@@ -90,7 +90,7 @@ class Term:
         else:
             if isinstance(message, StorageHello):
                 self._storage[message.name] = max(peer, self._storage.get(message.name, peer))
-            self._council.checker.heard(self.epoch, message)
+            self._council.checker.heard(self.epoch, peer, message)
             self.engine.receive(self._clock.now, peer, [message])
         self.stir()
 

@@ -48,6 +48,8 @@ class Meanings:
         self._amended: defaultdict[int, list[list[str]]] = defaultdict(list)  # by campaign
         self._since: dict[int, int] = {}  # by attempt: its campaign's durable commands then
         self._changed_at: dict[tuple[str, int], int] = {}  # a position, by campaign and task
+        self._over: set[str] = set()  # campaigns, as of the last record
+        self._over_at: dict[str, int] = {}  # the last position at which each had been so
         self._deletes: list[c.DeleteOutputs] = []
         self._dispensable = checker.dispensable
         checker.followers.append(self.durable)
@@ -83,6 +85,8 @@ class Meanings:
             case r.OutputsDeleted():
                 self._dispensable |= self._books.deleted
                 self._check_deleted(accounts[record.campaign], set(r.unpack(record.tasks).tolist()))
+        self._over_at |= dict.fromkeys(self._over, self.position)
+        self._over = {account.declared.spec.name for account in accounts if account.over}
         self.position += 1
 
     def _committed(self, campaign: int, task: int, attempt: int, revision: int) -> None:
@@ -116,19 +120,17 @@ class Meanings:
             stands = output.stands and output.revision == revision
             require(not stands, "a redone revision stands", f"attempt {output.attempt}")
 
-    def answered(self, command: c.Command, tasks: list[int] | None, asked_at: int) -> None:
+    def answered(
+        self, command: c.Command, tasks: list[int] | None, asked_at: int, changed: bool
+    ) -> None:
         """`asked_at` is the position at which it was first asked."""
         account = self._books.account(getattr(command, "campaign", ""))
         match command:
             case c.ChangeCampaign(verb="cancel") if account:
                 # It may have found the campaign finished, just before a retry took tasks back.
-                retried = all(
-                    self._changed_at.get((command.campaign, task), -1) >= asked_at
-                    and state in (TaskState.OPEN, TaskState.DEFERRED)
-                    for task, state in enumerate(account.states)
-                    if state not in (TaskState.COMMITTED, TaskState.ABANDONED)
-                )
-                require(account.over or retried, "a cancelled campaign goes on", command.campaign)
+                found_over = self._over_at.get(command.campaign, -1) >= asked_at
+                fine = account.phase == Phase.CANCELLED if changed else account.over or found_over
+                require(fine, "a cancelled campaign goes on", command.campaign)
             case c.ChangeTasks(verb="retry") if account and account.phase != Phase.CANCELLED:
                 for task in tasks or range(len(account.states)):
                     untouched = self._changed_at.get((command.campaign, task), -1) < asked_at

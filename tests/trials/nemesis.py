@@ -103,8 +103,6 @@ class Nemesis:
 
     def _strike(self, fault: Fault, strike: Callable[[], None]) -> None:
         self._checker.seen[fault] += 1
-        if fault.startswith("node_") or fault in ("deposed", "rot"):
-            self._checker.exact_space = False
         strike()
 
     def _length_s(self) -> float:
@@ -197,6 +195,7 @@ class Nemesis:
     def _lose_outputs(self, node: StorageNode, keys: list[OutputKey]) -> None:
         for key in keys:
             del node.outputs[key.attempt]
+            self._checker.damaged.add(key.attempt)
             if not self._checker.holders(key.attempt):
                 self._checker.sole_copies_lost.add(key.attempt)
 

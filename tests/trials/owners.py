@@ -114,7 +114,7 @@ class Owners:
         def then(answer: Answer) -> None:
             self._done(command, asked_s, answer)
             if not (isinstance(answer, CarouselError) or command.dry_run):
-                self.meanings.answered(command, tasks, asked_at)
+                self.meanings.answered(command, tasks, asked_at, answer.changed)
 
         self.ask(make, then)
 

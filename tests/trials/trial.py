@@ -52,7 +52,8 @@ class Trial:
         self.nodes = nodes = Nodes(
             site.scenario, FileBatch(site.inventory), self.checker, shares, keeps_outputs=True
         )
-        self.checker.storage, self.checker.clock = nodes.storage, self.clock
+        self.checker.storage |= nodes.storage
+        self.checker.clock = self.clock
         for number, declared in enumerate(site.campaigns):
             name = declared.spec.name
             nodes.farm.scripts[name] = Script(number, name, declared.work, site.scenario.events)
@@ -61,7 +62,7 @@ class Trial:
         self.council = Council(
             self.clock, rng, nodes.settings(seed), self.checker, self.network, self.owners.answered
         )
-        self.checker.batch_s = self.council.batch_s
+        self.checker.recalls.batch_s = self.council.batch_s
         self._nemesis = Nemesis(rng, nodes, self.council, self.owners)
         self._audits = self._commits = 0
         self._progress_s = site.span_s

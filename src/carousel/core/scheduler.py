@@ -100,6 +100,8 @@ class Scheduler(Observed):
         context = self._context
         self.workforce.forget_offers()  # they have been judged
         self._follow_the_nodes()
+        if kept := self.buffer.count_on_spares():
+            self._returned(kept)
         self._settle_failures()  # before dispatch, so that no hopeless task gets a slot
         if context.now >= self._round_at:
             self._round()

@@ -354,6 +354,19 @@ class Buffer:
     def write_off(self, store: Store) -> None:
         self.removed(store, [*store.copies, *store.aside])
 
+    def count_on_spares(self) -> list[Copy]:
+        """Before any read is ordered: a marked copy may by now be the only one of a claimed file.
+        If its node is briefly away, the file waits for it. Return those that are within reach.
+        """
+        kept = []
+        for store in self.stores:
+            node = store.node
+            if store.marked and not node.given_up and (self.lost or not node.up):
+                for copy in list(store.marked.values()):
+                    if copy.file not in self.by_file and self._verdict(copy) is Verdict.KEEP:
+                        kept.append(self._reprieve(copy))
+        return [copy for copy in kept if copy.store.node.up]
+
     def send_deletes(self) -> list[Copy]:
         """Judge the marked copies on the nodes within reach. Return those that are kept."""
         kept: list[Copy] = []
@@ -426,7 +439,7 @@ class Buffer:
         if rival := self.by_file.get(copy.file):
             self.give_up(rival)  # it is only ordered, or its node is away
         self._move(copy, STAGED)
-        self.by_file[copy.file], self.servable_at[copy.file] = copy, True
+        self.by_file[copy.file], self.servable_at[copy.file] = copy, copy.store.node.up
         return copy
 
     def _move(self, copy: Copy, to: State) -> None:

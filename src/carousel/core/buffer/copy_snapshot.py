@@ -24,12 +24,13 @@ def take(context: Context, buffer: Buffer) -> None:
 
 
 def returned(context: Context, buffer: Buffer) -> list[Copy]:
-    """The copies in use that the log has as gone, or as written off with their node."""
+    """The copies within reach that the log has as gone, or as written off with their node."""
     snapshot = context.catalog.site.copies_listed or r.CopiesListed(0, 0, b"")
     listed = set(np.frombuffer(snapshot.copies, "<i8").tolist())
     return [
         copy
         for copy in buffer.by_file.values()
+        if copy.store.node.up
         if copy.id < copy.store.node.facts.write_off_floor
         or (copy.id < snapshot.floor and copy.id not in listed)
     ]
