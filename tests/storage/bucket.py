@@ -1,11 +1,14 @@
-"""As much of S3 as delivery uses, on loopback."""
+"""As much of S3, or of Google's XML API, as delivery uses, on loopback."""
 
 import asyncio
 import contextlib
 import hashlib
+import json
 from collections.abc import AsyncIterator
 
 from aiohttp import web
+from cryptography.hazmat.primitives.asymmetric import rsa
+from cryptography.hazmat.primitives.serialization import Encoding, NoEncryption, PrivateFormat
 
 from carousel.net.ports import free_port
 from tests.support import s3_servers
@@ -21,6 +24,18 @@ class Bucket:
         self.slow_upload = asyncio.Event()  # while it is clear, the first multipart upload waits
         self.slow_upload.set()
         self.uploads: list[dict[int, bytes]] = []
+        self.aborted: list[int] = []
+        self.google = False
+
+    def google_environment(self) -> dict[str, str]:
+        """With a key given, and this server as its issuer, no library asks anyone else."""
+        self.google, url = True, f"http://127.0.0.1:{self.port}"
+        private = rsa.generate_private_key(65537, 2048).private_bytes(
+            Encoding.PEM, PrivateFormat.PKCS8, NoEncryption()
+        )
+        key = {"client_email": "a@b.invalid", "token_uri": f"{url}/token"}
+        key |= {"private_key": private.decode()}
+        return {"STORAGE_EMULATOR_HOST": url, "GOOGLE_SERVICE_ACCOUNT_KEY": json.dumps(key)}
 
     @property
     def environment(self) -> dict[str, str]:
@@ -30,6 +45,7 @@ class Bucket:
     async def up(self) -> AsyncIterator[None]:
         app = web.Application(client_max_size=1 << 30)
         app.router.add_route("*", "/results/{key:.*}", self._handle)
+        app.router.add_post("/token", self._token)
         runner = web.AppRunner(app, shutdown_timeout=0.1)
         await runner.setup()
         await web.TCPSite(runner, "127.0.0.1", self.port).start()
@@ -38,10 +54,14 @@ class Bucket:
         finally:
             await runner.cleanup()
 
+    async def _token(self, request: web.Request) -> web.Response:
+        return web.json_response({"access_token": "made-up", "expires_in": 3_600})
+
     async def _handle(self, request: web.Request) -> web.Response:
         key, query, body = request.match_info["key"], request.query, await request.read()
         headers = {"ETag": hashlib.sha1(body).hexdigest()}
-        if request.method in self.forbidden:
+        stranger = self.google and request.headers.get("Authorization") != "Bearer made-up"
+        if stranger or request.method in self.forbidden:
             return web.Response(status=403, text="<Error><Code>AccessDenied</Code></Error>")
         if "uploads" in query:
             self.uploads.append({})
@@ -55,9 +75,12 @@ class Bucket:
             self.objects[key] = b"".join(part for _, part in sorted(self.uploads[number].items()))
             return web.Response(text="<Result><ETag>1</ETag></Result>")
         elif request.method == "PUT":
-            if key in self.objects and "If-None-Match" in request.headers:
+            condition = "x-goog-if-generation-match" if self.google else "If-None-Match"
+            if key in self.objects and condition in request.headers:
                 return web.Response(status=412)
             self.objects[key] = body[::-1] if self.garbles and len(body) > 100 else body
+        elif request.method == "DELETE" and "uploadId" in query:
+            self.aborted.append(int(query["uploadId"]))
         elif request.method == "DELETE":
             self.objects.pop(key, None)
         elif key not in self.objects:

@@ -15,7 +15,7 @@ from carousel.protocol import destination
 from carousel.protocol import storage as m
 from carousel.protocol.commands import Destination
 from carousel.protocol.worker import OutputFile
-from carousel.storage.export.bucket import PART_BYTES
+from carousel.storage.export.bucket import PART_BYTES, _same
 from carousel.storage.export.drafts import Drafts
 from carousel.storage.export.folder import Folder
 from carousel.storage.export.place import Draft
@@ -80,6 +80,19 @@ async def test_a_bucket_gets_each_file_once_it_is_up(rig, bucket):
             answer = await deliver(rig, "s3://results/run", *parcels)
             assert sorted(answer.delivered) == [1, 2], answer
     assert bucket.objects == {f"run/{path}": data for path, data in (ONE | TWO).items()}
+
+
+async def test_googles_store_gets_each_file_and_keeps_no_broken_upload(rig, bucket, monkeypatch):
+    for name, value in bucket.google_environment().items():
+        monkeypatch.setenv(name, value)
+    good, bad = await parcel(rig, 1, ONE | TWO), await parcel(rig, 2, {"bad": LARGE})
+    spoil_output(rig.site, "s1", 2)
+    async with bucket.up():
+        answer = await deliver(rig, "gs://results", good)
+        assert answer.delivered == [1], answer
+        assert (await deliver(rig, "gs://results", bad)).absent == [2]
+        await until(lambda: bucket.objects == ONE | TWO)  # once its reservation has gone
+    assert bucket.aborted == [1]
 
 
 @pytest.mark.parametrize("rival", [SMALL, LARGE[1:]], ids=["small", "large"])
@@ -195,6 +208,13 @@ async def test_nothing_at_the_destination_is_overwritten(rig, tmp_path, path):
 async def test_a_folder_that_has_gone_is_an_outage_and_is_not_made_again(rig, tmp_path):
     answer = await deliver(rig, tmp_path / "mount/out", await parcel(rig, 1, ONE), first=False)
     assert answer.outage and not answer.delivered and not (tmp_path / "mount").exists()
+
+
+@given(st.lists(st.binary(min_size=1, max_size=3)), st.lists(st.binary(min_size=1, max_size=3)))
+def test_streams_are_compared_however_they_are_cut(ours, theirs):
+    whole = b"".join(ours)
+    for other in (theirs, [whole], [whole[:1], whole[1:]], [whole[:-1]], [whole, b"x"]):
+        assert _same(iter(ours), iter(other)) == (whole == b"".join(other))
 
 
 async def test_a_corrupt_output_never_reaches_the_destination(rig, tmp_path):

@@ -38,6 +38,7 @@ from carousel.errors import (
     TooLarge,
     Unavailable,
 )
+from carousel.lane import Lane
 from carousel.net import http
 from carousel.net.process_pool import ProcessPool
 from carousel.net.security import Credential
@@ -57,6 +58,8 @@ __all__ = ["SMALL_BYTES", "Source", "SourceBroke", "StorageClient", "Stored"]
 log = logging.getLogger(__name__)
 
 T = TypeVar("T")
+
+LANE_PIECES = 8
 
 COPIES = 2
 RETRY = Backoff(0.02, 1)
@@ -264,16 +267,13 @@ class StorageClient:
     ) -> None:
         digest = hashlib.sha256()
         with contextlib.closing(streams.Splitter(files)) as splitter:
-
-            def check_and_keep(data: bytes | memoryview) -> None:
-                digest.update(data)
-                splitter(data)
-
-            get = wire.GetOutput(key)
+            get, sinks = wire.GetOutput(key), (digest.update, splitter)
             if sum(size for _, size in files) <= SMALL_BYTES:
-                check_and_keep((head := await self._ask(node, get)).data)
+                head = await self._ask(node, get)
+                for sink in sinks:
+                    sink(head.data)
             else:
-                head = await self._stream(node, lambda call: call.download(get, check_and_keep))
+                head = await self._stream(node, partial(_download_to_each, get, sinks))
             if digest.digest() != sha256:
                 await self._doubt_output(key, node, head.sha256)
             splitter.publish()
@@ -503,3 +503,16 @@ def _survey(folder: Path, names: Sequence[str]) -> tuple[bytes, list[OutputFile]
                 kept.append(piece)
         files.append(OutputFile(name, total_bytes - before_bytes, own.digest() if own else b""))
     return whole.digest(), files, b"".join(kept)
+
+
+def _download_to_each(get: wire.GetOutput, sinks: Sequence[streams.Sink], call: Call) -> wire.Reply:
+    """Receiving and each sink have a thread, so one large output goes at the slowest's pace."""
+    with contextlib.ExitStack() as stack:
+        lanes = [stack.enter_context(Lane[bytes](sink, LANE_PIECES)) for sink in sinks]
+
+        def share_out(data: bytes | memoryview) -> None:
+            piece = bytes(data)
+            for lane in lanes:
+                lane.add(piece)
+
+        return call.download(get, share_out)

@@ -227,11 +227,15 @@ def _placed(version: Version, task: str) -> list[tuple[str, OutputFile]]:
 
 
 def _store(url: str) -> Store:
-    """Each library takes a while to import, and most nodes need neither."""
+    """Each library takes a while to import, and most nodes need none."""
     if url.startswith("s3://"):
-        from carousel.storage.export.s3 import S3
+        from carousel.storage.export import s3
 
-        return S3(url)
-    from carousel.storage.export.clouds import Cloud
+        return s3.store(url)
+    if url.startswith("gs://"):
+        from carousel.storage.export import google
 
-    return Cloud(url)
+        return google.store(url)
+    from carousel.storage.export.azure import Azure
+
+    return Azure(url)

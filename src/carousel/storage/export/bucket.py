@@ -7,10 +7,12 @@ from functools import partial
 from typing import Protocol
 
 from carousel.errors import Conflict, Corrupt, Unavailable
+from carousel.lane import Lane
 from carousel.storage.export.place import Draft, Write
 
 PART_BYTES = 8 << 20  # of a multipart upload, or more if it would take too many
 MAX_PARTS = 9_000
+COMPARED_BYTES = 1 << 20
 _PROBE = b"a storage node is checking that it can deliver here"
 
 
@@ -87,7 +89,9 @@ class Bucket:
             self._store.upload(checked, max(PART_BYTES, -(-write.size // MAX_PARTS)))
         elif not self._store.put(path, b"".join(checked.pieces(PART_BYTES)), replace):
             return False
-        if self.sha256(path) != write.sha256:
+        # What was sent has been hashed, so a comparison does as well as a second hash.
+        same = _same(write.pieces(COMPARED_BYTES), self._store.get(path))
+        if not same and self.sha256(path) != write.sha256:
             self._store.delete(path)
             raise Unavailable(f"{path} did not read back as it was written")
         return True
@@ -113,11 +117,27 @@ class Bucket:
 def _checked(write: Write, piece_bytes: int) -> Iterator[bytes]:
     """It raises before an upload can be completed."""
     digest = hashlib.sha256()
-    for piece in write.pieces(piece_bytes):
-        digest.update(piece)
-        yield piece
+    with Lane[bytes](digest.update, 2) as hashing:
+        for piece in write.pieces(piece_bytes):
+            hashing.add(piece)
+            yield piece
     if digest.digest() != write.sha256:
         raise Corrupt(f"{write.draft.path} is not the file that was committed")
+
+
+def _same(ours: Iterator[bytes], theirs: Iterator[bytes] | None) -> bool:
+    """The two may be cut at different places."""
+    piece, at = b"", 0
+    for other in theirs or ():
+        view = memoryview(other)
+        while view:
+            if at == len(piece):
+                piece, at = next(ours, b""), 0
+            part, view = view[: len(piece) - at], view[len(piece) - at :]
+            if not (piece and piece.startswith(part, at)):
+                return False
+            at += len(part)
+    return theirs is not None and at == len(piece) and not any(ours)
 
 
 def _reservation(draft: Draft) -> str:

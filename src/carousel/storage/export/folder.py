@@ -3,14 +3,19 @@ right after they are delivered.
 """
 
 import errno
+import hashlib
 import os
+from collections.abc import Iterator
 from io import FileIO
 from pathlib import Path
 
 from carousel import files, streams
 from carousel.errors import Conflict, Corrupt, Unavailable
+from carousel.lane import Lane
 from carousel.storage.export.place import Draft, Write
 
+STRETCH_BYTES = 4 * streams.CHUNK_BYTES
+READ_BYTES = 1 << 20
 # About one path, not about the destination as a whole.
 _PATH_ERRORS = (errno.EEXIST, errno.ENOTDIR, errno.EISDIR, errno.ENAMETOOLONG, errno.EILSEQ)
 
@@ -50,13 +55,10 @@ class Folder:
         write.note(write.draft)
         part.unlink(missing_ok=True)
         try:
-            with FileIO(part, "x") as file:
-                sink = streams.PacedSink(file)
-                for piece in write.pieces(streams.CHUNK_BYTES):
-                    sink(piece)
-                os.fsync(file.fileno())
             # Reading the draft back checks the node's copy too, so each byte is hashed once.
-            if _read_back(part) != write.sha256:
+            with FileIO(part, "x+") as file:
+                sha256 = _write_and_read_back(file, write.pieces(streams.CHUNK_BYTES))
+            if sha256 != write.sha256:
                 raise Corrupt(f"{write.draft.path} did not read back as it was committed")
             (os.replace if replace else os.link)(part, target)  # a link never replaces
         except FileExistsError:
@@ -83,6 +85,28 @@ class Folder:
 
     def _part(self, draft: Draft) -> Path:
         return (self._root / draft.path).with_name(f".carousel-{draft.attempt}-{draft.node}.part")
+
+
+def _write_and_read_back(file: FileIO, pieces: Iterator[bytes]) -> bytes:
+    """Reading back follows the writes a stretch at a time, and hashing follows that."""
+    digest, descriptor, written_bytes, read_bytes = hashlib.sha256(), file.fileno(), 0, 0
+
+    def read_back(end: int) -> None:
+        nonlocal read_bytes
+        os.fsync(descriptor)
+        os.posix_fadvise(descriptor, 0, end, os.POSIX_FADV_DONTNEED)
+        while piece := os.pread(descriptor, min(READ_BYTES, end - read_bytes), read_bytes):
+            hashing.add(piece)
+            read_bytes += len(piece)
+
+    with Lane[bytes](digest.update, 8) as hashing, Lane(read_back, 3) as reading:
+        for piece in pieces:
+            streams.write_all(file, piece)
+            written_bytes += len(piece)
+            if not written_bytes % STRETCH_BYTES:
+                reading.add(written_bytes)
+        reading.add(written_bytes)
+    return digest.digest()
 
 
 def _read_back(path: Path) -> bytes:

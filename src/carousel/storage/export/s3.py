@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import threading
 from collections import deque
 from collections.abc import Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
@@ -17,7 +18,7 @@ from msgspec.structs import replace as changed
 from carousel.errors import Conflict, Unavailable
 from carousel.storage.export.place import Write
 
-PARTS_AT_ONCE = 2  # of one file
+PARTS_AT_ONCE = 12  # of all the files on their way to one destination
 READ_BYTES = 1 << 20
 MAX_KEY_BYTES = 1_024
 # Without the right to list a bucket, S3 answers 403 for a key that it lacks.
@@ -38,21 +39,26 @@ _CONFIG = Config(
 )
 
 
-class S3:
+def store(url: str) -> "S3":
     """Credentials, region and endpoint come from the storage node's environment."""
+    # botocore itself reads AWS_ENDPOINT_URL.
+    return S3(url, connect(os.environ.get("AWS_REGION"), os.environ.get("AWS_ENDPOINT"), Config()))
 
-    def __init__(self, url: str) -> None:
-        parts = urlsplit(url)
+
+def connect(region: str | None, endpoint: str | None, config: Config) -> Any:
+    try:
+        return botocore.session.Session().create_client(
+            "s3", region_name=region, endpoint_url=endpoint, config=_CONFIG.merge(config)
+        )
+    except (BotoCoreError, ValueError) as error:
+        raise Unavailable(f"the node's settings for the store are wrong: {error}") from None
+
+
+class S3:
+    def __init__(self, url: str, client: Any) -> None:
+        parts, self._client = urlsplit(url), client
         self._bucket, self._prefix = parts.netloc, unquote(parts.path).strip("/")
-        try:
-            self._client = botocore.session.Session().create_client(
-                "s3",
-                region_name=os.environ.get("AWS_REGION"),
-                endpoint_url=os.environ.get("AWS_ENDPOINT"),  # botocore reads AWS_ENDPOINT_URL
-                config=_CONFIG,
-            )
-        except (BotoCoreError, ValueError) as error:
-            raise Unavailable(f"the node's AWS settings are wrong: {error}") from None
+        self._turns = threading.Semaphore(PARTS_AT_ONCE)
 
     def exists(self, path: str) -> bool:
         return self._call("head_object", path, _ABSENT) is not None
@@ -69,21 +75,26 @@ class S3:
         path = write.draft.path
         upload_id = self._call("create_multipart_upload", path)["UploadId"]
         write.note(changed(write.draft, upload_id=upload_id))
+        upload: dict[str, Any] = {"UploadId": upload_id}
 
         def send(number: int, data: bytes) -> dict[str, Any]:
-            sent = self._call("upload_part", path, UploadId=upload_id, PartNumber=number, Body=data)
+            try:
+                sent = self._call("upload_part", path, **upload, PartNumber=number, Body=data)
+            finally:
+                self._turns.release()
             return {"PartNumber": number, "ETag": sent["ETag"]}
 
         parts: list[dict[str, Any]] = []
         sending: deque[Future[dict[str, Any]]] = deque()
         with ThreadPoolExecutor(PARTS_AT_ONCE, "upload") as threads:
             for number, data in enumerate(write.pieces(part_bytes), 1):
-                if len(sending) == PARTS_AT_ONCE:
-                    parts.append(sending.popleft().result())
+                self._turns.acquire()
                 sending.append(threads.submit(send, number, data))
+                while sending and sending[0].done():
+                    parts.append(sending.popleft().result())
             parts += [future.result() for future in sending]
         whole = {"Parts": parts}
-        self._call("complete_multipart_upload", path, UploadId=upload_id, MultipartUpload=whole)
+        self._call("complete_multipart_upload", path, **upload, MultipartUpload=whole)
 
     def abort(self, path: str, upload_id: str) -> None:
         self._call("abort_multipart_upload", path, (404,), UploadId=upload_id)

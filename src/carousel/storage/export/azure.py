@@ -1,4 +1,4 @@
-"""Google's and Azure's object stores, through obstore."""
+"""Azure's object store, through obstore."""
 
 import contextlib
 from collections.abc import Iterator
@@ -12,7 +12,7 @@ from carousel.storage.export.bucket import PART_BYTES
 from carousel.storage.export.place import Write
 
 
-class Cloud:
+class Azure:
     """Credentials come from the storage node's environment."""
 
     def __init__(self, url: str) -> None:
@@ -40,10 +40,10 @@ class Cloud:
             self._store.put(write.draft.path, pieces, chunk_size=part_bytes, max_concurrency=2)
 
     def abort(self, path: str, upload_id: str) -> None:
-        """obstore tells no upload's id."""
+        """Azure has no such call. It drops blocks that were never committed after a week."""
 
     def abort_all(self, path: str) -> None:
-        """obstore lists no uploads."""
+        """Committing a blob drops all its other blocks."""
 
     def delete(self, path: str) -> None:
         with _outages(), contextlib.suppress(FileNotFoundError):
