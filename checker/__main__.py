@@ -15,6 +15,10 @@ from checker.record import Recorder, read
 IDLE_LINKS = ("lo", "sit", "tunl", "ip6tnl", "gre", "erspan")
 
 
+def hosts(text: str) -> dict[str, str]:
+    return dict(pair.split("=") for pair in text.split(","))
+
+
 def parse() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="python -m checker", description=__doc__)
     parser.add_argument("--record", type=lambda text: Path(text).resolve(), required=True)
@@ -54,6 +58,10 @@ def parse() -> argparse.Namespace:
     command("local", "all of it on this machine, with a few faults", folder=Path)
     lab = command("lab", "as root under unshare: some faults", folder=Path, part=str, seed=int)
     lab.add_argument("faults", nargs="*", help="for `partial`: these, such as storage:hang@30")
+    far = command("far", "as root: this machine's share of a lab", folder=Path, part=str, seed=int)
+    far.add_argument("faults", nargs="*", help="as for `lab`")
+    far.add_argument("--name", required=True, help="this machine's: client, c1, s1, w1, tape...")
+    far.add_argument("--hosts", required=True, type=hosts, metavar="NAME=HOST,...")
     command("timed", "hold this record to the limits on time, too")
     return parser.parse_args()
 
@@ -89,6 +97,32 @@ def repaired(recorder: Recorder, args: argparse.Namespace) -> int:
     waited_s = recorder.now() - asked
     print(f"repaired in {waited_s:.1f} s; {view.committed:,} commits; {view.leader} leads")
     return 0
+
+
+def in_the_lab(recorder: Recorder, args: argparse.Namespace) -> None:
+    from checker import parts
+    from checker.lab import Lab
+    from checker.machines import Machine, Network
+
+    if [name for _, name in socket.if_nameindex() if not name.startswith(IDLE_LINKS)]:
+        raise SystemExit("run this under `unshare --net --mount`: it changes the firewall")
+    if args.part not in parts.PARTS:
+        raise SystemExit(f"the parts are {', '.join(parts.PARTS)}")
+    folder, names = args.folder.resolve(), enumerate(parts.names(args.part), start=1)
+    machines = [Machine(name, number, folder, args.record) for number, name in names]
+    lab = Lab(recorder, args.record, folder, machines, parts.files(args.part), Network())
+    parts.run(lab, args.part, args.seed, args.faults)
+
+
+def on_this_machine(recorder: Recorder, args: argparse.Namespace) -> None:
+    from checker import parts
+    from checker.far import FarLab
+
+    if args.part not in parts.FAR:
+        raise SystemExit(f"the parts for separate machines are {', '.join(parts.FAR)}")
+    folder, names, files = args.folder.resolve(), parts.names(args.part), parts.files(args.part)
+    lab = FarLab(recorder, args.record, folder, names, files, args.name, args.hosts)
+    parts.run(lab, args.part, args.seed, args.faults)
 
 
 def main() -> int:
@@ -143,16 +177,10 @@ def main() -> int:
             local.run(recorder, args.record, args.folder.resolve())
             return report(args.record)
         case "lab":
-            from checker import parts
-
-            if [name for _, name in socket.if_nameindex() if not name.startswith(IDLE_LINKS)]:
-                raise SystemExit("run this under `unshare --net --mount`: it changes the firewall")
-            if args.part not in parts.PARTS:
-                raise SystemExit(f"the parts are {', '.join(parts.PARTS)}")
-            parts.run(
-                recorder, args.record, args.folder.resolve(), args.part, args.seed, args.faults
-            )
+            in_the_lab(recorder, args)
             return report(args.record)
+        case "far":
+            on_this_machine(recorder, args)
     return 0
 
 

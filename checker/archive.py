@@ -1,6 +1,7 @@
 """Files that say who they are, so that a watcher knows a good copy by its bytes alone."""
 
 import hashlib
+import os
 import random
 from pathlib import Path
 
@@ -9,16 +10,26 @@ HEAD_BYTES = 16
 LARGE_EVERY = 200
 # Every task of some campaigns reads it.
 SHARED_FILE = 0
+# Every file, and the lab's caps and drives with them, is so many times larger.
+SCALE = int(os.environ.get("CHECKER_SCALE", 1))
 
 
 def name(number: int) -> str:
     return f"/{DATASET}/{number:07d}.dat"
 
 
-def content(number: int) -> bytes:
+def _recipe(number: int) -> tuple[random.Random, int]:
     draw = random.Random(number)
     large = number % LARGE_EVERY == LARGE_EVERY - 1
-    size_bytes = 1_200_000 if large else draw.randrange(5_000, 60_000)
+    return draw, SCALE * (1_200_000 if large else draw.randrange(5_000, 60_000))
+
+
+def size(number: int) -> int:
+    return HEAD_BYTES + _recipe(number)[1]
+
+
+def content(number: int) -> bytes:
+    draw, size_bytes = _recipe(number)
     return b"checker %07d\n" % number + draw.randbytes(size_bytes)
 
 
@@ -29,9 +40,9 @@ def digest(number: int) -> str:
 def identify(data: bytes) -> int | None:
     """The number of the file of which this is a whole and good copy."""
     word, _, digits = data[:HEAD_BYTES].strip().partition(b" ")
-    if word == b"checker" and digits.isdigit() and data == content(int(digits)):
-        return int(digits)
-    return None
+    if word != b"checker" or not digits.isdigit() or len(data) != size(number := int(digits)):
+        return None
+    return number if data == content(number) else None
 
 
 def write(folder: Path, files: int, first: int = 0) -> Path:

@@ -500,7 +500,7 @@ def delays_only_the_linked(h: History) -> Found:
 def reading(h: History, drives: dict, start: float, end: float) -> float:
     """The part of this time for which the drives read, going by when each copy was complete."""
     reads = (
-        (copy.came - len(archive.content(copy.file)) / drives["bytes_per_s"], copy.came)
+        (copy.came - archive.size(copy.file) / drives["bytes_per_s"], copy.came)
         for copy in h.copies
         if start < copy.came < end + CATCH_UP_S
     )

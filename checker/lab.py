@@ -4,10 +4,11 @@ import re
 import shutil
 import signal
 import time
-import tomllib
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import AbstractContextManager, ExitStack, contextmanager
+from operator import methodcaller
 from pathlib import Path
+from typing import TYPE_CHECKING, Any
 
 from carousel.client import Client
 from carousel.errors import Unavailable
@@ -15,15 +16,24 @@ from carousel.protocol.status import CampaignStatus
 from checker import access, archive, payload, repair, services
 from checker.load import Load
 from checker.local import noted, until
-from checker.machines import CAROUSEL, Machine, Network, call, corrupt
+from checker.machines import CAROUSEL, CLIENTS, Machine, Network, call, corrupt
 from checker.record import Recorder
+
+if TYPE_CHECKING:
+    from checker.far import Wire
 
 SHORT_S = 7
 OUTAGE_S = 15
 TIME_SCALE = 400
-SIZES = ["--cap=12MB", "--output-size=2GB", "--slots=0", f"--time-scale={TIME_SCALE}"]
 
 Held = Iterator[None]
+
+
+def scaled(megabytes: int) -> str:
+    return f"{megabytes * archive.SCALE}MB"
+
+
+SIZES = [f"--cap={scaled(12)}", "--output-size=2GB", "--slots=0", f"--time-scale={TIME_SCALE}"]
 
 
 def both_ways(one: Machine, others: list[Machine]) -> list[tuple[Machine, Machine]]:
@@ -31,12 +41,15 @@ def both_ways(one: Machine, others: list[Machine]) -> list[tuple[Machine, Machin
 
 
 class Lab:
+    one_disk = True  # every machine sees the same folders
+
     def __init__(
-        self, recorder: Recorder, record: Path, folder: Path, machines: list[Machine], files: int
-    ) -> None:
-        self.recorder, self.network, self.cluster = recorder, Network(), folder / "cluster"
+        self, recorder: Recorder, record: Path, folder: Path, machines: list[Machine], files: int,
+        network: "Network | Wire",
+    ) -> None:  # fmt: skip
+        self.recorder, self.network, self.cluster = recorder, network, folder / "cluster"
         self.machines = {machine.name: machine for machine in machines}
-        self.files, self._record, self._stack = files, record, ExitStack()
+        self.files, self.record, self._stack = files, record, ExitStack()
         self._services: dict[str, services.Service] = {}
 
     @contextmanager
@@ -53,35 +66,65 @@ class Lab:
         The load never reads the spare files, which have cartridges of their own. `store` adds an
         object store, and `dialect` puts the tape behind a site's REST API.
         """
+        folder = self.cluster.parent
+        self.keeper = CLIENTS if dialect else self.machines["tape"]
+        self.library = folder / ("site" if dialect else "tape/cluster") / "tape"
+        self.on(self.keeper, lambda: self._describe(options, drive_bytes_per_s, spare, dialect))
+        self._spread(self.keeper)
+        with self._stack:
+            if store:
+                self._serve("store", services.object_store(folder))
+            if dialect:
+                self._serve("site", self._tape_site(dialect))
+            self.client = self._stack.enter_context(Client(self.cluster))
+            self.owner = Load(self.recorder, self.client, self.record, self.files)
+            for machine in self.of():
+                self._install(machine)
+            self.until_whole("the first start")
+            self.on(CLIENTS, self._add_inventory)
+            yield
+
+    def on(self, machine: Machine, action: Callable[[], Any]) -> Any:
+        """Does it once, where that machine's files are. Its result must be fit for JSON."""
+        return action()
+
+    def _spread(self, keeper: Machine) -> None:
+        """Gives every machine the folder that `init` made on this one. Here they all share it."""
+
+    def _describe(
+        self, options: Sequence[str], drive_bytes_per_s: int | None, spare: int, dialect: str | None
+    ) -> None:
         hosts = [
             f"--{option}={','.join(machine.address for machine in self.of(kind))}"
             for option, kind in (("coordinators", "coordinator"), ("storage", "storage"))
         ]
         self.carousel("init", *hosts, *SIZES, *options, "--tls")
+        folder, config = self.cluster.parent, self.cluster / "cluster.toml"
         if drive_bytes_per_s:
-            config, key = self.cluster / "cluster.toml", "drive_bytes_per_s = "
-            config.write_text(re.sub(key + r"\d+", f"{key}{drive_bytes_per_s}", config.read_text()))
-        self.carousel("library", "ingest", archive.write(self.cluster.parent, self.files))
-        listings = [self.cluster / f"{archive.DATASET}.csv"]
+            key, rate = "drive_bytes_per_s = ", drive_bytes_per_s * archive.SCALE
+            config.write_text(re.sub(key + r"\d+", f"{key}{rate}", config.read_text()))
+        self.carousel("library", "ingest", archive.write(folder, self.files))
         if spare:
-            raw = archive.write(self.cluster.parent / "spare", spare, first=self.files)
-            listings.append(self.cluster / "spare.csv")
-            self.carousel(
-                "library", "ingest", raw, "--inventory", listings[1], "--cartridge-size=4MB"
+            raw = archive.write(folder / "spare", spare, first=self.files)
+            listing, size = self.cluster / "spare.csv", f"--cartridge-size={scaled(4)}"
+            self.carousel("library", "ingest", raw, "--inventory", listing, size)
+        if dialect:
+            # The library goes to a site, and the cluster's tape service becomes a gateway to it.
+            (self.cluster / "tape").rename(folder / "library")
+            shutil.copytree(self.cluster, folder / "site")
+            (folder / "library").rename(self.library)
+            token = self.cluster / "site.token"
+            token.write_text("checker")
+            gateway = (
+                f'[tape]\nkind = "rest"\nurl = "http://127.0.0.1:{services.SITE_PORT}"\n'
+                f'token_file = "{token}"\nstaged_bytes = "{scaled(50)}"\n'
+                f"time_scale = {TIME_SCALE}\n\n"
             )
-        with self._stack:
-            if store:
-                self._serve("store", services.object_store(self.cluster.parent))
-            if dialect:
-                self._serve("site", self._tape_site(dialect))
-            self.client = self._stack.enter_context(Client(self.cluster))
-            self.owner = Load(self.recorder, self.client, self._record, self.files)
-            for machine in self.of():
-                self._install(machine)
-            until(self.whole, "the first start")
-            for listing in listings:
-                self.client.add_inventory(listing)
-            yield
+            config.write_text(re.sub(r"\[tape\]\n(.+\n)+\n", gateway, config.read_text()))
+
+    def _add_inventory(self) -> None:
+        for listing in sorted(self.cluster.glob("*.csv")):
+            self.client.add_inventory(listing)
 
     def _serve(self, name: str, service: services.Service) -> None:
         service.start()
@@ -89,24 +132,18 @@ class Lab:
         self._services[name] = service
 
     def _tape_site(self, dialect: str) -> services.Service:
-        """Gives the library to a site, and makes the cluster's tape service a gateway to it."""
-        site, config = self.cluster.parent / "site", self.cluster / "cluster.toml"
-        shutil.copytree(self.cluster, site)
-        token = site / "site.token"
-        token.write_text("checker")
-        gateway = (
-            f'[tape]\nkind = "rest"\nurl = "http://127.0.0.1:{services.SITE_PORT}"\n'
-            f'token_file = "{token}"\nstaged_bytes = 50_000_000\ntime_scale = {TIME_SCALE}\n\n'
-        )
-        config.write_text(re.sub(r"\[tape\]\n(.+\n)+\n", gateway, config.read_text()))
+        site, token = self.library.parent, self.cluster / "site.token"
         words = [CAROUSEL, "library", "serve", "--cluster", site, "--dialect", dialect]
         words += ["--token-file", token, "--port", services.SITE_PORT]
         return services.Service(words, services.SITE_PORT, site / "site.log")
 
     def strike_service(self, name: str, how: str, seconds: float = SHORT_S) -> None:
-        with noted(self.recorder, "service", name, how):
+        def hold() -> None:
             with self._services[name].struck(how):
                 time.sleep(seconds)
+
+        with noted(self.recorder, "service", name, how):
+            self.on(CLIENTS, hold)
             self.mend()
 
     def _install(self, machine: Machine) -> None:
@@ -116,7 +153,7 @@ class Lab:
         machine.start()
 
     def add(self, name: str) -> None:
-        machine = Machine(name, len(self.machines) + 1, self.cluster.parent, self._record)
+        machine = Machine(name, len(self.machines) + 1, self.cluster.parent, self.record)
         self.carousel("node", "add", name, "--host", machine.address)
         self._install(machine)
         self.mend()
@@ -143,7 +180,9 @@ class Lab:
         return [m for m in self.machines.values() if m.kind in kinds or not kinds]
 
     def find(self, who: str) -> Machine:
-        roles = {c.role: c.name for c in self.client.status().coordinators}
+        roles = self.on(
+            CLIENTS, lambda: {c.role: c.name for c in self.client.status().coordinators}
+        )
         return self.machines[roles.get(who, who)]
 
     def _look(self) -> repair.View:
@@ -152,11 +191,14 @@ class Lab:
     def whole(self) -> bool:
         return not self._look().pending(len(self.of("worker")))
 
+    def until_whole(self, what: str) -> None:
+        self.on(CLIENTS, lambda: until(self.whole, what))
+
     def mend(self) -> None:
         """Starts what has stopped, as systemd would, and waits for repairs and new commits."""
         for machine in self.of():
             machine.start()
-        repair.wait(self._look, len(self.of("worker")))
+        self.on(CLIENTS, lambda: repair.wait(self._look, len(self.of("worker"))).leader)
 
     @contextmanager
     def stopped(self, machine: Machine, how: str) -> Held:
@@ -168,7 +210,7 @@ class Lab:
     @contextmanager
     def powered_off(self, machines: list[Machine]) -> Held:
         with self.network.dropping([link for m in machines for link in both_ways(m, self.of())]):
-            for step in (Machine.halt, Machine.lose_unsynced, Machine.remount):
+            for step in map(methodcaller, ("halt", "lose_unsynced", "remount")):
                 for machine in machines:
                     step(machine)
             yield
@@ -225,14 +267,14 @@ class Lab:
 
     def unlinked(self, one: Machine, other: Machine) -> AbstractContextManager:
         """Cuts two coordinators apart, and leaves their etcd members in touch."""
-        config = tomllib.loads((one.cluster / "cluster.toml").read_text())
+        config = access.config(self.cluster)
         ports = ",".join({str(c["port"]) for c in config["coordinator"]})
         return self.network.dropping(both_ways(one, [other]), ports)
 
     def holding(self, m: Machine, how: str) -> AbstractContextManager:
         others = [other for other in self.of() if other is not m]
         peers = [other for other in self.of("coordinator") if other is not m]
-        config = tomllib.loads((m.cluster / "cluster.toml").read_text())
+        config = access.config(self.cluster)
         etcd_ports = ",".join({str(c["etcd_peer_port"]) for c in config["coordinator"]})
         ways: dict[str, Callable[[], AbstractContextManager]] = {
             "pause": lambda: m.signalled(signal.SIGSTOP, node=True, etcd=True),

@@ -72,7 +72,7 @@ class Machine:
         call(CAROUSEL, "bundle", part, "--to", self.cluster, "--cluster", origin)
         if self.kind == "coordinator":
             shutil.move(self.cluster / "data" / self.name, self.data)
-        elif self.kind == "tape":
+        elif self.kind == "tape" and (origin / "tape").exists():
             shutil.copytree(origin / "tape", self.cluster / "tape")
         call("sync", "--file-system", self.disk)
 
@@ -246,15 +246,14 @@ class Machine:
 CLIENTS = Machine("-", 0, Path(), Path())
 
 
-class Network:
+class Firewall:
+    """Holds rules on what this machine receives."""
+
     def __init__(self) -> None:
-        call("ip", "link", "set", "lo", "up", "mtu", MTU)
-        marks = [f"meta skgid {FIRST_GROUP + n} ct mark set {n}" for n in range(1, MOST_MACHINES)]
         self._nft(
             "add table ip lab",
-            "add chain ip lab marks { type filter hook output priority 0; }",
             "add chain ip lab cuts { type filter hook input priority 0; }",
-            *(f"add rule ip lab marks ct state new {mark}" for mark in marks),
+            "flush chain ip lab cuts",
         )
 
     def _nft(self, *lines: str) -> None:
@@ -267,6 +266,17 @@ class Network:
             yield
         finally:
             self._nft("flush chain ip lab cuts")
+
+
+class Network(Firewall):
+    def __init__(self) -> None:
+        super().__init__()
+        call("ip", "link", "set", "lo", "up", "mtu", MTU)
+        marks = [f"meta skgid {FIRST_GROUP + n} ct mark set {n}" for n in range(1, MOST_MACHINES)]
+        self._nft(
+            "add chain ip lab marks { type filter hook output priority 0; }",
+            *(f"add rule ip lab marks ct state new {mark}" for mark in marks),
+        )
 
     def losing(self, percent: int) -> AbstractContextManager:
         return self._rules(f"numgen random mod 100 < {percent} drop")

@@ -8,13 +8,13 @@ from contextlib import AbstractContextManager, ExitStack, contextmanager, suppre
 from functools import partial
 
 from checker import archive
-from checker.lab import Lab, both_ways
+from checker.lab import Lab, both_ways, scaled
 from checker.local import noted, until
 from checker.machines import CLIENTS, Machine
 
 NAMES = [*(f"s{number + 1}" for number in range(12)), "tape", "w1", "w2", "w3"]
 FILES = 3_000
-CAP = "--cap=24MB"
+CAP = f"--cap={scaled(24)}"
 DRIVE_BYTES_PER_S = 2_500  # 1 MB/s on the wall clock, so that tape is a little ahead of the slots
 FAULTS = 10
 CALM_S = 10
@@ -88,7 +88,9 @@ def _victim(lab: Lab, rng: random.Random, who: str) -> Machine | None:
         return lab.find(who)
     machines = lab.of(who)
     rng.shuffle(machines)
-    return max(machines, key=_has_hot_file) if who == "storage" else machines[0]
+    if who == "storage":
+        return max(machines, key=lambda node: lab.on(node, partial(_has_hot_file, node)))
+    return machines[0]
 
 
 def _has_hot_file(node: Machine) -> bool:
@@ -136,9 +138,9 @@ def _failovers(lab: Lab, leader: Machine, until_s: float) -> Iterator[None]:
         leader.stop()
         time.sleep(FAILOVER_GAP_S / 4)
         leader.start()
-        if time.monotonic() + FAILOVER_GAP_S > until_s:
+        if lab.on(CLIENTS, lambda: time.monotonic() + FAILOVER_GAP_S > until_s):
             break
         time.sleep(FAILOVER_GAP_S * 3 / 4)
-        until(rejoined, "the last leader to rejoin")
+        lab.on(CLIENTS, lambda: until(rejoined, "the last leader to rejoin"))
         leader = lab.find("leader")
     yield

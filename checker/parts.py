@@ -4,14 +4,11 @@ import functools
 import json
 import time
 from contextlib import ExitStack
-from pathlib import Path
 
 from checker import archive, partial, restored, scenes, services
-from checker.lab import OUTAGE_S, SHORT_S, Lab, both_ways
-from checker.load import fetch
+from checker.lab import OUTAGE_S, SHORT_S, Lab, both_ways, scaled
 from checker.local import LAST_SAMPLE_S, checker, noted, until
-from checker.machines import POOL, Machine
-from checker.record import Recorder
+from checker.machines import CLIENTS, POOL, Machine
 
 OTHERS = ["s1", "s2", "s3", "s4", "tape", "w1", "w2"]
 FILES = 1500
@@ -176,9 +173,7 @@ def upkeep(lab: Lab) -> None:
     # A drained disk holds nothing that is needed, so it does not count as a second loss.
     with lab.struck(drained, lab.find("s1"), how="wipe"):
         lab.carousel("node", "drain", drained.name, "--undo")
-    with noted(lab.recorder, "backup", "catalog", "take"):
-        lab.carousel("backup", lab.cluster / "catalog.tar")
-    time.sleep(OUTAGE_S)
+    back_up(lab)
 
 
 def reads(lab: Lab) -> None:
@@ -255,6 +250,36 @@ def gateway(lab: Lab) -> None:
     blackout(lab, "power-all", never_back=[])
 
 
+def everything(lab: Lab) -> None:
+    """Five coordinators, a site's REST API and productions together, under one of each fault."""
+    lab.save_disks("coordinator", "storage", "tape")
+    for number, how in enumerate(("kill", "pause", "cut", "power", "wipe", "rollback")):
+        with lab.struck(lab.find("leader"), lab.find("follower"), how=how):
+            time.sleep(SHORT_S)
+        lab.strike(f"s{number % 4 + 1}", how)
+    for who, how in (
+        ("leader", "mute"), ("leader", "cut-storage"), ("s3", "cut-coordinators"),
+        ("tape", "wipe"), ("tape", "cut"), ("w1", "power"), ("w2", "pause"),
+    ):  # fmt: skip
+        lab.strike(who, how)
+    for service in ("store", "site"):
+        lab.strike_service(service, "kill")
+    stale_majority(lab, "old")
+    blackout(lab, "power-all", never_back=[])
+    scenes.end_productions(lab)
+    back_up(lab)
+
+
+def troubles(lab: Lab) -> None:
+    """One each of the scenes of `retries`, `reads`, `outputs` and `stalls`."""
+    with scenes.with_no_retries(lab, "no-retries", range(1, FILES // 3), 1.0):
+        lab.strike("s1", "power")
+        lab.strike("w1", "kill")
+        scenes.full_disks(lab)
+    scenes.bad_tape(lab, "corrupt", archive.LARGE_EVERY - 1, FILES // 2)
+    scenes.stall(lab, "paused", range(3, FILES, 5))
+
+
 def stale_majority(lab: Lab, label: str | None) -> None:
     """A majority starts, and none of it has what was acknowledged last."""
     spoiled, *rest = lab.of("coordinator")
@@ -286,39 +311,42 @@ def lose_two_disks(lab: Lab) -> None:
     """Past the assumptions, once the books are closed: what is gone must be called gone."""
     gone = lab.of("storage")[:2]
     for machine in gone:
-        machine.stop()
+        lab.on(machine, machine.stop)
     for machine in gone:
         machine.replace_disk(None)
         machine.start()
-    until(lambda: any(c.outputs_lost for c in lab.client.status().campaigns), "an output's loss")
-    lab.client.audit()
-    until(lab.whole, "the other outputs to be repaired")
-    status = lab.client.status()
-    for name in (campaign.name for campaign in status.campaigns):
-        rows = lab.client.manifest(name).select(["task", "sha256", "output"]).to_pylist()
-        fetched = fetch(lab.client, name)
-        lab.recorder.add("loss", campaign=name, rows=rows, alarms=status.alarms, **fetched)
+    scenes.losses(lab)
+
+
+def back_up(lab: Lab) -> None:
+    with noted(lab.recorder, "backup", "catalog", "take"):
+        lab.on(lab.machines["c1"], lambda: lab.carousel("backup", lab.cluster / "catalog.tar"))
+    time.sleep(OUTAGE_S)
 
 
 def restore(lab: Lab) -> None:
     """Once the books are closed, every coordinator's disk is lost, and the backup takes over."""
-    before = [path for machine in lab.of("storage") for path in machine.large_outputs()]
+
+    def large_outputs() -> set[str]:
+        listed = (lab.on(m, lambda m=m: [*map(str, m.large_outputs())]) for m in lab.of("storage"))
+        return set().union(*listed)
+
+    before = large_outputs()
     first, *_ = coordinators = lab.of("coordinator")
     for machine in coordinators:
-        machine.stop()
+        lab.on(machine, machine.stop)
     for machine in coordinators:
         machine.replace_disk(None)
-    where = ["--name", first.name, "--data", first.data]
-    report = first.carousel("restore", lab.cluster / "catalog.tar", *where, "--yes", "--json")
+    words = [lab.cluster / "catalog.tar", "--name", first.name, "--data", first.data]
+    report = lab.on(first, lambda: first.carousel("restore", *words, "--yes", "--json"))
     for machine in coordinators:
         machine.start()
-    until(lab.whole, "the restored cluster")
-    found = restored.look(lab.client)
+    lab.until_whole("the restored cluster")
     lab.recorder.add(
         "restore",
         lost_entries=json.loads(report)["lost_entries"],
-        **found,
-        collected=[str(path) for path in before if not path.exists()],
+        **lab.on(CLIENTS, lambda: restored.look(lab.client)),
+        collected=sorted(before - large_outputs()),
     )
 
 
@@ -343,53 +371,82 @@ PARTS = (
             retries,
             stalls,
             productions,
+            everything,
+            troubles,
         )
     }
     | {"partial": partial.run}
     | dict.fromkeys(DIALECTS, gateway)
 )
+STALLING = {
+    "options": [f"--pool={POOL}", f"--pool={scenes.EMPTY_POOL}"],
+    "spare": scenes.SPARE_FILES,
+}
 SITES = {
     **{dialect: {"dialect": dialect} for dialect in DIALECTS},
     "productions": {"store": True},
     "partial": {"options": [partial.CAP], "drive_bytes_per_s": partial.DRIVE_BYTES_PER_S},
     # 200 kB/s on the wall clock. The reads ordered ahead, an eighth of the room, then last 15 s.
-    "drives": {"options": ["--cap=100MB"], "drive_bytes_per_s": 500},
+    "drives": {"options": [f"--cap={scaled(100)}"], "drive_bytes_per_s": 500},
     "outputs": {"options": ["--output-size=15MB"]},
-    "stalls": {
-        "options": [f"--pool={POOL}", f"--pool={scenes.EMPTY_POOL}"],
-        "spare": scenes.SPARE_FILES,
-    },
+    "stalls": STALLING,
+    "troubles": STALLING | {"dialect": "eos"},
+    "everything": {"dialect": "dcache", "store": True},
 }
 # These break promises on purpose, so they come after the load and its polls have ended.
-EPILOGUES = {"storage": lose_two_disks, "upkeep": restore}
+EPILOGUES = {
+    "storage": lose_two_disks,
+    "troubles": lose_two_disks,
+    "upkeep": restore,
+    "everything": restore,
+}
 
 
-def run(
-    recorder: Recorder, record: Path, folder: Path, part: str, seed: int, faults: list[str]
-) -> None:
+# Those whose faults and scenes all work across machines.
+FAR = [
+    "crashes", "partitions", "storage", "outages", "five", "drives", "retries", "stalls",
+    "productions", "partial", *DIALECTS, "everything", "troubles",
+]  # fmt: skip
+
+
+def names(part: str) -> list[str]:
+    """Of the part's machines."""
+    coordinators = 5 if part in ("five", "everything") else 3
+    others = partial.NAMES if part == "partial" else OTHERS
+    return [f"c{number + 1}" for number in range(coordinators)] + others
+
+
+def files(part: str) -> int:
+    return partial.FILES if part == "partial" else FILES
+
+
+def run(lab: Lab, part: str, seed: int, faults: list[str]) -> None:
     """`faults` are for the part `partial`, in place of those that the seed would draw."""
-    others, files, schedule = OTHERS, FILES, PARTS[part]
+    schedule, site = PARTS[part], SITES.get(part, {})
     if part == "partial":
-        others, files = partial.NAMES, partial.FILES
         schedule = functools.partial(partial.run, seed=seed, chosen=faults)
-    names = [f"c{number + 1}" for number in range(5 if part == "five" else 3)] + others
-    machines = [Machine(name, n, folder, record) for n, name in enumerate(names, start=1)]
-    lab = Lab(recorder, record, folder, machines, files)
-    library = folder / ("site" if part in DIALECTS else "tape/cluster") / "tape"
     produce = []
-    if part == "productions":
-        produce = ["--produce", folder / "delivered", f"s3://{services.BUCKET}"]
-    with lab.running(**SITES.get(part, {})):
-        recorder.add("tapes", sha256=archive.fingerprint(library))
-        with (
-            checker(record, "poll", lab.cluster),
-            checker(record, "load", lab.cluster, files, seed, *produce) as load,
-        ):
-            played = lab.attempt(Lab.mend) and lab.attempt(schedule)
-            (record / "stop").touch()
-            load.wait()
+    if site.get("store"):
+        shared = [lab.cluster.parent / "delivered"] if lab.one_disk else []
+        produce = ["--produce", *shared, f"s3://{services.BUCKET}"]
+
+    def read_tapes() -> None:
+        lab.recorder.add("tapes", sha256=archive.fingerprint(lab.library))
+
+    with lab.running(**site), ExitStack() as clients:
+
+        def begin_load() -> None:
+            clients.enter_context(checker(lab.record, "poll", lab.cluster))
+            words = [lab.cluster, lab.files, seed, *produce]
+            clients.callback(clients.enter_context(checker(lab.record, "load", *words)).wait)
+            clients.callback((lab.record / "stop").touch)
+
+        lab.on(lab.keeper, read_tapes)
+        lab.on(CLIENTS, begin_load)
+        played = lab.attempt(Lab.mend) and lab.attempt(schedule)
+        lab.on(CLIENTS, clients.close)
         time.sleep(LAST_SAMPLE_S)
         if played and part in EPILOGUES:
             lab.attempt(EPILOGUES[part])
             time.sleep(LAST_SAMPLE_S)
-    recorder.add("tapes", sha256=archive.fingerprint(library))
+    lab.on(lab.keeper, read_tapes)

@@ -5,23 +5,25 @@ The last few scenes only prepare for a node's fault.
 """
 
 import csv
+import functools
 import os
 import re
 import signal
 import subprocess
 import time
-import tomllib
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
 import msgspec
 
-from checker import archive, payload
+from checker import access, archive, payload
+from checker.history import PRODUCED
 from checker.judge import GO_ON_S
 from checker.lab import Held, Lab
+from checker.load import fetch
 from checker.local import noted, until
-from checker.machines import Machine
+from checker.machines import CLIENTS, Machine
 from checker.watch import Folder
 
 TASK_S = 0.2
@@ -46,14 +48,26 @@ NEAR_FILES = 120
 # More than can dial a follower that relays nobody: the other 9 nodes, 2 etcds and 3 clients.
 RELAY_CALLERS = 20
 HEARD_MS = 1000
+REDO_WITHIN_S = 3
 # Half of the workers that the leader moves at a time.
 MOVED = 10
+
+
+def by_the_client(scene: Callable[..., None]) -> Callable[..., None]:
+    """On separate machines the others wait meanwhile."""
+
+    @functools.wraps(scene)
+    def play(lab: Lab, *words: object, **options: object) -> None:
+        lab.on(CLIENTS, lambda: scene(lab, *words, **options))
+
+    return play
 
 
 def singles(files: Iterable[int]) -> dict[str, list[int]]:
     return {f"t{n}": [n] for n in files}
 
 
+@by_the_client
 def look(lab: Lab, **facts: object) -> None:
     """Records a whole status, and the tasks that are neither committed nor given up."""
     status, left = lab.client.status(), {}
@@ -68,6 +82,7 @@ def look(lab: Lab, **facts: object) -> None:
     lab.recorder.add("look", status=msgspec.to_builtins(status), left=left, **facts)
 
 
+@by_the_client
 def until_still(lab: Lab) -> None:
     seen, moved_at = None, time.monotonic()
 
@@ -84,13 +99,21 @@ def until_still(lab: Lab) -> None:
 @contextmanager
 def with_no_retries(lab: Lab, name: str, files: range, task_s: float) -> Held:
     """A campaign that must come through what happens here with no retry to spend."""
-    lab.owner.submit(name, singles(files), task_s, f"priority = 1\n{NO_RETRIES}")
-    until(lambda: lab.campaign(name).running > 0, "its first tasks")
+
+    def begin() -> None:
+        lab.owner.submit(name, singles(files), task_s, f"priority = 1\n{NO_RETRIES}")
+        until(lambda: lab.campaign(name).running > 0, "its first tasks")
+
+    def end() -> None:
+        until(lambda: not lab.campaign(name).open, "its last tasks", STILL_WITHIN_S)
+
+    lab.on(CLIENTS, begin)
     yield
-    until(lambda: not lab.campaign(name).open, "its last tasks", STILL_WITHIN_S)
+    lab.on(CLIENTS, end)
     look(lab)
 
 
+@by_the_client
 def stall(lab: Lab, how: str, files: range) -> None:
     """A campaign holds on to these files, until it is suspended."""
     lab.owner.submit(how, singles(files), TASK_S, STALLS[how])
@@ -142,7 +165,7 @@ def cartridge_of(lab: Lab, file: int) -> tuple[Path, list[int]]:
     """The file of the cartridge that holds this file, and all files on it, in order."""
     with (lab.cluster / f"{archive.DATASET}.csv").open() as listing:
         places = {int(Path(row["file"]).stem): row["cartridge"] for row in csv.DictReader(listing)}
-    (path,) = (lab.machines["tape"].cluster / "tape").glob(f"{places[file]}.*")
+    (path,) = lab.library.glob(f"{places[file]}.*")
     return path, sorted(n for n, cartridge in places.items() if cartridge == places[file])
 
 
@@ -159,7 +182,7 @@ def spoiled(lab: Lab, how: str, file: int) -> Iterator[tuple[Path, list[int]]]:
         if how == "short":
             del data[middle:]
             break
-    good, draft = (lab.machines["tape"].home / f"{path.name}.{end}" for end in ("good", "bad"))
+    good, draft = (lab.cluster.parent / f"{path.name}.{end}" for end in ("good", "bad"))
     good.hardlink_to(path)
     if how == "unreadable":
         path.unlink()
@@ -173,6 +196,7 @@ def spoiled(lab: Lab, how: str, file: int) -> Iterator[tuple[Path, list[int]]]:
         good.replace(path)
 
 
+@by_the_client
 def bad_tape(lab: Lab, how: str, *files: int) -> None:
     """`bad-mount` spoils a whole cartridge until it is first read; the others last."""
     tasks = singles(n for file in files for n in range(file - NEAR_FILES, file + NEAR_FILES)) | {
@@ -202,9 +226,10 @@ def bad_tape(lab: Lab, how: str, *files: int) -> None:
     until(retried, "the held tasks to commit", STILL_WITHIN_S)
 
 
+@by_the_client
 def streaming(lab: Lab) -> None:
     """Waits until every drive reads, with reads queued and much left to do."""
-    config = tomllib.loads((lab.cluster / "cluster.toml").read_text())["tape"]
+    config = access.config(lab.cluster)["tape"]
     status = lab.client.status()
     if status.tape.bytes_to_read < status.archive_bytes / 2:
         lab.owner.submit(f"sweep{len(status.campaigns)}", singles(range(1, lab.files)), TASK_S)
@@ -217,6 +242,33 @@ def streaming(lab: Lab) -> None:
     until(busy, "every drive to read")
     rate = config["drive_bytes_per_s"] * config["time_scale"]
     lab.recorder.add("drives", count=config["drives"], bytes_per_s=rate)
+
+
+@by_the_client
+def end_productions(lab: Lab) -> None:
+    """A restore does not undo their deliveries and removals, so they end before the backup."""
+    (lab.record / "stop-productions").touch()
+
+    def ended() -> bool:
+        campaigns = lab.client.status().campaigns
+        return all(c.finished_at for c in campaigns if c.name.startswith(PRODUCED))
+
+    for _ in range(2):  # one may have been between its end and its redo
+        time.sleep(REDO_WITHIN_S)
+        until(ended, "the productions to end")
+
+
+@by_the_client
+def losses(lab: Lab) -> None:
+    """Records what the cluster says of each campaign, once it has found outputs lost."""
+    until(lambda: any(c.outputs_lost for c in lab.client.status().campaigns), "an output's loss")
+    lab.client.audit()
+    until(lab.whole, "the other outputs to be repaired")
+    status = lab.client.status()
+    for name in (campaign.name for campaign in status.campaigns):
+        rows = lab.client.manifest(name).select(["task", "sha256", "output"]).to_pylist()
+        fetched = fetch(lab.client, name)
+        lab.recorder.add("loss", campaign=name, rows=rows, alarms=status.alarms, **fetched)
 
 
 def holder(nodes: list[Machine], file: int) -> Machine | None:

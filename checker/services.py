@@ -3,9 +3,11 @@
 import os
 import signal
 import socket
+import socketserver
 import subprocess
+import threading
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 from checker.local import until
@@ -28,12 +30,12 @@ class Service:
     """A server on loopback."""
 
     def __init__(self, words: list, port: int, log: Path) -> None:
-        self._words, self._port, self._log = list(map(str, words)), port, log
+        self._words, self.port, self._log = list(map(str, words)), port, log
 
     def start(self) -> None:
         def listening() -> bool:
             with socket.socket() as caller:
-                return caller.connect_ex(("127.0.0.1", self._port)) == 0
+                return caller.connect_ex(("127.0.0.1", self.port)) == 0
 
         with self._log.open("a") as log:
             self._process = subprocess.Popen(self._words, stdout=log, stderr=log)
@@ -54,6 +56,35 @@ class Service:
             self.stop()
             yield
             self.start()
+
+
+@contextmanager
+def tunnel(near: tuple[str, int], far: tuple[str, int]) -> Iterator[None]:
+    """Passes each connection to `near` on to `far`."""
+
+    def pump(source: socket.socket, sink: socket.socket) -> None:
+        sink.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        with suppress(OSError):
+            while data := source.recv(2**20):
+                sink.sendall(data)
+        with suppress(OSError):
+            sink.shutdown(socket.SHUT_RDWR)
+
+    def join(caller: socket.socket, *_: object) -> None:
+        with suppress(OSError), socket.create_connection(far) as onward:
+            threading.Thread(target=pump, args=(caller, onward), daemon=True).start()
+            pump(onward, caller)
+
+    class Server(socketserver.ThreadingTCPServer):
+        allow_reuse_address = daemon_threads = True
+        request_queue_size = 1024
+
+    with Server(near, join) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        try:
+            yield
+        finally:
+            server.shutdown()
 
 
 def object_store(folder: Path) -> Service:
