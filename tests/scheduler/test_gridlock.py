@@ -184,7 +184,7 @@ def test_copies_that_were_gone_and_return_to_leave_no_way_at_all_are_written_off
 
 
 def test_copies_that_no_census_has_as_gone_are_kept_even_then_and_why_names_the_cure(monkeypatch):
-    monkeypatch.setattr(copy_snapshot, "MAX_COPIES", -1)
+    monkeypatch.setattr(copy_snapshot, "take", lambda *_: True)
     site = with_old_copies(groups(range(18), 6), [0, 6, 12])
     site.wait(5_000)
     assert {0, 6, 12} <= {copy.file for copy in site.nodes.storage["s1"].staged.values()}

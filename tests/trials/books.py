@@ -1,9 +1,11 @@
 """What the durable log means, worked out with plain sets and none of the catalog's code."""
 
+import zlib
 from array import array
 from collections import Counter
 from collections.abc import Sequence
 from dataclasses import dataclass, field
+from itertools import accumulate
 
 from carousel.core.catalog import records as r
 from carousel.core.catalog.records import Phase, TaskState
@@ -129,7 +131,8 @@ class Books:
                 self.nodes += [name] * (name not in self.nodes)
                 self.written_off.discard(name)
             case r.CopiesListed():
-                self._census = [record.floor, *array("q", record.copies)]
+                steps = array("q", zlib.decompress(record.steps))
+                self._census = [record.floor, *accumulate(steps)]
             case r.Absent():
                 self.absent_s[self.nodes[record.node]] = record.seconds
             case r.ShareChanged():

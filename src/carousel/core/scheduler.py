@@ -16,6 +16,7 @@ from carousel.core.catalog.state import Unclaimed
 from carousel.core.context import Context
 from carousel.core.interface import Peer
 from carousel.core.peers.presence import DOWN, EXPIRED, UP, Kind, Presence, State
+from carousel.core.peers.shares import MOVED_BY
 from carousel.core.tasks import silence, stranded
 from carousel.core.tasks.attempts import TaskQueue
 from carousel.core.views.figures import Figures
@@ -262,6 +263,8 @@ class Scheduler(Observed):
 
     def _decided(self, record: r.Record) -> None:
         self._preemption_due = True
+        if isinstance(record, MOVED_BY):
+            self.replanner.review_split()
         match record:
             case r.Declared():
                 self.queues.add_new()

@@ -11,6 +11,7 @@ import msgspec
 CampaignAlarmKind = Literal[
     "campaign_stalled",
     "campaign_failing",
+    "campaign_too_large",
     "tasks_overdue",
     "tasks_outlast_workers",
     "tasks_restarting",

@@ -53,7 +53,7 @@ def _show_growth(campaign: Campaign, row: CampaignStatus) -> None:
         commands = [f"carousel resume {row.name}"]
         row.state, row.why = "suspended", Why(limit="owner", message="suspended", commands=commands)
     elif row.waiting:
-        row.state, row.why = "queued", Why(limit="buffer", message=more)
+        row.state, row.why = "queued", replace(row.why, message=f"{more}: {row.why.message}")
     else:
         message, commands = "it is open, and waits for new files", [f"carousel close {row.name}"]
         row.state, row.why = "idle", Why(limit="none", message=message, commands=commands)

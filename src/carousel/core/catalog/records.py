@@ -350,6 +350,13 @@ class CopiesListed(Record):
 
     floor: int
     copies: bytes  # little-endian, eight bytes each
+    steps: bytes = b""  # more of them: likewise, but each less the one before, and all in zlib
+
+
+class SplitChosen(Record):
+    """The nodes' shares of the cap, on which accepted tasks rely. With none, they are the ideal."""
+
+    shares: dict[str, int]
 
 
 class OrdersProven(Record):
@@ -442,7 +449,7 @@ AnyRecord = (
     | TokenIssued | TokenRevoked | OwnerChanged | Signed | HookSet | HookRemoved | NoticesQueued
     | NoticeSent
     | Absent
-    | CopiesListed | OrdersProven | LaterSweep | OutputsVouched
+    | CopiesListed | SplitChosen | OrdersProven | LaterSweep | OutputsVouched
 )  # fmt: skip
 
 

@@ -68,6 +68,7 @@ class SiteFacts(msgspec.Struct):
     restored_floor: int = 0  # outputs of attempts below this are never collected
     copies_listed: r.CopiesListed | None = None  # the latest
     in_fixed_order: list[int] = []  # campaigns
+    split: dict[str, int] = {}  # as in the latest SplitChosen
 
 
 class Catalog:
@@ -116,6 +117,7 @@ class Catalog:
             r.HostDrained: self._host_drained,
             r.CopiesListed: self._copies_listed,
             r.OrdersProven: self._orders_proven,
+            r.SplitChosen: self._split_chosen,
             r.LaterSweep: self._later_sweep,
             r.OutputsVouched: self._outputs_vouched,
             r.Noted: lambda note: self.apply(notes.typed(note)),
@@ -520,6 +522,9 @@ class Catalog:
 
     def _orders_proven(self, record: r.OrdersProven) -> None:
         self.site.in_fixed_order = record.campaigns
+
+    def _split_chosen(self, record: r.SplitChosen) -> None:
+        self.site.split = record.shares
 
     def _later_sweep(self, record: r.LaterSweep) -> None:
         self.campaigns[record.campaign].facts.swept = record.spent

@@ -84,7 +84,7 @@ class Roster:
 
     def applied(self, record: r.Record) -> None:
         nodes, known = self._context.nodes, self._context.catalog.site.nodes
-        if isinstance(record, r.NodeJoined | r.WrittenOff | r.NodeDraining | r.FilesAdded):
+        if isinstance(record, shares.MOVED_BY | r.SplitChosen):
             nodes.extend(map(self._expect, known[len(nodes) :]))
             self._set_targets()
             self._changed = True

@@ -1,18 +1,37 @@
 """How the cap is split among the storage nodes."""
 
+from carousel.core.catalog import records as r
 from carousel.core.catalog.state import Catalog
 from carousel.core.interface import Settings
 
+Shares = dict[str, int]  # by node
+# The records that can change the ideal split.
+MOVED_BY = r.NodeJoined | r.WrittenOff | r.NodeDraining | r.FilesAdded | r.FilesCorrected
 
-def targets(settings: Settings, catalog: Catalog, *, with_draining: bool = False) -> dict[str, int]:
-    """Each node's share once all are here: in proportion to the most that it will stage.
+
+def targets(settings: Settings, catalog: Catalog, *, with_draining: bool = False) -> Shares:
+    """Each node's share once all are here: as last recorded, if the nodes can still hold that."""
+    kept, most = catalog.site.split, _most(settings, catalog, with_draining=False)
+    held = all(share_bytes <= most.get(name, 0) for name, share_bytes in kept.items())
+    if kept and held and sum(kept.values()) <= settings.cap_bytes:
+        return dict.fromkeys(most, 0) | kept
+    return ideal(settings, catalog, with_draining=with_draining)
+
+
+def options(settings: Settings, catalog: Catalog) -> tuple[list[Shares], int]:
+    """The splits that work may choose from, the best for traffic first, and which is in force."""
+    splits = ideal(settings, catalog), targets(settings, catalog), _tightest(settings, catalog)
+    found = [{name: share for name, share in split.items() if share} for split in splits]
+    distinct = [split for number, split in enumerate(found) if split not in found[:number]]
+    return distinct, distinct.index(found[1])
+
+
+def ideal(settings: Settings, catalog: Catalog, *, with_draining: bool = False) -> Shares:
+    """In proportion to the most that each node will stage.
 
     A file lies whole on one node. So if the largest would fit on none, one node gets more.
     """
-    most = dict(settings.storage_nodes)
-    for node in catalog.site.nodes:
-        out = node.standing == "destroyed" or node.draining
-        most[node.name] = 0 if out and not with_draining else node.most_bytes
+    most = _most(settings, catalog, with_draining=with_draining)
     even = _in_proportion(most, settings.cap_bytes)
     if not even or catalog.files.largest_bytes <= max(even.values()):
         return even
@@ -25,6 +44,23 @@ def targets(settings: Settings, catalog: Catalog, *, with_draining: bool = False
     return _in_proportion(most, settings.cap_bytes - share_bytes) | {roomiest: share_bytes}
 
 
-def _in_proportion(most: dict[str, int], cap_bytes: int) -> dict[str, int]:
+def _tightest(settings: Settings, catalog: Catalog) -> Shares:
+    """On as few nodes as will hold the cap, which leaves the fewest gaps."""
+    most, left_bytes, shares = _most(settings, catalog, with_draining=False), settings.cap_bytes, {}
+    for name in sorted(most, key=most.__getitem__, reverse=True):
+        shares[name] = min(most[name], left_bytes)
+        left_bytes -= shares[name]
+    return shares
+
+
+def _most(settings: Settings, catalog: Catalog, *, with_draining: bool) -> Shares:
+    most = dict(settings.storage_nodes)
+    for node in catalog.site.nodes:
+        out = node.standing == "destroyed" or node.draining
+        most[node.name] = 0 if out and not with_draining else node.most_bytes
+    return most
+
+
+def _in_proportion(most: Shares, cap_bytes: int) -> Shares:
     total_bytes = max(sum(most.values()), cap_bytes, 1)
     return {name: most_bytes * cap_bytes // total_bytes for name, most_bytes in most.items()}

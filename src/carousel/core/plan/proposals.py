@@ -2,7 +2,7 @@
 
 from collections.abc import Callable
 from dataclasses import dataclass, replace
-from functools import partial
+from typing import NamedTuple
 
 import numpy as np
 
@@ -24,52 +24,67 @@ from carousel.units import size
 class Proposal:
     progress: Progress
     joiners: list[int]  # the waiting campaigns that it includes
-    crowded_out: list[int]  # those that it leaves out, and would even if the buffer were empty
+    # Those that it leaves out, and would even if the buffer were empty. With each, the room that it
+    # needs beside the others, or 0 if it is a file that is too large.
+    crowded_out: dict[int, int]
     drain: bool  # an emptier buffer would let in one that it leaves out, or might give it a proof
 
 
+class Misfit(NamedTuple):
+    reason: str  # with the figures
+    task: int | None  # if one task is too large by itself
+
+
 def propose(demand: Demand, waiting: list[Want], full_shares: tuple[int, ...]) -> Proposal:
-    """Plan for the active campaigns, and for as many of the waiting ones as fit beside them.
+    """Plan for the active campaigns, and for as many of the waiting ones as fit beside them. One
+    whose tasks each read a single file cannot gridlock the buffer, and so never waits.
 
     If the live nodes are too few for any plan, it is made for `full_shares`: following that as far
     as room allows leaves a way to finish once the other nodes are back.
     """
-    demand = replace(demand, cartridge=demand.cartridge.copy())  # a repack writes to this column
-    trial = partial(_trial, demand)
-    plan, drain = trial(waiting) if waiting else (None, False)
+    singles = [want for want in waiting if not want.joined]
+    waiting = [want for want in waiting if want.joined]
+    # A repack writes to the column of cartridges.
+    demand = replace(_with(demand, singles), cartridge=demand.cartridge.copy())
+    plan, need_bytes = _trial(demand, waiting) if waiting else (None, None)
     joiners = waiting if plan else []
-    crowded_out = [] if plan or drain else [want.campaign for want in waiting]
+    left_out = {} if plan else {want.campaign: need_bytes for want in waiting}
     if not plan and len(waiting) > 1:
-        drain, crowded_out = False, []
         for want in waiting:
-            larger, if_drained = trial([*joiners, want])
-            drain |= if_drained
+            larger, left_out[want.campaign] = _trial(demand, [*joiners, want])
             if larger:
                 plan, joiners = larger, [*joiners, want]
-            elif not if_drained:
-                crowded_out.append(want.campaign)
+                del left_out[want.campaign]
     plan = plan or make_plan(demand)
     if not plan.certified and sum(full_shares) > sum(demand.shares):
         plan = make_plan(replace(demand, shares=full_shares))
-    drain |= not (plan.certified or plan.fallback) and len(demand.leaving) > 0
-    return Proposal(Progress(plan), [want.campaign for want in joiners], crowded_out, drain)
+    drain = not (plan.certified or plan.fallback) and len(demand.leaving) > 0
+    return Proposal(
+        Progress(plan),
+        [want.campaign for want in singles + joiners],
+        {campaign: need for campaign, need in left_out.items() if need is not None},
+        drain or None in left_out.values(),
+    )
 
 
-def _trial(demand: Demand, joiners: list[Want]) -> tuple[Plan | None, bool]:
-    """A plan that lets them in. Failing that, whether a drained buffer would."""
-    wants = list({want.campaign: want for want in demand.wants + joiners}.values())
-    demand, from_empty = replace(demand, wants=wants), None
-    if any(want.joined for want in joiners):
-        demand = replace(demand, past=[])
-        empty = demand.emptied()
-        from_empty = find_fallback(empty, Joins(empty)) if has_joins(empty) else None
-        alone = sum(want.joined for want in wants) == 1  # its review has found it a way
-        if not (from_empty or alone):
-            return None, False
-    plan = make_plan(demand)
-    if plan.certified and _splits(plan.fallback) >= _splits(from_empty):
-        return plan, False
-    return None, not shortfall(demand.emptied())
+def _with(demand: Demand, joiners: list[Want]) -> Demand:
+    wants = {want.campaign: want for want in demand.wants + joiners}
+    return replace(demand, wants=list(wants.values()))
+
+
+def _trial(demand: Demand, joiners: list[Want]) -> tuple[Plan | None, int | None]:
+    """A plan that lets them in. Failing that, the room that they need, unless a drain would do."""
+    demand = replace(_with(demand, joiners), past=[])
+    empty = demand.emptied()
+    from_empty = find_fallback(empty, Joins(empty)) if has_joins(empty) else None
+    # The review of one that is alone has found it a way.
+    if from_empty or sum(want.joined for want in demand.wants) == 1 or not has_joins(empty):
+        plan = make_plan(demand)
+        if plan.certified and _splits(plan.fallback) >= _splits(from_empty):
+            return plan, None
+        if plan.largest_bytes > max(demand.shares):
+            return None, 0
+    return None, shortfall(empty)
 
 
 def _splits(fallback: Fallback | None) -> int:
@@ -77,10 +92,17 @@ def _splits(fallback: Fallback | None) -> int:
 
 
 def refusal(name: str, demand: Demand, file_name: Callable[[int], str]) -> CarouselError | None:
-    """Why a campaign could not finish even with the whole buffer to itself."""
+    found = misfit(name, demand, file_name)
+    return TooLarge(found.reason) if found else None
+
+
+def misfit(name: str, demand: Demand, file_name: Callable[[int], str]) -> Misfit | None:
+    """Why a campaign's open tasks could not finish even with the whole buffer to themselves."""
     demand = replace(demand, cartridge=demand.cartridge.copy())
     want, total_bytes = demand.wants[0], sum(demand.shares)
     tasks, sizes = want.tasks, demand.size[want.tasks.inputs]
+    if not want.open.all():
+        sizes *= np.repeat(want.open, np.diff(tasks.offsets))
     task_bytes = np.add.reduceat(sizes, tasks.offsets[:-1]) if want.joined else sizes
     task = int(task_bytes.argmax())
     if task_bytes[task] > total_bytes:
@@ -88,21 +110,24 @@ def refusal(name: str, demand: Demand, file_name: Callable[[int], str]) -> Carou
         what, cure = file_name(int(files[demand.size[files].argmax()])), "leave it out"
         if len(files) > 1:
             what, cure = f"{what} and {len(files) - 1:,} more", "give it fewer inputs"
-        return TooLarge(
+        return Misfit(
             f"task {tasks.names[task]} of {name} ({what}) reads {size(task_bytes[task])}, and the "
-            f"whole buffer is {size(total_bytes)}: {cure}, or raise the cap"
+            f"whole buffer is {size(total_bytes)}: {cure}, or raise the cap",
+            task,
         )
     if sizes.max() > max(demand.shares):
-        return TooLarge(
+        return Misfit(
             f"{name} reads {file_name(int(tasks.inputs[sizes.argmax()]))}, which is "
             f"{size(sizes.max())}, and no storage node's share of the buffer is more than "
-            f"{size(max(demand.shares))}"
+            f"{size(max(demand.shares))}",
+            int(np.searchsorted(tasks.offsets, sizes.argmax(), "right")) - 1,
         )
     if not want.joined or (need_bytes := shortfall(demand)) is None:
         return None
-    return TooLarge(
+    return Misfit(
         f"{name} cannot be proven to fit the buffer of {size(total_bytes)}: in the best order "
         f"found, its tasks keep {size(least_buffer_bytes(demand))} on disk at once, and need "
         f"{size(need_bytes)} allowing for gaps on {len(demand.shares)} nodes. Split it "
-        "into campaigns whose tasks share fewer files, or raise the cap"
+        "into campaigns whose tasks share fewer files, or raise the cap",
+        None,
     )

@@ -2,6 +2,7 @@
 
 from collections.abc import Callable
 from functools import partial
+from typing import NamedTuple
 
 import numpy as np
 
@@ -12,14 +13,16 @@ from carousel.core.catalog.bulk import TaskBatch
 from carousel.core.catalog.campaign import LAST_CLAIMING
 from carousel.core.catalog.records import Cause, Phase, TaskState
 from carousel.core.context import Context
-from carousel.core.peers.shares import targets
+from carousel.core.peers import shares
 from carousel.core.plan.demand import Demand, Ints, Want
 from carousel.core.plan.guard import Guard
 from carousel.core.plan.planner import Plan
 from carousel.core.plan.proposals import Proposal, propose, refusal
+from carousel.core.plan.splits import Choice
 from carousel.core.recall.additions import Additions
 from carousel.core.recall.admission import Admission
 from carousel.core.recall.media import Media
+from carousel.core.recall.sharing import Sharing
 from carousel.core.recall.visits import Visits
 from carousel.core.tasks.attempts import TaskQueue
 from carousel.core.tasks.queues import HELD_STATES, TaskQueues
@@ -29,8 +32,23 @@ from carousel.protocol.commands import CampaignSpec
 from carousel.units import size
 
 REOPENED = {Cause.OWNER: "by the owner", Cause.LATER_SWEEP: "a later sweep has begun"}
-RETRY_SHARE = 1 / 50  # a campaign that must wait is tried again after so much of the open work
-CROWDED_RETRY_SHARE = 1 / 8
+RETRY_SHARE = 1 / 50
+
+
+class Obstacles(NamedTuple):
+    """All that can keep a plan from being as wished, and that goes away without a decision."""
+
+    open_tasks: int
+    used_bytes: int
+    absent_peers: int
+
+
+class _Begun(NamedTuple):
+    """How things stood when a plan was begun."""
+
+    quiet: bool
+    answers: int  # that were due
+    obstacles: Obstacles
 
 
 class Replanner:
@@ -42,7 +60,9 @@ class Replanner:
         self._context, self._catalog = context, context.catalog
         self._buffer, self._queues, self._visits, self._media, self._admission = parts
         self.returning: set[int] = set()  # campaigns that stand aside, and may come back
-        self.crowded_out: list[int] = []  # of the last proposal, unless things have changed since
+        # These two are of the last proposal, the first unless things have changed since.
+        self.crowded_out: dict[int, int] = {}
+        self.choice = Choice(0)
         self.second_sweep: set[int] = set()  # campaigns whose deferred tasks are due
         self._retried: dict[int, Ints] = {}  # by campaign: tasks that wait to be open again
         self._answers: list[Callable[[], None]] = []  # to those retries, after the next plan
@@ -52,14 +72,11 @@ class Replanner:
         # An earlier leader's reads may be queued, and no joined task comes in until they count.
         self._tape_known = not any(c.facts.spans for c in context.catalog.campaigns)
         self._copies_known = False  # all that earlier leaders ordered
-        self._retry_below: int | None = None  # open tasks
-        self._planned_tasks = 0  # that were open when the last plan was begun
-        self._retry_when_empty = False  # it had to allow for copies
-        self._drain_to_bytes = 0
+        self._obstacles: Obstacles | None = None  # to the last plan, if it left a wish unmet
         context.barrier(self._storage_is_known)
 
     def replan(self) -> None:
-        self._stale, self.crowded_out = True, []
+        self._stale, self.crowded_out = True, {}
         self._admission.review(recount=True)
 
     def advance(self) -> None:
@@ -70,18 +87,16 @@ class Replanner:
             self._media.rerouted = False
             self.replan()
         self._copies_known |= self._visits.trusted
-        if self._visits.trusted and not self._tape_known:
-            self._tape_known = True
-            self._stale |= any(self._waits(queue) for queue in queues.on_tape)
+        self._tape_known |= self._visits.trusted
         self._stale |= admission.unsure
         self._stale |= bool(admission.course and admission.course.links_outdated)
-        if self._retry_below is not None:
-            self._stale |= self._open_tasks() < self._retry_below
-            self._stale |= self._retry_when_empty and not self._buffer.used_bytes
-        if admission.frozen:
-            self._stale |= self._buffer.used_bytes <= self._drain_to_bytes or admission.quiet
-        if not self._stale:
+        if not (self._stale or self._obstacles_shrank()):
+            if admission.frozen and admission.quiet:  # the buffer can drain no further
+                admission.frozen = False
+                admission.reconsider()
+                self._context.wake(self._context.now)
             return
+        self._stale = True
         batches = {queue.id: queue.campaign.tasks for queue in queues.on_tape if _may_read(queue)}
         if queues.readers is None or not batches.keys() <= set(queues.readers.campaigns):
             self.busy = True
@@ -130,32 +145,48 @@ class Replanner:
         self.replan()
 
     def tasks_withdrawn(self) -> None:
-        self._stale |= self._retry_below is not None
+        self._stale |= self._obstacles is not None
         self._admission.review(recount=True)
+
+    def review_split(self) -> None:
+        """The nodes or the inventory have changed, and so may the ideal split of the cap."""
+        if shares.options(self._context.settings, self._catalog)[1]:
+            self.replan()
+
+    def waits(self, queue: TaskQueue) -> bool:
+        """Whether it, or some of its tasks, have yet to be let in."""
+        phase = queue.campaign.facts.phase
+        if phase == Phase.ACTIVE:
+            again = queue.id in self.second_sweep or queue.id in self._retried
+            return again or queue.campaign.waiting is not None
+        if phase == Phase.QUEUED:
+            return True
+        return phase == Phase.ASIDE and queue.id in self.returning
 
     def review(
         self, spec: CampaignSpec, tasks: TaskBatch, then: Callable[[CarouselError | None], None]
     ) -> None:
         files, want = self._catalog.files, Want(0, tasks, np.ones(tasks.count, np.bool_))
-        options = {self._nominal_shares(draining=draining) for draining in (True, False)}
+        settings, drives = self._context.settings, self._drives()
+        ideals = [shares.ideal(settings, self._catalog, with_draining=x) for x in (True, False)]
         demands = [
-            Demand([want], files.size, files.cartridge, files.position, shares, self._drives())
-            for shares in sorted(options)
+            Demand([want], files.size, files.cartridge, files.position, split, drives)
+            for split in sorted(set(map(self._limited, ideals)))
         ]
         reasons = (refusal(spec.name, demand, files.names.__getitem__) for demand in demands)
         self._context.run(lambda: next(filter(None, reasons), None), then)
 
     def review_buffer_limit(self, buffer_bytes: int) -> None:
         progress, guard = self._admission.progress, self._admission.guard
-        shares = self._nominal_shares(draining=False, limit_bytes=buffer_bytes)
+        most_bytes = max(self._nominal_shares(draining=False, limit_bytes=buffer_bytes))
         if progress is None or not progress.state.any():
             return
         plan = progress.plan
         largest_bytes = int(plan.demand.size[progress.state > 0].max())
-        if largest_bytes > max(shares, default=0):
+        if largest_bytes > most_bytes:
             raise Conflict(
                 f"a buffer of {size(buffer_bytes)} leaves each node at most "
-                f"{size(max(shares, default=0))}, and a file of {size(largest_bytes)} is still "
+                f"{size(most_bytes)}, and a file of {size(largest_bytes)} is still "
                 "to be read"
             )
         need_bytes = guard.need_bytes if guard else 0
@@ -167,10 +198,14 @@ class Replanner:
 
     def _nominal_shares(self, *, draining: bool, limit_bytes: int | None = None) -> tuple[int, ...]:
         """What the nodes hold when all are here, with or without those that are draining."""
-        settings, site = self._context.settings, self._catalog.site
-        shares = targets(settings, self._catalog, with_draining=draining).values()
-        limit_bytes = site.buffer_limit_bytes if limit_bytes is None else limit_bytes
-        return under_limit(list(filter(None, shares)) or [settings.cap_bytes], limit_bytes)
+        split = shares.targets(self._context.settings, self._catalog, with_draining=draining)
+        return self._limited(split, limit_bytes)
+
+    def _limited(self, split: shares.Shares, limit_bytes: int | None = None) -> tuple[int, ...]:
+        if limit_bytes is None:
+            limit_bytes = self._catalog.site.buffer_limit_bytes
+        held = list(filter(None, split.values()))
+        return under_limit(held or [self._context.settings.cap_bytes], limit_bytes)
 
     def _storage_is_known(self) -> None:
         self._storage_known = True
@@ -178,8 +213,24 @@ class Replanner:
     def _drives(self) -> int:
         return max(len(self._visits.drives), 1)
 
-    def _open_tasks(self) -> int:
-        return sum([queue.open_tasks for queue in self._queues.live.values()])
+    def _count_obstacles(self) -> Obstacles:
+        return Obstacles(
+            sum([queue.open_tasks for queue in self._queues.live.values()]),
+            self._buffer.used_bytes,
+            sum([not node.up for node in self._context.nodes]) + (not self._copies_known),
+        )
+
+    def _obstacles_shrank(self) -> bool:
+        """The one rule for trying again: an obstacle has shrunk by a fiftieth, or at all once the
+        site is at rest. Bytes come and go while reads go on, so they count only when those stop.
+        """
+        if self._obstacles is None:
+            return False
+        now, quiet = self._count_obstacles(), self._admission.quiet
+        if not (quiet or self._admission.frozen):
+            now = now._replace(used_bytes=self._obstacles.used_bytes)
+        share = 1 if quiet else 1 - RETRY_SHARE
+        return any(left < share * was for left, was in zip(now, self._obstacles, strict=True))
 
     def _indexed(self, readers: Readers) -> None:
         self.busy = False
@@ -196,7 +247,7 @@ class Replanner:
             key=_seniority,
         )
         self._retried = {c: tasks for c, tasks in self._retried.items() if c in queues.live}
-        waiting = [queue for queue in queues.on_tape if self._waits(queue)]
+        waiting = [queue for queue in queues.on_tape if self.waits(queue)]
         waiting = [queue for queue in waiting if _stays_single(queue) or self._tape_known]
         waiting.sort(key=lambda queue: -queue.campaign.facts.priority)
         cartridge, position = files.cartridge, files.position
@@ -218,15 +269,15 @@ class Replanner:
             past=[self._past(queue) for queue in self._cast() if queue not in active],
         )
         joiners = [self._want(queue, joining=True) for queue in waiting]
-        self.busy, self._stale, self._retry_below = True, False, None
-        self._planned_tasks = self._open_tasks()
-        self._retry_when_empty = self._buffer.used_bytes > 0
+        self.busy, self._stale = True, False
         full_shares = self._nominal_shares(draining=False)
         work = partial(propose, demand, joiners, full_shares)
         additions = Additions(self._context, queues, [queue.campaign for queue in waiting])
+        sharing = Sharing(self._context, self._buffer, demand, joiners)
+        begun = _Begun(admission.quiet, len(self._answers), self._count_obstacles())
         self._context.run(
-            partial(additions.index_after, work),
-            partial(self._planned, admission.quiet, len(self._answers), additions),
+            lambda: sharing.choose(additions.index_after(work)),
+            partial(self._planned, begun, additions, sharing),
         )
 
     def _cast(self) -> list[TaskQueue]:
@@ -235,15 +286,6 @@ class Replanner:
 
     def _past(self, queue: TaskQueue) -> Want:
         return Want(queue.id, queue.campaign.tasks, np.zeros(queue.campaign.tasks.count, np.bool_))
-
-    def _waits(self, queue: TaskQueue) -> bool:
-        phase = queue.campaign.facts.phase
-        if phase == Phase.ACTIVE:
-            again = queue.id in self.second_sweep or queue.id in self._retried
-            return again or queue.campaign.waiting is not None
-        if phase == Phase.QUEUED:
-            return True
-        return phase == Phase.ASIDE and queue.id in self.returning
 
     def _want(self, queue: TaskQueue, *, joining: bool = False) -> Want:
         campaign, swept = queue.campaign, joining and queue.id in self.second_sweep
@@ -263,40 +305,51 @@ class Replanner:
             held=held,
         )
 
-    def _planned(self, quiet: bool, answers: int, additions: Additions, proposal: Proposal) -> None:
-        """When it was begun, the buffer was `quiet` or not, and so many `answers` were due."""
-        self.busy, self.crowded_out = False, [] if self._stale else proposal.crowded_out
+    def _planned(
+        self, begun: _Begun, additions: Additions, sharing: Sharing, proposal: Proposal
+    ) -> None:
+        self.busy, self.crowded_out = False, {} if self._stale else proposal.crowded_out
+        self.choice, self._obstacles = sharing.choice, None
         admission, queues, plan = self._admission, self._queues, proposal.progress.plan
         on_disk = np.r_[self._buffer.files(), self._buffer.leaving()]
         guard = Guard(plan.fallback, self._catalog, on_disk) if plan.fallback else None
-        if not (plan.certified or guard) and self._evict_returned(plan):
+        if not (plan.certified or guard or sharing.choice.fallback) and self._evict_returned(plan):
             admission.frozen = self._stale = True
             return
+        joined = any(w.joined for w in plan.demand.wants if w.campaign in proposal.joiners)
         overtaken = bool(guard and not guard.catch_up(on_disk))
-        if proposal.joiners:
-            overtaken |= not plan.fits(self._buffer.shares) or not self._covers(plan)
+        overtaken |= joined and not (plan.fits(self._buffer.shares) and self._covers(plan))
         admission.follow(proposal.progress)
+        complete = plan.certified and sharing.settled
         if not overtaken:
             if proposal.joiners:
                 additions.let_in()
                 self._let_in(proposal.joiners, plan)
             # Where no order can be found again, the one in force is still good.
-            if guard or proposal.joiners or admission.unsure or not plan.starts:
+            if guard or joined or admission.unsure or not plan.starts:
                 admission.obey(guard)
-            if plan.fallback and plan.fallback.fixed and self._copies_known:
-                copy_snapshot.take(self._context, self._buffer)
-            for _ in range(answers):
+            self._move_split(sharing, plan, on_disk)
+            if plan.fallback:  # files that are pinned now may be all that rules out a fixed order
+                listable = plan.fallback.fixed and self._copies_known
+                complete &= listable and copy_snapshot.take(self._context, self._buffer)
+            for _ in range(begun.answers):
                 self._answers.pop(0)()
-        if not plan.certified or any(self._waits(queue) for queue in queues.on_tape):
-            self._retry_after(RETRY_SHARE)
-        elif plan.fallback and not plan.fallback.fixed:
-            # Files that are pinned now may be all that rules out a fixed order, and they will go.
-            self._retry_after(CROWDED_RETRY_SHARE)
+        if not complete or any(self.waits(queue) for queue in queues.on_tape):
+            self._obstacles = Obstacles(*map(max, begun.obstacles, self._count_obstacles()))
         # Admission stops while the buffer drains, or while a plan that was overtaken is made again.
-        admission.frozen = overtaken or (proposal.drain and not quiet)
-        self._drain_to_bytes = self._buffer.used_bytes // 2
+        admission.frozen = overtaken or (proposal.drain and not begun.quiet)
         self._stale |= overtaken
         admission.reconsider()
+
+    def _move_split(self, sharing: Sharing, plan: Plan, on_disk: Ints) -> None:
+        moved, guard = sharing.move(on_disk)
+        if moved:
+            self._admission.obey(guard)
+            self.replan()
+        else:
+            sharing.keep(plan)
+            if sharing.settled:  # as things were when the plan was begun
+                self.review_split()
 
     def _evict_returned(self, plan: Plan) -> bool:
         """No order fits. Say whether copies that were counted as gone are back, and in the way."""
@@ -315,10 +368,6 @@ class Replanner:
             for state, want in zip(states, joined, strict=True)
         )
 
-    def _retry_after(self, share: float) -> None:
-        open_tasks = max(self._open_tasks(), self._planned_tasks)
-        self._retry_below = open_tasks - int(share * open_tasks)
-
     def _let_in(self, joiners: list[int], plan: Plan) -> None:
         context, wants = self._context, plan.demand.wants
         cast = sorted(want.campaign for want in wants + plan.demand.past if want.joined)
@@ -326,7 +375,7 @@ class Replanner:
             context.record(r.OrdersProven(context.now, cast))
         for want in wants:
             queue = self._queues.all[want.campaign]
-            if queue.id not in joiners or not self._waits(queue):
+            if queue.id not in joiners or not self.waits(queue):
                 continue
             self.returning.discard(queue.id)
             if queue.live:

@@ -3,16 +3,16 @@
 from collections.abc import Iterator
 
 from carousel.core.context import Context
-from carousel.core.views import peers
+from carousel.core.views import peers, room
 from carousel.core.views.observed import Observed
 from carousel.core.views.why import overdue, tape_obstacle, tape_outage
 from carousel.protocol.alarms import Alarm
 from carousel.protocol.status import Status
-from carousel.units import duration, size
+from carousel.units import duration
 
 SAYS_WHY_IT_STALLS = (
     "campaign_failing", "tasks_overdue", "tasks_outlast_workers", "tasks_restarting",
-    "outputs_cramped",
+    "outputs_cramped", "campaign_too_large",
 )  # fmt: skip
 
 
@@ -59,13 +59,8 @@ def _of_nodes(context: Context, of: Observed, status: Status) -> Iterator[Alarm]
 def _of_work(context: Context, of: Observed, status: Status) -> Iterator[Alarm]:
     yield from context.alarms.values()
     yield from of.blame.retries.alarms()
-    progress, names = of.admission.progress, context.catalog.files.cartridge_names
-    if progress and not progress.plan.fits(of.buffer.shares) and progress.state.any():
-        message = (
-            f"the live buffer of {size(sum(of.buffer.shares))} is too small to prove that the "
-            "campaigns can finish: bring storage back, or suspend a campaign"
-        )
-        yield Alarm("buffer_too_small", "", message)
+    yield from room.alarms(context, of)
+    names = context.catalog.files.cartridge_names
     for queue in of.queues.running.values():
         if queue.failing and not (queue.outlasting and queue.outlasted):
             name = queue.campaign.name

@@ -36,6 +36,10 @@ def committed(queue: TaskQueue) -> int:
     return sum(queue.campaign.facts.counts[TaskState.COMMITTED :])
 
 
+def has_work(queue: TaskQueue) -> bool:
+    return bool(queue.campaign.unfinished or queue.campaign.waiting_tasks)
+
+
 def mean_run_s(queue: TaskQueue) -> float | None:
     """Run times that have been seen take over from the owner's estimate."""
     done = committed(queue)
@@ -74,11 +78,7 @@ class Stalls:
 
     def stalled(self, queue: TaskQueue, why: Why) -> bool:
         """An owner's pause or suspension is no stall, though what it holds up may be."""
-        if (
-            why.limit in ("owner", "parent")
-            or not queue.campaign.unfinished
-            or self._working(queue)
-        ):
+        if why.limit in ("owner", "parent") or not has_work(queue) or self._working(queue):
             return False
         if why.blocked or queue.runs:
             return True

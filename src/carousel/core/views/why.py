@@ -11,10 +11,10 @@ from carousel.core.peers.node import LiveNode
 from carousel.core.recall.orders import Lack
 from carousel.core.tasks.attempts import NOT_STARTED, Run, TaskQueue
 from carousel.core.tasks.retries import outlasting_alarm
-from carousel.core.views import steps
+from carousel.core.views import room, steps
 from carousel.core.views.observed import Observed
 from carousel.core.views.peers import absence
-from carousel.core.views.stalls import MAX_RUNS_EXAMINED, committed
+from carousel.core.views.stalls import MAX_RUNS_EXAMINED, committed, has_work
 from carousel.protocol.alarms import Alarm
 from carousel.protocol.status import Why
 from carousel.units import count, duration, size
@@ -40,6 +40,7 @@ def why(context: Context, of: Observed, queue: TaskQueue) -> Why:
         )
     return (
         _by_barrier(context, of, queue)
+        or (None if queue.runs else room.too_large(context, of, queue))
         or _by_phase(of, queue)
         or _by_resting(context, queue)
         or _by_owner(context, of, queue)
@@ -59,14 +60,15 @@ def _by_phase(of: Observed, queue: TaskQueue) -> Why | None:
     resume = [f"carousel resume {name}"]
     if facts.phase == Phase.CANCELLED:
         return Why(limit="none", message="it was cancelled")
-    if queue.campaign.ended if queue.campaign.step else not queue.campaign.unfinished:
+    if queue.campaign.ended if queue.campaign.step else not has_work(queue):
         return Why(limit="none", message="it has finished")
     if facts.phase == Phase.SUSPENDED:
         return Why(limit="owner", message="it is suspended, and claims nothing", commands=resume)
     if facts.paused:
         return Why(limit="owner", message="it is paused", commands=resume)
-    if facts.phase == Phase.QUEUED:
-        message = "it is queued until there is a plan in which it and the others can all finish"
+    only_waits = queue.live and not (queue.open_tasks or queue.held) and of.replanner.waits(queue)
+    if facts.phase == Phase.QUEUED or only_waits:
+        message = room.waiting(of, queue)
         stalled = [of.queues.all[other] for other in sorted(of.admission.budgets.standing)]
         message += f"; part of the buffer stands idle for {_names(stalled)}" * bool(stalled)
         return _blocked("buffer", message, stalled)
@@ -371,10 +373,7 @@ def _by_tape(context: Context, of: Observed, queue: TaskQueue) -> Why:
             blocked=True,
         )
     if not progress.plan.fits(of.buffer.shares) and admission.lack is not Lack.NOTHING:
-        live = f"{size(sum(of.buffer.shares))}, on {count(len(of.buffer.shares), 'node')}"
-        message = f"the live buffer of {live}, is too small for the campaigns that are running"
-        suspend = [f"carousel suspend {queue.campaign.name}"]
-        return Why(limit="buffer", message=message, commands=lift * limited + suspend)
+        return room.too_small(context, of, [queue])
     if admission.frozen:
         return Why(limit="buffer", message="reads wait while the buffer drains for a new plan")
     if admission.lack is Lack.ROOM:

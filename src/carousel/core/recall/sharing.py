@@ -1,0 +1,68 @@
+"""Moves the split of the cap, with each plan, as far as the accepted work can follow."""
+
+from carousel.core.buffer.copies import Buffer
+from carousel.core.catalog import records as r
+from carousel.core.context import Context
+from carousel.core.peers import shares
+from carousel.core.plan.demand import Demand, Ints, Want
+from carousel.core.plan.guard import Guard
+from carousel.core.plan.planner import Plan
+from carousel.core.plan.proposals import Proposal
+from carousel.core.plan.splits import Choice, Options, choose
+
+
+class Sharing:
+    """From the start of one plan to its end."""
+
+    def __init__(self, context: Context, buffer: Buffer, demand: Demand, waiting: list[Want]):
+        self._context, self._buffer = context, buffer
+        self._demand, self._waiting, catalog = demand, waiting, context.catalog
+        self._splits, in_force = shares.options(context.settings, catalog)
+        self._options = Options(
+            [tuple(split.values()) for split in self._splits],
+            in_force,
+            {campaign.id: campaign.name for campaign in catalog.campaigns},
+            catalog.files.names.__getitem__,
+        )
+        self.choice = Choice(in_force)
+
+    @property
+    def settled(self) -> bool:
+        """Whether the split in force is the best for traffic, and suits all the work."""
+        return self._options.in_force == self.choice.split == 0
+
+    def choose(self, proposal: Proposal) -> Proposal:
+        """Beside the loop."""
+        if self._splits[0]:
+            self.choice = choose(self._demand, self._waiting, proposal, self._options)
+        return proposal
+
+    def keep(self, plan: Plan) -> None:
+        """Record the split in force, if this plan has a fixed order for it."""
+        split, proof = self._options.splits[self._options.in_force], plan.fallback
+        if not plan.starts or (
+            proof and proof.fixed and sorted(split) in map(sorted, proof.splits)
+        ):
+            self._record(self._options.in_force)
+
+    def move(self, on_disk: Ints) -> tuple[bool, Guard | None]:
+        """Say whether the split has changed, and give the guard for the new one."""
+        number, fallback = self.choice.split, self.choice.fallback
+        if number == self._options.in_force:
+            return False, None
+        guard = Guard(fallback, self._context.catalog, on_disk) if fallback else None
+        if guard:
+            # A proof that counts files, and not only bytes, takes no node to be over its share.
+            split = self._splits[number]
+            within = all(s.used_bytes <= split.get(s.name, 0) for s in self._buffer.stores)
+            if not (guard.catch_up(on_disk) and (within or guard.headroom_bytes(0) >= 0)):
+                return False, None
+        self._record(number)
+        return True, guard
+
+    def _record(self, number: int) -> None:
+        """While no task is joined, nothing depends on the ideal split, which may change freely."""
+        needed = number or any(want.joined for want in self._demand.wants + self._waiting)
+        split = self._splits[number] if needed else {}
+        if split != self._context.catalog.site.split:
+            self._context.record(r.SplitChosen(self._context.now, split))
