@@ -1,4 +1,4 @@
-"""A trial whose campaigns are open, and whose inventory is corrected under them."""
+"""A trial whose campaigns are open, whose inventory is corrected, and which gains storage nodes."""
 
 from dataclasses import replace
 from functools import partial
@@ -11,7 +11,9 @@ from carousel.core.catalog import records as r
 from carousel.core.catalog.bulk import FileBatch, TaskBatch
 from carousel.core.outbox import Answer
 from carousel.errors import CarouselError
-from carousel.protocol.commands import ChangeCampaign, Outcome
+from carousel.protocol.commands import ChangeCampaign, ChangeTasks, Outcome
+from carousel.sim.storage import StorageNode
+from tests.trials.checks import require
 from tests.trials.leaders import Term
 from tests.trials.sites import Declaration
 from tests.trials.trial import Trial
@@ -27,6 +29,45 @@ class ChangingTrial(Trial):
         self.owners.submit = self._submit
         for _ in range(self._rng.choice([0, 1, 6])):
             self.clock.at(self._rng.uniform(0, self.site.span_s), self._correct)
+        for _ in range(self._rng.choice([0, 0, 1, 3])):
+            self.clock.at(self._rng.uniform(0, self.site.span_s), self._add_node)
+        self._factors = self._rng.choice([[1, 1, 0.5], [1, 1, 0.5, 1.5]])
+        self._tidy, self.owners.tidy = self.owners.tidy, self._tidy_and_cure
+
+    def _add_node(self) -> None:
+        """The cap stays, so every share is to shrink."""
+        storage, name = self.nodes.storage, f"s{len(self.nodes.storage) + 1}"
+        most_bytes = round(max(self.site.shares) * self._rng.uniform(0.3, 1.5))
+        node = StorageNode(self.nodes.wire, self.checker, name, most_bytes, storage, True)
+        storage[name] = self.checker.storage[name] = node
+        self.site.shares.append(most_bytes)
+        self._nemesis.obstructions.watch(node)
+        self.checker.seen["nodes added"] += 1
+        self.network.dial(node)
+
+    def _tidy_and_cure(self, council) -> None:
+        """Only files that were corrected may excuse an accepted campaign from finishing."""
+        self._tidy(council)
+        if council.leader is None or self.owners.waiting:
+            return
+        engine = council.leader.engine
+        for alarm in engine.scheduler.figures.status().alarm_details:
+            if alarm.kind != "campaign_too_large" or len(alarm.commands) != 1:
+                continue
+            name, (_, verb, *words) = alarm.subject, alarm.commands[0].split()
+            if verb not in ("abandon", "cancel"):
+                continue
+            books, campaign = self.checker.books, engine.context.catalog.campaign(name)
+            declared = books.declarations.get(campaign.facts.waiting_blob)
+            declared = declared or books.account(name).declared
+            changed = any(f in books.file_floors for inputs in declared.inputs for f in inputs)
+            require(changed, "accepted, and then too large", alarm.message)
+            self.checker.check_refusal(declared, alarm.message)
+            self.checker.seen["cures"] += 1
+            if verb == "cancel":
+                self._command(council, ChangeCampaign(campaign=name, verb=verb))
+            else:
+                self._command(council, ChangeTasks(campaign=name, verb=verb), [int(words[1][1:])])
 
     def _command_on_known_tasks(self, council, command, tasks=None) -> None:
         """A coordinator finds no id for the name of a task that has yet to be let in."""
@@ -95,7 +136,9 @@ class ChangingTrial(Trial):
         if not term or not (known := len(files := term.engine.context.catalog.files)):
             return
         ids = sorted(set(self._rng.choices(range(known), k=self._rng.choice([1, 5, 30]))))
-        sizes = [max(int(files.size[file]) // self._rng.choice([1, 1, 2]), 1) for file in ids]
+        sizes = [max(int(files.size[file] * self._rng.choice(self._factors)), 1) for file in ids]
+        for file, size in zip(ids, sizes, strict=True):  # the record may yet be lost
+            self.site.sizes[file] = max(self.site.sizes[file], size)
         table = self.site.inventory.take(ids).drop_columns("size")
         for name, column in {"size": sizes, "id": ids, "retired": [False] * len(ids)}.items():
             table = table.append_column(name, pa.array(column))

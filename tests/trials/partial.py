@@ -30,7 +30,10 @@ class Obstructions:
         self._complaints: dict[Node, list[str]] = {}
         self._network.filter, self._network.greeted = self._filter, self._complain
         for node in nodes.storage.values():
-            node.admit = partial(self._admit, node)
+            self.watch(node)
+
+    def watch(self, node: StorageNode) -> None:
+        node.admit = partial(self._admit, node)
 
     def cut(self, callers: list[Node], nodes: list[StorageNode]) -> Callable[[], None]:
         """Returns the repair."""

@@ -31,7 +31,7 @@ class _Order:
 class _Absence:
     seconds: float = 0  # before `since`
     since: float = 0
-    silent: bool = False
+    lasts: bool = False
     in_use: bool = False
 
 
@@ -40,7 +40,7 @@ class _View:
     """What one leader knows."""
 
     absences: defaultdict[str, _Absence]
-    listed: set[str] = field(default_factory=set)  # in its latest directory
+    silent: dict[str, bool] = field(default_factory=dict)  # as in its latest directory
     greeted: dict[int, str] = field(default_factory=dict)  # by connection
     shares: Counter[str] = field(default_factory=Counter)
     seen: set[int] = field(default_factory=set)  # copies, since an old disk last brought them back
@@ -132,16 +132,17 @@ class Recalls:
         return copy in node.staged or (copy in node.arriving and node.alive)
 
     def _note_absences(self, view: _View, directory: Directory, now: float) -> None:
-        view.listed = {node.name for node in directory.nodes}
+        view.silent = {node.name: node.silent for node in directory.nodes}
         for node in directory.nodes:
             absence = view.absences[node.name]
-            if (node.silent, node.accepting) == (absence.silent, absence.in_use):
+            lasts = node.silent or node.name not in view.greeted.values()
+            if (lasts, node.accepting) == (absence.lasts, absence.in_use):
                 continue
-            if absence.silent:
+            if absence.lasts:
                 absence.seconds += now - absence.since + self.batch_s
             elif absence.in_use and now - absence.since > RELAPSE_S + self.batch_s:
                 absence.seconds = 0
-            absence.since, absence.silent, absence.in_use = now, node.silent, node.accepting
+            absence.since, absence.lasts, absence.in_use = now, lasts, node.accepting
 
     def _given_up(self, view: _View, copy: int, now: float) -> bool:
         """Whether this leader may do without the copy."""
@@ -153,9 +154,9 @@ class Recalls:
             return True
         if copy in self._returned and copy not in view.seen:
             return True
-        if read.node not in view.listed:  # it is written off
+        if read.node not in view.silent:  # it is written off
             return True
         absence = view.absences[read.node]
         absent_s = absence.seconds + now - absence.since + self.batch_s
         never_met = read.node not in view.greeted.values()
-        return absence.silent and (never_met or absent_s >= BRIEF_FAULT_S)
+        return view.silent[read.node] and (never_met or absent_s >= BRIEF_FAULT_S)

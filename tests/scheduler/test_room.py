@@ -1,0 +1,185 @@
+"""The buffer's split and the files' sizes change under campaigns that only just fit."""
+
+import pytest
+
+from carousel.core.catalog.bulk import FileBatch
+from carousel.protocol.commands import ChangeNode, Limit
+from carousel.sim.storage import StorageNode
+from tests.scheduler.rig import FILE_BYTES, Site, each, groups, inventory, tidy
+from tests.scheduler.test_corrections import correct
+from tests.scheduler.test_growth import Growing
+
+ROWS, COLUMNS = groups(range(64), 8), [list(range(column, 64, 8)) for column in range(8)]
+
+
+def add_node(site, name, files):
+    nodes = site.nodes
+    nodes.storage[name] = StorageNode(
+        nodes.wire, site, name, files * FILE_BYTES, nodes.storage, True
+    )
+    site.dial()
+
+
+def shares(site):
+    return [node.share_bytes / FILE_BYTES for node in site.nodes.storage.values()]
+
+
+def alarm(site, kind):
+    (found,) = (alarm for alarm in site.status().alarm_details if alarm.kind == kind)
+    return found
+
+
+def with_blobs(table, shares):
+    site = Site(table, shares)
+    site.blobs = {}
+    return site
+
+
+@pytest.mark.parametrize("fail_over", [False, True])
+def test_a_new_node_gets_its_share_only_once_the_running_tasks_would_still_fit(fail_over):
+    site = Site(tidy(40), shares=(2, 2))
+    site.submit("fours", groups(range(40), 4))
+    site.until(lambda: site.status("fours").committed == 2)
+    add_node(site, "s3", 2)
+    if fail_over:
+        site.fail_over()
+    site.until(lambda: site.status("fours").committed == 8)
+    assert shares(site) == [2, 2, 0] and not site.status().alarms
+    site.finish()
+    site.wait(60)
+    assert shares(site) == [1.333] * 3 and set(site.reads.values()) == {1}
+
+
+def test_a_new_node_gets_its_share_at_once_if_there_is_room_to_spare():
+    site = Site(tidy(400), shares=(30, 30))
+    site.submit("fours", groups(range(400), 4))
+    site.until(lambda: site.status("fours").committed == 2)
+    add_node(site, "s3", 30)
+    site.wait(60)
+    assert shares(site) == [20] * 3
+    site.finish()
+    assert set(site.reads.values()) == {1}
+
+
+def test_a_queued_campaign_keeps_the_split_that_it_was_accepted_for():
+    site = Site(tidy(64), shares=(4, 4))
+    site.submit("rows", ROWS)
+    assert "queued" in site.submit("columns", COLUMNS).message
+    add_node(site, "s3", 4)
+    site.finish()
+
+
+def test_a_campaign_that_resumes_after_a_node_was_added_gets_a_split_that_it_fits():
+    site = Site(tidy(40), shares=(2, 2))
+    site.submit("fours", groups(range(40), 4))
+    site.tell("fours", "suspend")
+    add_node(site, "s3", 2)
+    site.wait(1_000)
+    assert shares(site) == [1.333] * 3
+    site.tell("fours", "resume")
+    site.finish()
+
+
+def test_a_large_new_file_waits_for_its_share_until_the_running_tasks_can_do_without():
+    site = Site(tidy(40), shares=(2, 2))
+    for node in site.nodes.storage.values():
+        node.most_bytes = int(3.5 * FILE_BYTES)
+    site.fail_over()
+    site.submit("fours", groups(range(40), 4))
+    large = inventory([9], [3 * FILE_BYTES]).set_column(0, "file", tidy(41)["file"][40:])
+    site._ask(site.engine.add_files, ("large", FileBatch(large)))
+    site.finish()
+    site.wait(60)
+    assert shares(site) == [3.5, 0.5]
+
+
+@pytest.mark.parametrize("fail_over", [False, True])
+def test_a_task_that_a_correction_makes_too_large_raises_an_alarm_with_its_cure(fail_over):
+    site = with_blobs(table := tidy(40), (6,))
+    site.submit("fours", groups(range(40), 4))
+    correct(site, table, [21], 4 * FILE_BYTES)
+    site.wait(1)
+    if fail_over:
+        site.fail_over()
+    site.until(lambda: site.status("fours").committed == 9)
+    site.wait(100)
+    found = alarm(site, "campaign_too_large")
+    assert "task t5 of fours (/raw/21 and 3 more) reads 7 kB" in found.message
+    assert "the whole buffer is 6 kB" in found.message
+    assert found.commands == ("carousel abandon fours t5",)
+    assert site.status("fours").why.commands == list(found.commands)
+    site.tell("fours", "abandon", [5])
+    site.finish()
+    assert not site.status().alarms
+
+
+def test_a_queued_campaign_that_no_order_fits_any_longer_says_what_it_would_need():
+    site = with_blobs(table := tidy(10), (4,))
+    site.submit("ring", [[0, 1], [1, 2], [2, 3], [3, 0]])
+    site.tell("ring", "suspend")
+    correct(site, table, [0, 1, 2, 3], 2 * FILE_BYTES)
+    assert "queued" in site.tell("ring", "resume").message
+    found = alarm(site, "campaign_too_large")
+    assert "keep 6 kB on disk at once" in found.message and "buffer of 4 kB" in found.message
+    assert found.commands == ("carousel cancel ring",)
+    correct(site, table, [0, 1, 2, 3])
+    site.finish()
+
+
+@pytest.mark.parametrize(
+    ("shrink", "undo", "cure"),
+    [
+        (Limit(buffer_bytes=5 * FILE_BYTES), Limit(lift=True), "carousel limit --lift"),
+        (
+            ChangeNode(node="s1", verb="drain"),
+            ChangeNode(node="s1", verb="undrain"),
+            "carousel node undrain s1",
+        ),
+    ],
+)
+def test_a_campaign_that_waits_for_buffer_which_was_taken_away_names_that(shrink, undo, cure):
+    site = Site(tidy(64), shares=(8, 3, 3))
+    site.submit("rows", ROWS)
+    site.tell("rows", "suspend")
+    site.wait(100)
+    assert site.command(shrink).changed
+    site.tell("rows", "resume")
+    assert alarm(site, "campaign_too_large").commands[0] == cure
+    site.command(undo)
+    site.finish()
+
+
+def test_further_tasks_that_wait_behind_a_paused_campaign_raise_an_alarm_with_the_figures():
+    site = Site(tidy(66), shares=(12,))
+    grown = Growing(site, [[64, 65], *COLUMNS], 1)
+    site.until(lambda: site.status("open").committed)
+    site.submit("rows", ROWS)
+    site.tell("rows", "pause")
+    grown.extend(9)
+    site.wait(5_000)
+    found = alarm(site, "campaign_stalled")
+    assert "together they need" in found.message and "there is 12 kB" in found.message
+    assert found.commands == ("carousel suspend rows",)
+    site.tell("rows", "resume")
+    grown.finish()
+
+
+def test_a_campaign_of_single_inputs_has_its_claims_even_while_the_others_have_no_proof():
+    site = Site(tidy(64), shares=(8, 2, 2, 2))
+    site.submit("rows", ROWS)
+    site.nodes.storage["s1"].kill(site.now)
+    site.wait(200)
+    assert "they need" in alarm(site, "buffer_too_small").message
+    assert "queued" not in site.submit("plain", each(range(64))).message
+
+
+def test_a_full_buffer_drains_no_further_than_a_late_campaign_needs():
+    site = Site(tidy(4_000), shares=(100,), drives=4, pools={"grid": (9, 10)})
+    site.submit("first", each(range(3_900)), seconds=2_000)
+    site.until(lambda: len(site.nodes.storage["s1"].staged) >= 88)
+    on_disk = sorted(copy.file for copy in site.nodes.storage["s1"].staged.values())
+    late = [[file, *range(3_900 + file % 3 * 19, 3_919 + file % 3 * 19)] for file in on_disk]
+    assert "queued" in site.submit("late", late).message
+    site.until(lambda: site.catalog.campaign("late").active)
+    kept = {copy.file for copy in site.nodes.storage["s1"].staged.values()}
+    assert 0 < len(set(on_disk) - kept) <= 12
