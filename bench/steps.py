@@ -34,7 +34,6 @@ class Steps(Obliging):
         super().__init__(context)
         self.queues = TaskQueues(context, Buffer(context))
         self.production = Production(context, self.queues)
-        self.spare_outputs = self.production.spare
 
     def applied(self, record, unclaimed):
         self.queues.add_new()
@@ -82,7 +81,8 @@ def main():
     args = parser.parse_args()
     engine, table = finished(args.outputs, intermediate=True)
     context, steps = engine.context, Steps(engine.context)
-    engine.scheduler.spare_outputs = steps.spare_outputs
+    engine.scheduler.spare_outputs = steps.production.spare
+    engine.scheduler.steps_halted = steps.production.halted
     context.observers.append(steps.applied)
     reading = Reading(campaign="reco", files=["*.root"], files_per_task=args.files_per_task)
     context.catalog.attach("none", TaskBatch(TASKS_SCHEMA.empty_table()))
@@ -108,8 +108,19 @@ def main():
         f"{times[-1] - times[0]:6.2f} s  to find all that a redo of the parent reaches; "
         f"the longest turn took {np.diff(times).max():.2f} s"
     )
-    with timed("supersede it"):
-        engine.redo(1, 2, redo, parts, "fix", batch)
+    times = [time.perf_counter()]
+    engine.redo(1, 2, redo, parts, "fix", batch)
+    while "fix" not in context.catalog.campaign_ids:
+        times.append(time.perf_counter())
+        context.take_ready()
+        context.now += 1
+        context.timers.fire(context.now)
+        steps.production.advance(workers_known=True)
+    turns_s = np.diff([*times, time.perf_counter()])
+    print(
+        f"{turns_s.sum():6.2f} s  to supersede it; the last turn, which declares the redo, took "
+        f"{turns_s[-1]:.2f} s, and the longest before it {turns_s[:-1].max(initial=0):.2f} s"
+    )
     print(
         f"{resource.getrusage(resource.RUSAGE_SELF).ru_maxrss / 1e6:.1f} GB of memory at the most"
     )

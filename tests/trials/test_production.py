@@ -41,11 +41,11 @@ def test_intermediate_outputs_never_fill_a_small_area():
 
 
 def a_redo_does_not_reach_the_steps(patch):
-    patch.setattr(cascade, "supersede", lambda context, marks, by: None)
+    patch.setattr(cascade, "supersede", lambda context, seeds, by, replacing: ())
 
 
 def running_tasks_keep_their_superseded_inputs(patch):
-    patch.setattr(cascade, "_void_attempts", lambda context, reader, marked: None)
+    patch.setattr(cascade, "_void_attempts", lambda context, campaign, keys: None)
 
 
 def outputs_go_at_their_first_reader_s_commit(patch):

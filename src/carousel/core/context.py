@@ -1,6 +1,7 @@
 """What the parts of the core share: the catalog, the time, and the batch of instructions."""
 
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Iterator
+from contextlib import AbstractContextManager
 from typing import Any, Protocol, TypeVar
 
 import numpy as np
@@ -73,6 +74,9 @@ class Scheduling(Part, Protocol):
     def spare_outputs(self, root: Campaign, until: float) -> None:
         """Remove none of its outputs for having been read, nor any of the steps that follow it."""
 
+    def steps_halted(self, root: Campaign) -> AbstractContextManager[None]:
+        """Within it, the steps that follow a campaign start no task, and remove no output."""
+
     def crowded_out(self, campaign: int) -> bool:
         """Whether a queued campaign would not fit beside the others even in an empty buffer."""
 
@@ -131,6 +135,12 @@ class Context:
     def run(self, work: Callable[[], T], then: Callable[[T], None]) -> None:
         """Run `work` on another thread. It must copy, beforehand, any column that may change."""
         self.ready.jobs.append(Job(work, then))
+
+    def in_turns(self, work: Iterator[None]) -> None:
+        """Do it up to its first `yield` now, and up to each further one in a later step."""
+        for _ in work:
+            self.timers.set(self.now + self.durations.between_turns_s, self.in_turns, work)
+            break
 
     def wake(self, when: float) -> None:
         """Ask for a step by `when`. It holds for this step only."""

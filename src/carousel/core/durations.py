@@ -40,6 +40,7 @@ class Durations:
 
     # Campaigns.
     start_wait_s: float = 60  # `submit` and `resume` wait so long for room, and then say "queued"
+    between_turns_s: float = 0.005  # of a command whose work is too much for one step
 
     # Outputs.
     repair_retry_s: float = 3

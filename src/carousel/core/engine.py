@@ -194,7 +194,7 @@ class Engine(Generic[S]):
     def redo_in_place(self, now: float, request: int, redo: Redo, parts: list[Part]) -> None:
         """The second step, if every part is a step's."""
         with self._answering(now, request):
-            self.context.ready.replies.append((request, self.redos.in_place(redo, parts)))
+            self.redos.in_place(request, redo, parts)
 
     def delete_outputs(
         self, now: float, request: int, command: DeleteOutputs, outputs: list[deletion.Outputs]

@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Callable
+from contextlib import AbstractContextManager
 from typing import Any
 
 import numpy as np
@@ -151,6 +152,9 @@ class Scheduler(Observed):
 
     def spare_outputs(self, root: Campaign, until: float) -> None:
         self.production.spare(root, until)
+
+    def steps_halted(self, root: Campaign) -> AbstractContextManager[None]:
+        return self.production.halted(root)
 
     def crowded_out(self, campaign: int) -> bool:
         return campaign in self.replanner.crowded_out

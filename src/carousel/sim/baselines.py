@@ -7,6 +7,7 @@ requested, and reads in position order.
 
 from collections import Counter, defaultdict, deque
 from collections.abc import Callable
+from contextlib import AbstractContextManager, nullcontext
 from dataclasses import dataclass, field
 from typing import Literal
 
@@ -152,6 +153,9 @@ class Baseline:
 
     def spare_outputs(self, root: Campaign, until: float) -> None:
         pass
+
+    def steps_halted(self, root: Campaign) -> AbstractContextManager[None]:
+        return nullcontext()
 
     def crowded_out(self, campaign: int) -> bool:
         return False

@@ -1,7 +1,7 @@
 """Whatever adds claims: new and resumed campaigns, from their review to their acknowledgement."""
 
 import difflib
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from functools import partial
 
@@ -40,12 +40,17 @@ class Intake:
         request: int,
         record: r.Declared,
         tasks: TaskBatch,
-        first: Callable[[], None] | None = None,
+        first: Callable[[], Iterator[None]] | None = None,
     ) -> None:
-        """Review the campaign and accept it. `first` makes records that go with it, or raises."""
+        """Review the campaign and accept it. `first` makes records that go with it, or raises.
+        It may take several turns, and the campaign is declared in the last.
+        """
         signature, sign = self.signer.current, self.signer.for_later()
 
         def reviewed(refusal: CarouselError | None) -> None:
+            self._context.in_turns(accept(refusal))
+
+        def accept(refusal: CarouselError | None) -> Iterator[None]:
             context = self._context
             try:
                 if self._answered_as_repeat(request, record):
@@ -53,8 +58,11 @@ class Intake:
                 if refusal:
                     raise refusal
                 self._check(record, tasks)
-                if first:
-                    first()
+                for _ in first() if first else ():
+                    yield
+                    if self._answered_as_repeat(request, record):
+                        return
+                    self.require_room()
             except CarouselError as error:
                 context.ready.replies.append((request, error))
                 return

@@ -78,7 +78,8 @@ def _left_undone(member: Campaign, tasks: Tasks | slice) -> NDArray[np.bool_]:
 
 
 def _open_to_redo(member: Campaign, tasks: Tasks) -> NDArray[np.bool_]:
-    return np.asarray((member.state[tasks] == TaskState.COMMITTED) | _left_undone(member, tasks))
+    made = member.state.take(tasks) == TaskState.COMMITTED
+    return np.asarray(made if made.all() else made | _left_undone(member, tasks))
 
 
 class Redos:
@@ -146,8 +147,12 @@ class Redos:
             seeds = list(cascade.missing_inputs(self._context, parent, keys))
         else:
             seeds = self._seeds(self._select_own(parent, redo, named))
+        if parent.step and redo.revision is not None:
+            yield None
+            rows = np.flatnonzero(parent.state <= TaskState.UNREADABLE)
+            seeds.append((parent, cascade.reopened(parent, parent.versions.keys(parent, rows))))
         marks: cascade.Marks = {}
-        yield from cascade.widen(self._context, seeds, marks, to_tape=True)
+        yield from cascade.in_turns(cascade.reach(self._context, seeds, marks))
         for root, marked in marks.items():
             for member, _, rows in root.versions.locate(np.flatnonzero(marked)):
                 yield Part.of(member, np.sort(rows, kind="stable"))
@@ -227,33 +232,42 @@ class Redos:
         others = " and ".join(f"{count(n, 'output')} of {name}" for name, n in counts.items())
         return f". With them go {others}" * bool(counts)
 
-    def in_place(self, redo: Redo, parts: Sequence[Part]) -> Outcome:
+    def in_place(self, request: int, redo: Redo, parts: Sequence[Part]) -> None:
         """For a redo that has no task to read from tape."""
         named = self._catalog.campaign(redo.campaign)
-        self._supersede_steps(redo, parts)
         tasks = sum(len(part.tasks) for part in parts if part.campaign == named.id)
         message = f"{named.name} runs {count(tasks, 'task')} again{self._elsewhere(named, parts)}"
-        return Outcome(changed=True, message=message, tasks=tasks)
 
-    def _supersede_steps(self, redo: Redo, parts: Sequence[Part]) -> None:
-        """Steps have gone on since `parts` were selected, so their share is worked out again."""
+        def supersede() -> Iterator[None]:
+            yield from self._supersede_steps(redo, parts)
+            self._record_step_redone(redo, parts)
+            outcome = Outcome(changed=True, message=message, tasks=tasks)
+            self._context.ready.replies.append((request, outcome))
+
+        self._context.in_turns(supersede())
+
+    def _supersede_steps(self, redo: Redo, parts: Sequence[Part]) -> Iterator[None]:
+        """The steps may start tasks again after the turn in which this ends."""
         context, named = self._context, self._catalog.campaign(redo.campaign)
-        marks: cascade.Marks = {}
-        for _ in cascade.widen(context, self._seeds(parts), marks, to_tape=False):
-            pass  # in one turn, so that nothing commits meanwhile
+        source = cascade.source_of(named)
+
+        def replacing(step: Campaign) -> None:
+            if (destination := destination_of_redo(step, redo)) != step.destination:
+                context.record(r.DestinationChanged(context.now, step.id, destination))
+
+        if named.step and redo.command and redo.command != named.facts.commands[-1]:
+            context.record(r.Amended(context.now, named.id, None, redo.command, context.next_id))
+        with self._scheduler.steps_halted(source):
+            work = cascade.supersede(context, self._seeds(parts), redo.name, replacing)
+            yield from cascade.in_turns(work)
+        self._scheduler.spare_outputs(source, context.now)
+
+    def _record_step_redone(self, redo: Redo, parts: Sequence[Part]) -> None:
+        context, named = self._context, self._catalog.campaign(redo.campaign)
         if named.step:
-            if redo.command and redo.command != named.facts.commands[-1]:
-                context.record(
-                    r.Amended(context.now, named.id, None, redo.command, context.next_id)
-                )
             own = sum(len(part.tasks) for part in parts if part.campaign == named.id)
             tasks = own if redo.tasks is None else len(set(redo.tasks))
             context.record(r.StepRedone(context.now, named.id, redo.name, redo.revision, tasks))
-        for root in marks:
-            if root.step and (destination := destination_of_redo(root, redo)) != root.destination:
-                context.record(r.DestinationChanged(context.now, root.id, destination))
-        cascade.supersede(context, marks, redo.name)
-        self._scheduler.spare_outputs(cascade.source_of(named), context.now)
 
     def declare(
         self, request: int, redo: Redo, parts: Sequence[Part], blob: str, batch: TaskBatch
@@ -277,12 +291,19 @@ class Redos:
             like = parent if parent in _numbered_alike(parent.root) else parent.root
             record.first_revision = revision_for(like, command, above=0)
 
-        def supersede() -> None:
+        def require_untaken() -> None:
             if not all(_open_to_redo(campaigns[p.campaign], p.tasks).all() for p in listed):
                 raise Conflict(f"another redo has just taken some of these tasks of {parent.name}")
-            follow_parent()  # its command may have been withdrawn during the review
+
+        def supersede() -> Iterator[None]:
+            require_untaken()
             if self.in_production(redo):
-                self._supersede_steps(redo, parts)
+                members = len(parent.family)
+                yield from self._supersede_steps(redo, parts)
+                if len(parent.family) > members:
+                    require_untaken()
+                self._record_step_redone(redo, parts)
+            follow_parent()  # its command may have been withdrawn during the review
             for part in listed:
                 self._take_over(campaigns[part.campaign], part, redo.name)
 
@@ -291,9 +312,10 @@ class Redos:
 
     def _take_over(self, member: Campaign, part: Part, by: str) -> None:
         context = self._context
-        made = member.state[part.tasks] == TaskState.COMMITTED
+        made = member.state.take(part.tasks) == TaskState.COMMITTED
         if made.any():
-            tasks, state = r.pack(part.tasks[made]), TaskState.SUPERSEDED
+            tasks = r.pack(part.tasks if made.all() else part.tasks[made])
+            state = TaskState.SUPERSEDED
             context.record(
                 r.TasksChanged(
                     context.now, member.id, tasks, state, 0, f"redone by {by}", part.output_bytes

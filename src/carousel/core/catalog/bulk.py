@@ -1,5 +1,6 @@
 """Inventories and task lists as columns. Building these is slow and pure: do it off the loop."""
 
+import contextlib
 from bisect import bisect_right
 from typing import Any
 
@@ -8,17 +9,28 @@ import pyarrow as pa
 from numpy.typing import NDArray
 
 NO_CARTRIDGE = -1
+LARGE_ROWS, ROOM_ROWS = 1 << 20, 1 << 27
 
 
 def extended(column: NDArray[Any], count: int) -> NDArray[Any]:
-    """A view with `count` rows. Spare rows are zero, and take no memory, until they are written."""
+    """A view with `count` rows. Spare rows are zero, and take no memory, until they are written.
+
+    So a column gets room for good once it is large, and is not copied when that would take long.
+    """
     if len(column) == count:
         return column
     store = column.base
     if not isinstance(store, np.ndarray) or len(store) < count:
-        store = np.zeros((count + count // 4, *column.shape[1:]), column.dtype)
+        store = _zeros(column, count + count // 4)
+        if LARGE_ROWS < count < ROOM_ROWS:
+            with contextlib.suppress(MemoryError):  # the machine may count what is never written
+                store = _zeros(column, ROOM_ROWS)
         store[: len(column)] = column
     return store[:count]
+
+
+def _zeros(like: NDArray[Any], count: int) -> NDArray[Any]:
+    return np.zeros((count, *like.shape[1:]), like.dtype)
 
 
 def _whole(column: pa.ChunkedArray) -> pa.Array:

@@ -3,23 +3,29 @@
 Downwards, whatever was made from a superseded output is superseded too. Upwards, a task that runs
 again needs all its inputs, so those that have been removed are made again, and are thereby
 superseded in turn.
+
+A large redo takes many turns of the loop, in which the production's steps start nothing. The last
+steps go first, so that at no moment, and after no failover, does an output stand whose input does
+not.
 """
 
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator
 
 import numpy as np
 from numpy.typing import NDArray
 
 from carousel.core.catalog import records as r
-from carousel.core.catalog.campaign import Campaign
+from carousel.core.catalog.bulk import extended
+from carousel.core.catalog.campaign import Campaign, Step
 from carousel.core.catalog.claims import gone
 from carousel.core.catalog.records import Phase, TaskState
-from carousel.core.catalog.steps import Column, Ints
+from carousel.core.catalog.steps import NONE, Column, Ints
 from carousel.core.context import Context
 
 Marks = dict[Campaign, NDArray[np.bool_]]  # by root, for each key: its output is to be superseded
 Seeds = Iterable[tuple[Campaign, Ints]]  # roots, and keys of theirs
-SLICE = 2**18  # outputs: some milliseconds of the loop
+Replacing = Callable[[Campaign], None]  # called for a step before its first output is superseded
+SLICE = 2**19  # outputs: about a tenth of a second of the loop
 
 
 def source_of(campaign: Campaign) -> Campaign:
@@ -34,30 +40,95 @@ def missing_inputs(context: Context, campaign: Campaign, keys: Ints) -> Seeds:
         yield campaign.step.parent, sources[gone(context.catalog, campaign.step.parent, sources)]
 
 
-def widen(context: Context, seeds: Seeds, marks: Marks, *, to_tape: bool) -> Iterator[None]:
-    """Fill in `marks`, a slice at a time. Steps may form and commit tasks between slices.
+def reopened(step: Campaign, keys: Ints) -> Ints:
+    """Those of these tasks that a redo has opened again, and that have yet to commit."""
+    if not step.step:
+        return keys[:0]
+    rows = step.step.row.values[keys]
+    again = step.step.previous.values[rows] != NONE
+    return np.asarray(keys[again & (step.state[rows] <= TaskState.UNREADABLE)])
 
-    Without `to_tape`, no task that reads tape is added to those among the seeds.
+
+def in_turns(work: Iterable[int]) -> Iterator[None]:
+    """`work` tells how many outputs it is about to deal with. Yields when a turn has had enough."""
+    done = 0
+    for outputs in work:
+        if done and done + outputs > SLICE:
+            done = 0
+            yield
+        done += outputs
+
+
+def reach(context: Context, seeds: Seeds, marks: Marks) -> Iterator[int]:
+    """Fill in `marks`, and change nothing. Steps may form and commit tasks between slices.
+
+    A redo that lost its leader has left tasks open whose inputs it never had made again, so the
+    search goes through those too.
     """
-    columns: dict[Campaign, Column] = {}
     waiting = list(seeds)
+    for root, keys in _slices(waiting):
+        yield _weight(root, keys)
+        made = _mark(root, keys, marks)
+        if root.step:
+            keys = _distinct(np.r_[made, reopened(root, keys)])
+            waiting += missing_inputs(context, root, keys)
+        waiting += _readers(root, keys)
+
+
+def supersede(context: Context, seeds: Seeds, by: str, replacing: Replacing) -> Iterator[int]:
+    """Do to the steps what a redo of these outputs means. They must start no task meanwhile.
+
+    Steps have gone on since the seeds were found, so their share is worked out again. Outputs of a
+    campaign that reads tape are the caller's, in the last turn.
+    """
+    waiting, marks = list(seeds), Marks()
+    for root, keys in _slices(waiting):
+        yield _weight(root, keys)
+        _void_attempts(context, root, keys)
+        keys = _mark(root, keys, marks)
+        if root.step and root.step.parent.step:
+            waiting += missing_inputs(context, root, _distinct(keys))
+        waiting += _readers(root, keys)
+    for root in sorted(marks, key=lambda root: -root.id):  # a step is newer than its parent
+        if root.step:
+            replacing(root)
+            for start in range(0, len(marks[root]), SLICE):
+                keys = start + np.flatnonzero(marks[root][start : start + SLICE])
+                yield len(keys)
+                _repeat(context, root, root.step, keys, by)
+
+
+def _slices(waiting: list[tuple[Campaign, Ints]]) -> Iterator[tuple[Campaign, Ints]]:
+    """Of each key once, for as long as the caller adds more."""
+    columns: dict[Campaign, Column] = {}
     while waiting:
         root, keys = waiting.pop()
         if len(keys) > (most := _slice_of(root)):
             waiting.append((root, keys[most:]))
             keys = keys[:most]
-        marked = columns.setdefault(root, Column(np.bool_)).reach(root.versions.count)
-        keys = keys[~marked[keys]]
-        if root.step:
-            keys = keys[root.state[root.step.row.values[keys]] == TaskState.COMMITTED]
-        if not len(keys):
-            continue
-        marked[keys] = True
-        marks[root] = marked
-        if root.step and (to_tape or root.step.parent.step):
-            waiting += missing_inputs(context, root, _distinct(keys))
-        waiting += [(c, _distinct(c.step.readers_of(keys)[1])) for c in root.readers if c.step]
-        yield
+        seen = columns.setdefault(root, Column(np.bool_)).reach(root.versions.count)
+        keys = keys[~seen[keys]]
+        seen[keys] = True
+        yield root, keys
+
+
+def _weight(root: Campaign, keys: Ints) -> int:
+    return len(keys) * SLICE // _slice_of(root)
+
+
+def _mark(root: Campaign, keys: Ints, marks: Marks) -> Ints:
+    """Return those that have an output."""
+    if root.step:
+        keys = keys[root.state[root.step.row.values[keys]] == TaskState.COMMITTED]
+    if len(keys):
+        marks[root] = extended(marks.get(root, np.zeros(0, np.bool_)), root.versions.count)
+        marks[root][keys] = True
+    return keys
+
+
+def _readers(root: Campaign, keys: Ints) -> Seeds:
+    readers = root.readers if len(keys) else ()
+    return [(c, _distinct(c.step.readers_of(keys)[1])) for c in readers if c.step]
 
 
 def _slice_of(root: Campaign) -> int:
@@ -70,34 +141,23 @@ def _distinct(keys: Ints) -> Ints:
     return keys[np.diff(keys, prepend=-1) > 0]
 
 
-def supersede(context: Context, marks: Mapping[Campaign, NDArray[np.bool_]], by: str) -> None:
-    """Do to the steps what the marks mean. Those of a campaign that reads tape are the caller's."""
-    for root, marked in marks.items():
-        for reader in root.readers:
-            _void_attempts(context, reader, marked)
-    for root, marked in marks.items():
-        if step := root.step:
-            rows = step.row.values[np.flatnonzero(marked[: step.keys])]
-            tasks, size_bytes = r.pack(rows), int(step.output_bytes.values[rows].sum())
-            reason = f"redone by {by}"
-            context.record(
-                r.TasksChanged(
-                    context.now, root.id, tasks, TaskState.SUPERSEDED, 0, reason, size_bytes
-                )
-            )
-            if root.facts.phase != Phase.CANCELLED:
-                context.record(r.TasksRepeated(context.now, root.id, tasks))
+def _repeat(context: Context, campaign: Campaign, step: Step, keys: Ints, by: str) -> None:
+    rows = step.row.values[keys]
+    if len(rows := rows[campaign.state[rows] == TaskState.COMMITTED]):  # another redo may be ahead
+        tasks, size_bytes = r.pack(rows), int(step.output_bytes.values[rows].sum())
+        change = (campaign.id, tasks, TaskState.SUPERSEDED, 0, f"redone by {by}", size_bytes)
+        context.record(r.TasksChanged(context.now, *change))
+        if campaign.facts.phase != Phase.CANCELLED:
+            context.record(r.TasksRepeated(context.now, campaign.id, tasks))
 
 
-def _void_attempts(context: Context, reader: Campaign, marked: NDArray[np.bool_]) -> None:
-    """Its unfinished tasks that read a marked output start again, with their retries anew."""
-    step = reader.step
-    if step is None or not any(reader.facts.counts[: TaskState.DEFERRED]) or reader.ended:
+def _void_attempts(context: Context, campaign: Campaign, keys: Ints) -> None:
+    """Those of these tasks that are unfinished start again, with their retries anew."""
+    step = campaign.step
+    if step is None or not any(campaign.facts.counts[: TaskState.DEFERRED]) or campaign.ended:
         return
-    rows = np.flatnonzero(reader.state <= TaskState.UNREADABLE)
-    sources, counts = step.sources_of(step.key.values[rows])
-    rows = np.unique(np.repeat(rows, counts)[marked[sources]])
-    if len(rows):
+    rows = step.row.values[keys]
+    if len(rows := np.sort(rows[campaign.state[rows] <= TaskState.UNREADABLE])):
         # Deferring a task is what raises its floor.
         for state in (TaskState.DEFERRED, TaskState.OPEN):
-            context.set_tasks(reader.id, rows, state, f"{step.parent.name} redoes what they read")
+            context.set_tasks(campaign.id, rows, state, f"{step.parent.name} redoes what they read")

@@ -63,8 +63,8 @@ class Feeder:
         """Any task may have become ready, or hopeless."""
         self._cursor = 0
 
-    def forget(self, rows: list[int] | None) -> None:
-        for row in list(self._sources) if rows is None else rows:
+    def forget(self, rows: list[int]) -> None:
+        for row in rows:
             self._files -= len(self._sources.pop(row, ()))
 
     def advance(self) -> None:

@@ -1,6 +1,8 @@
 """All the steps of a site, for one term: it tells each what has happened, and sets their order."""
 
-from collections import defaultdict
+import contextlib
+from collections import Counter, defaultdict
+from collections.abc import Iterator
 
 import numpy as np
 
@@ -9,6 +11,7 @@ from carousel.core.catalog.campaign import Campaign
 from carousel.core.catalog.records import Phase, TaskFlag, TaskState
 from carousel.core.context import Context
 from carousel.core.interface import Commit
+from carousel.core.steps.cascade import source_of
 from carousel.core.steps.reader import Reader
 from carousel.core.steps.turnover import Turnover, passes_through
 from carousel.core.tasks.queues import TaskQueues
@@ -21,6 +24,7 @@ class Production:
         self.readers: dict[int, Reader] = {}  # by campaign
         self._turnovers: dict[int, Turnover] = {}  # by root
         self._busy: dict[int, Reader] = {}  # those that may have work
+        self._halts: Counter[Campaign] = Counter()  # by the campaign that reads tape
         for campaign in self._campaigns:
             self._add(campaign)
             if campaign.step and campaign.active:
@@ -32,6 +36,21 @@ class Production:
             turnover.spared_until = until
         for reader in root.readers:
             self.spare(reader, until)
+
+    @contextlib.contextmanager
+    def halted(self, source: Campaign) -> Iterator[None]:
+        """A redo is at work on the steps that follow this campaign."""
+        self._halts += {source: 1}
+        try:
+            yield
+        finally:
+            self._halts -= {source: 1}
+            for reader in self.readers.values():
+                if source_of(reader.campaign) is source:
+                    reader.queue.allow(None)
+
+    def _is_halted(self, campaign: Campaign) -> bool:
+        return bool(self._halts) and source_of(campaign) in self._halts
 
     def applied(self, record: r.Record) -> None:
         if isinstance(record, r.Declared):
@@ -69,7 +88,7 @@ class Production:
                 if passed := reader.former.newly_passed:
                     reader.former.newly_passed = []
                     self._consider(reader.step.parent, np.array(passed))
-            if reader.queue.live and workers_known:
+            if reader.queue.live and workers_known and not self._is_halted(campaign):
                 reader.feeder.advance()
             reader.listings.trim()
             if campaign.ended:
@@ -77,9 +96,14 @@ class Production:
         turnovers = list(self._turnovers.values())
         paced = [t for t in turnovers if not all(member.ended for member in t.root.family)]
         for turnover in turnovers:
-            turnover.remove()
+            if not self._is_halted(turnover.root):
+                turnover.remove()
         for turnover in paced:
-            turnover.pace(len(paced))
+            if not self._is_halted(turnover.root):
+                turnover.pace(len(paced))
+        for reader in self.readers.values() if self._halts else ():
+            if self._is_halted(reader.campaign):
+                reader.queue.allow(0)
 
     def _add(self, campaign: Campaign) -> None:
         if campaign.step and (reading := campaign.spec.outputs_of):
@@ -153,7 +177,6 @@ class Production:
             reader.feeder.search()
             if isinstance(record, r.TasksChanged) and state == TaskState.SUPERSEDED:
                 reader.listings.forget()
-                reader.feeder.forget(None)
                 reader.former.superseded(root.versions.keys(campaign, r.unpack(record.tasks)))
         for near in (root, own.step.parent) if own else (root,):
             if turnover := self._turnovers.get(near.id):

@@ -4,6 +4,7 @@ from carousel.core.catalog.campaign import Campaign
 from carousel.core.catalog.claims import live_readers
 from carousel.core.catalog.records import TaskState
 from carousel.core.steps.production import Production
+from carousel.core.steps.turnover import passes_through
 from carousel.core.tasks.attempts import TaskQueue
 from carousel.protocol.status import Why
 from carousel.units import count
@@ -49,7 +50,8 @@ def waiting_for_readers(queue: TaskQueue) -> Why | None:
     """For a campaign that has tasks ready, and may not start them."""
     if queue.allowance is None or queue.allowance > 0 or not queue.ready_tasks():
         return None
-    root = queue.campaign.root
+    if not passes_through(root := queue.campaign.root):  # a redo has halted it for a moment
+        return None
     readers = [reader for reader, _ in live_readers(root) if not reader.ended]
     if queue.runs and not any(root.facts.counts[TaskState.COMMITTED :]):
         return Why(
