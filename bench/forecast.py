@@ -18,6 +18,7 @@ import subprocess
 import sys
 import tempfile
 from collections import defaultdict
+from collections.abc import Callable
 from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 from multiprocessing import get_context
@@ -41,6 +42,8 @@ LOOKS = (0.05, 0.07, 0.1, 0.15, 0.2, 0.3, 0.4, 0.5, 0.6, 0.7, 0.8, 0.9)  # share
 TOLERANCE = 0.1
 LONG_S = 86_400
 
+Forecasts = list[float | None]
+
 
 def generate(name: str, args: argparse.Namespace) -> Path:
     folder = args.work / f"forecast-{name}-{args.seed}-{args.files}"
@@ -55,7 +58,14 @@ def generate(name: str, args: argparse.Namespace) -> Path:
     return folder
 
 
+def from_status(args: argparse.Namespace, scheduler: Scheduler, campaigns: list) -> Forecasts:
+    rows = scheduler.status().campaigns
+    return [rows[campaign.id].forecast_at for campaign in campaigns]
+
+
 def watched(
+    ask: Callable[[Scheduler, list], Forecasts],
+    shares: tuple[float, ...],
     looks: dict[str, list[tuple[float, float | None]]],
     estimates: dict[str, float],
     plans: dict[str, float],
@@ -76,21 +86,21 @@ def watched(
             due = []
             for campaign in self._context.catalog.campaigns:
                 done, seen = 1 - campaign.unfinished / campaign.tasks.count, looks[campaign.name]
-                if len(seen) < len(LOOKS) and LOOKS[len(seen)] <= done < 1:
+                if len(seen) < len(shares) and shares[len(seen)] <= done < 1:
                     due.append(campaign)
-            status = self.status() if due else None
-            for campaign in due:
-                looks[campaign.name].append((status.at, status.campaigns[campaign.id].forecast_at))
+            for campaign, forecast in zip(due, ask(self, due) if due else (), strict=True):
+                looks[campaign.name].append((self._context.now, forecast))
 
     return Watched
 
 
-def measure(args: argparse.Namespace, name: str) -> list[dict]:
+def measure(args: argparse.Namespace, ask: Callable[..., Forecasts], name: str) -> list[dict]:
     site = dataclasses.replace(scenario.load(generate(name, args)), events=[])
     looks: dict[str, list[tuple[float, float | None]]] = defaultdict(list)
     names, plans = inventory.read(site.inventory_path).select(["file"]), {}
     estimates = {c.name: float(site.work(c, names).seconds.mean()) for c in site.campaigns}
-    endings = world.simulate(site, watched(looks, estimates, plans)).summary.campaigns
+    policy = watched(partial(ask, args), tuple(args.looks), looks, estimates, plans)
+    endings = world.simulate(site, policy).summary.campaigns
     rows = []
     for campaign, ending in zip(site.campaigns, endings, strict=True):
         if (end_s := ending.end_s) is None:
@@ -129,7 +139,7 @@ def summarise(title: str, rows: list[dict]) -> None:
         print(f"  plan: {within} of {len(plans)} within 10%, median {np.median(plans):.1%}")
 
 
-def main() -> None:
+def options() -> argparse.ArgumentParser:
     parser = argparse.ArgumentParser(description=__doc__.partition("\n")[0])
     parser.add_argument("workloads", nargs="*")
     parser.add_argument("--sites", type=int, nargs=2, metavar=("FIRST", "LAST"))
@@ -139,12 +149,16 @@ def main() -> None:
     parser.add_argument("--json", type=Path, help="write every error here too")
     parser.add_argument("--jobs", type=int, default=4)
     parser.add_argument("--work", type=Path, default=Path(tempfile.gettempdir(), "carousel-bench"))
-    args = parser.parse_args()
+    parser.add_argument("--looks", type=float, nargs="+", default=LOOKS, metavar="SHARE")
+    return parser
+
+
+def main(args: argparse.Namespace, ask: Callable[..., Forecasts] = from_status) -> None:
     args.work.mkdir(parents=True, exist_ok=True)
     sites = [str(seed) for seed in range(args.sites[0], args.sites[1] + 1)] if args.sites else []
     names, everything = args.workloads + sites or [*REFERENCE, *HARD], []
     with ProcessPoolExecutor(args.jobs, get_context("spawn")) as pool:
-        for name, rows in zip(names, pool.map(partial(measure, args), names), strict=True):
+        for name, rows in zip(names, pool.map(partial(measure, args, ask), names), strict=True):
             everything += rows
             long = [f"{r['campaign']} {worst(r):+.0%}" for r in rows if r["length_s"] > LONG_S]
             short = [f"{worst(r):+.0%}" for r in rows if r["length_s"] <= LONG_S]
@@ -163,4 +177,4 @@ def main() -> None:
 
 
 if __name__ == "__main__":
-    main()
+    main(options().parse_args())
