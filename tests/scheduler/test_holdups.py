@@ -52,3 +52,24 @@ def test_a_campaign_that_waits_only_through_anothers_task_is_told_who_is_stalled
     assert odd.committed < odd.tasks
     assert (odd.why.blockers, odd.why.commands) == (["stalled"], ["carousel suspend stalled"])
     assert odd.forecast_at is None
+
+
+def test_a_campaign_that_rides_with_the_sweep_is_told_whose_files_the_drives_read():
+    site = Site(tidy(2_000))
+    site.submit("pass", each(range(2_000)))
+    site.submit("sample", each(range(0, 2_000, 4)))
+    site.wait(2_000)
+    why = site.status("sample").why
+    assert (why.limit, why.blockers) == ("drives", ["pass"]) and "25% of" in why.message
+    assert not site.status("pass").why.blockers
+
+
+def test_a_campaign_that_is_fed_just_what_its_pool_can_take_is_told_of_the_pool():
+    site = Site(tidy(4_000), (100, 100, 100), drives=4, pools={"grid": (3, 4), "gpu": (5, 8)})
+    site.submit("pass", each(range(3_400)), pools=["grid"])
+    site.submit("train", each(range(3_400, 4_000)), seconds=700, pools=["gpu"], estimate_s=700)
+    told = []
+    for _ in range(12):
+        site.wait(610)
+        told.append(site.status("train").why.blockers)
+    assert told.count(["gpu"]) >= 10

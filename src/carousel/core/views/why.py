@@ -1,7 +1,6 @@
 """What limits a campaign now, and the commands that would help."""
 
 import shlex
-from collections import Counter
 from typing import Literal
 
 from carousel.core.catalog.records import Phase, TaskState
@@ -11,16 +10,16 @@ from carousel.core.peers.node import LiveNode
 from carousel.core.recall.orders import Lack
 from carousel.core.tasks.attempts import NOT_STARTED, Run, TaskQueue
 from carousel.core.tasks.retries import outlasting_alarm
-from carousel.core.views import room, steps
+from carousel.core.views import rivals, room, steps
 from carousel.core.views.observed import Observed
 from carousel.core.views.peers import absence
+from carousel.core.views.rivals import MAX_RIVALS
 from carousel.core.views.stalls import MAX_RUNS_EXAMINED, committed, has_work
 from carousel.protocol.alarms import Alarm
 from carousel.protocol.status import Why
 from carousel.units import count, duration, size
 
 MAX_BLOCKERS = 20
-MAX_RIVALS = 3  # that are named, those with the most first
 LASTING_RUNS = 4
 HELD_UP_SHARE = 1 / 2
 
@@ -240,26 +239,22 @@ def _by_workers(context: Context, of: Observed, queue: TaskQueue) -> Why | None:
         return Why(
             limit="slots", message=message, blockers=pools, commands=undo + more, blocked=True
         )
-    if queue.id not in of.queues.waiting:
-        return None
-    if of.dispatcher.outputs_blocked and not queue.frees_room:
+    waiting = queue.id in of.queues.waiting
+    if waiting and of.dispatcher.outputs_blocked and not queue.frees_room:
         message = "fewer than two storage nodes have room for outputs, so no task is started"
         full = any(node.output_full for node in context.nodes)
         return _outputs_full(context, message) if full else Why(limit="outputs", message=message)
-    if queue.id in of.admission.budgets.soft or queue.ready_tasks() > len(queue.runs):
-        message = (
-            f"it has {count(queue.ready_tasks(), 'task')} ready, and "
-            f"{count(queue.slots, 'slot')} in {', '.join(pools)}"
-        )
-        rivals = [o for o in of.queues.running.values() if o is not queue and o.pools & queue.pools]
-        rivals = sorted([o for o in rivals if o.runs], key=lambda other: -len(other.runs))
-        if rivals:
-            more_of_them = f" and {count(len(rivals) - MAX_RIVALS, 'other')}"
-            message += f", which it shares with {_names(rivals[:MAX_RIVALS])}"
-            message += more_of_them * (len(rivals) > MAX_RIVALS)
-        names = [other.campaign.name for other in rivals[:MAX_RIVALS]]
-        return Why(limit="slots", message=message, blockers=pools + names, commands=more)
-    return None
+    if not rivals.short_of_slots(of, queue):
+        return None
+    tasks = f"{count(queue.ready_tasks(), 'task')} ready"
+    if queue.ready_tasks() < len(queue.runs):
+        tasks = f"{count(len(queue.runs), 'task')} running"
+    message = f"it has {tasks}, and {count(queue.slots, 'slot')} in {', '.join(pools)}"
+    if others := rivals.in_its_pools(of, queue):
+        message += f", which it shares with {_names(others[:MAX_RIVALS])}"
+        message += f" and {count(len(others) - MAX_RIVALS, 'other')}" * (len(others) > MAX_RIVALS)
+    names = [other.campaign.name for other in others[:MAX_RIVALS]]
+    return Why(limit="slots", message=message, blockers=pools + names, commands=more)
 
 
 def _no_worker(context: Context, of: Observed, queue: TaskQueue) -> tuple[str, list[str]]:
@@ -284,7 +279,7 @@ def _by_others(context: Context, of: Observed, queue: TaskQueue) -> Why | None:
     admission = of.admission
     if admission.lack is Lack.NOTHING:
         return None
-    indirect = set() if queue.runs else keepers(of, queue)
+    indirect = set() if queue.runs else rivals.keepers(of, queue)
     blockers = [
         of.queues.all[other]
         for other, since in sorted(admission.over_budget_since.items())
@@ -308,19 +303,6 @@ def _by_others(context: Context, of: Observed, queue: TaskQueue) -> Why | None:
         blockers=pools + [other.campaign.name for other in blockers],
         commands=[f"carousel worker --pool {pool}" for pool in pools],
     )
-
-
-def keepers(of: Observed, queue: TaskQueue) -> set[int]:
-    """The campaigns for whose sake the gates leave some of its files on tape. They may share none
-    with it, and only hold up another campaign that reads those files too.
-    """
-    course = of.admission.course
-    if not course or queue.id not in course.progress.column:
-        return set()
-    progress = course.progress
-    left = progress.unread_by_kind + progress.owed_by_kind > 0
-    found = course.gates.keepers(left & course.plan.kinds.readers[:, progress.column[queue.id]])
-    return {progress.campaigns[column] for column in found.nonzero()[0]}
 
 
 def _names(queues: list[TaskQueue]) -> str:
@@ -397,19 +379,8 @@ def _by_tape(context: Context, of: Observed, queue: TaskQueue) -> Why:
 
 
 def _whose_drives(of: Observed, queue: TaskQueue) -> tuple[str, list[str]]:
-    """Its part of what the drives are reading, and the campaigns that have most of the rest."""
-    admission, drives = of.admission, count(of.admission.drives, "drive")
-    column = admission.progress.column.get(queue.id) if admission.progress else None
-    mounted = [visit for visit in of.visits.open.values() if visit.mounted]
-    routes = [route for route in map(admission.route_of, mounted) if route]
-    if column is None or not routes:
+    drives, (part, others) = count(of.drives, "drive"), rivals.on_the_drives(of, queue)
+    if not others:
         return f"it goes at the pace of {drives}", []
-    part = sum([route.feeds.item(column) for route in routes]) / len(routes)
-    taken = Counter(
-        r.campaign for r in routes if r.campaign != queue.id and 2 * r.feeds[column] < 1
-    )
-    if not taken:
-        return f"it goes at the pace of {drives}", []
-    rivals = [of.queues.all[campaign] for campaign, _ in taken.most_common(MAX_RIVALS)]
-    message = f"it has {part:.0%} of the reading of {drives}, which also work for {_names(rivals)}"
-    return message, [other.campaign.name for other in rivals]
+    message = f"it has {part:.0%} of the reading of {drives}, which also work for {_names(others)}"
+    return message, [other.campaign.name for other in others]

@@ -1,0 +1,63 @@
+"""Which other campaigns are in a campaign's way: at the gates, on the drives, and in its pools."""
+
+import numpy as np
+
+from carousel.core.tasks.attempts import TaskQueue
+from carousel.core.views.observed import Observed
+
+MAX_RIVALS = 3  # that are named, those with the most first
+LEAST_RIVAL_SHARE = 1 / 10  # of the drives' reading: a campaign with less is not in the way
+FULL_SHARE = 0.85  # of a pool's slots: it is rarely quite full, since files come in bursts
+
+
+def keepers(of: Observed, queue: TaskQueue) -> set[int]:
+    """The campaigns for whose sake the gates leave some of its files on tape. They may share none
+    with it, and only hold up another campaign that reads those files too.
+    """
+    course = of.admission.course
+    if not course or queue.id not in course.progress.column:
+        return set()
+    progress = course.progress
+    left = progress.unread_by_kind + progress.owed_by_kind > 0
+    found = course.gates.keepers(left & course.plan.kinds.readers[:, progress.column[queue.id]])
+    return {progress.campaigns[column] for column in found.nonzero()[0]}
+
+
+def on_the_drives(of: Observed, queue: TaskQueue) -> tuple[float, list[TaskQueue]]:
+    """Its part of what the drives are reading, and the campaigns that have most of the rest. A
+    visit that is made for it reads their files too, so whom a visit is for says little.
+    """
+    admission, progress = of.admission, of.admission.progress
+    mounted = [visit for visit in of.visits.open.values() if visit.mounted]
+    routes = [route for route in map(admission.route_of, mounted) if route]
+    if not (routes and progress and queue.id in progress.column):
+        return 1, []
+    column, shared = progress.column[queue.id], admission.budgets.shared
+    feeds = np.array([route.feeds for route in routes])
+    apart = 1 - shared[column] / np.maximum(shared.diagonal(), 1)  # of each one's unread bytes
+    own = feeds[:, [column]]
+    parts = np.clip(feeds * apart, feeds - own, 1 - own).mean(axis=0)
+    most = np.argsort(-parts, kind="stable")[:MAX_RIVALS]
+    rivals = [progress.campaigns[other] for other in most if parts[other] >= LEAST_RIVAL_SHARE]
+    return float(own.mean()), [of.queues.all[campaign] for campaign in rivals]
+
+
+def in_its_pools(of: Observed, queue: TaskQueue) -> list[TaskQueue]:
+    """Those with tasks running there, the most first."""
+    others = [o for o in of.queues.running.values() if o is not queue and o.pools & queue.pools]
+    return sorted([other for other in others if other.runs], key=lambda other: -len(other.runs))
+
+
+def short_of_slots(of: Observed, queue: TaskQueue) -> bool:
+    """A campaign that has first call on the drives is fed just what its slots can take. So it may
+    have no backlog, though more slots are all that it lacks.
+    """
+    budgets, share = of.admission.budgets, of.admission.outlook.shares.get(queue.id)
+    if queue.id in of.queues.waiting and (
+        queue.id in budgets.soft or queue.ready_tasks() > len(queue.runs)
+    ):
+        return True
+    if not (share and share.express and share.appetite < of.drives and queue.runs):
+        return False
+    rivals = in_its_pools(of, queue) if queue.id in of.queues.waiting or share.critical else []
+    return sum([len(other.runs) for other in (queue, *rivals)]) >= FULL_SHARE * queue.slots
