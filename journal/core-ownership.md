@@ -14,7 +14,7 @@ steps. Each change was compared with its own parent, over 1,000 seeds.
 | the table of durations | 0 | with one value kept as `0.2 * 0.2 * 15`, which is not 0.6 in floating point |
 | owners and transition tables | 0 | |
 | typed notes | 0 | with the notes themselves left out of the hash |
-| timers that can be cancelled | not compared | A stale timer used to cause an empty step, which shifts all that follows |
+| timers that can be cancelled | 131 of 252 | compared later, [below](#the-timers-were-not-a-pure-move) |
 
 The first run stopped at seed 254, in every revision alike: `status` divided by zero when a campaign had no slots.
 
@@ -46,4 +46,34 @@ every stored log, and a refusal there stops a coordinator.
 | helix | 64.7 (62.3 to 65.8) | 68.2 (62.3 to 71.3) |
 | joined | 188 (185 to 194) | 200 (187 to 204) |
 
-The aim was 3%. The medians differ by 5 and 6%, and the best runs by 0 and 1%.
+The aim was 3%. The medians differ by 5 and 6%, and the best runs by 0 and 1%. Ten more runs of each on an 8-core VM
+ranged from 53 to 92 µs, so a clock could not settle it. Instructions can. The VMs have no counters, so callgrind
+counted them, switched on where the script starts its clock and off where it stops it. These are thousands for each
+task, with 50,000 files and seed 7420, one run each.
+
+| | `25bf687` | before the owners, `976f699` | after, `46a0bfd` | with the new policy, `392a67a` |
+| --- | --- | --- | --- | --- |
+| helix | 367 | 386 | 397 (**+2.9%**) | 719 |
+| joined | 893 | 931 | 955 (**+2.5%**) | 2,559 |
+
+So the owners are within 3%, narrowly. The 68 commits before them, which hold the moves, the durations and the timers
+among fixes and features, added 5.3 and 4.3%. We did not part those.
+
+The new policy is the real cost: 2.0 and 2.9 times `25bf687`, and 1.6 and 2.3 times by the clock with 200,000 files.
+A third to a half of it is `Admission._steer`, which is paid for each visit and not for each task. With Helix in full
+on a real cluster, all of `Admission` had 4% of the leader's samples.
+
+## The timers were not a pure move
+
+The digests of `a6d861b` cannot equal its parent's, since it changed behaviour too. Undoing its changes one kind at a
+time shows how. The seeds are the 252 before the one at which both revisions crash.
+
+| | seeds that differ from the parent |
+| --- | --- |
+| as committed | 131 |
+| a cancelled timer still causes an empty step | 37 |
+| and three deliberate changes are undone: the draining node's pause, one campaign's return reviewed alone, and stray reads found again before their barrier | 10 |
+| and setting a timer again leaves the first in force | 5 |
+
+In four of those five, the first difference is an order to take reads back, which the parent sends and `a6d861b` does not.
+The fifth, seed 158, was not traced.
