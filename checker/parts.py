@@ -271,12 +271,16 @@ def everything(lab: Lab) -> None:
 
 
 def troubles(lab: Lab) -> None:
-    """One each of the scenes of `retries`, `reads`, `outputs` and `stalls`."""
+    """One each of the scenes of `retries`, `outputs` and `reads`."""
     with scenes.with_no_retries(lab, "no-retries", range(1, FILES // 3), 1.0):
         lab.strike("s1", "power")
         lab.strike("w1", "kill")
         scenes.full_disks(lab)
     scenes.bad_tape(lab, "corrupt", archive.LARGE_EVERY - 1, FILES // 2)
+
+
+def pause(lab: Lab) -> None:
+    """The last scene of `stalls`, at a site that makes each small order wait for its mount."""
     scenes.stall(lab, "paused", range(3, FILES, 5))
 
 
@@ -373,6 +377,7 @@ PARTS = (
             productions,
             everything,
             troubles,
+            pause,
         )
     }
     | {"partial": partial.run}
@@ -390,7 +395,8 @@ SITES = {
     "drives": {"options": [f"--cap={scaled(100)}"], "drive_bytes_per_s": 500},
     "outputs": {"options": ["--output-size=15MB"]},
     "stalls": STALLING,
-    "troubles": STALLING | {"dialect": "eos"},
+    "pause": STALLING | {"dialect": "eos"},
+    "troubles": {"dialect": "storm"},
     "everything": {"dialect": "dcache", "store": True},
 }
 # These break promises on purpose, so they come after the load and its polls have ended.
@@ -405,7 +411,7 @@ EPILOGUES = {
 # Those whose faults and scenes all work across machines.
 FAR = [
     "crashes", "partitions", "storage", "outages", "five", "drives", "retries", "stalls",
-    "productions", "partial", *DIALECTS, "everything", "troubles",
+    "productions", "partial", *DIALECTS, "everything", "troubles", "pause",
 ]  # fmt: skip
 
 
