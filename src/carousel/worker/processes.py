@@ -1,6 +1,7 @@
 """The worker's end of the warden: runs one command, and returns once all its processes are gone."""
 
 import asyncio
+import contextlib
 import json
 import logging
 import socket
@@ -20,6 +21,7 @@ log = logging.getLogger(__name__)
 
 ANSWER_LIMIT_BYTES = 1 << 16
 LINGER_S = 10.0
+IDLE_S = 2.0  # a keeper whose command has succeeded waits this long for another
 # With no site packages and no settings from the environment, so that the warden stays small.
 START_WARDEN = (
     "import sys; sys.path.append(sys.argv[1]);"
@@ -52,6 +54,7 @@ class Answer(msgspec.Struct):
     killed: tuple[int, str] | None = None  # a signal that the command did not send was fatal
     outlived: tuple[int, str] | None = None  # an exit status but 0, after the command's own end
     left: list[str] = []  # the processes that the keeper had to kill
+    declined: bool = False  # the keeper is no longer as good as new, and has started nothing
 
 
 class Processes:
@@ -61,6 +64,7 @@ class Processes:
         self._scratch, self._label = scratch, strays.label(cluster_id)
         self._hidden: list[str] = []
         self._may_trace = True
+        self._idle: dict[socket.socket, asyncio.TimerHandle] = {}
         self._start_warden()
 
     async def check_tracing(self) -> None:
@@ -98,30 +102,65 @@ class Processes:
 
     async def run(self, order: Order, live: LiveLog | None = None) -> Answer:
         """Raises OSError if the warden or the keeper dies."""
+        while True:
+            with contextlib.ExitStack() as unless_kept:
+                channel = unless_kept.enter_context(self._keeper())
+                answer = await self._ask(channel, order, live or LiveLog())
+                if answer.status == 0 and answer.errno is None:
+                    unless_kept.pop_all()
+                    later = asyncio.get_running_loop().call_later
+                    self._idle[channel] = later(IDLE_S, self._dismiss, channel)
+            if not answer.declined:
+                return answer
+
+    async def close(self) -> None:
+        self._let_go()
+        await asyncio.to_thread(self._warden.wait)
+
+    def _let_go(self) -> None:
+        self._control.close()
+        for channel in list(self._idle):
+            self._dismiss(channel)
+
+    def _dismiss(self, channel: socket.socket) -> None:
+        self._idle.pop(channel).cancel()
+        channel.close()
+
+    def _keeper(self) -> socket.socket:
+        """The channel to one that is idle, or else to a new one."""
         if self._warden.poll() is not None:
-            self._control.close()
+            self._let_go()
             self._start_warden()
-        ours, theirs = socket.socketpair()
-        with ours:
-            with theirs:
-                socket.send_fds(self._control, [b"."], [theirs.fileno()])
-            ours.setblocking(False)
-            lines = _Lines(ours, live := live or LiveLog())
+        while self._idle:
+            channel, dismissal = self._idle.popitem()
+            dismissal.cancel()
             try:
-                await asyncio.get_running_loop().sock_sendall(ours, self._line(order))
-                with live.attached(ours):
-                    line = await lines.answer()
-            except asyncio.CancelledError:
-                ours.shutdown(socket.SHUT_WR)
-                await finish(asyncio.ensure_future(lines.answer()))
-                raise
+                channel.recv(1)
+            except BlockingIOError:
+                return channel
+            except ConnectionError:
+                pass
+            channel.close()  # it has been killed
+        ours, theirs = socket.socketpair()
+        with theirs, contextlib.ExitStack() as on_failure:
+            on_failure.enter_context(ours).setblocking(False)
+            socket.send_fds(self._control, [b"."], [theirs.fileno()])
+            on_failure.pop_all()
+        return ours
+
+    async def _ask(self, channel: socket.socket, order: Order, live: LiveLog) -> Answer:
+        lines = _Lines(channel, live)
+        try:
+            await asyncio.get_running_loop().sock_sendall(channel, self._line(order))
+            with live.attached(channel):
+                line = await lines.answer()
+        except asyncio.CancelledError:
+            channel.shutdown(socket.SHUT_WR)
+            await finish(asyncio.ensure_future(lines.answer()))
+            raise
         if not line:
             raise ChildProcessError("the command's keeper was killed")
         return msgspec.json.decode(line, type=Answer)
-
-    async def close(self) -> None:
-        self._control.close()
-        await asyncio.to_thread(self._warden.wait)
 
     def _line(self, order: Order) -> bytes:
         fields = msgspec.structs.asdict(order) | {"hidden": self._hidden, "label": self._label}

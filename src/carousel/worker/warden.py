@@ -1,11 +1,11 @@
 """Starts payloads and sees to it that none of their descendants is left behind. Linux only.
 
 The worker runs `main` as a small process of its own, the warden, which forks a keeper for each
-attempt. Both are subreapers, so a child that daemonises still falls to one of them. A keeper
-kills its whole tree when the command ends, its time is up, or its socket to the worker closes,
-as it does when the worker is killed. The warden kills what a killed keeper leaves. A keeper also
-hides the cluster's secrets from its command, and traces it. It imports only the standard library,
-so that a fork is cheap.
+attempt that finds none idle. Both are subreapers, so a child that daemonises still falls to one of
+them. A keeper kills its whole tree when the command ends, its time is up, or its socket to the
+worker closes, as it does when the worker is killed. The warden kills what a killed keeper leaves. A
+keeper also hides the cluster's secrets from its command, and traces it. It imports only the
+standard library, so that a fork is cheap.
 """
 
 import contextlib
@@ -19,6 +19,7 @@ import shutil
 import signal
 import socket
 import time
+from collections.abc import Iterator
 from typing import Any, NoReturn
 
 from carousel.worker import tracer, wait_watcher
@@ -252,16 +253,10 @@ def _show(printed: Log, channel: socket.socket) -> bool:
     return False
 
 
-def _watch(order: dict[str, Any], channel: socket.socket) -> dict[str, Any]:
+def _watch(order: dict[str, Any], channel: socket.socket, woken: int) -> dict[str, Any]:
     """Run the command. Returns the fields of an Answer."""
-    woken = _adopt_orphans()
     log, log_end = os.pipe()
     os.set_blocking(log, False)
-    try:
-        if order["hidden"]:
-            _hide(order["hidden"], order["label"])
-    except OSError as error:
-        return {"errno": CANNOT_HIDE, "tail": str(error)}
     os.chdir(order["cwd"])
     try:
         attempt = _Attempt(order, log_end)
@@ -311,14 +306,59 @@ def _watch(order: dict[str, Any], channel: socket.socket) -> dict[str, Any]:
     } | attempt.failure_to_start()
 
 
-def _keep(channel: socket.socket) -> None:
-    """A keeper's life: one order in, one answer out, each a line of JSON. Before the answer
-    come any ends of the log that were asked for, as strings.
+def _next_order(channel: socket.socket) -> dict[str, Any] | None:
+    """Questions about a log that come too late or too early are dropped."""
+    data = b""
+    while b"\n" not in data:
+        if not (more := channel.recv(READ_BYTES)):
+            return None
+        data += more
+    return dict(json.loads(data.partition(b"\n")[0].lstrip(b"?")))
+
+
+def _identities(paths: list[str]) -> dict[str, tuple[int, int] | None]:
+    found: dict[str, tuple[int, int] | None] = dict.fromkeys(paths)
+    for path in paths:
+        with contextlib.suppress(OSError):
+            found[path] = (info := os.stat(path)).st_dev, info.st_ino
+    return found
+
+
+def _answers(channel: socket.socket) -> Iterator[dict[str, Any]]:
+    """A keeper takes another order only while it is as good as new: no mount has changed, and
+    what is to be hidden is what it has hidden.
     """
-    line = channel.makefile("rb").readline()
-    if line.endswith(b"\n"):
-        answer = _watch(json.loads(line), channel)
-        with contextlib.suppress(ConnectionError):
+    woken = _adopt_orphans()
+    if not (order := _next_order(channel)):
+        return
+    try:
+        if order["hidden"]:
+            _hide(order["hidden"], order["label"])
+    except OSError as error:
+        yield {"errno": CANNOT_HIDE, "tail": str(error)}
+        return
+    hidden, changes = _identities(order["hidden"]), select.poll()
+    changes.register(mounts := os.open("/proc/self/mounts", os.O_RDONLY), select.POLLPRI)
+    while True:
+        answer = _watch(order, channel, woken)
+        os.chdir("/")
+        os.closerange(mounts + 1, os.sysconf("SC_OPEN_MAX"))
+        yield answer
+        if not (order := _next_order(channel)):
+            return
+        if changes.poll(0) or _identities(order["hidden"]) != hidden:
+            yield {"declined": True, "tail": ""}
+            return
+        with contextlib.suppress(BlockingIOError):  # signals from before this command's time
+            os.read(woken, READ_BYTES)
+
+
+def _keep(channel: socket.socket) -> None:
+    """A keeper's life: orders in, and answers out, each a line of JSON. Before an answer come any
+    ends of the log that were asked for, as strings.
+    """
+    with contextlib.suppress(ConnectionError):
+        for answer in _answers(channel):
             channel.sendall(json.dumps(answer).encode() + b"\n")
 
 
@@ -349,7 +389,7 @@ def _reap(keepers: dict[int, int]) -> None:
 
 
 def main(scratch: str) -> None:
-    """Each message on standard input carries the socket of one attempt."""
+    """Each message on standard input carries the socket of one keeper."""
     control = socket.socket(fileno=os.dup(0))
     woken = _adopt_orphans()
     keepers: dict[int, int] = {}
