@@ -17,9 +17,9 @@ IMPURE = {
 }  # fmt: skip
 # Each imports only from those before it. docs/architecture.md lists them in this order.
 LAYERS = [
-    "errors", "units", "backoff", "files", "waits", "lane", "streams", "eventlog", "protocol",
-    "core", "inputs", "config", "net", "web", "consensus", "coordinator", "storage", "tape",
-    "worker", "client", "site", "sim", "rehearsal", "demo", "cli", "__main__",
+    "errors", "units", "backoff", "files", "waits", "lane", "pages", "streams", "eventlog",
+    "protocol", "core", "inputs", "config", "net", "web", "consensus", "coordinator", "storage",
+    "tape", "worker", "client", "site", "sim", "rehearsal", "demo", "cli", "__main__",
 ]  # fmt: skip
 
 

@@ -11,6 +11,7 @@ from typing import Protocol
 
 from zlib_ng import zlib_ng
 
+from carousel import pages
 from carousel.errors import Corrupt
 from carousel.waits import finish, in_thread
 
@@ -30,6 +31,13 @@ class Adler32:
 
     def update(self, data: bytes | memoryview, /) -> None:
         self.value = zlib_ng.adler32(data, self.value)
+
+
+def joined_adler32(first: int, second: int, second_bytes: int) -> int:
+    """The adler32 of two pieces together. Its halves are a sum of bytes, and a sum of such sums."""
+    modulus, low = 65_521, (first & 0xFFFF) - 1
+    high = (first >> 16) + (second >> 16) + second_bytes * low
+    return high % modulus << 16 | (low + (second & 0xFFFF)) % modulus
 
 
 async def consume(chunks: AsyncIterable[bytes], *sinks: Callable[[bytes], object]) -> int:
@@ -70,6 +78,27 @@ def write_new(path: str, data: bytes) -> None:
         write_all(file, data)
 
 
+def written_over(path: Path, size_bytes: int) -> FileIO:
+    """A file of that size, which keeps the pages of one that was there."""
+    file = FileIO(os.open(path, os.O_RDWR | os.O_CREAT, 0o666), "r+")
+    try:
+        file.truncate(size_bytes)
+    except OSError:
+        file.close()
+        raise
+    return file
+
+
+def copy_over(source: Path, path: Path) -> None:
+    with FileIO(source) as old, written_over(path, size := os.fstat(old.fileno()).st_size) as new:
+        runway, at = pages.Runway(new.fileno(), size), 0
+        while at < size:
+            runway.reach(at + CHUNK_BYTES)
+            if not (count := os.sendfile(new.fileno(), old.fileno(), at, CHUNK_BYTES)):
+                raise OSError(f"{source} has shrunk")
+            at += count
+
+
 class Digest(Protocol):
     def update(self, data: bytes | memoryview, /) -> None: ...
 
@@ -77,17 +106,24 @@ class Digest(Protocol):
 class FileSink:
     """A sink whose parts a connection can see, and so fill without the interpreter."""
 
-    def __init__(self, file: FileIO, digest: Digest | None = None) -> None:
+    def __init__(self, file: FileIO, digest: Digest | None = None, size_bytes: int = 0) -> None:
+        """Given how much will come, a file that is also open for reading fills faster."""
         self.file, self.digest = file, digest
+        self._runway = pages.Runway(file.fileno(), size_bytes)
+        self._written_bytes = 0
 
     def __call__(self, data: bytes | memoryview) -> None:
         if self.digest:
             self.digest.update(data)
+        self.will_write(len(data))
         write_all(self.file, data)
         self.wrote(len(data))
 
+    def will_write(self, most_bytes: int) -> None:
+        self._runway.reach(self._written_bytes + most_bytes)
+
     def wrote(self, size_bytes: int) -> None:
-        """Called after each write."""
+        self._written_bytes += size_bytes
 
 
 class PacedSink(FileSink):
@@ -95,10 +131,10 @@ class PacedSink(FileSink):
     fsync and every other writer waits for them. What is written stays cached for its readers.
     """
 
-    _written_bytes = _started_bytes = _synced_bytes = 0
+    _started_bytes = _synced_bytes = 0
 
     def wrote(self, size_bytes: int) -> None:
-        self._written_bytes += size_bytes
+        super().wrote(size_bytes)
         if self._written_bytes - self._synced_bytes >= MAX_DIRTY_BYTES:
             os.fdatasync(self.file)
             self._synced_bytes = self._started_bytes = self._written_bytes

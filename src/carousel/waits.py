@@ -1,7 +1,7 @@
 """Waits that leave nothing running behind them when they are cancelled."""
 
 import asyncio
-from collections.abc import Callable, Coroutine
+from collections.abc import Callable, Coroutine, Iterable
 from typing import Any, TypeVar
 
 T = TypeVar("T")
@@ -18,6 +18,16 @@ async def finish(future: "asyncio.Future[T]") -> T:
 
 async def in_thread(work: Callable[[], T]) -> T:
     return await finish(asyncio.get_running_loop().run_in_executor(None, work))
+
+
+async def together(works: Iterable[Coroutine[Any, Any, T]]) -> list[T]:
+    """Their outcomes. The first failure stops the others, and is raised once all have ended."""
+    tasks = [asyncio.create_task(work) for work in works]
+    try:
+        return await asyncio.gather(*tasks)
+    finally:
+        if stopped := [task for task in tasks if task.cancel()]:
+            await finish(asyncio.gather(*stopped, return_exceptions=True))
 
 
 async def first(*works: Coroutine[Any, Any, T]) -> T:

@@ -13,6 +13,8 @@ from collections import deque
 from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import asynccontextmanager, suppress
 
+from carousel.net import loopback
+
 log = logging.getLogger(__name__)
 
 BACKLOG = 4_096  # every node may reconnect at once
@@ -27,6 +29,7 @@ def listen(host: str, port: int) -> socket.socket:
     family = min(found[0] for found in socket.getaddrinfo(host, port, type=socket.SOCK_STREAM))
     door = socket.create_server((host, port), family=family, backlog=BACKLOG)
     door.setblocking(False)
+    loopback.unpace(door)
     return door
 
 

@@ -25,6 +25,7 @@ from cryptography.hazmat.primitives.serialization import load_pem_private_key
 from OpenSSL import SSL
 from zlib_ng import zlib_ng
 
+from carousel.net import loopback
 from carousel.net import proxy as proxies
 from carousel.streams import Adler32, FileSink, Sink
 
@@ -43,11 +44,13 @@ PIECE_BYTES = 1 << 20
 CACHED_BYTES = 1 << 18  # are read, checked and written while they are in a core's own cache
 SLICE_BYTES = 8 << 20  # of a native loop's, between two looks at whether to stop
 RECORD_BYTES = 1 << 14  # of TLS
-WAKE_BYTES = 1 << 18  # a receiver of a long stream sleeps until this much has come
+WAKE_BYTES = 1 << 17  # a receiver of a long stream sleeps until this much has come
 TIMEOUT_S = 30.0
 LONGEST_TICK_S = 1.0
 LEAST_TICKS = 10
 SPARE_PIECES = 64
+# Those of TLS 1.3, the quickest first, as browsers offer them.
+SUITES = b"TLS_AES_128_GCM_SHA256:TLS_AES_256_GCM_SHA384:TLS_CHACHA20_POLY1305_SHA256"
 
 _ffi: Any = _openssl.ffi
 _lib: Any = _openssl.lib
@@ -93,6 +96,7 @@ class Tls:
         context.set_min_proto_version(SSL.TLS1_2_VERSION)
         # Every body has its length or its checksum, so a cut one is noticed anyway.
         context.set_options(SSL.OP_IGNORE_UNEXPECTED_EOF | SSL.OP_NO_RENEGOTIATION)
+        context.set_tls13_ciphersuites(SUITES)
         context.clear_mode(_lib.SSL_MODE_ENABLE_PARTIAL_WRITE)
         if certificate:
             with _loading(certificate):
@@ -147,6 +151,7 @@ class Line:
         self._handle = _address(self._tls._ssl) if self._tls else connection.fileno()
         connection.setblocking(True)
         connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, True)
+        loopback.keep_in_cache(connection)
         self.settimeout(TIMEOUT_S)
 
     @classmethod
@@ -289,6 +294,7 @@ class Line:
         # The end goes apart, since only there must the reader be woken for each packet.
         end_bytes = WAKE_BYTES + 2 * RECORD_BYTES if left_bytes > 2 * WAKE_BYTES else 0
         self._doze(size := min(left_bytes - end_bytes, SLICE_BYTES))
+        sink.will_write(size)
         count, sink.digest.value = _bulk.receive_file(
             self._read, self._handle, space, sink.file.fileno(), size, _ADLER32, sink.digest.value
         )

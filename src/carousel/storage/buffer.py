@@ -215,8 +215,8 @@ class Buffer:
         checksum = streams.Adler32()
         try:
             async with asyncio.timeout(None) as entry.deadline:
-                with FileIO(self._path(entry), "x") as out:
-                    got = await source(streams.PacedSink(out, checksum))
+                with FileIO(self._path(entry), "x+") as out:
+                    got = await source(streams.PacedSink(out, checksum, size))
             if entry.state == "leaving":
                 raise TimeoutError
             self._check(entry, got, checksum.value, adler32)

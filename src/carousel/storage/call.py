@@ -58,12 +58,14 @@ class Call:
         self.pipe.receive_file(reply.size, sink)
         return reply
 
-    def download_copy(self, request: wire.GetCopy, path: Path) -> tuple[wire.Reply, int]:
-        """Also returns the adler32 of what came. A file that is there is written over."""
+    def download_copy(
+        self, request: wire.GetCopy, path: Path, whole_bytes: int
+    ) -> tuple[wire.Reply, int]:
+        """Into its place in a file, over what is there. Also returns the adler32 of what came."""
         reply, checksum = self.ask(request), streams.Adler32()
-        with FileIO(os.open(path, os.O_WRONLY | os.O_CREAT, 0o666), "w") as file:
-            file.truncate(reply.size)
-            self.pipe.receive_file(reply.size, streams.FileSink(file, checksum))
+        with streams.written_over(path, whole_bytes) as file:
+            file.seek(request.offset)
+            self.pipe.receive_file(reply.size, streams.FileSink(file, checksum, reply.size))
         return reply, checksum.value
 
     def upload(self, request: wire.PutOutput, body: bytes | Sequence[Path]) -> wire.Reply:

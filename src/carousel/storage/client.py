@@ -26,7 +26,7 @@ from typing import NamedTuple, NoReturn, Self, TypeVar
 
 import msgspec
 
-from carousel import streams, waits
+from carousel import pages, streams, waits
 from carousel.backoff import Backoff
 from carousel.config import Site
 from carousel.errors import (
@@ -62,6 +62,8 @@ T = TypeVar("T")
 LANE_PIECES = 8
 
 COPIES = 2
+# One stream has one core at each end, and its slot waits. So a large input comes in several.
+LEAST_RANGE_BYTES, MOST_RANGES = 64 << 20, 4
 RETRY = Backoff(0.02, 1)
 WARN_EVERY_S = 60.0
 SHUN_S = 2.0  # a node that failed to store an output is the last choice for this long
@@ -189,8 +191,15 @@ class StorageClient:
             if source.part:
                 with FileIO(path, "w") as file:
                     return await self.fetch_into(source, partial(streams.write_all, file), node)
-            work = partial(Call.download_copy, request=wire.GetCopy(source.copy), path=path)
-            await self._vet_copy(source, *await self._move(node, work))
+            work = partial(Call.download_copy, path=path, whole_bytes=source.size)
+            came = await waits.together(
+                self._move(node, partial(work, request=get)) for get in _ranges(source)
+            )
+            whole, adler32 = came[0]
+            for reply, own in came[1:]:
+                whole.size += reply.size
+                adler32 = streams.joined_adler32(adler32, own, reply.size)
+            await self._vet_copy(source, whole, adler32)
 
         await _patiently(lambda: self._from_any(source.holders, download), patience_s)
 
@@ -485,6 +494,15 @@ async def _patiently(call: Callable[[], Awaitable[T]], patience_s: float) -> T:
                 raise
         await asyncio.sleep(pause_s)
         pause_s = RETRY.following(pause_s)
+
+
+def _ranges(source: Input) -> list[wire.GetCopy]:
+    """The last has no end, so that a copy that is too long shows."""
+    count = min(max(source.size // LEAST_RANGE_BYTES, 1), MOST_RANGES)
+    each = source.size // count // pages.PAGE_BYTES * pages.PAGE_BYTES
+    return [
+        wire.GetCopy(source.copy, n * each, each if n + 1 < count else None) for n in range(count)
+    ]
 
 
 def _survey(folder: Path, names: Sequence[str]) -> tuple[bytes, list[OutputFile], bytes]:

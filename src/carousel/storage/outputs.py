@@ -155,8 +155,8 @@ class Outputs:
         draft = self.layout.pending / f"{key.attempt}.{uuid.uuid4().hex}"
         digest = hashlib.sha256()
         try:
-            with FileIO(draft, "x") as file:
-                got = await source(streams.PacedSink(file, digest))
+            with FileIO(draft, "x+") as file:
+                got = await source(streams.PacedSink(file, digest, size))
             if got != size or digest.digest() != sha256:
                 raise _corrupt(key)
             await waits.in_thread(lambda: files.sync(draft))

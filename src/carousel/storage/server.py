@@ -250,11 +250,11 @@ class Server:
     async def _download(self, pipe: Pipe, request: wire.GetCopy | wire.GetOutput) -> None:
         if isinstance(request, wire.GetCopy):
             file, entry = self._buffer.reading(request.copy)
-            head, offset = wire.Reply(size=entry.size, adler32=entry.adler32), 0
+            head = wire.Reply(size=entry.size, adler32=entry.adler32)
         else:
             file, head = await self._open_output(request)
-            offset = min(request.offset, head.size)
-            head.size = min(head.size - offset, MAX_ID if request.size is None else request.size)
+        offset = min(request.offset, head.size)
+        head.size = min(head.size - offset, MAX_ID if request.size is None else request.size)
 
         def send() -> bool:
             with file:

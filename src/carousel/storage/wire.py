@@ -63,6 +63,8 @@ def trust(authorities: bytes, identity: bytes = b"") -> Trust:
 
 class GetCopy(_Request):
     copy: Number
+    offset: Number = 0  # a stream gives only this range, cut at the copy's end
+    size: Number | None = None
 
 
 class PutOutput(_Request):

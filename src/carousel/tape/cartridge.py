@@ -19,6 +19,7 @@ from urllib.parse import quote, unquote
 import msgspec
 from zlib_ng import zlib_ng
 
+from carousel import pages
 from carousel.errors import Corrupt, NotFound, VersionMismatch
 from carousel.tape import recipe
 
@@ -137,11 +138,17 @@ class Shelf:
         return Cartridge(self.path(label))
 
 
-def write(path: Path, index: Index, data: Iterable[bytes], header: bytes = HEADER) -> None:
-    """Make a new cartridge. `index` need only be complete once `data` has run out."""
+def write(
+    path: Path, index: Index, data: Iterable[bytes], header: bytes = HEADER, least_bytes: int = 0
+) -> None:
+    """Make a new cartridge. `index` need only be complete once `data` has run out, which gives
+    at least `least_bytes`.
+    """
     digest = hashlib.sha256()
-    with open(path, "xb", opener=lambda name, flags: os.open(name, flags, 0o444)) as file:
+    with open(path, "x+b", opener=lambda name, flags: os.open(name, flags, 0o444)) as file:
+        runway = pages.Runway(file.fileno(), least_bytes)
         for chunk in itertools.chain([header], data):
+            runway.reach(file.tell() + len(chunk))
             digest.update(chunk)
             file.write(chunk)
         index_offset, encoded = file.tell(), msgspec.msgpack.encode(index)

@@ -171,7 +171,9 @@ def _lay_out(
         for label, load in zip(labels, loads, strict=True):
             index = cartridge.Index()
             header = cartridge.HEADER if load[0].path else cartridge.RECIPE_HEADER
-            cartridge.write(drafts.path(label), index, _read(load, index, scale), header)
+            real_bytes = sum(source.size_bytes for source in load if source.path)
+            data = _read(load, index, scale)
+            cartridge.write(drafts.path(label), index, data, header, real_bytes)
             files.sync(drafts.path(label))
             for source, at, adler32 in zip(load, index.positions, index.adler32s, strict=True):
                 size = source.size_bytes

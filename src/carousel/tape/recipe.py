@@ -7,6 +7,8 @@ import hashlib
 
 from zlib_ng import zlib_ng
 
+from carousel.streams import joined_adler32
+
 # Not a power of two, so that a chunk that is lost or repeated shifts the pattern.
 PERIOD_BYTES = 1_000_003
 
@@ -29,12 +31,5 @@ def adler32(name: str, size_bytes: int) -> int:
     *repeats, rest = pieces(name, size_bytes)
     value, each = zlib_ng.adler32(b""), zlib_ng.adler32(repeats[0] if repeats else b"")
     for _ in repeats:
-        value = _combined(value, each, PERIOD_BYTES)
+        value = joined_adler32(value, each, PERIOD_BYTES)
     return zlib_ng.adler32(rest, value)
-
-
-def _combined(first: int, second: int, second_bytes: int) -> int:
-    """The adler32 of two pieces together. Its halves are a sum of bytes, and a sum of such sums."""
-    modulus, low = 65_521, (first & 0xFFFF) - 1
-    high = (first >> 16) + (second >> 16) + second_bytes * low
-    return high % modulus << 16 | (low + (second & 0xFFFF)) % modulus

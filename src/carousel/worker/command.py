@@ -2,12 +2,12 @@
 
 import asyncio
 import contextlib
-import shutil
 import tempfile
 from collections.abc import Iterator, Mapping
 from functools import partial
 from pathlib import Path
 
+from carousel import streams
 from carousel.errors import BadInput
 from carousel.net.process_pool import ProcessPool
 from carousel.protocol.template import Invocation, Template, Values
@@ -22,6 +22,7 @@ from carousel.worker.job import INPUT_PATIENCE_S, Job, NoResult, Output
 from carousel.worker.live_log import LiveLog
 from carousel.worker.machine import using_scratch
 from carousel.worker.processes import Order, Processes
+from carousel.worker.sharing import SharedFetches
 from carousel.worker.spares import Spares
 from carousel.worker.warden import remove_tree
 
@@ -53,6 +54,7 @@ class CommandRunner:
         self._cache: Cache[Path] = Cache(cache_bytes, lambda path: path.unlink(missing_ok=True))
         self._processes = Processes(self._root, cluster_id)
         self._spares = Spares(self._discard)
+        self._fetches = SharedFetches(self._copy)
         self._removals: set[asyncio.Future[None]] = set()
 
     async def prepare(self, secrets: Path | None) -> None:
@@ -148,17 +150,22 @@ class CommandRunner:
         return names
 
     async def _fetch(self, wanted: Input, path: Path, storage: StorageClient) -> None:
+        fetch = partial(storage.fetch_to, wanted, path, INPUT_PATIENCE_S)
+
         async def load() -> Path:
-            await storage.fetch_to(wanted, path, INPUT_PATIENCE_S)
+            await fetch()
             return path.rename(self._root / f"cached-{wanted.copy}")
 
         async with self._cache.hold(wanted, load) as cached:
             # A site's cleaner may have removed a file that was not read for days.
             if cached is not None and cached.exists():
                 # A copy rather than a link: a command may write to its inputs.
-                await self._offload(partial(shutil.copyfile, cached, path))
+                await self._copy(cached, path)
             else:
-                await storage.fetch_to(wanted, path, INPUT_PATIENCE_S)
+                await self._fetches.get(wanted, path, fetch)
+
+    async def _copy(self, source: Path, path: Path) -> None:
+        await self._offload(partial(streams.copy_over, source, path))
 
     def _order(self, job: Job, call: Invocation, values: Values) -> Order:
         work = str(self._folder(job) / "work")

@@ -1,10 +1,9 @@
 """Fetching all the inputs of an attempt, a few at a time."""
 
-import asyncio
 from collections.abc import Awaitable, Callable
 
 from carousel.errors import CarouselError
-from carousel.waits import finish
+from carousel.waits import together
 from carousel.worker.job import Job, NoResult
 
 PARALLEL_FETCHES = 16
@@ -25,13 +24,5 @@ async def fetch_each(job: Job, fetch: Callable[[int], Awaitable[None]]) -> None:
     if count == 1:
         await lane()
     else:
-        await _together([asyncio.create_task(lane()) for _ in range(min(count, PARALLEL_FETCHES))])
+        await together(lane() for _ in range(min(count, PARALLEL_FETCHES)))
     job.fetched = True
-
-
-async def _together(lanes: list[asyncio.Task[None]]) -> None:
-    try:
-        await asyncio.gather(*lanes)
-    finally:
-        if stopped := [task for task in lanes if task.cancel()]:
-            await finish(asyncio.gather(*stopped, return_exceptions=True))

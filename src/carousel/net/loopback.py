@@ -1,0 +1,29 @@
+"""TCP within one machine, where there is no network to fill or to spare.
+
+Across a network, the machine's own congestion control and buffer sizes stand.
+"""
+
+import contextlib
+import ipaddress
+import socket
+
+BUFFER_BYTES = 1 << 18  # which the kernel doubles
+
+
+def _is_local(end: socket.socket) -> bool:
+    inet = end.family in (socket.AF_INET, socket.AF_INET6)
+    return inet and ipaddress.ip_address(end.getsockname()[0]).is_loopback
+
+
+def unpace(door: socket.socket) -> None:
+    """For a listener. BBR sets a timer for each packet, which is a third of what a sender costs."""
+    with contextlib.suppress(OSError):
+        if _is_local(door):
+            door.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"reno")
+
+
+def keep_in_cache(connection: socket.socket) -> None:
+    """Left alone, the buffers grow to megabytes, and each byte goes out to memory and back."""
+    if _is_local(connection):
+        for option in (socket.SO_SNDBUF, socket.SO_RCVBUF):
+            connection.setsockopt(socket.SOL_SOCKET, option, BUFFER_BYTES)

@@ -1,0 +1,116 @@
+"""What attempts have in common on a worker, a fetch or a keeper, and what they must not."""
+
+import asyncio
+import os
+import signal
+
+import pytest
+
+from carousel.errors import NotFound
+from carousel.worker import processes
+from carousel.worker.job import NoResult
+from tests.support.payloads import alive
+from tests.support.sites import until
+
+SPOIL = ("sh", "-c", "cat {input}; echo spoilt > {input}", ">", "x")
+as_root = pytest.mark.skipif(os.geteuid() != 0, reason="it mounts")
+
+
+class Gate:
+    """Holds every fetch until it is opened. The first may be made to fail."""
+
+    def __init__(self, bench, first_fails=False):
+        self.opened, self.calls = asyncio.Event(), 0
+        fetch_to = bench.storage.fetch_to
+
+        async def held(*arguments):
+            self.calls += 1
+            await self.opened.wait()
+            if first_fails and self.calls == 1:
+                raise NotFound("not this time")
+            await fetch_to(*arguments)
+
+        bench.storage.fetch_to = held
+
+
+async def three_at_once(bench, gate):
+    wanted = bench.storage.stage(b"raw")
+    runs = [asyncio.create_task(bench.run(*SPOIL, inputs=[wanted]))]
+    await until(lambda: gate.calls)
+    runs += [asyncio.create_task(bench.run(*SPOIL, inputs=[wanted])) for _ in range(2)]
+    [fetch] = bench.runner._fetches._under_way.values()
+    await until(lambda: len(fetch.followers) == 2)
+    return runs
+
+
+async def test_attempts_that_want_one_input_share_a_fetch_and_not_a_file(bench):
+    runs = await three_at_once(bench, gate := Gate(bench))
+    gate.opened.set()
+    assert await asyncio.gather(*runs) == [{"x": b"raw"}] * 3
+    assert gate.calls == 1
+
+
+@pytest.mark.parametrize("cancelled", [0, 1])
+async def test_a_cancelled_attempt_costs_those_that_shared_its_fetch_nothing(bench, cancelled):
+    runs = await three_at_once(bench, gate := Gate(bench))
+    runs[cancelled].cancel()
+    await asyncio.wait([runs.pop(cancelled)])
+    gate.opened.set()
+    assert await asyncio.gather(*runs) == [{"x": b"raw"}] * 2
+
+
+async def test_a_failed_fetch_is_made_again_by_those_that_waited_for_it(bench):
+    first, *others = await three_at_once(bench, gate := Gate(bench, first_fails=True))
+    gate.opened.set()
+    with pytest.raises(NoResult):
+        await first
+    assert await asyncio.gather(*others) == [{"x": b"raw"}] * 2
+
+
+@pytest.fixture
+def lasting(monkeypatch):
+    monkeypatch.setattr(processes, "IDLE_S", 600)
+
+
+async def keeper_of(bench, script="true", **fields):
+    return int((await bench.run("sh", "-c", f"{script}; echo $PPID", ">", "x", **fields))["x"])
+
+
+async def test_a_keeper_is_used_again_and_gathers_no_descriptors(bench, lasting):
+    keeper = await keeper_of(bench)
+    descriptors = os.listdir(f"/proc/{keeper}/fd")
+    for trace in (True, False, True):
+        assert await keeper_of(bench, "echo chatter >&2", trace_processes=trace) == keeper
+    assert os.listdir(f"/proc/{keeper}/fd") == descriptors
+    assert (await bench.fail("false")).log_tail == ""
+    assert await keeper_of(bench) != keeper
+
+
+async def test_an_idle_keeper_leaves(bench, monkeypatch):
+    monkeypatch.setattr(processes, "IDLE_S", 0)
+    keeper = await keeper_of(bench)
+    await until(lambda: not alive(keeper))
+
+
+@pytest.mark.parametrize("number", [signal.SIGTERM, signal.SIGKILL])
+async def test_a_signal_to_an_idle_keeper_is_nothing_to_the_next_command(bench, lasting, number):
+    os.kill(keeper := await keeper_of(bench), number)
+    if number == signal.SIGKILL:
+        await until(lambda: not os.path.exists(f"/proc/{keeper}"))
+    await asyncio.sleep(0.2)
+    assert await bench.run("echo", ">", "x") == {"x": b"\n"}
+
+
+@as_root
+@pytest.mark.parametrize("change", ["unmounted", "replaced"])
+async def test_secrets_are_hidden_anew_once_they_have_come_to_light(
+    bench, lasting, tmp_path, change
+):
+    (secrets := tmp_path / "secrets").mkdir()
+    await bench.runner.hide(secrets)
+    await keeper_of(bench, f"umount {secrets}" if change == "unmounted" else "true")
+    if change == "replaced":
+        secrets.rename(tmp_path / "old")
+        secrets.mkdir()
+    (secrets / "worker.token").touch()
+    assert await bench.run("sh", "-c", f"ls {secrets}; echo", ">", "x") == {"x": b"\n"}
