@@ -9,6 +9,8 @@ from checker.record import Recorder
 
 SAMPLE_S = 0.02
 HEARTBEAT_S = 1.0
+# A whole copy is renamed once it is checked, and again once it is synced.
+RENAMES = 2
 
 
 class Folder:
@@ -33,6 +35,14 @@ class Folder:
         self._known = known
         return total_bytes, set(known.values()) - {None}
 
+    def sample(self, held: set[int]) -> tuple[int, set[int]]:
+        """A scan that looks again for these copies, since a rename can hide one from a listing."""
+        total_bytes, good = self.scan()
+        for _ in range(RENAMES):
+            if held - good:
+                good |= held & self.scan()[1]
+        return total_bytes, good
+
     def _identify(self, key: tuple, path: Path) -> int | None:
         return self._known[key] if key in self._known else archive.identify(path.read_bytes())
 
@@ -43,10 +53,7 @@ def run(recorder: Recorder, node: str, buffer: Path) -> None:
     last_bytes, written_at, previous_at, first = 0, 0.0, recorder.now(), True
     while True:
         scanned_at = recorder.now()
-        total_bytes, good = folder.scan()
-        if held - good:
-            # A rename can hide a file from one listing.
-            good |= held & folder.scan()[1]
+        total_bytes, good = folder.sample(held)
         if (
             first
             or good != held

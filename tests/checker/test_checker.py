@@ -1,6 +1,7 @@
 """The black-box check on this machine, and the judge against doctored copies of its record."""
 
 import copy
+import os
 import pickle
 import shutil
 
@@ -435,3 +436,20 @@ def test_two_runs_of_one_task_give_different_outputs():
 
 def test_gaps_are_what_no_span_covers():
     assert gaps(0, 10, [(8, 20), (1, 3), (2, 4)]) == [(0, 1), (4, 8)]
+
+
+def test_a_copy_that_is_renamed_under_two_scans_has_not_left(tmp_path, monkeypatch):
+    (tmp_path / "part").write_bytes(archive.content(7))
+    renames, walk = [("new", "ok"), ("part", "new")], os.walk
+
+    def rename_after_listing(path):
+        listing = list(walk(path))
+        if renames:
+            old, new = renames.pop()
+            (tmp_path / old).rename(tmp_path / new)
+        return listing
+
+    monkeypatch.setattr(os, "walk", rename_after_listing)
+    assert Folder(tmp_path).sample({7})[1] == {7} and not renames
+    (tmp_path / "ok").unlink()
+    assert Folder(tmp_path).sample({7}) == (0, set())
