@@ -4,10 +4,13 @@ import pytest
 
 from carousel.core.catalog.bulk import FileBatch
 from carousel.protocol.commands import ChangeNode, Limit
+from carousel.protocol.storage import Copy
 from carousel.sim.storage import StorageNode
 from tests.scheduler.rig import FILE_BYTES, Site, each, groups, inventory, tidy
+from tests.scheduler.test_absent import bring_back
 from tests.scheduler.test_corrections import correct
 from tests.scheduler.test_growth import Growing
+from tests.scheduler.test_submitting import with_grace
 
 ROWS, COLUMNS = groups(range(64), 8), [list(range(column, 64, 8)) for column in range(8)]
 
@@ -183,3 +186,51 @@ def test_a_full_buffer_drains_no_further_than_a_late_campaign_needs():
     site.until(lambda: site.catalog.campaign("late").active)
     kept = {copy.file for copy in site.nodes.storage["s1"].staged.values()}
     assert 0 < len(set(on_disk) - kept) <= 12
+
+
+def with_an_early_copy_on_a_node_that_is_down():
+    """The tasks need all of the buffer but one file, and the last task's copy has that room."""
+    site = with_grace(Site(tidy(40), shares=(2, 2, 2)), 1_000)
+    site.command(Limit(drives=0))
+    site.submit("fives", groups(range(40), 5))
+    node = site.nodes.storage["s3"]
+    node.kill(site.now)
+    node.staged[1], node.used_bytes = Copy(1, 39, FILE_BYTES), FILE_BYTES
+    bring_back(site, node)
+    site.wait(10)
+    node.kill(site.now)
+    site.wait(40)
+    return site, node
+
+
+def test_the_copies_on_a_node_that_is_down_keep_their_room_if_the_tasks_need_that_node():
+    site, node = with_an_early_copy_on_a_node_that_is_down()
+    assert not site.engine.scheduler.admission.guard.grant(30, FILE_BYTES)
+    site.command(Limit(lift=True))
+    site.wait(100)
+    bring_back(site, node)
+    site.finish()
+    assert 39 not in site.reads
+
+
+def test_a_new_leader_reads_nothing_for_tasks_that_need_a_node_whose_copies_it_does_not_know():
+    site, node = with_an_early_copy_on_a_node_that_is_down()
+    site.fail_over()
+    site.command(Limit(lift=True))
+    site.wait(10)
+    assert not site.mounts and not site.nodes.tape.loaded
+    bring_back(site, node)
+    site.finish()
+
+
+def test_the_split_stays_while_a_node_is_down_with_copies():
+    site = with_grace(Site(tidy(400), shares=(30, 30, 30)), 1_000)
+    site.submit("fours", groups(range(400), 4), seconds=500)
+    site.until(lambda: site.runs)
+    site.nodes.storage["s1"].kill(site.now)
+    site.wait(100)
+    add_node(site, "s4", 30)
+    site.wait(100)
+    assert shares(site)[1:] == [30, 30, 0]
+    bring_back(site, site.nodes.storage["s1"])
+    site.until(lambda: shares(site) == [22.5] * 4, within_s=2_000)

@@ -12,13 +12,27 @@ import numpy as np
 from carousel.core.buffer.copies import Buffer, Copy
 from carousel.core.catalog import records as r
 from carousel.core.context import Context
+from carousel.core.plan.demand import Ints
+
+
+def unheard(context: Context) -> bool:
+    """Whether a node that is not written off has yet to tell this leader what it holds."""
+    return any(node.away and not node.presence.heard for node in context.nodes)
+
+
+def aside(buffer: Buffer) -> Ints:
+    """The files on nodes that are down. Until a write-off, promise 1 covers them if they return."""
+    files = np.array(
+        [row.file for store in buffer.stores for row in store.aside.values()], np.int32
+    )
+    return files[(files >= 0) & (files < len(buffer.servable))]
 
 
 def take(context: Context, buffer: Buffer) -> bool:
     """Every read that an earlier leader ordered must be in the buffer's books. Say whether the
     nodes' own listings are too, since no snapshot is taken without them.
     """
-    listed = all(node.presence.heard or not node.away for node in context.nodes)
+    listed = not unheard(context)
     if listed:
         numbers = [number for store in buffer.stores for number in (*store.copies, *store.aside)]
         steps = np.diff(np.sort(np.array(numbers, "<i8")), prepend=0)

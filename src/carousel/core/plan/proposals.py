@@ -6,7 +6,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from carousel.core.plan.demand import Demand, Want
+from carousel.core.plan.demand import Demand, Ints, Want
 from carousel.core.plan.guard import Fallback, find_fallback
 from carousel.core.plan.joins import Joins, has_joins
 from carousel.core.plan.planner import (
@@ -35,12 +35,14 @@ class Misfit(NamedTuple):
     task: int | None  # if one task is too large by itself
 
 
-def propose(demand: Demand, waiting: list[Want], full_shares: tuple[int, ...]) -> Proposal:
+def propose(
+    demand: Demand, waiting: list[Want], full_shares: tuple[int, ...], aside: Ints
+) -> Proposal:
     """Plan for the active campaigns, and for as many of the waiting ones as fit beside them. One
     whose tasks each read a single file cannot gridlock the buffer, and so never waits.
 
     If the live nodes are too few for any plan, it is made for `full_shares`: following that as far
-    as room allows leaves a way to finish once the other nodes are back.
+    as room allows leaves a way to finish once the other nodes are back, with the files `aside`.
     """
     singles = [want for want in waiting if not want.joined]
     waiting = [want for want in waiting if want.joined]
@@ -57,7 +59,7 @@ def propose(demand: Demand, waiting: list[Want], full_shares: tuple[int, ...]) -
                 del left_out[want.campaign]
     plan = plan or make_plan(demand)
     if not plan.certified and sum(full_shares) > sum(demand.shares):
-        plan = make_plan(replace(demand, shares=full_shares))
+        plan = make_plan(replace(demand, shares=full_shares, leaving=np.r_[demand.leaving, aside]))
     drain = not (plan.certified or plan.fallback) and len(demand.leaving) > 0
     return Proposal(
         Progress(plan),

@@ -49,6 +49,8 @@ class _Begun(NamedTuple):
     quiet: bool
     answers: int  # that were due
     obstacles: Obstacles
+    live_bytes: int
+    unheard: bool
 
 
 class Replanner:
@@ -72,6 +74,7 @@ class Replanner:
         # An earlier leader's reads may be queued, and no joined task comes in until they count.
         self._tape_known = not any(c.facts.spans for c in context.catalog.campaigns)
         self._copies_known = False  # all that earlier leaders ordered
+        self._blind = False  # the work needs the room of a node whose copies are not known
         self._obstacles: Obstacles | None = None  # to the last plan, if it left a wish unmet
         context.barrier(self._storage_is_known)
 
@@ -91,7 +94,7 @@ class Replanner:
         self._stale |= admission.unsure
         self._stale |= bool(admission.course and admission.course.links_outdated)
         if not (self._stale or self._obstacles_shrank()):
-            if admission.frozen and admission.quiet:  # the buffer can drain no further
+            if admission.frozen and admission.quiet and not self._blind:  # it drains no further
                 admission.frozen = False
                 admission.reconsider()
                 self._context.wake(self._context.now)
@@ -217,7 +220,7 @@ class Replanner:
         return Obstacles(
             sum([queue.open_tasks for queue in self._queues.live.values()]),
             self._buffer.used_bytes,
-            sum([not node.up for node in self._context.nodes]) + (not self._copies_known),
+            sum([node.away for node in self._context.nodes]) + (not self._copies_known),
         )
 
     def _obstacles_shrank(self) -> bool:
@@ -271,10 +274,16 @@ class Replanner:
         joiners = [self._want(queue, joining=True) for queue in waiting]
         self.busy, self._stale = True, False
         full_shares = self._nominal_shares(draining=False)
-        work = partial(propose, demand, joiners, full_shares)
+        work = partial(propose, demand, joiners, full_shares, copy_snapshot.aside(self._buffer))
         additions = Additions(self._context, queues, [queue.campaign for queue in waiting])
         sharing = Sharing(self._context, self._buffer, demand, joiners)
-        begun = _Begun(admission.quiet, len(self._answers), self._count_obstacles())
+        begun = _Begun(
+            admission.quiet,
+            len(self._answers),
+            self._count_obstacles(),
+            sum(demand.shares),
+            copy_snapshot.unheard(self._context),
+        )
         self._context.run(
             lambda: sharing.choose(additions.index_after(work)),
             partial(self._planned, begun, additions, sharing),
@@ -312,6 +321,10 @@ class Replanner:
         self.choice, self._obstacles = sharing.choice, None
         admission, queues, plan = self._admission, self._queues, proposal.progress.plan
         on_disk = np.r_[self._buffer.files(), self._buffer.leaving()]
+        counts_on_absent = bool(plan.starts) and sum(plan.demand.shares) > begun.live_bytes
+        if counts_on_absent:
+            on_disk = np.r_[on_disk, copy_snapshot.aside(self._buffer)]
+        self._blind = counts_on_absent and begun.unheard
         guard = Guard(plan.fallback, self._catalog, on_disk) if plan.fallback else None
         if not (plan.certified or guard or sharing.choice.fallback) and self._evict_returned(plan):
             admission.frozen = self._stale = True
@@ -320,14 +333,13 @@ class Replanner:
         overtaken = bool(guard and not guard.catch_up(on_disk))
         overtaken |= joined and not (plan.fits(self._buffer.shares) and self._covers(plan))
         admission.follow(proposal.progress)
-        complete = plan.certified and sharing.settled
+        complete = plan.certified and sharing.settled and not self._blind
         if not overtaken:
             if proposal.joiners:
                 additions.let_in()
                 self._let_in(proposal.joiners, plan)
             # Where no order can be found again, the one in force is still good.
-            if guard or joined or admission.unsure or not plan.starts:
-                admission.obey(guard)
+            admission.obey(guard if guard or joined or not plan.starts else admission.guard)
             self._move_split(sharing, plan, on_disk)
             if plan.fallback:  # files that are pinned now may be all that rules out a fixed order
                 listable = plan.fallback.fixed and self._copies_known
@@ -337,12 +349,12 @@ class Replanner:
         if not complete or any(self.waits(queue) for queue in queues.on_tape):
             self._obstacles = Obstacles(*map(max, begun.obstacles, self._count_obstacles()))
         # Admission stops while the buffer drains, or while a plan that was overtaken is made again.
-        admission.frozen = overtaken or (proposal.drain and not begun.quiet)
+        admission.frozen = overtaken or self._blind or (proposal.drain and not begun.quiet)
         self._stale |= overtaken
         admission.reconsider()
 
     def _move_split(self, sharing: Sharing, plan: Plan, on_disk: Ints) -> None:
-        moved, guard = sharing.move(on_disk)
+        moved, guard = sharing.move(plan, on_disk)
         if moved:
             self._admission.obey(guard)
             self.replan()

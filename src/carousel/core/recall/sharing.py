@@ -1,5 +1,6 @@
 """Moves the split of the cap, with each plan, as far as the accepted work can follow."""
 
+from carousel.core.buffer import copy_snapshot
 from carousel.core.buffer.copies import Buffer
 from carousel.core.catalog import records as r
 from carousel.core.context import Context
@@ -25,6 +26,8 @@ class Sharing:
             catalog.files.names.__getitem__,
         )
         self.choice = Choice(in_force)
+        # A proof that leaves out a node's copies says nothing once that node has less room.
+        self._all_counted = not (len(copy_snapshot.aside(buffer)) or copy_snapshot.unheard(context))
 
     @property
     def settled(self) -> bool:
@@ -45,7 +48,7 @@ class Sharing:
         ):
             self._record(self._options.in_force)
 
-    def move(self, on_disk: Ints) -> tuple[bool, Guard | None]:
+    def move(self, plan: Plan, on_disk: Ints) -> tuple[bool, Guard | None]:
         """Say whether the split has changed, and give the guard for the new one."""
         number, fallback = self.choice.split, self.choice.fallback
         if number == self._options.in_force:
@@ -55,7 +58,8 @@ class Sharing:
             # A proof that counts files, and not only bytes, takes no node to be over its share.
             split = self._splits[number]
             within = all(s.used_bytes <= split.get(s.name, 0) for s in self._buffer.stores)
-            if not (guard.catch_up(on_disk) and (within or guard.headroom_bytes(0) >= 0)):
+            sure = self._all_counted and guard.catch_up(on_disk)
+            if not (sure and (within or guard.headroom_bytes(0) >= 0 or not plan.fallback)):
                 return False, None
         self._record(number)
         return True, guard
