@@ -17,6 +17,7 @@ the project began. Commit `84f9ff9` is the first whole version, and `25bf687` is
 | [admission](admission.md) | room, certificates and budgets in a fixed plan. **Replaced** by [steering](steering.md) |
 | [stalls-and-joins](stalls-and-joins.md) | why a stalled campaign must delay some tasks with several inputs. **Replaced**, in its remedy, by [steering](steering.md) |
 | [gridlock](gridlock.md) | the guard that keeps a way to finish after any fault |
+| [waiting-for-room](waiting-for-room.md) | queued campaigns, and a split of the cap that follows the work |
 | [dispatch](dispatch.md) | stragglers, and whose fault a failure is. **Replaced**, in its order of tasks, by [steering](steering.md) |
 | [retries](retries.md) | when a task is tried again |
 

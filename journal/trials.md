@@ -61,3 +61,28 @@ an absent node, ends once the node has listed the copy to the leader.
 
 With that fixed, 10,000 seeds broke no promise and three still gridlocked (997, 2266, 3799). They
 needed another design, not another patch: see [gridlock.md](gridlock.md).
+
+## Reads that were not needed
+
+Seeds 31014815 and 34012391 broke "recalled twice", each once in about 20,000, and by one path. A hung node was
+taken back for a moment when another died, since a finding against most nodes is not believed. Its old copy of a file
+displaced the one on the node that had just died, which was marked as a spare. The hung node was dropped again, the
+file had no copy that counted, and it was read again 2.5 s after the death, where 11 s were promised. Now a marked
+copy counts again as soon as it is a claimed file's only one.
+
+The judge had met this before, and had been given an excuse for it: "a leader that is told of a whole copy stops counting on
+any other that is away". That described the bug. The two seeds had only slipped past the excuse. So we went through the rest.
+
+| excuse | what it could hide | now |
+| --- | --- | --- |
+| a twin was listed; a copy was released while its node was away | this bug | gone |
+| an attempt that read the copy could not fetch an input | any second read of that file | gone: no leader gives up a copy for that |
+| a deposed leader has sent anything | every second read in the rest of the trial | gone: each leader is judged by what it knew |
+| the node was out of use for 10 s within 100 s, or was draining | second reads for as long as the copy lived | only orders given during that absence |
+| a delete was once sent | a copy that was kept after all | until the node lists it again |
+| any fault of a storage node has struck | all space credited twice, and a winner's second copy collected | a share that has shrunk since the order, or bytes that an old disk brought back; an output that itself lost a copy |
+| a cancel was answered beside a retry | any ignored cancel of a campaign with nothing left but new files | the campaign was over at some point between the question and the answer |
+
+The common mistake was to judge when the second copy arrived, and to excuse a copy for good. An order is now judged when it
+is given. The stricter judge passed 4,000 fresh seeds at once. In 6,000 more, chosen to provoke it, it raised three false alarms:
+it had not counted the time before a node's first hello to a new leader as absence.
