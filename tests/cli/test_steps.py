@@ -99,7 +99,9 @@ def test_bad_steps_are_refused_and_change_nothing(carousel):
     assert "its own outputs" in step(carousel, "loop", "loop", status=2)
     assert "is it known?" in step(carousel, "lost", "knwon", status=2)
     assert "such as line.txt" in step(carousel, "none", "known", status=2, files="*.root")
-    assert "does not go with" in step(carousel, "hot", "known", status=2, shared="/a/a0")
+    assert "no file named '/a/b'" in step(carousel, "hot", "known", status=2, shared="/a/b")
+    assert "cannot depend" in step(carousel, "hot", "known", status=2, shared="{input_dir}/a0")
+    assert "is it known?" in step(carousel, "hot", "knwon", status=2, shared="/a/a0")
     assert "needs no tape" in carousel("plan", "none.toml", status=2)
     assert len(carousel.client.status().campaigns) == before
 
@@ -171,6 +173,52 @@ def test_a_step_keeps_outputs_from_being_dropped_or_deleted(carousel):
     carousel("redo", "too-late", "--name", "anew", "--missing-inputs", "--yes")
     carousel("wait", "too-late", "late")
     assert lines(merged(carousel, "too-late")) == [f"{name} good" for name in NAMES]
+
+
+def test_every_task_of_a_step_gets_its_shared_files_after_its_own(carousel):
+    parent(carousel, "plain")
+    carousel("wait", "plain")
+    carousel("limit", "--drives", 0)
+    shared = ["/b/b1", "/a/a4"]
+    step(carousel, "with", "plain", files="*.txt", files_per_task=5, shared=shared)
+    eventually(lambda: "waits for with.shared" in carousel("why", "with"))
+    carousel("pause", "with")
+    carousel("limit", "--lift")
+    carousel("wait", "with.shared")
+    assert "yet to read are kept" in carousel("outputs", "with.shared", "--delete", "--yes")
+    carousel("resume", "with")
+    carousel("wait", "with")
+    outputs = merged(carousel, "with")
+    assert lines(outputs) == sorted([*(f"{name} good" for name in NAMES), "b1a4", "b1a4"])
+    for row in carousel.client.manifest("with").to_pylist():
+        assert set(shared) < set(row["inputs"])
+
+    carousel("outputs", "with.shared", "--delete", "--yes")
+    carousel("redo", "with", "--task", 0, "--name", "once-more", "--yes")
+    eventually(lambda: "redo with.shared --name NEW --task 0 --task 1" in carousel("why", "with"))
+    redo = ("redo", "with.shared", "--name", "fresh", "--task", 0, "--task", 1)
+    assert "With them go 1 output of with" in carousel(*redo, "--dry-run")
+    carousel(*redo, "--yes")
+    carousel("wait", "with")
+    assert merged(carousel, "with") == outputs
+    assert carousel.client.campaign("with").redone == 2
+
+
+def test_a_steps_remainder_is_what_has_not_got_through_it(carousel):
+    parent(carousel, "head")
+    step(carousel, "neck", "head", files="*.txt", files_per_task=5)
+    fussy = ["sh", "-c", '! grep b0 "$1" && cat "$1"', "sh", "{input}", ">", "merged"]
+    step(carousel, "tail", "neck", fussy, keys={"retries": 0})
+    carousel("wait", "tail", status=3)
+    assert "0 tasks left" in carousel("outputs", "neck", "--remainder", "none.csv")
+    assert "3 tasks left" in carousel("outputs", "tail", "--remainder", "left.csv")
+    carousel("cancel", "tail", "--yes")
+    carousel("submit", carousel.campaign("head2", reco("good"), {"tasks": "left.csv"}))
+    step(carousel, "neck2", "head2", files="*.txt", files_per_task=5)
+    carousel("wait", "neck2")
+    assert lines(merged(carousel, "tail") | {"more": lines(merged(carousel, "neck2"))}) == [
+        f"{name} good" for name in NAMES
+    ]
 
 
 def test_a_step_ends_as_its_parent_does(carousel):

@@ -171,9 +171,10 @@ def outputs(
             count = client.save_remainder(campaign, remainder)
             left = units.count(count, "task")
             answer |= {"remainder": remainder, "remainder_tasks": count}
-            lines.append(
-                f"{remainder} has {left} left{': name it as [inputs] tasks' * bool(count)}."
-            )
+            advice = ": name it as [inputs] tasks"
+            if client.campaign(campaign).reads:
+                advice = f" at the head of the production{advice} of a new first campaign"
+            lines.append(f"{remainder} has {left} left{advice * bool(count)}.")
         if fetch:
             answer["fetched"] = _fetch(client, campaign, fetch, path, overwrite, books.output_bytes)
             lines.append(views.fetched(answer["fetched"], fetch))

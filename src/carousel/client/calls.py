@@ -348,18 +348,19 @@ class AsyncClient:
             await asyncio.to_thread(exports.write_manifest, manifest, path)
 
     async def save_remainder(self, campaign: str, path: Path | str) -> int:
-        """Write the tasks that have no output as a task table, and count them."""
+        """Write the tasks that have no output as a task table, and count them. For a step, they are
+        the tasks on tape whose outputs have not got through it.
+        """
         from carousel.client import exports
 
         exports.require_known_format(path := Path(path))
         skipped = None
-        if (now := await self.campaign(campaign)).reads:
-            raise BadInput(
-                f"{campaign} reads no file from tape: `carousel retry` runs what it has left"
-            )
-        if now.skipped:
-            skipped = await self._table(f"{_campaign_path(campaign)}/skipped")
-        async with self._downloaded(_manifest_path(campaign, True, "left")) as manifest:
+        head = await self.campaign(campaign)
+        while head.reads:
+            head = await self.campaign(head.reads)
+        if head.skipped:
+            skipped = await self._table(f"{_campaign_path(head.name)}/skipped")
+        async with self._downloaded(_manifest_path(campaign, True, "remainder")) as manifest:
             return await asyncio.to_thread(exports.write_remainder, manifest, skipped, path)
 
     async def fetch(

@@ -10,22 +10,30 @@ from dataclasses import replace
 from functools import partial
 from pathlib import Path
 
+import msgspec
+import numpy as np
+import pyarrow as pa
+
 from carousel.coordinator import preparation, steps, superseding, tables
 from carousel.coordinator.callers import Caller
 from carousel.coordinator.context import LeaderContext
 from carousel.core.forecast import proposal
-from carousel.errors import BadInput
+from carousel.errors import BadInput, Conflict, NotFound
 from carousel.inputs.campaign import require_tape
 from carousel.inputs.resolve import TASKS_SCHEMA
 from carousel.protocol import destination, template
 from carousel.protocol.api import Submission, Submitted
 from carousel.protocol.commands import (
+    SUPPLIER_SUFFIX,
+    SUPPLY,
     Amend,
+    CampaignSpec,
     ChangeCampaign,
     ChangeTasks,
     Command,
     DeleteOutputs,
     DrainWorker,
+    Name,
     Outcome,
     Reading,
     Redo,
@@ -64,7 +72,33 @@ async def _check_reading(leading: LeaderContext, name: str, reading: Reading) ->
         await leading.offload.run(pages.rows, steps.require_a_match, pages, reading)
 
 
+async def _supplier(
+    leading: LeaderContext, step: CampaignSpec
+) -> tuple[CampaignSpec, pa.Table] | None:
+    """For a step with shared files: the campaign that copies them to the output area."""
+    if not (step.outputs_of and (names := step.outputs_of.shared)):
+        return None
+    catalog, name = leading.catalog, step.name + SUPPLIER_SUFFIX
+    try:
+        msgspec.convert(name, Name)
+        files = (await leading.file_ids(names)).tolist()
+    except msgspec.ValidationError:
+        raise BadInput(f"{step.name} needs a shorter name, so that {name} can be one") from None
+    except NotFound as error:
+        raise BadInput(f"shared: {error}") from None
+    if name in catalog.campaign_ids and not catalog.campaign(name).supplies:
+        raise Conflict(f"{step.name} would stage its shared files as {name}, which is taken")
+    for retired in np.intersect1d(catalog.files.retired, files).tolist():
+        raise BadInput(f"shared: {catalog.files.names[retired]} has been retired")
+    spec = CampaignSpec(
+        name=name, command=SUPPLY, allow_empty_output=True, pools=step.pools, priority=step.priority
+    )
+    columns = {"task": list(map(str, range(len(files)))), "files": [[file] for file in files]}
+    return spec, pa.table(columns, TASKS_SCHEMA)
+
+
 async def submit(leading: LeaderContext, submission: Submission, caller: Caller) -> Submitted:
+    supplier = await caller.awaits(_supplier(leading, submission.spec))
     with leading.scratch() as tasks, leading.scratch() as left:
         answer = await caller.awaits(_resolve(leading, submission, tasks, left))
         if not answer.accepted:
@@ -78,6 +112,12 @@ async def submit(leading: LeaderContext, submission: Submission, caller: Caller)
     answer.outcome = await leading.leader.ask(
         leading.engine.submit, submission.spec, blob, batch, skipped, skipped_blob, patterns
     )
+    if supplier:
+        with leading.scratch() as tasks:
+            tables.write(supplier[1], tasks)
+            published = await leading.publish_tasks(tasks)
+        await leading.leader.ask(leading.engine.submit, supplier[0], *published)
+        answer.outcome.message += f". The campaign {supplier[0].name} stages its shared files"
     if news:
         answer.outcome.message += f". {'Awaited' if patterns else 'Skipped'}: {news}"
     return answer

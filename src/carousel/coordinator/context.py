@@ -58,9 +58,11 @@ class LeaderContext:
         return await self._find(paths, campaign.tasks.count, "task", names, campaign.name)
 
     async def file_id(self, name: str) -> int:
+        return int((await self.file_ids([name]))[0])
+
+    async def file_ids(self, names: list[str]) -> NDArray[np.int32]:
         paths = self.inventory_paths(moves=False)
-        rows = await self._find(paths, len(self.catalog.files), "file", [name], "the inventory")
-        return int(rows[0])
+        return await self._find(paths, len(self.catalog.files), "file", names, "the inventory")
 
     async def _find(
         self, paths: list[Path], rows: int, column: str, names: list[str], where: str

@@ -2,13 +2,14 @@
 
 import asyncio
 from contextlib import suppress
+from dataclasses import replace
 from pathlib import Path
 from typing import get_args
 
 import numpy as np
 import polars as pl
 
-from carousel.coordinator import manifest
+from carousel.coordinator import manifest, steps
 from carousel.coordinator.context import LeaderContext
 from carousel.coordinator.ledger import Pages
 from carousel.core.catalog.campaign import LAST_CLAIMING, NO_NODE, Campaign, Step
@@ -114,9 +115,13 @@ async def write_manifest(
     leading: LeaderContext, campaign: Campaign, part: ManifestPart, with_inputs: bool, path: Path
 ) -> None:
     await _hear_from_nodes(leading)
+    wanted = None
+    if part == "remainder" and campaign.step:
+        wanted, campaign = await steps.remainder(campaign), source_of(campaign)
     books = manifest.Books.of(
         leading.catalog, campaign, leading.engine.outputs.doubted(), leading.blobs.path
     )
+    books = replace(books, wanted=wanted)
     source = source_of(campaign) if campaign.step else campaign
     members, tasks = deletion.scope(campaign).copy(), leading.blobs.path(source.blob)
     await leading.leader.confirm()

@@ -37,6 +37,7 @@ class Books:
     is_redo: bool = False
     redos: Sequence[tuple["Books", Path]] = ()  # each with its task list, the earliest first
     lineage: Lineage | None = None  # for a step, whose task list is then that of its source
+    wanted: NDArray[np.bool_] | None = None  # the rows to write, whatever the part
 
     @classmethod
     def of(
@@ -66,6 +67,8 @@ class Books:
         return np.where(holders == NO_NODE, len(self.nodes), holders).clip(max=len(self.nodes))
 
     def rows(self, part: ManifestPart) -> NDArray[np.bool_]:
+        if self.wanted is not None:
+            return self.wanted
         committed, superseded = (
             self.state == s for s in (TaskState.COMMITTED, TaskState.SUPERSEDED)
         )

@@ -1,5 +1,6 @@
 """What a coordinator does for steps beside the core: their submission, names and lineage."""
 
+import asyncio
 import math
 from dataclasses import dataclass
 from pathlib import Path
@@ -12,7 +13,9 @@ from numpy.typing import NDArray
 from carousel.coordinator import tables
 from carousel.coordinator.ledger import Pages
 from carousel.core.catalog.campaign import Campaign, Step
-from carousel.core.catalog.steps import Ints, ranges
+from carousel.core.catalog.records import Phase, TaskState
+from carousel.core.catalog.steps import Ints, any_in_runs, ranges
+from carousel.core.steps.cascade import SLICE
 from carousel.core.steps.selection import Selection
 from carousel.errors import BadInput, NotFound
 from carousel.protocol.commands import Reading
@@ -51,6 +54,29 @@ def rows_named(campaign: Campaign, step: Step, names: list[str]) -> NDArray[np.i
     return np.asarray(step.row.values[[int(name) for name in names]])
 
 
+async def remainder(step: Campaign) -> NDArray[np.bool_]:
+    """Which tasks at the head of its production have outputs that have not got through a step.
+
+    An output that no task reads is through only if every step before has taken all that it will.
+    """
+    through, campaign = None, step
+    while link := campaign.step:
+        complete = not campaign.facts.growing and campaign.facts.phase != Phase.CANCELLED
+        before, through = through, np.zeros(link.parent.versions.count, np.bool_)
+        for start in range(0, len(through), SLICE):
+            keys = np.arange(start, min(start + SLICE, len(through)), dtype=np.int32)
+            read, tasks, counts = link.readers_of(keys)
+            done = campaign.versions.states(tasks) == TaskState.COMMITTED
+            if before is not None:
+                done &= (tasks < len(before)) & before.take(tasks, mode="clip")
+            part = through[start : start + SLICE]
+            part[:] = complete & (link.parent.versions.states(keys) == TaskState.COMMITTED)
+            part[read] = ~any_in_runs(~done, counts)
+            await asyncio.sleep(0)
+        campaign = link.parent
+    return np.zeros(0, np.bool_) if through is None else ~through
+
+
 @dataclass(frozen=True)
 class Lineage:
     """A step's task list, down to the tasks that read tape. These columns only ever grow."""
@@ -58,16 +84,18 @@ class Lineage:
     keys: Ints  # by row
     latest: NDArray[np.bool_]  # by row: no later one has its key
     links: list[tuple[Ints, Ints]]  # `Step.starts` and `Step.sources`: its own, its parent's...
+    shared: list[int]  # the files that every task of it, or of a step before it, was given
 
     @classmethod
     def of(cls, step: Step) -> "Lineage":
         latest = np.zeros(step.count, np.bool_)
         latest[step.row.values] = True
-        links, above = [], step
+        links, shared, above = [], list[int](), step
         while True:
             links.append((above.starts.values, above.sources.values))
+            shared += above.supplier.tasks.inputs.tolist() if above.supplier else []
             if above.parent.step is None:
-                return cls(step.key.values, latest, links)
+                return cls(step.key.values, latest, links, shared)
             above = above.parent.step
 
     @property
@@ -97,7 +125,9 @@ class Lineage:
         tasks = tables.MappedTasks(source)
         files, offsets = _follow(keys, offsets, tasks.offsets, tasks.inputs)
         listed = pl.Series(pa.LargeListArray.from_arrays(offsets, files))
-        if len(files) > len(rows):
+        if self.shared:
+            listed = listed.list.concat(pl.Series([self.shared], dtype=listed.dtype))
+        if len(files) > len(rows) or self.shared:
             listed = listed.list.unique(maintain_order=True)
         return pa.table(columns | {"files": listed.to_arrow()})
 

@@ -14,12 +14,19 @@ from msgspec.structs import replace
 
 from carousel import units
 from carousel.errors import BadInput
-from carousel.inputs import listings, selection, values
+from carousel.inputs import companions, listings, selection, values
 from carousel.inputs.document import Document, Keys
 from carousel.inputs.selection import BytesPerTask, FilesPerTask, Rules
 from carousel.inputs.source import Source, shown
 from carousel.protocol import destination, shell, template
-from carousel.protocol.commands import CampaignSpec, Destination, Name, Reading, Strict
+from carousel.protocol.commands import (
+    MAX_INPUTS_PER_TASK,
+    CampaignSpec,
+    Destination,
+    Name,
+    Reading,
+    Strict,
+)
 
 Names = Annotated[list[str], msgspec.Meta(min_length=1)]
 
@@ -70,10 +77,26 @@ def read(path: Path, pools: Collection[str] | None = None) -> tuple[CampaignSpec
             cause = f"unknown pool {shown(pool)}; the site has {', '.join(pools)}"
             raise document.error(("pools",), cause)
     if inputs.outputs_of:
-        limits = {"files_per_task": inputs.files_per_task, "bytes_per_task": inputs.bytes_per_task}
-        reading = Reading(campaign=inputs.outputs_of, files=inputs.files or [], **limits)
+        reading = Reading(
+            campaign=inputs.outputs_of,
+            files=inputs.files or [],
+            files_per_task=inputs.files_per_task,
+            bytes_per_task=inputs.bytes_per_task,
+            shared=_shared_by_all(document, inputs),
+        )
         return replace(spec, outputs_of=reading), pa.table({"name": pa.array([], pa.string())})
     return spec, _select(document, inputs)
+
+
+def _shared_by_all(document: Document, inputs: _Inputs) -> list[str]:
+    names = list(dict.fromkeys(inputs.shared or ()))
+    for name in filter(companions.depends, names):
+        cause = f"a step's own inputs are not on tape, so {shown(name)} cannot depend on them"
+        raise document.error(("inputs", "shared"), cause)
+    if len(names) + (inputs.files_per_task or 1) > MAX_INPUTS_PER_TASK:
+        cause = f"a task may have {MAX_INPUTS_PER_TASK:,} inputs, shared ones included"
+        raise document.error(("inputs", "shared"), cause)
+    return names
 
 
 def require_tape(spec: CampaignSpec) -> None:
@@ -209,7 +232,7 @@ def _read_inputs(document: Document) -> _Inputs:
         "tasks": ("files_per_task", "bytes_per_task"),
         "datasets": ("path",),
         "files": ("path",),
-        "outputs_of": ("path", "shared", "open"),
+        "outputs_of": ("path", "open"),
     }
     for key in needless.get(given[0], ()):
         if key in table:

@@ -16,7 +16,7 @@ FailureKind = Literal["input", "cause", "host", "cartridge"]  # input: it could 
 # left: the tasks with no valid output. superseded: a row for each such output, and not each task.
 # Of a file in a campaign: no task reads it; none will get an output; one has; one is unfinished.
 Coverage = Literal["absent", "given_up", "done", "to_do"]
-ManifestPart = Literal["all", "committed", "left", "superseded"]
+ManifestPart = Literal["all", "committed", "left", "superseded", "remainder"]
 
 
 class Upload(View, kw_only=True):

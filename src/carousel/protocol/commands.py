@@ -53,6 +53,11 @@ class Reading(Strict, frozen=True, kw_only=True):
     files_per_task: Annotated[int, Meta(ge=1, le=MAX_INPUTS_PER_TASK)] | None = None
     bytes_per_task: Annotated[int, Meta(ge=1, le=2**62)] | None = None
     sample: Annotated[int, Meta(ge=1)] | None = None  # it is a trial, of about so many tasks
+    shared: Annotated[list[str], Meta(max_length=MAX_INPUTS_PER_TASK - 1)] = []  # files on tape
+
+
+SUPPLIER_SUFFIX = ".shared"  # after a step's name: the campaign that stages its shared files
+SUPPLY = ["cp", "{input}", "{output}/copy"]  # that campaign's command
 
 
 class CampaignSpec(Strict, frozen=True, kw_only=True):

@@ -129,7 +129,7 @@ class Redos:
     def in_production(self, redo: Redo) -> bool:
         """If so, `select` reads columns that grow, and must not run on another thread."""
         root = self._catalog.campaign(redo.campaign).root
-        return bool(root.step or root.readers)
+        return bool(root.step or root.readers or root.supplies)
 
     def select(self, redo: Redo, named: Named | None) -> list[Part]:
         """What the redo would take over now, in the whole production. It may be nothing."""
@@ -152,7 +152,9 @@ class Redos:
             rows = np.flatnonzero(parent.state <= TaskState.UNREADABLE)
             seeds.append((parent, cascade.reopened(parent, parent.versions.keys(parent, rows))))
         marks: cascade.Marks = {}
-        yield from cascade.in_turns(cascade.reach(self._context, seeds, marks))
+        # One linked campaign cannot read tape for two families.
+        search = cascade.reach(self._context, seeds, marks, to_tape=not parent.root.supplies)
+        yield from cascade.in_turns(search)
         for root, marked in marks.items():
             for member, _, rows in root.versions.locate(np.flatnonzero(marked)):
                 yield Part.of(member, np.sort(rows, kind="stable"))

@@ -87,6 +87,7 @@ class Campaign:
         self.family = [self]  # its root and all redos of that, in order; they share this list
         self.versions = Versions(self)  # this and the next are for a root
         self.readers: list[Campaign] = []  # the steps that read its outputs
+        self.supplies: Campaign | None = None  # the step whose shared files are its outputs
         self.step = tasks if isinstance(tasks, Step) else None
         self.state: NDArray[np.uint8] = np.zeros(tasks.count, np.uint8)  # a TaskState
         self.failures: NDArray[np.uint8] = np.zeros(tasks.count, np.uint8)  # that count
@@ -210,6 +211,7 @@ class Step(FormedTasks):
     def __init__(self, empty: TaskBatch, parent: Campaign) -> None:
         super().__init__(empty)
         self.parent = parent  # a root
+        self.supplier: Campaign | None = None  # if it has shared files, once that is declared
 
 
 class Versions:

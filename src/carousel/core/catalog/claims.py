@@ -15,7 +15,7 @@ def claimed(root: Campaign, keys: Ints, passed: dict[int, Ints] | None = None) -
     """Which of these outputs some step has yet to read. `passed` says, by step, which of them are
     known to have no file for it.
     """
-    wanted = np.zeros(len(keys), np.bool_)
+    wanted = np.full(len(keys), bool(root.supplies and not root.supplies.ended))
     for reader, step in live_readers(root):
         read, tasks, counts = step.readers_of(keys)
         if reader.facts.growing:

@@ -26,6 +26,7 @@ from carousel.core.catalog.hooks import HookRecord, Hooks
 from carousel.core.catalog.people import People, PeopleRecord
 from carousel.core.catalog.records import TaskFlag, TaskState
 from carousel.errors import NotFound
+from carousel.protocol.commands import SUPPLIER_SUFFIX, SUPPLY
 from carousel.protocol.worker import Result
 
 MAX_FAILURE_GROUPS = 100  # of each kind, for each campaign; the rest go under OTHERS
@@ -160,9 +161,17 @@ class Catalog:
             campaign.root = self.campaigns[parent].root
             campaign.family = campaign.root.family
             campaign.family.append(campaign)
+        self._link_supplier(campaign)
         self.campaigns.append(campaign)
         self.campaign_ids[campaign.name] = campaign.id
         return campaign
+
+    def _link_supplier(self, campaign: Campaign) -> None:
+        number = self.campaign_ids.get(campaign.name.removesuffix(SUPPLIER_SUFFIX))
+        if number is not None and campaign.facts.declared.spec.command == SUPPLY:
+            user = self.campaigns[number]
+            if user.step and user.spec.outputs_of and user.spec.outputs_of.shared:
+                user.step.supplier, campaign.supplies = campaign, user
 
     def _files_changed(self, record: r.FilesAdded | r.FilesMoved) -> None:
         batch = self._attached.pop(record.blob)

@@ -41,7 +41,7 @@ def delete(context: Context, command: DeleteOutputs, outputs: Sequence[Outputs])
         if member.destination:
             undelivered += int(np.count_nonzero(chosen & owed(member, tasks)))
             chosen &= ~owed(member, tasks)
-        if member.root.readers:
+        if member.root.readers or member.root.supplies:
             wanted = chosen & valid & claimed(member.root, member.root.versions.keys(member, tasks))
             unread += int(np.count_nonzero(wanted))
             chosen &= ~wanted

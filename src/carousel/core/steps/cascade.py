@@ -29,7 +29,9 @@ SLICE = 2**19  # outputs: about a tenth of a second of the loop
 
 
 def source_of(campaign: Campaign) -> Campaign:
-    """The root of the campaign that reads from tape what this one stems from."""
+    """The root of the campaign that reads from tape at the head of this one's production."""
+    if campaign.root.supplies:
+        return source_of(campaign.root.supplies)
     return source_of(campaign.step.parent) if campaign.step else campaign.root
 
 
@@ -59,11 +61,11 @@ def in_turns(work: Iterable[int]) -> Iterator[None]:
         done += outputs
 
 
-def reach(context: Context, seeds: Seeds, marks: Marks) -> Iterator[int]:
+def reach(context: Context, seeds: Seeds, marks: Marks, *, to_tape: bool) -> Iterator[int]:
     """Fill in `marks`, and change nothing. Steps may form and commit tasks between slices.
 
     A redo that lost its leader has left tasks open whose inputs it never had made again, so the
-    search goes through those too.
+    search goes through those too. Without `to_tape`, it adds no task that reads tape.
     """
     waiting = list(seeds)
     for root, keys in _slices(waiting):
@@ -71,7 +73,8 @@ def reach(context: Context, seeds: Seeds, marks: Marks) -> Iterator[int]:
         made = _mark(root, keys, marks)
         if root.step:
             keys = _distinct(np.r_[made, reopened(root, keys)])
-            waiting += missing_inputs(context, root, keys)
+            if to_tape or root.step.parent.step:
+                waiting += missing_inputs(context, root, keys)
         waiting += _readers(root, keys)
 
 
@@ -128,7 +131,10 @@ def _mark(root: Campaign, keys: Ints, marks: Marks) -> Ints:
 
 def _readers(root: Campaign, keys: Ints) -> Seeds:
     readers = root.readers if len(keys) else ()
-    return [(c, _distinct(c.step.readers_of(keys)[1])) for c in readers if c.step]
+    found = [(c, _distinct(c.step.readers_of(keys)[1])) for c in readers if c.step]
+    if (user := root.supplies) and len(keys):
+        found.append((user, np.arange(user.versions.count, dtype=np.int32)))
+    return found
 
 
 def _slice_of(root: Campaign) -> int:

@@ -16,6 +16,7 @@ from carousel.core.context import Context
 from carousel.core.interface import Commit
 from carousel.core.steps.listings import Listings
 from carousel.core.steps.selection import Chosen, Selection
+from carousel.core.steps.shared_files import SharedFiles
 from carousel.core.tasks.attempts import TaskQueue
 from carousel.core.tasks.queues import TaskQueues
 from carousel.protocol.worker import Input, OutputPart
@@ -49,11 +50,17 @@ class Feeder:
         self._cursor: int | None = 0
         self._reading = False
         self.out_of_reach: list[int] = []
+        self.shared: SharedFiles | None = None
 
     @property
     def caught_up(self) -> bool:
         """Every task that can run has been queued."""
         return not (self._offered or self._reading or self.out_of_reach) and self._cursor is None
+
+    @property
+    def lacks_shared(self) -> bool:
+        reading = self._campaign.spec.outputs_of
+        return bool(reading and reading.shared) and not (self.shared and self.shared.files)
 
     def offer(self, rows: Ints) -> None:
         if len(rows):
@@ -68,7 +75,10 @@ class Feeder:
             self._files -= len(self._sources.pop(row, ()))
 
     def advance(self) -> None:
-        if self._reading or self._files >= WINDOW_FILES:
+        if self._step.supplier:
+            self.shared = self.shared or SharedFiles(self._context, self._step.supplier)
+            self.shared.advance()
+        if self._reading or self._files >= WINDOW_FILES or self.lacks_shared:
             return
         if not self._offered and self._cursor is not None:
             page = slice(self._cursor, self._cursor + SCAN_ROWS)
@@ -83,28 +93,41 @@ class Feeder:
 
     def inputs(self, row: int) -> list[Input] | None:
         """For an attempt. With None, the task is queued again when it can run."""
-        context, inputs = self._context, []
-        if row not in self._sources:
+        context, inputs = self._context, list[Input | None]()
+        if row not in self._sources or self.lacks_shared:
             self.offer(np.array([row]))
             context.wake(context.now)
             return None
-        for commit, (file, offset) in self._sources[row]:
-            member, task = context.catalog.campaigns[commit.campaign], commit.task
-            holders = [
-                context.nodes[n] for n in member.holder_at[2 * task : 2 * task + 2] if n != NO_NODE
-            ]
-            names = [node.facts.name for node in holders if node.up]
-            if not names or member.flags.data[task] & TaskFlag.DROPPED:
-                self._try_later(row)
-                return None
-            if (task + row) % 2:
-                names.reverse()
-            part = OutputPart(
-                member.id, task, commit.attempt, offset, file.sha256, names, commit.sha256
-            )
-            path = f"{member.root.name}/{member.tasks.names[task]}/{file.name}"
-            inputs.append(Input(NO_NODE, NO_NODE, names[0], file.size, path=path, part=part))
-        return inputs
+        for commit, chosen in self._sources[row]:
+            member = context.catalog.campaigns[commit.campaign]
+            path = f"{member.root.name}/{member.tasks.names[commit.task]}/{chosen.file.name}"
+            inputs.append(self._input(row, commit, chosen, path))
+        for name, commit in self.shared.files if self.shared else ():
+            if one := self._input(row, commit, Chosen(commit.files[0], 0), name):
+                one.shared, one.copy, one.edition = True, commit.attempt, commit.attempt
+            elif self.shared and self.shared.missing():
+                self.shared.forget()
+            inputs.append(one)
+        if not all(inputs):
+            self._try_later(row)
+            return None
+        return [one for one in inputs if one]
+
+    def _input(self, row: int, commit: Commit, chosen: Chosen, path: str) -> Input | None:
+        """None if no holder is within reach."""
+        member, task = self._context.catalog.campaigns[commit.campaign], commit.task
+        holders = member.holder_at[2 * task : 2 * task + 2]
+        nodes = [self._context.nodes[n] for n in holders if n != NO_NODE]
+        names = [node.facts.name for node in nodes if node.up]
+        if not names or member.flags.data[task] & TaskFlag.DROPPED:
+            return None
+        if (task + row) % 2:
+            names.reverse()
+        file, offset = chosen
+        part = OutputPart(
+            member.id, task, commit.attempt, offset, file.sha256, names, commit.sha256
+        )
+        return Input(NO_NODE, NO_NODE, names[0], file.size, path=path, part=part)
 
     def _try_later(self, row: int) -> None:
         if not self.out_of_reach:

@@ -168,6 +168,8 @@ class Production:
         if own:
             self._busy[campaign.id] = own
             self._own_change(own, record)
+        if root.supplies and (shared := self.readers[root.supplies.id].feeder.shared):
+            shared.forget()
         if state in (TaskState.HELD, TaskState.UNREADABLE, TaskState.DEFERRED):
             return
         self._review_turnover(root)

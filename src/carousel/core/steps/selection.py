@@ -20,7 +20,8 @@ class Selection:
         patterns = "|".join(map(fnmatch.translate, reading.files))
         self._matches = re.compile(patterns).match
         by_size = reading.bytes_per_task is not None
-        self.most_files = reading.files_per_task or (MAX_INPUTS_PER_TASK if by_size else 1)
+        room = MAX_INPUTS_PER_TASK - len(reading.shared)
+        self.most_files = min(reading.files_per_task or (room if by_size else 1), room)
         self.most_tasks = reading.sample or 2**63
         self.most_bytes = reading.bytes_per_task or 2**63
 

@@ -4,6 +4,7 @@ from carousel.core.catalog.campaign import Campaign
 from carousel.core.catalog.claims import live_readers
 from carousel.core.catalog.records import TaskState
 from carousel.core.steps.production import Production
+from carousel.core.steps.shared_files import SharedFiles
 from carousel.core.steps.turnover import passes_through
 from carousel.core.tasks.attempts import TaskQueue
 from carousel.protocol.status import Why
@@ -16,6 +17,8 @@ def waiting_for_parent(production: Production, queue: TaskQueue) -> Why:
     name, parent, counts = campaign.name, reader.step.parent.name, campaign.facts.counts
     if reader.listings.trouble:
         return Why(limit="outputs", message=reader.listings.trouble, blocked=True)
+    if queue.open_tasks and reader.feeder.lacks_shared:
+        return _for_shared_files(campaign, reader.feeder.shared)
     if reader.feeder.out_of_reach and not queue.runs:
         message = f"the outputs of {parent} that it reads are on storage nodes that are away"
         return Why(limit="outputs", message=message, commands=["carousel status"])
@@ -29,6 +32,23 @@ def waiting_for_parent(production: Production, queue: TaskQueue) -> Why:
     if held := counts[TaskState.HELD] + counts[TaskState.UNREADABLE] + counts[TaskState.DEFERRED]:
         message += f"; {count(held, 'task')} of its own wait for `carousel retry {name}`"
     return Why(limit="parent", message=message, blockers=[parent])
+
+
+def _for_shared_files(campaign: Campaign, shared: SharedFiles | None) -> Why:
+    if shared is None:
+        message = "its shared files were never asked for: submit its file again"
+        return Why(limit="owner", message=message, commands=["carousel submit FILE"], blocked=True)
+    name = shared.supplier.name
+    if missing := shared.missing():
+        message = f"{count(len(missing), 'shared file')} of it, copied by {name}, cannot be found"
+        redo = f"carousel redo {name} --name NEW " + " ".join(f"--task {n}" for n in missing)
+        return Why(limit="outputs", message=message, commands=[redo], blocked=True)
+    if shared.given_up:
+        message = f"{name}, which was to stage its shared files, has been given up"
+        commands = [f"carousel retry {name}", f"carousel cancel {campaign.name}"]
+        return Why(limit="owner", message=message, commands=commands, blocked=True)
+    message, commands = f"it waits for {name} to stage its shared files", [f"carousel why {name}"]
+    return Why(limit="campaign", message=message, blockers=[name], commands=commands)
 
 
 def _for_its_owner(campaign: Campaign, parent: str) -> Why:
