@@ -91,7 +91,7 @@ def repaired(recorder: Recorder, args: argparse.Namespace) -> int:
         *view.members,
         *(n["name"] for n in view.status["storage"]),
         *args.workers,
-        "tape",
+        *(service["name"] for service in view.status["tape"]["services"]),
     ):
         recorder.add("end", node=node)
     waited_s = recorder.now() - asked

@@ -71,6 +71,8 @@ class Lab:
         self.library = folder / ("site" if dialect else "tape/cluster") / "tape"
         self.on(self.keeper, lambda: self._describe(options, drive_bytes_per_s, spare, dialect))
         self._spread(self.keeper)
+        for standby in [] if dialect or self.one_disk else self.of("tape")[1:]:
+            self.on(standby, self._fill_library)
         with self._stack:
             if store:
                 self._serve("store", services.object_store(folder))
@@ -98,7 +100,9 @@ class Lab:
             f"--{option}={','.join(machine.address for machine in self.of(kind))}"
             for option, kind in (("coordinators", "coordinator"), ("storage", "storage"))
         ]
-        self.carousel("init", *hosts, *SIZES, *options, "--tls")
+        self.carousel(
+            "init", *hosts, *SIZES, *options, "--tls", f"--tape-services={len(self.of('tape'))}"
+        )
         folder, config = self.cluster.parent, self.cluster / "cluster.toml"
         if drive_bytes_per_s:
             key, rate = "drive_bytes_per_s = ", drive_bytes_per_s * archive.SCALE
@@ -121,6 +125,12 @@ class Lab:
                 f"time_scale = {TIME_SCALE}\n\n"
             )
             config.write_text(re.sub(r"\[tape\]\n(.+\n)+\n", gateway, config.read_text()))
+
+    def _fill_library(self) -> None:
+        """The same files give the same cartridges on another machine."""
+        folder = self.cluster.parent
+        raw = archive.write(folder, self.files)
+        self.carousel("library", "ingest", raw, "--inventory", folder / "again.csv")
 
     def _add_inventory(self) -> None:
         for listing in sorted(self.cluster.glob("*.csv")):

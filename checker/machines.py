@@ -112,7 +112,7 @@ class Machine:
         if self.kind == "worker":
             words = ["--name", self.name, "--slots", SLOTS, "--scratch", self.data, "--pool", POOL]
         else:
-            words = ["--data", self.data, *([] if self.kind == "tape" else [self.name])]
+            words = ["--data", self.data, self.name]
         command = [CAROUSEL, self.kind, *words, "--cluster", self.cluster]
         self._node = self._spawn(command, "node.log", env)
 

@@ -12,7 +12,7 @@ from checker.lab import Lab, both_ways, scaled
 from checker.local import noted, until
 from checker.machines import CLIENTS, Machine
 
-NAMES = [*(f"s{number + 1}" for number in range(12)), "tape", "w1", "w2", "w3"]
+NAMES = [*(f"s{number + 1}" for number in range(12)), "tape", "tape2", "w1", "w2", "w3"]
 FILES = 3_000
 CAP = f"--cap={scaled(24)}"
 DRIVE_BYTES_PER_S = 2_500  # 1 MB/s on the wall clock, so that tape is a little ahead of the slots
@@ -29,20 +29,24 @@ PEERS = {
     "leader": ["worker", "tape", "clients", "storage", "coordinator", "tape+clients"],
     "storage": ["worker", "tape", "coordinator", "storage"],
     "worker": ["storage", "coordinator"],
-    "tape": ["coordinator"],
+    "tape": ["coordinator", "storage"],
+    "follower": ["worker", "tape", "clients", "storage", "coordinator"],
 }
 OWN = {
     "leader": ["kill", "pause", "hang", "slow-disk", "slow-net"],
     "storage": ["kill", "pause", "hang", "slow-disk", "slow-net"],
-    "worker": ["kill", "pause", "hang", "slow-net"],
+    "worker": ["kill", "pause", "hang", "slow-disk", "slow-net"],
+    "tape": ["kill", "pause", "hang", "slow-net"],
+    "follower": ["kill", "pause", "hang", "slow-disk", "slow-net"],
 }
+WEIGHTS = {"storage": 4, "leader": 3, "worker": 2, "tape": 2, "follower": 1}
 
 
 def draw(rng: random.Random) -> str:
     """A fault, as `WHO:HOW` for each machine that it strikes, joined by commas."""
 
     def one(who: str) -> str:
-        if who in OWN and rng.random() < 0.5:
+        if rng.random() < 0.5:
             return f"{who}:{rng.choice(OWN[who])}"
         return f"{who}:{rng.choice(['cut', 'mute', 'deaf'])}-{rng.choice(PEERS[who])}"
 
@@ -51,7 +55,7 @@ def draw(rng: random.Random) -> str:
         return f"all:{rng.choice(['loss', 'overload'])}"
     if chance < 0.3:
         return f"{one('storage')},leader:{rng.choice(['kill', 'pause', 'failovers'])}"
-    return one(rng.choice(["storage"] * 4 + ["leader"] * 3 + ["worker", "worker", "tape"]))
+    return one(*rng.choices(list(WEIGHTS), list(WEIGHTS.values())))
 
 
 def run(lab: Lab, seed: int, chosen: list[str]) -> None:
@@ -84,13 +88,19 @@ def _split(part: str) -> tuple[str, str]:
 def _victim(lab: Lab, rng: random.Random, who: str) -> Machine | None:
     if who == "all":
         return None
-    if who == "leader":
+    if who in ("leader", "follower"):
         return lab.find(who)
+    if who == "tape":
+        return lab.machines[lab.on(CLIENTS, partial(_on_duty, lab))]
     machines = lab.of(who)
     rng.shuffle(machines)
     if who == "storage":
         return max(machines, key=lambda node: lab.on(node, partial(_has_hot_file, node)))
     return machines[0]
+
+
+def _on_duty(lab: Lab) -> str:
+    return next(each.name for each in lab.client.status().tape.services if each.state == "on_duty")
 
 
 def _has_hot_file(node: Machine) -> bool:

@@ -54,6 +54,8 @@ class View:
             found.append(f"{degraded} outputs are degraded")
         if not self.status["tape"]["connected"]:
             found.append("the tape service is away")
+        services = self.status["tape"].get("services", [])
+        found += [f"{each['name']} is away" for each in services if each["state"] == "away"]
         if (linked := sum(pool["workers"] for pool in self.status["pools"])) < workers:
             found.append(f"{linked} of {workers} workers are linked")
         return found

@@ -11,6 +11,7 @@ from msgspec import Meta
 
 from carousel.errors import BadInput, NotFound, VersionMismatch
 from carousel.protocol.commands import Count, Name, Seconds, Strict
+from carousel.protocol.tape import TAPE
 from carousel.units import parse_size
 
 FORMAT = 1
@@ -23,7 +24,6 @@ Wait = Annotated[float, Meta(ge=0, le=1e9)]
 Wraps = Annotated[int, Meta(ge=4, le=100_000, multiple_of=4)]  # in four bands
 Role = Literal["operator", "worker", "node", "viewer"]
 ROLES: tuple[Role, ...] = get_args(Role)
-TAPE = "tape"  # the tape service's name, as a node
 SITE_MOUNT_AGE_S = 3_600.0
 RETIRED_TAPE_KEYS = ("movers", "mover_hosts")  # a stored cluster.toml may have them
 
@@ -139,6 +139,10 @@ class Cluster(Strict, frozen=True, kw_only=True):
     storage: list[StorageConfig]
     witnesses: list[Name] = []  # the storage nodes that keep the log's mark
     worker: list[WorkerConfig] = []
+    # One is on duty, and the others stand by.
+    tape_services: Annotated[list[Name], Meta(min_length=1)] = msgspec.field(
+        default_factory=lambda: [TAPE]
+    )
     tape: LibraryConfig | RestConfig
     timers: Timers = msgspec.field(default_factory=Timers)
 
@@ -156,8 +160,9 @@ class Cluster(Strict, frozen=True, kw_only=True):
 
     def check(self) -> None:
         """Refuse what each key allows, but the whole does not."""
-        names = [TAPE, *(node.name for node in self.listeners), *(w.name for w in self.worker)]
-        if taken := set(ROLES) & {node.name for node in self.listeners}:
+        nodes = [*self.tape_services, *(node.name for node in self.listeners)]
+        names = [*nodes, *(worker.name for worker in self.worker)]
+        if taken := set(ROLES) & set(nodes):
             raise BadInput(f"{min(taken)} is the name of a role, so no node may have it")
         addresses = [f"{node.host}:{port}" for node in self.listeners for port in node.ports]
         for kind, values in (("name", names), ("address", addresses), ("pool", self.pools)):

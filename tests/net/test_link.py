@@ -333,5 +333,5 @@ async def test_a_link_comes_back_though_a_probe_took_its_cancellation_for_a_time
     link = LeaderLink(site, "node", storage_hello, ignore)
     async with fake_leader(site) as leader, running(link.run()):
         await until(lambda: leader.peers)
-        link.reconnect()
+        link._disconnect()
         await until(lambda: link.connection == 2)

@@ -68,7 +68,16 @@ def task_table(tasks):
 class Site(Observer):
     """`pools` gives each pool's workers and the slots of each. A plan takes `planning_s`."""
 
-    def __init__(self, table, shares=(20, 20, 20), drives=2, pools=None, events=(), planning_s=0):
+    def __init__(
+        self,
+        table,
+        shares=(20, 20, 20),
+        drives=2,
+        pools=None,
+        events=(),
+        planning_s=0,
+        tapes=("tape",),
+    ):
         library = Library(
             inventory="",
             drives=drives,
@@ -89,7 +98,7 @@ class Site(Observer):
         self.now = self._wake_s = 0.0
         self._jobs, self._requests = [], 0
         scenario = Scenario(Path(), library, self.cap_bytes, pools, [], list(events))
-        self.nodes = Nodes(scenario, FileBatch(table), self, shares, keeps_outputs=True)
+        self.nodes = Nodes(scenario, FileBatch(table), self, shares, True, tapes)
         self._outbox = Outbox(
             store=lambda records: None,
             send=lambda sends: self.nodes.deliver(sends, self.now),

@@ -13,7 +13,7 @@ from carousel.protocol.storage import Barrier, Delete, Silence
 from carousel.sim.scenario import Event
 from tests.scheduler.rig import Site, each, groups, tidy
 
-LAPSE_S = Durations().deletes_lapse_s
+FENCE_S = Durations().fence_s
 GRACE_S = 5_000  # in which the buffer turns over many times
 
 
@@ -86,14 +86,20 @@ def test_a_file_released_while_its_node_is_away_goes_when_the_node_is_back():
     assert not node.staged
 
 
-def test_a_campaign_that_reads_a_file_with_an_unanswered_delete_waits_until_that_has_lapsed():
+def test_a_campaign_that_reads_a_file_with_an_unanswered_delete_waits_for_its_write_off():
     site = four_nodes(10)
     node = lose_a_delete(site)
     request = site.offer("second", each(range(10)))
-    site.wait(LAPSE_S - 0.1)
+    facts = site.engine.context.nodes[site.catalog.node_ids[node.name]].facts
+    site.wait(FENCE_S - 0.1)
+    assert facts.deletes_written_off_at is None
     assert request not in site.replies and len(site.runs) == 1
     assert site.status("second").why.blockers == [node.name]
     site.until(lambda: request in site.replies, within_s=0.2)
+    assert facts.deletes_written_off_at == site.now and facts.standing == "good"
+    began = site.now
+    site.submit("third", each([0]))
+    assert site.now == began
     site.finish("second")
 
 
@@ -116,7 +122,7 @@ def test_a_campaign_that_waits_to_start_does_not_stop_one_that_runs(first):
     assert "queued" not in site.replies[request].message
 
 
-def test_a_new_leader_waits_for_deletes_that_it_cannot_know_only_until_they_have_lapsed():
+def test_a_new_leader_writes_off_the_deletes_that_it_cannot_know():
     """A submission also waits for the first plan. Only the fence holds back a retry."""
     site = four_nodes(10)
     node = stage_one_file(site)
@@ -126,7 +132,7 @@ def test_a_new_leader_waits_for_deletes_that_it_cannot_know_only_until_they_have
     site.fail_over()
     began = site.now
     site.tell("first", "retry", [0])
-    assert site.now == began + LAPSE_S
+    assert site.now == began + FENCE_S
 
 
 def test_the_readers_of_a_hot_file_that_is_away_do_not_fill_the_buffer():

@@ -171,3 +171,56 @@ def test_a_failing_campaign_that_loses_its_hot_file_reads_it_again_to_be_probed(
     assert site.status("all").why.limit == "breaker"
     holder(site, 0).lose([c for c, it in holder(site, 0).staged.items() if it.file == 0], site.now)
     site.finish()
+
+
+@pytest.mark.parametrize(("how", "away_s"), [("stop", 59), ("kill", 34)])
+def test_a_node_is_awaited_for_its_grace_if_it_stopped_in_order_or_else_for_a_mount(how, away_s):
+    site = busy_site(groups(range(600), 3))
+    for node in site.nodes.storage.values():
+        site.until(lambda node=node: node.staged and not node.arriving)
+        getattr(node, how)(site.now)
+        site.wait(away_s)
+        assert not any(each.given_up for each in site.engine.context.nodes)
+        bring_back(site, node)
+        complain(site, site.nodes.workers, *[node.name] * (how == "stop"))  # their probes lag
+        complain(site, site.nodes.workers)
+    site.fail_over()
+    site.finish()
+    assert set(site.reads.values()) == {1}
+
+
+def test_a_node_that_stopped_in_order_and_stays_away_is_written_off():
+    site = busy_site()
+    site.nodes.storage["s2"].stop(site.now)
+    site.wait(61)
+    assert states(site) == {"s2": "written_off"}
+    site.finish("all")
+
+
+def test_a_node_that_is_slow_only_under_load_is_named_and_tried_ever_more_seldom():
+    site = busy_site()
+    began, tries = site.now, []
+    while site.now < began + 300:
+        complain(site, site.nodes.workers, "s2")
+        site.wait(1.5)
+        complain(site, site.nodes.workers)
+        while states(site):
+            site.wait(0.5)
+        tries.append(site.now)
+        site.wait(4)
+        assert len(tries) == 1 or "s2 is too slow for the workers" in alarms_of(site)
+    assert tries[1] + 4 < began + 15 and len(tries) < 10
+    site.wait(5)
+    assert not states(site) and not alarms_of(site)
+
+
+def test_a_worker_whose_disk_hangs_is_named_and_gets_no_tasks():
+    site = busy_site()
+    worker, began = site.nodes.workers[0], site.now
+    worker.send(Complaints([], own_disk=True))
+    site.wait(200)
+    assert "the scratch disk hangs for the workers on 1 host (grid-0)" in alarms_of(site)
+    assert all(run.start_s < began + 25 for run in site.runs if run.worker is worker)
+    complain(site, [worker])
+    site.wait(100)
+    assert worker.running and not alarms_of(site)

@@ -5,6 +5,7 @@ import os
 
 import pytest
 
+from carousel.errors import Conflict
 from carousel.protocol import storage as m
 from carousel.storage import buffer
 from tests.storage.rig import read_of, rig_of
@@ -72,3 +73,11 @@ async def test_a_node_that_ends_around_an_unlink_lists_what_is_really_there(
     assert (await rig.barrier()).buffer_bytes == on_disk == len(data) * len(listed)
     rig.send(m.Delete(listed))
     assert (await rig.barrier()).buffer_bytes == 0 and not rig.buffer_files()
+
+
+async def test_a_read_from_before_a_relief_of_the_tape_service_is_refused(rig):
+    rig.send(m.SetShare(1_000, read_floor=5))
+    await rig.listing("s1")
+    with pytest.raises(Conflict, match="relieved"):
+        await rig.tape.deliver(read_of(4, b"x"), b"x")
+    await rig.tape.deliver(read_of(5, b"x"), b"x")

@@ -5,7 +5,7 @@ import asyncio
 import pytest
 
 from carousel.errors import Unavailable
-from carousel.protocol.storage import Address, Directory
+from carousel.protocol.storage import Address, Complaints, Directory
 from carousel.storage import lookout as module
 from carousel.storage.lookout import Lookout
 
@@ -96,3 +96,23 @@ async def test_a_patrol_finds_a_bad_node_that_nobody_calls():
     rig.lookout.patrols, rig.took["s4"] = True, None
     await rig.run(len(NAMES) * module.PATROL_TICKS + module.MISSES_TO_FAULT + 1)
     assert rig.silent() == ["s4"]
+
+
+async def test_a_caller_says_that_its_own_disk_hangs_and_blames_no_node():
+    rig, thawed = Rig(), asyncio.Event()
+    rig.lookout.probe_own_disk = thawed.wait
+    await rig.run(module.MOST_PATIENCE_TICKS)
+    assert not rig.changes
+    await rig.run(2 * module.MISSES_TO_FAULT)
+    assert rig.lookout.complaints == Complaints([], own_disk=True) and not rig.probed
+    thawed.set()
+    await rig.run(8)
+    assert rig.lookout.complaints == Complaints([])
+
+
+async def test_a_patrol_that_most_nodes_do_not_answer_says_so_soon_and_avoids_none():
+    rig = Rig(doubted=NAMES)
+    rig.lookout.patrols, rig.took = True, dict.fromkeys(NAMES, 10**6)
+    await rig.run(module.CUT_OFF_TICKS + 2)
+    assert rig.lookout.complaints.nodes == list(NAMES) and not rig.silent()
+    rig.lookout.close()

@@ -16,6 +16,7 @@ from carousel.sim.storage import StorageNode
 from carousel.sim.wire import Fate, Node, Observer, Reason
 from carousel.sim.workers import OUTPUT_COPIES, Run
 from tests.trials.books import CLAIMING, Account, Books
+from tests.trials.fences import Fences
 from tests.trials.recalls import Recalls
 from tests.trials.sites import Declaration, RandomSite
 
@@ -66,6 +67,8 @@ class Checker(Observer):
         self._runs: dict[int, Run] = {}
         self._fates: defaultdict[tuple[str, int], Counter[str]] = defaultdict(Counter)
         self._refused: set[int] = set()
+        self._fences = Fences(self.books)
+        self.followers.append(self._fences.durable)
 
     def admitted(self, node: StorageNode, copy: Copy, now: float) -> None:
         twins = self.recalls.admitted(copy)
@@ -111,6 +114,11 @@ class Checker(Observer):
         was_gone |= copy.copy < books.floors[name]
         if task and reason == "lost" and was_gone and books.joined(copy.file):
             self.seen["returned copies written off"] += 1
+            return
+        if task and self._fences.cover(name, copy.copy):
+            counted = copy.copy in self._told[max(self._told)]
+            require(not counted, "early delete", f"{copy} was written off, and is counted on")
+            self.seen["copies deleted after their write-off"] += 1
             return
         require(task is None, "early delete", f"{copy} on {name} was {reason}, but {task} reads it")
 
@@ -164,6 +172,7 @@ class Checker(Observer):
 
     def decided(self, epoch: int, ready: Ready, deposed: bool, linked: set[str]) -> None:
         """`linked` are the storage nodes whose connections this leader has not seen end."""
+        self._fences.decided(epoch, ready)
         self.recalls.decided(epoch, ready, self.clock.now)
         for oversee in self.overseers:
             oversee(epoch, ready, deposed)

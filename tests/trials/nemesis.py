@@ -25,8 +25,10 @@ Fault = Literal[
     "rot", "outputs_full", "worker_kill", "worker_leaves", "worker_pause", "worker_faulty",
     "library_restart", "drive_dies", "bad_read", "unreadable", "repack", "commands", "cancel",
     "destination_down", "destination_slow", "in_the_way", "redirect", "releases",
+    "node_stop", "node_flaps", "worker_hung", "tape_lost",
 ]  # fmt: skip
 FAULTS: tuple[Fault, ...] = get_args(Fault)
+FIXED_FAULTS = FAULTS.index("node_stop")  # the rest are drawn apart, so a seed keeps its site
 
 QUICK_S = 0.5  # within which the peers of a killed process find its sockets closed
 
@@ -75,6 +77,10 @@ class Nemesis:
             "node_hung": self._hang_node,
             "node_and_leader": self._lose_node_and_leaders,
             "worker_obstructed": self._obstruct_worker,
+            "node_stop": self._stop_node,
+            "node_flaps": self._flap_node,
+            "worker_hung": self._hang_worker,
+            "tape_lost": self._lose_tape,
             "node_turns": self._take_turns,
             "node_outage": self._kill_all_nodes,
             "rot": self._rot,
@@ -139,7 +145,7 @@ class Nemesis:
         damage(node)
 
     def _obstruct_node(self) -> None:
-        workers, tape = list(self._nodes.workers), [self._nodes.tape]
+        workers, tape = list(self._nodes.workers), list(self._nodes.tapes)
         callers = self._rng.choice([workers, workers, tape, workers + tape, workers[:1]])
         self._repair_later(object(), self.obstructions.cut(callers, [self._storage_node()]))
 
@@ -147,10 +153,35 @@ class Nemesis:
         worker, nodes = self._rng.choice(self._nodes.workers), list(self._nodes.storage.values())
         self._repair_later(object(), self.obstructions.cut([worker], nodes))
 
+    def _stop_node(self) -> None:
+        if (node := self._storage_node()).alive:
+            node.stop(self._clock.now)
+            self._repair_later(node, partial(self._revive, node))
+
+    def _flap_node(self) -> None:
+        self._repair_later(object(), self.obstructions.flap(self._storage_node()))
+
+    def _hang_worker(self) -> None:
+        worker = self._rng.choice(self._nodes.workers)
+        if (worker, "hung") not in self._repairs:
+            self._repair_later((worker, "hung"), self.obstructions.hang_disk(worker))
+
+    def _lose_tape(self) -> None:
+        """The one on duty is killed, or cut off from the leader or from the storage nodes."""
+        tape, how = self.obstructions.on_duty(), self._rng.randrange(3)
+        self.obstructions.time_relief(tape)
+        if how == 0:
+            self._kill(tape)
+        elif how == 1:
+            self._network.cut(tape, self._length_s())
+        else:
+            nodes = list(self._nodes.storage.values())
+            self._repair_later(object(), self.obstructions.cut([tape], nodes))
+
     def _hang_node(self) -> None:
         node, length_s = self._storage_node(), self._length_s()
         self._network.hold_up(node, length_s)
-        callers = [*self._nodes.workers, self._nodes.tape]
+        callers = [*self._nodes.workers, *self._nodes.tapes]
         self._clock.after(length_s, self.obstructions.cut(callers, [node]))
 
     def _lose_node_and_leaders(self) -> None:

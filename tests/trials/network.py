@@ -16,11 +16,9 @@ from carousel.config import Timers
 from carousel.core.interface import Peer
 from carousel.protocol.base import Message
 from carousel.protocol.storage import (
-    DELETE_LEASE_S,
     SILENT_S,
     Barrier,
     Delete,
-    Directory,
     Removed,
     SetShare,
     Silence,
@@ -29,6 +27,7 @@ from carousel.protocol.storage import (
 from carousel.protocol.tape import TakeBack, TapeReport
 from carousel.protocol.worker import Cancel, Report, Verdicts
 from carousel.sim.clock import Clock
+from carousel.sim.library import TapeService
 from carousel.sim.storage import StorageNode
 from carousel.sim.wire import Node, Wire
 
@@ -61,9 +60,9 @@ class _Link:
     node: Node
     listener: Listener
     broken: bool = False
-    watched: bool = False  # by the leader's end, from a storage node's hello until it is gone
+    watched: bool = False  # by the leader's end, from the hello until it is gone
     called_silent: bool = False
-    distrusted: bool = False  # the last directory that its node got calls it silent
+    overtaken: bool = False  # it broke while its node was held up, with deletes still to carry out
     clear_s: dict[bool, float] = field(default_factory=dict)  # of its last arrival, up and down
     echoes: list[Message] = field(default_factory=list)
 
@@ -154,8 +153,11 @@ class Network:
             link.broken = True
             within_s = noticed_within_s or self._rng.choice([CALM_DELAY_S, 1, self._lease_s])
             self._clock.after(SILENT_S, partial(self._call_silent, link))
-            for notice in (partial(self._arrive_up, link, None), partial(self._hang_up, link)):
-                self._clock.after(self._rng.uniform(0, within_s), notice)
+            self._clock.after(self._rng.uniform(0, within_s), partial(self._arrive_up, link, None))
+            held_s = link.clear_s.get(False, 0) - self._clock.now
+            link.overtaken = isinstance(link.node, StorageNode) and held_s > SILENT_S
+            noticed_s = held_s * link.overtaken + self._rng.uniform(0, within_s)
+            self._clock.after(noticed_s, partial(self._hang_up, link))
 
     def sever_all(self, listener: Listener, noticed_within_s: float | None) -> None:
         for link in self._links.values():
@@ -174,17 +176,23 @@ class Network:
     def _carry(self, link: _Link, up: bool, message: Message) -> None:
         twice = isinstance(message, _REPEATABLE) and self._rng.random() < self.weather.repeat_odds
         for _ in range(1 + twice):
-            arrive = self._arrive_up if up else partial(self._arrive_down, sent_s=self._clock.now)
-            self._schedule(link, up, partial(arrive, link, _through_bytes(message)))
+            arrive = partial(self._arrive_up if up else self._arrive_down, link)
+            lasting = isinstance(message, Delete) and not link.broken
+            self._schedule(link, up, partial(arrive, _through_bytes(message)), lasting)
 
-    def _schedule(self, link: _Link, up: bool, arrive: Callable[[], None]) -> None:
+    def _schedule(
+        self, link: _Link, up: bool, arrive: Callable[[], None], lasting: bool = False
+    ) -> None:
+        """A node may be stopped just short of an unlink, which nothing can then call back."""
         delay_s = self._rng.expovariate(1 / self.weather.mean_delay_s)
         if self._rng.random() < self.weather.stall_odds:
             delay_s = self._rng.uniform(0, self._lease_s)
         when_s = link.clear_s[up] = max(link.clear_s.get(up, 0), self._clock.now + delay_s)
         if up and when_s > self._clock.now + SILENT_S:
             self._clock.after(SILENT_S, partial(self._call_silent, link))
-        self._clock.at(when_s, lambda: None if link.broken else arrive())
+        self._clock.at(
+            when_s, lambda: (not link.broken or (lasting and link.overtaken)) and arrive()
+        )
 
     def _call_silent(self, link: _Link) -> None:
         if link.watched and not link.called_silent:
@@ -195,23 +203,11 @@ class Network:
         if link.called_silent and message is not None:
             link.called_silent = False
             link.listener.hear(link.peer, Silence(over=True))
-        link.watched = message is not None and isinstance(link.node, StorageNode)
+        link.watched = message is not None and isinstance(link.node, StorageNode | TapeService)
         link.listener.hear(link.peer, message)
 
-    def _lapses(self, link: _Link, delete: Delete, sent_s: float) -> bool:
-        """As a node's `DeleteLease` decides."""
-        late = self._clock.now > sent_s + DELETE_LEASE_S
-        void = late or (link.distrusted and not delete.even_if_silent)
-        whole = not (delete.unless_whole or link.node.staged.keys().isdisjoint(delete.copies))
-        return void and whole
-
-    def _arrive_down(self, link: _Link, message: Message, sent_s: float) -> None:
+    def _arrive_down(self, link: _Link, message: Message) -> None:
         if link.node.peer != link.peer:
-            return
-        if isinstance(message, Directory) and isinstance(link.node, StorageNode):
-            link.distrusted = any(n.silent and n.name == link.node.name for n in message.nodes)
-        if isinstance(message, Delete) and self._lapses(link, message, sent_s):
-            self._hang_up(link)
             return
         message = self.filter(link.node, message)
         if handle := self.handlers.get(type(message)):

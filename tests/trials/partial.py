@@ -10,15 +10,19 @@ from random import Random
 from carousel.protocol.base import Message
 from carousel.protocol.storage import OUTPUT_COPIES, Complaints
 from carousel.protocol.worker import Assign, Ended, Report
+from carousel.sim.library import TapeService
 from carousel.sim.nodes import Nodes
 from carousel.sim.storage import StorageNode
 from carousel.sim.wire import Node
-from tests.trials.checks import require
+from carousel.sim.workers import Worker
+from tests.trials.checks import Violation, require
 from tests.trials.leaders import Council, Term
 from tests.trials.network import Weather
 
 NOTICED_S = (1, 2.5)  # by a caller, from the fault's start or its end
 AVOIDED_S, ALARM_S, ANSWER_S = 5, 15, 10
+RELIEVED_S = 15  # with real tape, whose queue is worth some waiting
+LOADED_S = 3  # for a node that is taken back to have too much work again
 
 
 class Obstructions:
@@ -27,7 +31,8 @@ class Obstructions:
         self._clock, self._network = council.clock, council.network
         self._cuts: dict[object, tuple[list[Node], list[StorageNode]]] = {}
         self._repaired_at = 0.0
-        self._complaints: dict[Node, list[str]] = {}
+        self._complaints: dict[Node, Complaints] = {}
+        self._hung: set[Node] = set()
         self._network.filter, self._network.greeted = self._filter, self._complain
         for node in nodes.storage.values():
             self.watch(node)
@@ -40,19 +45,74 @@ class Obstructions:
         key = object()
         self._cuts[key] = callers, nodes
         self._notice_later(callers)
-
-        def repair() -> None:
-            del self._cuts[key]
-            self._repaired_at = self._clock.now
-            self._notice_later(callers)
-
-        everyone = self._nodes.tape in callers or len(callers) == len(self._nodes.workers)
+        everyone = self.on_duty() in callers or len(callers) == len(self._nodes.workers)
         if everyone and len(nodes) == 1 and (term := self._council.leader):
             slack_s = 2 * self._council.batch_s
             if self._is_plain(key, term):
                 self._clock.after(AVOIDED_S + slack_s, partial(self._time_avoidance, key, term))
-                self._clock.after(ALARM_S + slack_s, partial(self._time_alarm, key, term))
-        return repair
+                alarm = partial(self._time_alarm, key, term, nodes[0].name)
+                self._clock.after(ALARM_S + slack_s, alarm)
+        return partial(self._repair, key)
+
+    def flap(self, node: StorageNode) -> Callable[[], None]:
+        """The node is too slow for the workers whenever the leader uses it. Returns the repair."""
+        key, term, workers = object(), self._council.leader, list(self._nodes.workers)
+        self._cuts[key] = workers, []
+
+        def follow_the_load(up_s: int) -> None:
+            if key in self._cuts:
+                leader = self._council.leader
+                nodes = leader.engine.context.nodes if leader else []
+                up_s = up_s + 1 if any(n.up and n.facts.name == node.name for n in nodes) else 0
+                if (slow := [node] * (up_s >= LOADED_S)) != self._cuts[key][1]:
+                    self._cuts[key] = workers, slow
+                    self._notice_later(workers)
+                self._clock.after(1, partial(follow_the_load, up_s))
+
+        follow_the_load(LOADED_S)
+        if term and self._is_plain(key, term) and self._council.batch_s < 1:
+            self._clock.after(ALARM_S, partial(self._time_alarm, key, term, node.name))
+        return partial(self._repair, key)
+
+    def hang_disk(self, worker: Worker) -> Callable[[], None]:
+        """Returns the repair."""
+        key, term = object(), self._council.leader
+        self._cuts[key] = [worker], []
+        self._hung.add(worker)
+        self._notice_later([worker])
+        if term and self._is_plain(key, term):
+            due_s = ALARM_S + 2 * self._council.batch_s
+            self._clock.after(due_s, partial(self._time_alarm, key, term, worker.host))
+        return lambda: (self._hung.remove(worker), self._repair(key))
+
+    def on_duty(self) -> TapeService:
+        name = self._council.terms[-1].engine.context.catalog.site.tape_service
+        return next((tape for tape in self._nodes.tapes if tape.name == name), self._nodes.tape)
+
+    def time_relief(self, tape: TapeService) -> None:
+        """Call it just before the service is struck."""
+        term, network, began = self._council.leader, self._network, self._clock.now
+        calm = network.weather == Weather() and all(map(network.serves, self._nodes))
+        (standby,) = set(self._nodes.tapes) - {tape}
+
+        def check() -> None:
+            nodes = self._nodes.storage.values()
+            cut_off = all(node.name in self._out_of_reach(tape) for node in nodes)
+            lasts = self._repaired_at < began and (cut_off or not network.serves(tape))
+            alone = len(self._cuts) == cut_off and all(map(network.serves, [standby, *nodes]))
+            steady = network.troubled_at < began and term is self._council.leader
+            if self.on_duty() is standby:
+                self._council.checker.seen["reliefs timed"] += 1
+            elif lasts and alone and steady:
+                raise Violation("slow relief", f"{tape.name} is still on duty")
+
+        if term and calm and not self._cuts:
+            self._clock.after(RELIEVED_S + 2 * self._council.batch_s, check)
+
+    def _repair(self, key: object) -> None:
+        callers, _ = self._cuts.pop(key)
+        self._repaired_at = self._clock.now
+        self._notice_later(callers)
 
     def time_answers(self) -> None:
         """With one node away, nothing waits long for its deletes."""
@@ -83,13 +143,11 @@ class Obstructions:
             require(state != "up" or gone, "slow to avoid", f"{node.name} is {state}")
             self._council.checker.seen["avoidances timed"] += 1
 
-    def _time_alarm(self, key: object, term: Term) -> None:
+    def _time_alarm(self, key: object, term: Term, name: str) -> None:
         if self._is_plain(key, term):
-            (node,) = self._cuts[key][1]
             alarms = term.engine.at(self._clock.now).scheduler.figures.status().alarm_details
-            require(
-                node.name in [a.subject for a in alarms], "slow alarm", f"{node.name}: {alarms}"
-            )
+            named = any(name == a.subject or f"({name})" in a.message for a in alarms)
+            require(named, "slow alarm", f"{name}: {alarms}")
             self._council.checker.seen["alarms timed"] += 1
 
     def _out_of_reach(self, caller: Node) -> list[str]:
@@ -101,15 +159,15 @@ class Obstructions:
             self._clock.after(self._rng.uniform(*NOTICED_S), partial(self._notice, caller))
 
     def _notice(self, caller: Node) -> None:
-        self._complaints[caller] = self._out_of_reach(caller)
-        caller.send(Complaints(self._complaints[caller]))
+        self._complaints[caller] = Complaints(self._out_of_reach(caller), caller in self._hung)
+        caller.send(self._complaints[caller])
 
     def _complain(self, caller: Node) -> None:
-        if self._complaints.get(caller):
-            caller.send(Complaints(self._complaints[caller]))
+        if (complaints := self._complaints.get(caller)) and complaints != Complaints([]):
+            caller.send(complaints)
 
     def _admit(self, node: StorageNode, *read: object) -> bool:
-        reached = node.name not in self._out_of_reach(self._nodes.tape)
+        reached = node.name not in self._out_of_reach(self.on_duty())
         return reached and StorageNode.admit(node, *read)
 
     def _filter(self, caller: Node, message: Message) -> Message:

@@ -17,6 +17,7 @@ from tests.trials.books import Books
 
 BRIEF_FAULT_S = 10  # a node that is out of use for less has no file read again
 RELAPSE_S = 3  # one that fails again so soon has not been back
+FLAP_S = 8  # likewise, if it is for complaints
 
 
 @dataclass(slots=True)
@@ -140,8 +141,9 @@ class Recalls:
                 continue
             if absence.lasts:
                 absence.seconds += now - absence.since + self.batch_s
-            elif absence.in_use and now - absence.since > RELAPSE_S + self.batch_s:
-                absence.seconds = 0
+            elif absence.in_use:
+                back_s = now - absence.since - self.batch_s
+                absence.seconds *= back_s <= (FLAP_S if node.doubted else RELAPSE_S)
             absence.since, absence.lasts, absence.in_use = now, lasts, node.accepting
 
     def _given_up(self, view: _View, copy: int, now: float) -> bool:

@@ -12,6 +12,7 @@ from carousel.core.context import Context
 from carousel.core.engine import Engine
 from carousel.core.outputs.keeper import OutputKeeper
 from carousel.core.outputs.route import Route
+from carousel.core.peers.barriers import Barriers
 from carousel.core.peers.presence import Presences
 from carousel.core.peers.roster import Roster
 from carousel.core.recall.replanning import Replanner
@@ -20,7 +21,6 @@ from carousel.errors import TooLarge
 from carousel.protocol.storage import CollectOutputs, Delete, OutputKey, OutputsLost
 from tests.trials import leaders
 from tests.trials.checks import Violation
-from tests.trials.network import Network
 from tests.trials.trial import Trial
 
 MAX_SEEDS = 150
@@ -105,8 +105,8 @@ def complaints_are_ignored(patch):
     patch.setattr(Presences, "complain", lambda *_: None)
 
 
-def deletes_never_lapse(patch):
-    patch.setattr(Network, "_lapses", lambda *_: False)
+def claims_go_ahead_with_no_write_off(patch):
+    patch.setattr(Barriers, "_write_off_deletes", lambda *_: None)
 
 
 def every_result_wins(patch):
@@ -295,7 +295,7 @@ BUGS = [
     (no_barrier_before_new_claims, ["late", "crowd"], ["late"], "early delete"),
     (a_suspect_node_is_given_up_at_once, ["split"], ["node_restart"], "recalled twice"),
     (complaints_are_ignored, ["split"], ["node_obstructed"], "slow to avoid"),
-    (deletes_never_lapse, ["late", "crowd", "split"], ["node_hung"], "early delete"),
+    (claims_go_ahead_with_no_write_off, ["late", "crowd", "split"], ["node_hung"], "early delete"),
     (
         the_census_forgets_the_copies_of_an_absent_node,
         ["joins", "hot", "split", "late", "crowd"],

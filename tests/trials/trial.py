@@ -18,7 +18,7 @@ from carousel.sim.workers import Script
 from tests.trials import sites
 from tests.trials.checks import Checker, Violation, require
 from tests.trials.leaders import Council, Term
-from tests.trials.nemesis import FAULTS, Fault, Nemesis
+from tests.trials.nemesis import FAULTS, FIXED_FAULTS, Fault, Nemesis
 from tests.trials.network import Network
 from tests.trials.owners import Owners
 from tests.trials.sites import TRAITS, Trait
@@ -42,16 +42,18 @@ class Trial:
     ) -> None:
         rng = Random(seed)
         drawn_traits = [t for t in TRAITS if rng.random() < (0.1 if t == "crowd" else 0.5)]
-        drawn_faults = rng.sample(FAULTS, rng.choice([1, 2, 4, 8, 16]))
+        drawn_faults = rng.sample(FAULTS[:FIXED_FAULTS], rng.choice([1, 2, 4, 8, 16]))
+        apart, odds = Random(f"faults {seed}"), len(drawn_faults) / FIXED_FAULTS
+        drawn_faults += [fault for fault in FAULTS[FIXED_FAULTS:] if apart.random() < odds]
         self.seed = seed
         self.traits = drawn_traits if traits is None else traits
         self.faults = drawn_faults if faults is None else faults
         self.site = site = sites.draw(rng, self.traits)
         self.clock, self.checker = Clock(), self.checker_kind(site)
         shares = site.shares + [0] * (3 - len(site.shares))  # so that outputs outlive one node
-        self.nodes = nodes = Nodes(
-            site.scenario, FileBatch(site.inventory), self.checker, shares, keeps_outputs=True
-        )
+        services = ("tape", "tape2")[: 1 + ("tape_lost" in self.faults)]
+        files = FileBatch(site.inventory)
+        self.nodes = nodes = Nodes(site.scenario, files, self.checker, shares, True, services)
         self.checker.storage |= nodes.storage
         self.checker.clock = self.clock
         for number, declared in enumerate(site.campaigns):

@@ -26,6 +26,20 @@ TRIAL_TIME_SCALE = 100
 NodesArgument = Annotated[
     list[str] | None, typer.Argument(help="Only these nodes.", show_default="all")
 ]
+TapeServicesOption = Annotated[
+    int | None,
+    typer.Option(
+        min=1,
+        max=9,
+        metavar="N",
+        help="One is on duty, and the others stand by.",
+        show_default="2 on several machines, or else 1",
+    ),
+]
+FirstPortOption = Annotated[
+    int,
+    typer.Option(min=0, max=65_535, metavar="N", help="The first of the ports; 0 picks free ones."),
+]
 
 
 def init(
@@ -57,16 +71,12 @@ def init(
         ),
     ] = min(os.cpu_count() or 1, MAX_DEFAULT_SLOTS),
     drives: Annotated[int, typer.Option(min=1, metavar="N", help="Tape drives.")] = 4,
+    tape_services: TapeServicesOption = None,
     time_scale: Annotated[
         float, typer.Option(help="How many times faster than life the simulated library runs.")
     ] = TRIAL_TIME_SCALE,
     tls: Annotated[bool, typer.Option("--tls", help="Use TLS on loopback too.")] = False,
-    port: Annotated[
-        int,
-        typer.Option(
-            min=0, max=65_535, metavar="N", help="The first of the ports; 0 picks free ones."
-        ),
-    ] = 7_400,
+    port: FirstPortOption = 7_400,
     cluster: ClusterOption = DEFAULT_CLUSTER,
     as_json: JsonOption = False,
 ) -> None:
@@ -89,6 +99,7 @@ def init(
         buffer_bytes=units.parse_size(node_buffer) if node_buffer else None,
         output_bytes=units.parse_size(output_size),
         tape=LibraryConfig(drives=drives, time_scale=time_scale),
+        tape_services=tape_services,
         tls=tls,
         free_ports=port == 0,
         first_port=port,
@@ -102,6 +113,7 @@ def _describe(made: "Cluster", folder: Path) -> str:
     return (
         f"Made {folder / 'cluster.toml'}: coordinators "
         f"{', '.join(node.name for node in made.coordinator)}; {len(made.storage)} storage nodes; "
+        f"{units.count(len(made.tape_services), 'tape service')}; "
         f"a buffer of {units.size(made.cap_bytes)}.\n"
         f"Next: carousel {'up' if here else 'bundle NODE --to DIR'}{option}"
     )

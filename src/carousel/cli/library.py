@@ -17,7 +17,7 @@ from carousel.cli.common import (
     JournalOption,
     JsonOption,
 )
-from carousel.config import TAPE, LibraryConfig, RestConfig, Site
+from carousel.config import LibraryConfig, RestConfig, Site
 from carousel.errors import BadInput, CarouselError
 
 if TYPE_CHECKING:
@@ -154,7 +154,7 @@ def pins(
 
     site = Site(cluster)
     _rest(site)
-    folder = data or site.data(TAPE)
+    folder = data or site.data(site.cluster.tape_services[0])
     if not folder.is_dir():
         raise BadInput(f"{folder} does not exist: run this where the tape service runs")
     found = record.pins(folder)

@@ -41,24 +41,29 @@ def storage(
 
 
 def tape(
-    server: Annotated[
-        str | None, typer.Argument(help="Run only this tape server of the simulated library.")
+    name: Annotated[
+        str | None,
+        typer.Argument(
+            help="One of `tape_services`, or a tape server of the simulated library.",
+            show_default="the first service",
+        ),
     ] = None,
     data: DataOption = None,
     journal: JournalOption = None,
     cluster: ClusterOption = DEFAULT_CLUSTER,
 ) -> None:
-    """Run the tape service: the simulated library, or the gateway to a site's tape."""
-    from carousel.config import TAPE, Site
+    """Run a tape service: the simulated library, or the gateway to a site's tape."""
+    from carousel.config import Site
     from carousel.net import process
     from carousel.tape import server as tape_server
     from carousel.tape import service
 
     site = Site(cluster)
-    if server is None:
-        process.run(TAPE, service.run(site, data or site.data(TAPE), journal))
+    name = name or site.cluster.tape_services[0]
+    if name in site.cluster.tape_services:
+        process.run(name, service.run(site, data or site.data(name), journal, name))
     else:
-        process.run(server, tape_server.run(site, server))
+        process.run(name, tape_server.run(site, name))
 
 
 def register(app: typer.Typer) -> None:

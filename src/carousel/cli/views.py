@@ -103,6 +103,8 @@ def _tape(now: Status) -> str:
         facts.append(
             f"{size(tape.read_bytes / tape.mounts)} a mount over {count(tape.mounts, 'mount')}"
         )
+    if len(tape.services) > 1:
+        facts += [f"{each.name} {each.state.replace('_', ' ')}" for each in tape.services]
     if tape.drive_limit is not None:
         facts.append(f"limited to {count(tape.drive_limit, 'drive')}")
     facts += [

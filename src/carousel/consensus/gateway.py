@@ -1,6 +1,5 @@
 """The few calls of etcd's JSON gateway that the log needs. They are the same in 3.4 to 3.7."""
 
-import asyncio
 import io
 import ssl
 from collections.abc import Sequence
@@ -10,7 +9,7 @@ import aiohttp
 import msgspec
 
 from carousel.errors import Unavailable
-from carousel.net import http
+from carousel.net import fair_clock, http
 
 T = TypeVar("T")
 Json = dict[str, Any]  # msgspec writes bytes in base64, as the gateway wants them
@@ -185,7 +184,7 @@ class Gateway:
             raise Unavailable("this coordinator is not running")
         try:
             async with (
-                asyncio.timeout(timeout_s),
+                fair_clock.timeout(timeout_s),
                 self._session.request(method, f"{self._url}/{path}", data=data) as response,
             ):
                 text = await response.read()

@@ -22,6 +22,7 @@ from carousel.consensus.spread import ReplicatedBlobs
 from carousel.consensus.store import Claim, Store, View
 from carousel.consensus.term import BaseTerm
 from carousel.errors import Unavailable
+from carousel.net import fair_clock
 from carousel.waits import first
 
 log = logging.getLogger(__name__)
@@ -147,8 +148,8 @@ class ReplicatedTerm(BaseTerm):
             await self.store.resign(self._claim, FIRST_TIMEOUT_S)
 
     async def _beat(self, last: int) -> None:
-        heard_at, missed = time.monotonic(), 0
-        while missed < MISSED_BEATS or time.monotonic() - heard_at < self._lease_s:
+        heard_at, missed = fair_clock.now(), 0
+        while missed < MISSED_BEATS or fair_clock.now() - heard_at < self._lease_s:
             await asyncio.sleep(RETRY_S if missed else BEAT_S)
             try:
                 # The later ones are patient, for a machine that is only slow.
@@ -161,7 +162,7 @@ class ReplicatedTerm(BaseTerm):
             if revision is None:
                 self.end("another coordinator leads")
                 return
-            last, heard_at, missed = revision, time.monotonic(), 0
+            last, heard_at, missed = revision, fair_clock.now(), 0
         self.end(f"no majority has answered for {self._lease_s} s")
 
     async def _watch_pace(self) -> None:
@@ -179,7 +180,7 @@ class ReplicatedTerm(BaseTerm):
 
         head, stalled_beats, rivals = self.head, 0, 0
         while True:
-            await asyncio.sleep(BEAT_S)
+            await fair_clock.sleep(BEAT_S)
             stalled = head is self.head and not self._marks.enough.is_set()
             head, stalled_beats = self.head, stalled_beats + 1 if stalled else 0
             self.stuck = stalled_beats * BEAT_S >= self._lease_s

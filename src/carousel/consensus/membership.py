@@ -20,7 +20,7 @@ from carousel.consensus.peers import ANSWER_TIMEOUT_S, Generation, Peers, Phase,
 from carousel.consensus.spread import ReplicatedBlobs
 from carousel.consensus.store import CLOSED, OPEN, Store, View
 from carousel.errors import Corrupt, Unavailable
-from carousel.net import security
+from carousel.net import fair_clock, security
 from carousel.waits import first, in_thread
 
 log = logging.getLogger(__name__)
@@ -241,7 +241,7 @@ class Membership:
     async def _vote(self, local: Store) -> str:
         """Stay for as long as there is hope for this member, and then say why there is none."""
         revision = 0
-        well_at = alone_at = time.monotonic()
+        well_at = alone_at = fair_clock.now()
         while True:
             view = None
             with suppress(Unavailable):
@@ -252,10 +252,10 @@ class Membership:
                 await asyncio.sleep(2 * HEALTH_POLL_S)
                 return "a new generation: this one has been closed"
             if view and (view.state == OPEN or view.revision > revision):
-                revision, well_at = view.revision, time.monotonic()
+                revision, well_at = view.revision, fair_clock.now()
                 alone_at = well_at
                 self._serve(local, view)
-            elif time.monotonic() - well_at > TROUBLE_S:
+            elif fair_clock.now() - well_at > TROUBLE_S:
                 if self.gate.standing.phase == Phase.SERVING:
                     self.gate.wait_for("its etcd member to find a quorum")
                 self.gate.standing.phase, self.leader = Phase.VOTER, None
@@ -263,8 +263,8 @@ class Membership:
                 self._cut_off = local.generation, time.monotonic()
                 if len(others) + 1 < self._peers.roster.majority:
                     self.gate.wait_for("a majority of the coordinators to be in reach")
-                    alone_at = time.monotonic()
-                if self._hopeless(local.generation, others, time.monotonic() - alone_at):
+                    alone_at = fair_clock.now()
+                if self._hopeless(local.generation, others, fair_clock.now() - alone_at):
                     return "a new member: this one has lost its quorum"
             await asyncio.sleep(HEALTH_POLL_S if view and view.state == OPEN else POLL_S)
 

@@ -19,7 +19,7 @@ from carousel.consensus.interface import ROUTES_PREFIX
 from carousel.consensus.rules import Disk, Roster
 from carousel.consensus.witness import Ask, Testimony
 from carousel.errors import CarouselError, Unavailable, VersionMismatch
-from carousel.net import http
+from carousel.net import fair_clock, http
 
 log = logging.getLogger(__name__)
 T = TypeVar("T")
@@ -138,7 +138,7 @@ class Peers:
     async def call(self, url: str, body: object, answer: type[T], timeout_s: float | None) -> T:
         try:
             async with (
-                asyncio.timeout(timeout_s),
+                fair_clock.timeout(timeout_s),
                 self.session.post(url, data=msgspec.msgpack.encode(body)) as response,
             ):
                 await http.check(response)

@@ -25,6 +25,7 @@ from carousel.consensus.spread import ReplicatedBlobs
 from carousel.consensus.store import Claim, Store, View, next_count
 from carousel.consensus.witness import Ask
 from carousel.errors import CarouselError, Corrupt, Unavailable
+from carousel.net import fair_clock
 from carousel.waits import first
 
 POLL_S = 0.05
@@ -54,10 +55,10 @@ class _Silence:
     quorum_since: float = 0
 
     def asking(self) -> None:
-        self.asked_at = self.asked_at or time.monotonic()
+        self.asked_at = self.asked_at or fair_clock.now()
 
     def note(self, view: View) -> None:
-        now = time.monotonic()
+        now = fair_clock.now()
         if self.signs != (view.beat, view.head_frame):
             # A dead leader's last write may show only once etcd has had its own election.
             self.signs, self.since = (view.beat, view.head_frame), self.asked_at
@@ -202,7 +203,7 @@ class ReplicatedLog:
             return True
         if not silence.longer_than(SUSPECT_S):
             return False
-        timeout_s = min(ASK_TIMEOUT_S, silence.since + lease_s - time.monotonic())
+        timeout_s = min(ASK_TIMEOUT_S, silence.since + lease_s - fair_clock.now())
         try:
             return not (await self._peers.standing(view.claim.name, timeout_s)).leading
         except CarouselError as error:

@@ -27,13 +27,13 @@ class Durations:
     probe_pause_s: float = 15  # a failing campaign's probes thin out to at least this
 
     # Storage nodes.
-    down_s: float = (
-        11  # a node that only restarts or hiccups is back by then, so its copies can wait
-    )
+    down_s: float = 11  # at least; a node that only hiccups is back by then, so its copies can wait
     first_hello_s: float = 1.5  # at least, after most nodes have found a new leader, for the rest
     relapse_s: float = 3  # a node that fails again so soon has not been back
+    flap_s: float = 8  # likewise after complaints, which return only once it has had work again
+    probation: Backoff = Backoff(2, 60, factor=3)  # it then stays out so much longer
     absence_note_s: float = 4  # between the log's records of how long a node has been away
-    deletes_lapse_s: float = 4  # twice a node's lease on its deletes; promise 1 rests on this
+    fence_s: float = 4  # new claims wait so long for the deletes of a node that is not up
     refusal_pause_s: float = 2  # a node that refused a copy gets no other for so long
     stray_read_s: float = 15  # a read may outlast its visit by this, beside its time on the drive
     shrink_check_s: float = 6  # between asking whether a node has shrunk to its share

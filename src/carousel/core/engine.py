@@ -19,6 +19,7 @@ from carousel.core.outputs import deletion
 from carousel.core.outputs.keeper import OutputKeeper
 from carousel.core.peers.presence import Kind, Presence, State
 from carousel.core.peers.roster import Roster
+from carousel.core.peers.tape_services import TapeServices
 from carousel.core.people.log_tails import LogTails
 from carousel.core.people.notices import HookCommand, Notices
 from carousel.core.people.tokens import Change, TokenCommand, Tokens
@@ -44,7 +45,8 @@ class Engine(Generic[S]):
         scheduler: Callable[[Context], S],
     ) -> None:
         self.context = context = Context(catalog, settings, epoch, now)
-        self._roster = Roster(context)
+        self._roster = Roster(context, self._drop)
+        self._tapes = TapeServices(context)
         self._judge = Judge(context)
         context.observers.append(lambda record, _: self._roster.applied(record))
         self.scheduler = scheduler(context)
@@ -69,11 +71,12 @@ class Engine(Generic[S]):
             storage.Complaints: self._complaints,
             storage.Staged: self.scheduler.receive,
             storage.Removed: self.scheduler.receive,
+            storage.Restarting: lambda peer, _: context.presences.await_restart(peer),
             storage.Silence: self._silence,
             storage.BarrierPassed: self._roster.barrier_passed,
             storage.OutputSpace: self._roster.output_space,
             tape.TapeHello: self._tape_hello,
-            tape.TapeReport: self.scheduler.receive,
+            tape.TapeReport: self._tape_report,
         }
 
     def at(self, now: float) -> Self:
@@ -212,6 +215,7 @@ class Engine(Generic[S]):
             self.outputs.dismissed(dismissed)
         context.timers.fire(now)
         self._review_peers()
+        self._relieve_tape()
         if self._roster.advance():
             context.ready.eager.extend((peer, self._roster.directory) for peer in self._peers)
         self.scheduler.advance()
@@ -265,6 +269,7 @@ class Engine(Generic[S]):
             self.outputs.gone(peer)
             self._judge.gone(peer)
             self._roster.gone(peer)
+            self._tapes.gone(peer)
             self.context.presences.gone(peer, self.context.now)
 
     def _drop(self, peer: Peer) -> None:
@@ -285,11 +290,20 @@ class Engine(Generic[S]):
             self.scheduler.receive(peer, hello)
 
     def _tape_hello(self, peer: Peer, hello: tape.TapeHello) -> None:
-        if self._greet(Kind.TAPE, "tape", "the tape service", peer):
-            # Reading an absent node's files again would cost mounts. It gets as long to come.
-            least_s, timing = self.context.durations.first_hello_s, hello.timing
-            self.context.presences.await_hellos(max(least_s, timing.mount_s + timing.unmount_s))
+        greeted = self._greet(Kind.TAPE, hello.name, hello.name, peer)
+        if greeted and self._tapes.hello(peer, hello):
             self.scheduler.receive(peer, hello)
+
+    def _tape_report(self, peer: Peer, report: tape.TapeReport) -> None:
+        if self._tapes.report(peer, report):
+            self.scheduler.receive(peer, report)
+
+    def _relieve_tape(self) -> None:
+        relieved = self._tapes.on_duty
+        if relief := self._tapes.relieve():
+            if relieved.peer is not None:  # its next hello says what it has to give up
+                self._drop(relieved.peer)
+            self.scheduler.receive(*relief)
 
     def _storage_hello(self, peer: Peer, hello: storage.StorageHello) -> None:
         if self._greet(Kind.STORAGE, hello.name, hello.name, peer):
@@ -307,4 +321,6 @@ class Engine(Generic[S]):
             self._review_peers([Kind.STORAGE])
 
     def _complaints(self, peer: Peer, complaints: storage.Complaints) -> None:
-        self.context.presences.complain(peer, complaints.nodes, self.context.now)
+        self.context.presences.complain(
+            peer, complaints.nodes, self.context.now, complaints.own_disk
+        )

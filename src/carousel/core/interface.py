@@ -11,6 +11,7 @@ from carousel.core.durations import Durations
 from carousel.errors import CarouselError
 from carousel.protocol.base import Message
 from carousel.protocol.commands import Outcome
+from carousel.protocol.tape import TAPE
 from carousel.protocol.worker import OutputFile
 
 Peer = int  # one connection; a node that reconnects is a new peer, and opens with its hello
@@ -24,6 +25,7 @@ class Settings:
     storage_nodes: Mapping[str, int]
     durations: Durations = field(default_factory=Durations)
     seed: int = 0
+    tape_services: tuple[str, ...] = (TAPE,)
 
 
 @dataclass(slots=True)

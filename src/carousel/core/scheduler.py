@@ -308,6 +308,8 @@ class Scheduler(Observed):
                 self.replanner.replan()
             case r.WrittenOff():
                 self.buffer.write_off(self.buffer.store(record.node))
+            case r.DeletesWrittenOff():
+                self.buffer.write_off_deletes(self.buffer.store(record.node))
             case r.Limited() | r.CartridgeHeld():
                 self.admission.enforce_limits()
                 if isinstance(record, r.CartridgeHeld):

@@ -3,7 +3,6 @@
 import asyncio
 import itertools
 import logging
-import time
 from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass
@@ -15,9 +14,9 @@ from carousel import protocol
 from carousel.config import Role, Site
 from carousel.core.interface import Peer
 from carousel.errors import BadInput, CarouselError, Forbidden, TooLarge, Unavailable
-from carousel.net import http, wire
+from carousel.net import fair_clock, http, wire
 from carousel.protocol.base import Message
-from carousel.protocol.storage import SILENT_S, Delete, Silence, StorageHello
+from carousel.protocol.storage import SILENT_S, Silence, StorageHello
 from carousel.protocol.tape import TapeHello
 
 log = logging.getLogger(__name__)
@@ -104,8 +103,6 @@ class Hub:
 
     def send(self, peer: Peer, message: Message) -> None:
         connection = self._connections.get(peer)
-        if type(message) is Delete:
-            message.sent_at = time.monotonic()
         if connection and not connection.outbox.put(message):
             log.warning("dropping a peer that does not keep up", extra={"peer": peer})
             self.drop(peer)
@@ -133,9 +130,7 @@ class Hub:
             await asyncio.wait([self._ticker])
 
     def _welcome(self, via: str | None = None) -> bytes:
-        return msgspec.json.encode(
-            wire.Welcome(protocol.VERSION, self._cluster, self._epoch, via, time.monotonic())
-        )
+        return msgspec.json.encode(wire.Welcome(protocol.VERSION, self._cluster, self._epoch, via))
 
     def _via(self, request: web.Request) -> str | None:
         """Where this caller should go instead."""
@@ -198,13 +193,17 @@ class Hub:
         return None
 
     async def _tick(self) -> None:
+        ticks = fair_clock.Ticks(wire.TICK_S)
         while True:
             await asyncio.sleep(wire.TICK_S)
             self._on_tick()
+            counts = ticks.counts()
             for peer, connection in list(self._connections.items()):
                 connection.outbox.tick(HEARTBEAT_TICKS)
-                connection.silent_ticks += 1
                 connection.stay_ticks -= 1
+                if not counts:
+                    continue
+                connection.silent_ticks += 1
                 if connection.silent_ticks > self._lease_ticks:
                     log.warning("dropping a silent peer", extra={"peer": peer})
                     self.drop(peer)

@@ -2,7 +2,7 @@
 
 import asyncio
 import logging
-import time
+import select
 from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
@@ -14,10 +14,9 @@ from carousel import files
 from carousel.backoff import Backoff
 from carousel.config import Role, Site
 from carousel.errors import CarouselError, Corrupt, Forbidden
-from carousel.net import http, wire
+from carousel.net import fair_clock, http, wire
 from carousel.net.search import Search, jittered, read_welcome
 from carousel.protocol.base import Message
-from carousel.protocol.storage import DELETE_LEASE_S
 
 log = logging.getLogger(__name__)
 
@@ -25,7 +24,6 @@ Socket = aiohttp.ClientWebSocketResponse[bool]
 
 SUSPECT_TICKS = 4  # of silence, after which the other coordinators are probed
 HEARTBEATS_PER_LEASE = 5
-CLOCK_DRIFT = 1e-3  # by so much may this machine's clock gain on the leader's
 OPEN_TIMEOUT_S = 3
 CLOSE_TIMEOUT_S = 0.1
 RECONNECT_PAUSE_S = 0.05
@@ -57,8 +55,7 @@ class LeaderLink:
         self._relayed, self._stay_s = False, STAY.first_s
         self.heartbeat_ticks = self.lease_ticks / HEARTBEATS_PER_LEASE
         self.may_detour = True  # through a follower, if the leader is out of reach
-        self.heard_at = self.resumed_at = 0.0  # the last frame, and the first after a long silence
-        self._offset_s = self._offset_at = 0.0  # the least seen from the leader's clock to ours
+        self._descriptor = -1  # of the connection's socket
         self.epoch = 0
         self.connection = 0  # rises just before each call of `hello`
 
@@ -72,16 +69,13 @@ class LeaderLink:
             log.warning("leaving a leader that does not keep up")
             self._disconnect()
 
-    def delay_s(self, sent_at: float) -> float:
-        """How much longer than the quickest on this connection a message has just taken to come."""
-        now = time.monotonic()
-        least_s = self._offset_s + CLOCK_DRIFT * (now - self._offset_at)
-        self._offset_s, self._offset_at = min(least_s, now - sent_at), now
-        return now - sent_at - self._offset_s
-
-    def reconnect(self) -> None:
-        """End this connection, so that the leader gets a new hello."""
-        self._disconnect()
+    def is_open(self, connection: int) -> bool:
+        """Any thread may ask. The kernel knows that the other end has closed before the loop has
+        read as far, which matters to a process that has just woken.
+        """
+        closed = select.poll()
+        closed.register(max(self._descriptor, 0), select.POLLRDHUP)
+        return not closed.poll(0) and self.connected and connection == self.connection
 
     @property
     def hears(self) -> bool:
@@ -131,7 +125,6 @@ class LeaderLink:
             async with asyncio.timeout(OPEN_TIMEOUT_S):
                 socket = await session.ws_connect(url, max_msg_size=wire.MAX_FRAME_BYTES)
                 frame = await socket.receive()
-            welcomed_at = time.monotonic()
             text = frame.data if frame.type is WSMsgType.TEXT else ""
             welcome = read_welcome(self._site, url, text, self.epoch)
         except (*http.UNREACHABLE, CarouselError) as error:
@@ -142,7 +135,6 @@ class LeaderLink:
         if welcome.epoch > self.epoch and self._epoch_file:
             await asyncio.to_thread(files.write_atomic, self._epoch_file, b"%d\n" % welcome.epoch)
         self.epoch = welcome.epoch
-        self._offset_s, self._offset_at = welcomed_at - welcome.at, welcomed_at
         if welcome.via:
             await _close(socket)
             return None, welcome.via
@@ -151,10 +143,10 @@ class LeaderLink:
     async def _carry(self, socket: Socket, search: Search, url: str) -> str | None:
         """Until the connection ends. Returns the URL of a better way, if that is why."""
         log.info("connected", extra={"url": url, "epoch": self.epoch})
+        self.connection += 1
+        self._descriptor = raw.fileno() if (raw := socket.get_extra_info("socket")) else -1
         self._outbox = outbox = wire.Outbox(socket)
         self._silent_ticks = 0
-        self.connection += 1
-        self.heard_at, self.resumed_at = time.monotonic(), 0.0
         tasks: list[asyncio.Task[str | None]] = []
         successor = None
         try:
@@ -190,9 +182,7 @@ class LeaderLink:
                 log.error("the leader refused a message", extra={"cause": str(refusal)})
             if frame.type is not WSMsgType.BINARY:
                 return
-            self._silent_ticks, before, self.heard_at = 0, self.heard_at, time.monotonic()
-            if self.heard_at - before > DELETE_LEASE_S:
-                self.resumed_at = self.heard_at
+            self._silent_ticks = 0
             for message in _DECODER.decode(frame.data):
                 if not self.connected:
                     return
@@ -204,6 +194,7 @@ class LeaderLink:
         that it hears that leader well. A silent relay is left for any leader that answers.
         """
         successor: asyncio.Task[str] | None = None
+        ticks = fair_clock.Ticks(wire.TICK_S)
         try:
             while self.connected and self._silent_ticks <= self.lease_ticks:
                 if successor is None:
@@ -211,7 +202,7 @@ class LeaderLink:
                 elif (await asyncio.wait([successor], timeout=wire.TICK_S))[0]:
                     return successor.result()
                 outbox.tick(self.heartbeat_ticks)
-                self._silent_ticks += 1
+                self._silent_ticks += ticks.counts()
                 suspect = self._silent_ticks > SUSPECT_TICKS
                 if suspect and successor is None:
                     silent = None if self._relayed else url

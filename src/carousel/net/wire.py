@@ -55,6 +55,7 @@ SPEAKERS: dict[type[Message], tuple[Role, tuple[type[Message], ...]]] = {
             storage.OutputsLost,
             storage.OutputSpace,
             storage.Removed,
+            storage.Restarting,
             storage.Staged,
         ),
     ),
@@ -68,7 +69,6 @@ class Welcome(msgspec.Struct):
     cluster: str
     epoch: int
     via: str | None = None  # the follower at which to open this link instead
-    at: float = 0  # on the leader's monotonic clock
 
 
 def decoder(kinds: Iterable[type[Message]]) -> msgspec.msgpack.Decoder[list[Message]]:

@@ -120,8 +120,14 @@ class VisitStatus(View, kw_only=True):
     since: float
 
 
+class TapeServiceStatus(View, kw_only=True):
+    name: str
+    state: Literal["on_duty", "standby", "away"]
+
+
 class TapeStatus(View, kw_only=True):
-    connected: bool
+    connected: bool  # the service on duty
+    services: list[TapeServiceStatus] = []
     drives: list[DriveStatus]
     drive_limit: int | None
     queue: list[VisitStatus]
@@ -154,6 +160,7 @@ class NodeStatus(View, kw_only=True):
     output_bytes: int
     output_limit_bytes: int
     checking: bool = False  # the leader is asking it for every output that it should have
+    deletes_written_off_at: float | None = None  # when new claims last went ahead without it
 
 
 class CoordinatorStatus(View, kw_only=True):

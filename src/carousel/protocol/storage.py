@@ -10,8 +10,6 @@ from carousel.protocol.worker import OutputFile
 
 SILENT_S = 1.0  # a node that has sent not even a heartbeat for longer is silent
 OUTPUT_COPIES = 2
-# A node obeys a delete only while it has heard the leader within this time, without a break.
-DELETE_LEASE_S = 2.0
 
 
 def is_most(count: int, of: int) -> bool:
@@ -55,6 +53,7 @@ class Complaints(Message):
     """From a worker or the tape service: all the storage nodes that do not do its work now."""
 
     nodes: list[str]
+    own_disk: bool = False  # hangs
 
 
 class StorageHello(Message):
@@ -77,15 +76,23 @@ class Silence(Message):
     over: bool = False
 
 
+class Restarting(Message):
+    """The node has been asked to stop, and is likely to be started again with its disk."""
+
+
 class SetShare(Message):
     """Admit a new copy only while all that is on disk stays within this."""
 
     share_bytes: int
+    read_floor: int = 0  # and none with a lower number: its tape service has been relieved
 
 
 class Delete(Message):
     """Unlink copies, arriving ones too. Each is answered in a Removed, even an unknown one, and
     is refused if it arrives afterwards. `lost` is for a spare or written-off copy.
+
+    It is valid only on the connection that carried it. If that ends before the unlink, a whole copy
+    stays, and the next hello or a Staged says so.
     """
 
     copies: list[int]
@@ -94,8 +101,6 @@ class Delete(Message):
     # For reads that were given up. One that has come whole after all is kept, and is answered by
     # its Staged or by the hello.
     unless_whole: bool = False
-    even_if_silent: bool = False  # a node that the directory calls silent obeys no other delete
-    sent_at: float = 0  # on the leader's monotonic clock; its end of the link fills this in
 
 
 class Barrier(Message):

@@ -4,6 +4,7 @@ from typing import Literal
 
 from carousel.protocol.base import Message, Row
 
+TAPE = "tape"  # the name of a cluster's first tape service
 MAX_NAMED = 5  # files, in an alarm
 ObstacleKind = Literal["unreachable", "credentials", "busy", "failing", "overdue", "download"]
 
@@ -104,6 +105,7 @@ class TapeHello(Message):
     drives: list[Drive]
     visits: list[Visit]
     obstacles: list[Obstacle] = []
+    name: str = TAPE
 
 
 class ReadFailure(Row):

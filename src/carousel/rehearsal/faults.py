@@ -17,10 +17,10 @@ from typing import Final
 import numpy as np
 
 from carousel import eventlog
-from carousel.config import TAPE
 from carousel.errors import BadInput
 from carousel.eventlog import EventLog
 from carousel.protocol.status import Status
+from carousel.protocol.tape import TAPE
 from carousel.rehearsal.options import Fault, Kind, Options
 from carousel.rehearsal.stage import Stage
 from carousel.site.local import LocalCluster

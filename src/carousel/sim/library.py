@@ -6,7 +6,7 @@ import numpy as np
 import numpy.typing as npt
 
 from carousel.protocol.base import Message
-from carousel.protocol.tape import Read, ReadFailure, Recall, TakeBack, TapeHello, TapeReport
+from carousel.protocol.tape import TAPE, Read, ReadFailure, Recall, TakeBack, TapeHello, TapeReport
 from carousel.sim.scenario import Scenario
 from carousel.sim.storage import StorageNode
 from carousel.sim.wire import Node, Observer, Wire
@@ -21,9 +21,10 @@ class TapeService(Node):
         scenario: Scenario,
         positions: npt.NDArray[np.int64],
         storage: Mapping[str, StorageNode],
+        name: str = TAPE,
     ) -> None:
         super().__init__(wire, observer)
-        self._scenario, self._storage = scenario, storage
+        self.name, self._scenario, self._storage = name, scenario, storage
         self._positions = positions.data
         self._failures: list[ReadFailure] = []
         self.drives = self._power_on(0)
@@ -43,7 +44,7 @@ class TapeService(Node):
         drives = self.drives
         drives.take_report(now)
         self._failures = []
-        self.send(TapeHello(drives.timing, drives.drives(now), drives.visits()))
+        self.send(TapeHello(drives.timing, drives.drives(now), drives.visits(), name=self.name))
 
     def receive(self, message: Message, now: float) -> None:
         if isinstance(message, Recall):

@@ -5,6 +5,7 @@ from collections.abc import Iterator
 from carousel.core.catalog.bulk import FileBatch
 from carousel.core.interface import Peer, Settings
 from carousel.protocol.base import Message
+from carousel.protocol.tape import TAPE
 from carousel.sim.library import TapeService
 from carousel.sim.scenario import Pool, Scenario
 from carousel.sim.storage import StorageNode
@@ -29,6 +30,7 @@ class Nodes:
         observer: Observer,
         shares: list[int],
         keeps_outputs: bool,
+        tape_services: tuple[str, ...] = (TAPE,),
     ) -> None:
         """`shares` has the most that each storage node will stage."""
         self.scenario, self.wire = scenario, Wire()
@@ -38,7 +40,11 @@ class Nodes:
             self.storage[name] = StorageNode(
                 self.wire, observer, name, share, self.storage, keeps_outputs
             )
-        self.tape = TapeService(self.wire, observer, scenario, files.first.position, self.storage)
+        self.tapes = [
+            TapeService(self.wire, observer, scenario, files.first.position, self.storage, name)
+            for name in tape_services
+        ]
+        self.tape = self.tapes[0]
         self.farm = Farm(self.storage, scenario.events)
         self.workers = [
             Worker(self.wire, observer, self.farm, pool.name, f"{pool.name}-{number}", slots)
@@ -47,7 +53,7 @@ class Nodes:
         ]
 
     def __iter__(self) -> Iterator[Node]:
-        return iter([*self.storage.values(), self.tape, *self.workers])
+        return iter([*self.storage.values(), *self.tapes, *self.workers])
 
     def settings(self, seed: int) -> Settings:
         return Settings(
@@ -55,24 +61,27 @@ class Nodes:
             tuple(pool.name for pool in self.scenario.pools),
             {name: node.most_bytes for name, node in self.storage.items()},
             seed=seed,
+            tape_services=tuple(tape.name for tape in self.tapes),
         )
 
     @property
     def next_s(self) -> float:
-        return min(self.tape.drives.next_s, self.farm.next_s)
+        return min(self.farm.next_s, *[tape.drives.next_s for tape in self.tapes])
 
     @property
     def empty(self) -> bool:
         """Nothing is on disk, and no drive holds a cartridge."""
         on_disk = any(node.staged or node.arriving for node in self.storage.values())
-        return not on_disk and not self.tape.loaded
+        return not on_disk and not any(tape.loaded for tape in self.tapes)
 
     def advance(self, now: float) -> None:
         """Play everything that is due by `now`, and put the news on the wire."""
-        self.tape.drives.advance(now)
+        for tape in self.tapes:
+            tape.drives.advance(now)
         for node in self.storage.values():
             node.flush()
-        self.tape.flush(now)
+        for tape in self.tapes:
+            tape.flush(now)
         self.farm.advance(now)
 
     def deliver(self, messages: list[tuple[Peer, Message]], now: float) -> None:

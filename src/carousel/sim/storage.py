@@ -19,6 +19,7 @@ from carousel.protocol.storage import (
     OutputsLost,
     OutputSpace,
     Removed,
+    Restarting,
     SetShare,
     Staged,
     StorageHello,
@@ -48,7 +49,7 @@ class StorageNode(Node):
         self.name, self.most_bytes, self._neighbours = name, most_bytes, neighbours
         self.receipt = Receipt(name, 1)
         self.reachable = True  # by the tape service, the workers and the other storage nodes
-        self.share_bytes = self.used_bytes = self._output_bytes = 0
+        self.share_bytes = self.used_bytes = self._output_bytes = self._read_floor = 0
         self.staged: dict[int, Copy] = {}
         self.arriving: dict[int, Copy] = {}
         self.output_limit_bytes = OUTPUT_LIMIT_BYTES
@@ -84,7 +85,7 @@ class StorageNode(Node):
         """The first byte of a read has come."""
         number, used_bytes = read.copy, self.used_bytes + read.size
         known = number in self.staged or number in self.arriving or number in self._refused
-        if known or not self.reachable:
+        if known or not self.reachable or number < self._read_floor:
             return False
         if used_bytes > self.share_bytes:
             self._observer.overflowed(self, number)
@@ -121,6 +122,7 @@ class StorageNode(Node):
             self._delete(copies, message.reason, now, ordered=True)
         elif isinstance(message, SetShare):
             self.share_bytes = min(message.share_bytes, self.most_bytes)
+            self._read_floor = message.read_floor
         elif isinstance(message, Barrier):
             self.flush()
             self.send(BarrierPassed(message.token, self.used_bytes))
@@ -180,6 +182,11 @@ class StorageNode(Node):
     def set_full(self, full: bool) -> None:
         self._output_bytes = self.output_limit_bytes * full
         self.send(OutputSpace(self._output_bytes, self.output_limit_bytes, full))
+
+    def stop(self, now: float) -> None:
+        """In good order."""
+        self.send(Restarting())
+        self.kill(now)
 
     def kill(self, now: float) -> None:
         """The process dies. Its partial files stay on disk until it starts again."""

@@ -5,7 +5,7 @@ from collections.abc import Sequence
 from pathlib import Path
 
 from carousel import config, files
-from carousel.config import ROLES, TAPE, CoordinatorConfig, Site
+from carousel.config import ROLES, CoordinatorConfig, Site
 from carousel.consensus.folder import Folder
 from carousel.errors import Conflict, NotFound
 from carousel.net import security
@@ -50,7 +50,7 @@ def _needs(site: Site, name: str) -> list[Path]:
         if name == role:
             return [authority, security.token_path(site, role)]
     paths = [authority, security.token_path(site, "node")]
-    if name == TAPE:
+    if name in site.cluster.tape_services:
         return paths
     for node in site.cluster.listeners:
         if node.name == name:
@@ -59,5 +59,6 @@ def _needs(site: Site, name: str) -> list[Path]:
                 own.append(security.etcd_files(site, name))
             paths += [path for tls in own for path in (tls.authority, tls.certificate, tls.key)]
             return paths + [security.digest_path(site, role) for role in ROLES]
-    choices = [*(node.name for node in site.cluster.listeners), TAPE, *CLIENT_ROLES]
+    choices = [node.name for node in site.cluster.listeners]
+    choices += [*site.cluster.tape_services, *CLIENT_ROLES]
     raise NotFound(f"nothing is named {name!r}: choose from {', '.join(choices)}")

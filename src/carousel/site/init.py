@@ -22,6 +22,7 @@ from carousel.config import (
 from carousel.consensus.open import bootstrap
 from carousel.errors import BadInput, Conflict
 from carousel.net import ports
+from carousel.protocol.tape import TAPE
 from carousel.site import credentials
 
 FIRST_PORT = 7_400
@@ -40,6 +41,7 @@ def create(
     buffer_bytes: int | None = None,
     output_bytes: int = OUTPUT_BYTES,
     tape: LibraryConfig | RestConfig | None = None,
+    tape_services: int | None = None,
     timers: Timers | None = None,
     tls: bool = False,
     free_ports: bool = False,
@@ -48,7 +50,8 @@ def create(
     """Coordinators c1, c2, ... and storage nodes s1, s2, ...: so many on loopback, or one a host.
 
     `buffer_bytes` and `output_bytes` are for each storage node. By default any one of them may
-    hold the whole cap, and a lone coordinator uses the local log.
+    hold the whole cap, and a lone coordinator uses the local log. A cluster on several machines has
+    two tape services: tape and tape2.
     """
     draw = ports.free_port if free_ports else itertools.count(first_port).__next__
     members = [
@@ -64,16 +67,19 @@ def create(
         )
         for name, host in _place("s", storage)
     ]
+    spread = not all(node.on_loopback for node in (*members, *nodes))
+    standbys = (tape_services or 1 + spread) - 1
     cluster = Cluster(
         id=secrets.token_hex(8),
         cap_bytes=cap_bytes,
         pools=list(dict.fromkeys([*pools, *(worker.pool for worker in workers)])) or ["default"],
         consensus="etcd" if len(members) > 1 else "local",
-        tls=tls or not all(node.on_loopback for node in (*members, *nodes)),
+        tls=tls or spread,
         coordinator=members,
         storage=nodes,
         witnesses=[node.name for node in nodes[:MAX_WITNESSES]],
         worker=list(workers),
+        tape_services=[TAPE, *(f"{TAPE}{number + 2}" for number in range(standbys))],
         tape=tape or LibraryConfig(),
         timers=timers or Timers(),
     )

@@ -13,7 +13,7 @@ from typing import Self
 
 from carousel import files
 from carousel.client import Client
-from carousel.config import TAPE, Site
+from carousel.config import Site
 from carousel.errors import CarouselError, Conflict, NotFound, Unavailable
 from carousel.net import http, ports, process
 from carousel.protocol.status import Status
@@ -128,7 +128,7 @@ class LocalCluster:
         waves = (
             {worker.name for worker in cluster.worker},
             {node.name for node in cluster.coordinator},
-            {TAPE, *(node.name for node in cluster.storage)},
+            {*cluster.tape_services, *(node.name for node in cluster.storage)},
             set(chosen),
         )
         for wave in waves:
@@ -202,7 +202,7 @@ class LocalCluster:
     def _missing(self, status: Status) -> str:
         joined = {node.name for node in status.coordinators if node.role in ("leader", "follower")}
         joined |= {n.name for n in status.storage if n.state not in ("away", "written_off")}
-        joined |= {TAPE} if status.tape.connected else set()
+        joined |= {service.name for service in status.tape.services if service.state != "away"}
         for pool in status.pools:
             here = [w.name for w in self.site.cluster.worker if w.pool == pool.name]
             if pool.workers >= sum(self.pid(name) is not None for name in here):
@@ -216,7 +216,7 @@ def _commands(site: Site, journal: Path | None) -> dict[str, list[str]]:
     recorded = ["--journal", str(journal.resolve())] if journal else []
     words = {node.name: ["coordinator", node.name] for node in site.cluster.coordinator}
     words |= {node.name: ["storage", node.name, *recorded] for node in site.cluster.storage}
-    words[TAPE] = ["tape", *recorded]
+    words |= {name: ["tape", name, *recorded] for name in site.cluster.tape_services}
     for worker in site.cluster.worker:
         words[worker.name] = [
             *("worker", "--name", worker.name, "--pool", worker.pool),

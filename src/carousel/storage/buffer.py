@@ -70,8 +70,8 @@ class Buffer:
     ) -> None:
         self.most_bytes = most_bytes
         self.used_bytes = 0
+        self.read_floor = 0  # no copy with a lower number is admitted
         self.removals = Removals()
-        self.on_lapse: Callable[[], None] = lambda: None  # a delete was not carried out
         self._share_bytes: int | None = None  # none until the leader has spoken
         self._folder = folder
         self._prefix = f"{folder}{os.sep}"
@@ -308,6 +308,8 @@ class Buffer:
             return Unavailable(f"copy {copy} is arriving already")
         if copy in self._entries or copy in self._tombstones:
             return Conflict(f"copy {copy} has been removed already")
+        if copy < self.read_floor:
+            return Conflict(f"copy {copy} comes from a tape service that has been relieved")
         if self._share_bytes is None:
             return Unavailable("the storage node has not been given its share yet")
         if self.used_bytes + size > self._share_bytes:
@@ -456,7 +458,8 @@ class Buffer:
 
     def _keep(self, entry: Entry) -> None:
         entry.state, entry.reason, entry.order_holds = "staged", "broken", None
-        self.on_lapse()
+        self._flush_soon()
+        self._staged.append(Copy(entry.copy, entry.file, entry.size))
         self.removals.end(entry.copy)
 
     def _gone(self, entry: Entry, at: float) -> None:

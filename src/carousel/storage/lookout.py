@@ -2,9 +2,11 @@
 
 A late call proves nothing, since it may only be large. So it starts probes, which are all alike,
 and a node is faulted once several in a row fail or take far longer than other nodes' do.
+A worker's own disk is probed and judged alike.
 """
 
 import asyncio
+import math
 import random
 import statistics
 from collections.abc import Awaitable, Callable
@@ -13,6 +15,7 @@ from dataclasses import dataclass, field
 from msgspec.structs import replace
 
 from carousel.errors import CarouselError
+from carousel.net import fair_clock
 from carousel.protocol.storage import OUTPUT_COPIES, Complaints, Directory, is_most
 
 # Time is counted in ticks, so that a caller which is itself paused or swamped blames nobody.
@@ -23,6 +26,8 @@ SLOWER_FACTOR = 4  # than the other nodes' probes
 MISSES_TO_FAULT, PASSES_TO_CLEAR = 4, 3
 FAULTED_GAP_TICKS, SOUND_GAP_TICKS = 2, 6  # between probes; while in doubt, one goes at each tick
 PATROL_TICKS = 2
+CUT_OFF_TICKS = 6  # with no answer from most nodes for so long, a patrol owns up to that
+OWN_DISK = ""  # in place of a node's name
 CONTROLS = 2  # other nodes that are probed beside one that has missed
 
 
@@ -34,6 +39,7 @@ class _Node:
     probes: dict[asyncio.Task[None], int] = field(default_factory=dict)  # with when each began
     probed_at: int = -SOUND_GAP_TICKS
     took_ticks: int | None = None  # its last probe, until it was answered or given up
+    unanswered_since: float = math.inf  # the first probe after its last answer
     misses: int = 0  # in a row
     passes: int = 0
     faulted: bool = False
@@ -46,16 +52,17 @@ class Lookout:
         self.watchers: list[Callable[[], None]] = []
         self.complaints = Complaints([])
         self.patrols = False  # it probes the nodes in turn, so that a fault of an idle one is seen
-        self._probe = probe
+        self.probe_own_disk: Callable[[], Awaitable[None]] | None = None
+        self._probe, self._own_disk = probe, _Node()
         self._directory = Directory([])
         self._nodes: dict[str, _Node] = {}
-        self._ticks = 0
+        self._ticks, self._fair = 0, fair_clock.Ticks(TICK_S)
         self._timer: asyncio.TimerHandle | None = None
 
     def close(self) -> None:
         if self._timer:
             self._timer.cancel()
-        for node in self._nodes.values():
+        for node in (*self._nodes.values(), self._own_disk):
             for probe in node.probes:
                 probe.cancel()
 
@@ -93,23 +100,37 @@ class Lookout:
 
     def _keep_ticking(self) -> None:
         if self.watchers and self._timer is None:
-            self._timer = asyncio.get_running_loop().call_later(TICK_S, self._tick)
+            self._timer = asyncio.get_running_loop().call_later(TICK_S, self._wake)
+
+    def _wake(self) -> None:
+        self._timer = None
+        if self.watchers and self._fair.counts():
+            self._tick()
+        self._keep_ticking()
 
     def _tick(self) -> None:
-        self._ticks, self._timer = self._ticks + 1, None
-        if not self.watchers:
-            return
-        self._keep_ticking()
+        self._ticks += 1
         turn, between = divmod(self._ticks, PATROL_TICKS)
         if self.patrols and self._nodes and not between:
             self.worry(list(self._nodes)[turn % len(self._nodes)])
         for address in self._directory.nodes:
             self._review(address.name, self._nodes[address.name], address.doubted)
-        faulted = [name for name, node in self._nodes.items() if node.faulted]
-        if faulted != self.complaints.nodes:
-            self.complaints = Complaints(faulted)
+        if self.probe_own_disk:
+            self._review(OWN_DISK, self._own_disk, doubted=True)
+        faulted = self._faulted()
+        if (complaints := Complaints(faulted, self._own_disk.faulted)) != self.complaints:
+            self.complaints = complaints
             for tell in list(self.watchers):
                 tell()
+
+    def _faulted(self) -> list[str]:
+        """A complaint of most is held against no node, and a standby may be ready to do better."""
+        nodes, before = self._nodes.items(), self._ticks - CUT_OFF_TICKS
+        if self.patrols:
+            late = [name for name, node in nodes if node.faulted or node.unanswered_since <= before]
+            if is_most(len(late), len(nodes)):
+                return late
+        return [name for name, node in nodes if node.faulted]
 
     def _review(self, name: str, node: _Node, doubted: bool) -> None:
         if node.call_is_done and node.call_is_done():
@@ -127,6 +148,7 @@ class Lookout:
             return
         if self._ticks - node.probed_at >= gap_ticks:
             node.probed_at, node.worrying = self._ticks, False
+            node.unanswered_since = min(node.unanswered_since, self._ticks)
             node.probes[asyncio.create_task(self._run_probe(name, node))] = self._ticks
 
     def _judge_probes(self, name: str, node: _Node) -> None:
@@ -138,6 +160,8 @@ class Lookout:
             if other is not node and (other.probes or other.took_ticks is not None)
         ]
         usual_ticks = statistics.median_low(others or [0])
+        if node is self._own_disk:  # there is nothing to compare it with
+            usual_ticks = MOST_PATIENCE_TICKS
         patience_ticks = min(
             max(SLOWER_FACTOR * usual_ticks, LEAST_PATIENCE_TICKS), MOST_PATIENCE_TICKS
         )
@@ -151,11 +175,12 @@ class Lookout:
     async def _run_probe(self, name: str, node: _Node) -> None:
         began, task = self._ticks, asyncio.current_task()
         try:
-            await self._probe(name)
+            own = self.probe_own_disk if node is self._own_disk else None
+            await (own() if own else self._probe(name))
         except CarouselError:
             self._missed(name, node)
         else:
-            node.took_ticks = self._ticks - began
+            node.took_ticks, node.unanswered_since = self._ticks - began, math.inf
             node.misses, node.passes = 0, node.passes + 1
             node.faulted &= node.passes < PASSES_TO_CLEAR
         if task:
@@ -164,7 +189,7 @@ class Lookout:
     def _missed(self, name: str, node: _Node) -> None:
         node.misses, node.passes = node.misses + 1, 0
         node.faulted |= node.misses >= MISSES_TO_FAULT
-        if node.misses == 1:
+        if node.misses == 1 and node is not self._own_disk:
             others = [other for other in self._nodes if other != name]
             for other in random.sample(others, min(CONTROLS, len(others))):
                 self.worry(other)

@@ -23,7 +23,6 @@ from carousel.storage import port_demux, probe, server
 from carousel.storage.buffer import Buffer
 from carousel.storage.client import StorageClient
 from carousel.storage.export import Exporter
-from carousel.storage.lease import DeleteLease
 from carousel.storage.outputs import Damaged, Outputs
 from carousel.storage.readers import Readers
 from carousel.storage.wire import SMALL_BYTES
@@ -74,8 +73,6 @@ class StorageNode:
         )
         self._link.heartbeat_ticks = 1
         self.buffer = Buffer(data / "buffer", self._config.buffer_bytes, events, self._link.send)
-        self._lease = DeleteLease(name, self._link)
-        self.buffer.on_lapse = self._lease.lapsed
         self.outputs = Outputs(data / "outputs", self._config.output_bytes, self._link.send)
         self._exporter = Exporter(name, self.outputs, data / "deliveries")
         self._client = StorageClient(site, "node")
@@ -111,6 +108,8 @@ class StorageNode:
 
     async def _stop(self, plane: server.Server) -> None:
         self._exporter.close()
+        if not self._failed.done():
+            self._link.send(m.Restarting())
         try:
             await plane.drain(0 if self._failed.done() else DRAIN_S)
             self.buffer.flush()
@@ -152,16 +151,15 @@ class StorageNode:
     def _receive(self, message: Message) -> None:
         match message:
             case m.Delete(copies, reason, sequence, unless_whole):
-                self.buffer.delete(
-                    copies, reason, sequence, unless_whole, self._lease.grant(message)
-                )
+                holds = partial(self._link.is_open, self._link.connection)
+                self.buffer.delete(copies, reason, sequence, unless_whole, holds)
             case m.Barrier(token):
                 self._barrier(token)
-            case m.SetShare(share_bytes):
+            case m.SetShare(share_bytes, read_floor):
                 self.buffer.set_share(share_bytes)
+                self.buffer.read_floor = read_floor
             case m.Directory():
                 self._client.update(message)
-                self._lease.hear(message)
             case m.CollectOutputs(keys):
                 self._spawn(_logged(self.outputs.collect(keys)))
             case m.Readers(digests):

@@ -4,8 +4,10 @@ It crosses the network both ways, and is answered once the node has fsynced a ne
 """
 
 import asyncio
+import contextlib
 import errno
 import shutil
+import tempfile
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -31,6 +33,24 @@ async def send(session: aiohttp.ClientSession, url: str) -> None:
             await response.read()
     except http.UNREACHABLE as error:
         raise http.explain(url, error) from None
+
+
+class OwnDisk:
+    """A worker's probe of its scratch folder. As with its real work, nothing is fsynced."""
+
+    def __init__(self, folder: Path) -> None:
+        self._folder, self._thread = folder, ThreadPoolExecutor(1, "probe")
+
+    async def probe(self) -> None:
+        await asyncio.get_running_loop().run_in_executor(self._thread, self._write)
+
+    def close(self) -> None:
+        self._thread.shutdown(wait=False, cancel_futures=True)
+
+    def _write(self) -> None:
+        """A disk that gives errors fails its attempts, which bars its host."""
+        with contextlib.suppress(OSError), tempfile.TemporaryFile(dir=self._folder) as file:
+            file.write(REQUEST)
 
 
 class Answerer:

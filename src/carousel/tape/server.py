@@ -55,7 +55,7 @@ async def run(site: Site, name: str) -> None:
     config = site.cluster.tape
     listed = {server.name: server for server in site.cluster.tape_servers}
     if name not in listed or not isinstance(config, LibraryConfig):
-        raise NotFound(f"cluster.toml has no [[tape.server]] named {name!r}")
+        raise NotFound(f"cluster.toml has no tape service and no [[tape.server]] named {name!r}")
     files, listener = security.node_files(site, name), listed[name]
     security.server_ssl(site, name)  # says what is wrong with the files
     tls = Tls.server(files.certificate, files.key) if site.cluster.tls else None

@@ -12,7 +12,7 @@ from carousel.eventlog import EventLog
 from carousel.net.link import LeaderLink
 from carousel.protocol.base import Message
 from carousel.protocol.storage import Directory
-from carousel.protocol.tape import Recall, TakeBack
+from carousel.protocol.tape import TAPE, Recall, TakeBack
 from carousel.storage.client import StorageClient
 from carousel.tape import server
 from carousel.tape.backend import Backend
@@ -31,17 +31,17 @@ FLUSH_S = 1.0
 ALLOCATIONS_PER_COLLECTION = 100_000
 
 
-async def run(site: Site, data: Path, journal: Path | None) -> None:
+async def run(site: Site, data: Path, journal: Path | None, name: str = TAPE) -> None:
     """Until cancelled. The queue outlives any leader, and each new one learns it from the hello."""
     gc.set_threshold(ALLOCATIONS_PER_COLLECTION)
     with files.locked(data):
-        files.check_format(data, "tape", FORMAT, f"{site.cluster.id}/tape")
+        files.check_format(data, "tape", FORMAT, f"{site.cluster.id}/{name}")
         try:
             async with contextlib.AsyncExitStack() as stack, asyncio.TaskGroup() as tasks:
                 tape, servers = site.cluster.tape, None
                 if isinstance(tape, LibraryConfig):
                     servers = await stack.enter_async_context(server.servers(site, tape))
-                await _Service(site, data, journal, servers, stack, tasks).run(tasks)
+                await _Service(site, name, data, journal, servers, stack, tasks).run(tasks)
         except* CarouselError as group:
             raise group.exceptions[0] from None
 
@@ -50,6 +50,7 @@ class _Service:
     def __init__(
         self,
         site: Site,
+        name: str,
         data: Path,
         journal: Path | None,
         servers: server.Servers | None,
@@ -64,10 +65,10 @@ class _Service:
         self._lookout = client.lookout
         self._lookout.patrols = True
         self._lookout.watchers.append(self._complain)
-        self._stopping = False
+        self._name, self._stopping = name, False
         tape = site.cluster.tape
-        name = LIBRARY_LOG if isinstance(tape, LibraryConfig) else GATEWAY_LOG
-        events = stack.enter_context(contextlib.closing(EventLog(journal, name)))
+        log_name = LIBRARY_LOG if isinstance(tape, LibraryConfig) else GATEWAY_LOG
+        events = stack.enter_context(contextlib.closing(EventLog(journal, log_name)))
         courier, send = self._courier, self._link.send
         self._backend: Backend
         if isinstance(tape, LibraryConfig) and servers:
@@ -95,7 +96,9 @@ class _Service:
     def _hello(self) -> Message:
         if self._lookout.complaints.nodes:
             self._link.send(self._lookout.complaints)
-        return self._backend.hello()
+        hello = self._backend.hello()
+        hello.name = self._name
+        return hello
 
     def _complain(self) -> None:
         self._link.send(self._lookout.complaints)

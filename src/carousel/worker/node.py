@@ -187,7 +187,7 @@ class Worker:
         attempts += (Held(*astuple(ended)[:5]) for ended in untold)
         results = [_result(kept) for kept in self._kept.values() if not kept.storing]
         self._link.send(Report([], results, untold, self.draining))
-        if (complaints := self._storage.lookout.complaints).nodes:
+        if (complaints := self._storage.lookout.complaints).nodes or complaints.own_disk:
             self._link.send(complaints)
         offer = self.offer
         left_s = None if offer.deadline is None else offer.deadline - now

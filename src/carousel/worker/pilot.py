@@ -15,6 +15,7 @@ from carousel.eventlog import EventLog
 from carousel.net import security
 from carousel.net.process_pool import ProcessPool
 from carousel.storage.client import StorageClient
+from carousel.storage.probe import OwnDisk
 from carousel.worker import folder
 from carousel.worker.command import CommandRunner, payload_environment
 from carousel.worker.node import Offer, Worker
@@ -56,6 +57,8 @@ async def run(site: Site, settings: Settings) -> None:
         await runner.prepare(site.secrets if settings.hide_secrets else None)
         storage = StorageClient(site, "worker", pool)
         stack.push_async_callback(storage.close)
+        scratch = stack.enter_context(contextlib.closing(OwnDisk(settings.scratch)))
+        storage.lookout.probe_own_disk = scratch.probe
         events = EventLog(settings.journal, f"worker-{offer.pool}")
         stack.callback(events.close)
         worker = Worker(site, offer, runner, storage, events)

@@ -261,7 +261,7 @@ class Buffer:
 
     def _tidy(self, store: Store) -> None:
         """A node that is down for others may still hear the leader, and then promise 4 holds."""
-        context, node, claims = self._context, store.node, self._files.claims_at
+        node, claims = store.node, self._files.claims_at
         if not node.away:
             return
         self._tidy_later(store)
@@ -272,9 +272,8 @@ class Buffer:
                 self.adopt(store, *msgspec.structs.astuple(store.aside.pop(row.copy)), whole=True)
         unclaimed = [c for c in store.marked.values() if self._verdict(c) is Verdict.RELEASED]
         if unclaimed:
-            context.presences.note_delete(node.presence, context.now)
             numbers = [store.marked.pop(copy.id).id for copy in unclaimed]
-            self._send(node.peer, numbers, Verdict.RELEASED, even_if_silent=True)
+            self._send(node.peer, numbers, Verdict.RELEASED)
 
     def release(self, files: Iterable[int]) -> None:
         """The last claim on these files has ended. A read that has begun is left to finish. A copy
@@ -367,6 +366,11 @@ class Buffer:
                         kept.append(self._reprieve(copy))
         return [copy for copy in kept if copy.store.node.up]
 
+    def write_off_deletes(self, store: Store) -> None:
+        """Nothing waits for them any more. The node's next hello says which copies have stayed."""
+        for copy in store.copies.values():
+            copy.whole &= copy.state is not DELETING or copy.id in store.marked
+
     def send_deletes(self) -> list[Copy]:
         """Judge the marked copies on the nodes within reach. Return those that are kept."""
         kept: list[Copy] = []
@@ -416,15 +420,12 @@ class Buffer:
             self._send(peer, its, verdict)
         return kept
 
-    def _send(
-        self, peer: Peer, numbers: list[int], verdict: Verdict, *, even_if_silent: bool = False
-    ) -> None:
+    def _send(self, peer: Peer, numbers: list[int], verdict: Verdict) -> None:
         for first in range(0, len(numbers), MAX_DELETES_PER_MESSAGE):
             order = storage.Delete(
                 numbers[first : first + MAX_DELETES_PER_MESSAGE],
                 "released" if verdict is Verdict.RELEASED else "lost",
                 unless_whole=verdict is Verdict.ABANDONED,
-                even_if_silent=even_if_silent,
             )
             self._context.send(peer, order)
 

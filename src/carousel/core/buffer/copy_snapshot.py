@@ -32,7 +32,9 @@ def take(context: Context, buffer: Buffer) -> bool:
     """Every read that an earlier leader ordered must be in the buffer's books. Say whether the
     nodes' own listings are too, since no snapshot is taken without them.
     """
-    listed = not unheard(context)
+    floor = context.catalog.site.read_floor  # below it, a relieved tape service may still deliver
+    fenced = all(n.read_floor == floor for n in context.nodes if n.facts.standing == "good")
+    listed = fenced and not unheard(context)
     if listed:
         numbers = [number for store in buffer.stores for number in (*store.copies, *store.aside)]
         steps = np.diff(np.sort(np.array(numbers, "<i8")), prepend=0)

@@ -286,6 +286,23 @@ class WrittenOff(Record):
     destroyed: bool = False  # an operator's word that the disk is gone, which frees its share
 
 
+class DeletesWrittenOff(Record):
+    """Each copy that an earlier leader orders this node to delete, or that this one has so far,
+    counts as gone, though the node has not said so. One that it lists again is used again.
+    """
+
+    node: int
+
+
+class TapeRelieved(Record):
+    """From now on this tape service gets the reads, and the others stand by. Reads that were
+    ordered before, whose copies are numbered below `floor`, may no longer begin.
+    """
+
+    service: str
+    floor: int
+
+
 class Absent(Record):
     """For how long a storage node has not done its work, by the leaders' count; 0 if it does."""
 
@@ -448,7 +465,7 @@ AnyRecord = (
     | TasksFormed | TasksRepeated | Growing | StepRedone | Reconfigured
     | TokenIssued | TokenRevoked | OwnerChanged | Signed | HookSet | HookRemoved | NoticesQueued
     | NoticeSent
-    | Absent
+    | Absent | DeletesWrittenOff | TapeRelieved
     | CopiesListed | SplitChosen | OrdersProven | LaterSweep | OutputsVouched
 )  # fmt: skip
 

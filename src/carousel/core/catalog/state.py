@@ -52,6 +52,7 @@ class Node(msgspec.Struct):
     write_off_floor: int = 0  # copies below this were counted as gone, and may be in the way
     vouched: tuple[int, int] | None = None  # as in the latest OutputsVouched
     absent_s: float = 0
+    deletes_written_off_at: float | None = None
 
 
 class SiteFacts(msgspec.Struct):
@@ -70,6 +71,8 @@ class SiteFacts(msgspec.Struct):
     copies_listed: r.CopiesListed | None = None  # the latest
     in_fixed_order: list[int] = []  # campaigns
     split: dict[str, int] = {}  # as in the latest SplitChosen
+    tape_service: str = ""  # the one on duty, unless that has always been the first
+    read_floor: int = 0  # of its latest relief
 
 
 class Catalog:
@@ -108,6 +111,8 @@ class Catalog:
             r.ShareChanged: self._share_changed,
             r.WrittenOff: self._written_off,
             r.Absent: self._absent,
+            r.DeletesWrittenOff: self._deletes_written_off,
+            r.TapeRelieved: self._tape_relieved,
             r.NodeDraining: self._node_draining,
             r.OutputsMoved: self._outputs_moved,
             r.OutputsFlagged: self._outputs_flagged,
@@ -486,6 +491,12 @@ class Catalog:
 
     def _absent(self, record: r.Absent) -> None:
         self.site.nodes[record.node].absent_s = record.seconds
+
+    def _deletes_written_off(self, record: r.DeletesWrittenOff) -> None:
+        self.site.nodes[record.node].deletes_written_off_at = record.at
+
+    def _tape_relieved(self, record: r.TapeRelieved) -> None:
+        self.site.tape_service, self.site.read_floor = record.service, record.floor
 
     def _node_draining(self, record: r.NodeDraining) -> None:
         self.site.nodes[record.node].draining = record.draining

@@ -1,23 +1,29 @@
 """Barriers: waiting until the storage nodes have answered all that was sent to them before.
 
-No wait outlasts the node's usefulness. A node that is not up has its deletes lapse within seconds
-(`storage/lease.py`), and one that is down has no news that anything counts on.
+No wait outlasts the node's usefulness. One that is down has no news that anything counts on. And
+the copies that an absent node was told to delete are written off, since nobody can know whether it
+will: it may be stopped just short of the unlink. No clock bears on that but for when it is done.
 """
 
 import math
+from collections.abc import Callable
 
+from carousel.core.catalog import records as r
 from carousel.core.context import Context
+from carousel.core.interface import Peer
 from carousel.core.peers.node import LiveNode, Wait
 from carousel.protocol.storage import Barrier
 
 
 class Barriers:
-    def __init__(self, context: Context) -> None:
-        self._context = context
+    def __init__(self, context: Context, drop: Callable[[Peer], None]) -> None:
+        self._context, self._drop = context, drop
         self._waits: dict[int, Wait] = {}  # by the token of their barrier
         self._returned: list[LiveNode] = []  # in this step
 
-    def hello(self, node: LiveNode) -> None:
+    def hello(self, node: LiveNode, unsettled: bool) -> None:
+        """`unsettled`: it lists copies that are not staged, and may be unlinking them."""
+        node.fenced &= not unsettled
         self._returned.append(node)
 
     def passed(self, node: LiveNode, token: int) -> None:
@@ -56,16 +62,25 @@ class Barriers:
 
     def _excuse(self, node: LiveNode) -> None:
         context, presence = self._context, node.presence
-        lapsed_at = math.inf
-        if node.given_up or presence.absent_from < math.inf:
-            last_order_at = max(presence.since, presence.last_delete_at)
-            lapsed_at = last_order_at + context.durations.deletes_lapse_s
-        if node.facts.standing != "good":
-            lapsed_at = -math.inf
-        if context.now < lapsed_at:
-            context.wake(lapsed_at)
+        fences = [wait.since for wait in node.waits.values() if wait.fence]
+        fenced = node.facts.standing != "good"
+        # While the leader misses most nodes, it gives none up.
+        if fences and not fenced and (node.given_up or presence.absent_from < math.inf):
+            due_at = max(presence.since, min(fences)) if presence.answers else presence.since
+            due_at += context.durations.fence_s
+            if fenced := context.now >= due_at:
+                self._write_off_deletes(node)
+            else:
+                context.wake(due_at)
         node.waits = {
             token: wait
             for token, wait in node.waits.items()
-            if (context.now < lapsed_at if wait.fence else not node.given_up)
+            if not (fenced if wait.fence else node.given_up)
         }
+
+    def _write_off_deletes(self, node: LiveNode) -> None:
+        """Closing its connection saves most of those copies, and makes the node list them anew."""
+        if node.peer is not None:
+            self._drop(node.peer)
+        self._context.record(r.DeletesWrittenOff(self._context.now, node.facts.id))
+        node.fenced = True

@@ -24,12 +24,14 @@ class LiveNode:
     facts: Node
     presence: Presence
     granted_bytes: int = 0  # the share that the node is known to have in force
+    read_floor: int = 0  # likewise
     usable_bytes: int = 0  # what may be placed on it: 0 unless it is up, and not draining
     target_bytes: int = 0  # the share that it is heading for, whether or not it is here
     output_bytes: int = 0
     output_limit_bytes: int = 0
     output_full: bool = False
-    # It has passed a barrier in this term, so no earlier leader's delete can still take effect.
+    # No delete from an earlier connection is in doubt: it has passed a barrier since, or they have
+    # been written off.
     fenced: bool = False
     waits: dict[int, Wait] = field(default_factory=dict)  # by the token of a barrier that it owes
 

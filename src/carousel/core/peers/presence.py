@@ -1,7 +1,7 @@
-"""Whether a peer does its work: one machine for storage nodes, workers and the tape service.
+"""Whether a peer does its work: one machine for storage nodes, workers and tape services.
 
 The evidence is what each observer says. The leader knows whether a peer is connected, and whether
-it has fallen silent. Workers and the tape service complain of the storage nodes that fail them.
+it has fallen silent. Workers and tape services complain of the storage nodes that fail them.
 
 One rule weighs it all: **a finding against most of a kind is not believed**, and counts against
 the observer instead.
@@ -28,7 +28,7 @@ class State(IntEnum):
 
     UP = 0
     SUSPECT = 1  # it gets no new work, and nothing that it has is given up
-    DOWN = 2  # a storage node: the cluster carries on without its copies and its share
+    DOWN = 2  # the cluster does without its copies and its share, or its queue of reads
     EXPIRED = 3  # a storage node is written off, and a worker is forgotten
 
 
@@ -50,14 +50,22 @@ class Presence:
     silent: bool = False  # it keeps its connection, and does not answer the leader
     unheard_since: float = math.inf  # with no connection, or silent
     complaints: frozenset[str] = frozenset()  # its own, of storage nodes
+    disk_hangs: bool = False  # by its own word
     complaining_since: float = math.inf
-    cut_off: bool = False  # it complains of most of them
+    cut_off: bool = False  # it complains of most of them, or of its own disk
+    standby: bool = False  # a tape service that is not on duty
+    restarting: bool = False  # a storage node that has stopped in good order
     faulted_by: list["Presence"] = field(default_factory=list)  # the callers that are believed
     # The next two stand still, at infinity, while the leader is itself in doubt.
     absent_from: float = math.inf
     expires_at: float = math.inf
-    last_delete_at: float = -math.inf  # of those sent to it although it was not UP
     earlier_s: float = 0  # of an absence that counts towards the next, if that comes at once
+    # A peer that is slow only under load passes its probes as soon as it has no work.
+    strikes: int = 0  # how often it has been dropped for complaints, each time soon after the last
+    first_strike_at: float = math.inf
+    struck_by: list["Presence"] = field(default_factory=list)  # `faulted_by` at the latest
+    probation_s: float = 0  # for which it stays out once the complaints have ended
+    cleared_at: float = math.inf  # when they did
 
     @property
     def heard(self) -> bool:
@@ -68,34 +76,43 @@ class Presence:
     def answers(self) -> bool:
         return self.peer is not None and not self.silent
 
+    def flaps(self, now: float, durations: Durations) -> bool:
+        return self.strikes > 1 and (self.state is not UP or now - self.since <= durations.flap_s)
+
 
 class Presences:
     def __init__(self) -> None:
         self.of: dict[Kind, dict[str, Presence]] = {kind: {} for kind in Kind}
         self.at: dict[Peer, Presence] = {}
-        self._first_hello_s = math.inf
+        self._remount_s: float | None = None
         self.due_at = dict.fromkeys(Kind, math.inf)
         self._excused: Collection[str] = ()
         self._complainers: dict[Presence, None] = {}
 
-    def expect(self, name: str, now: float, absent_s: float, state: State = SUSPECT) -> Presence:
-        """A storage node that has yet to say hello. Earlier leaders missed it for `absent_s`."""
-        found = Presence(Kind.STORAGE, name, name, now, state, earlier_s=absent_s)
-        self.reconsider(Kind.STORAGE)
-        return self.of[Kind.STORAGE].setdefault(name, found)
+    def expect(self, kind: Kind, name: str, now: float, absent_s: float = 0) -> Presence:
+        """A peer that has yet to say hello. Earlier leaders missed it for `absent_s`."""
+        self.reconsider(kind)
+        return self.of[kind].setdefault(name, Presence(kind, name, name, now, earlier_s=absent_s))
 
     def excuse(self, names: Collection[str]) -> None:
         """These storage nodes may rightly be switched off."""
         self._excused = names
         self.reconsider(Kind.STORAGE)
 
-    def await_hellos(self, seconds: float) -> None:
-        """So long may a storage node take to find this leader, before reads go on without it."""
-        self._first_hello_s = seconds
+    def price_a_mount(self, seconds: float) -> None:
+        """Giving a peer up costs a mount and an unmount, so it is worth waiting as long for it."""
+        self._remount_s = seconds
         self.reconsider(Kind.STORAGE)
+        self.reconsider(Kind.TAPE)
 
-    def note_delete(self, presence: Presence, now: float) -> None:
-        presence.last_delete_at = now
+    def put_on_duty(self, name: str) -> None:
+        for service in self.of[Kind.TAPE].values():
+            service.standby = service.name != name
+        self.reconsider(Kind.TAPE)
+
+    def await_restart(self, peer: Peer) -> None:
+        self.at[peer].restarting = True
+        self.reconsider(Kind.STORAGE)
 
     def expire(self, presence: Presence) -> None:
         presence.state, presence.expires_at = EXPIRED, math.inf
@@ -115,6 +132,9 @@ class Presences:
         presence.peer = presence.last_peer = peer
         presence.connection, presence.silent, presence.unheard_since = connection, False, math.inf
         presence.state = min(presence.state, DOWN)
+        if presence.restarting:  # the time that it took is not held against it
+            presence.restarting, presence.absent_from, presence.earlier_s = False, math.inf, 0
+            presence.strikes, presence.probation_s, presence.since = 0, 0, now
         if kind is not Kind.STORAGE and presence.state is not UP:  # it brings no complaint yet
             _recover(presence, now)
         self.at[peer] = presence
@@ -136,16 +156,20 @@ class Presences:
             )
             self.reconsider(presence.kind)
 
-    def complain(self, peer: Peer, nodes: Collection[str], now: float) -> None:
+    def complain(
+        self, peer: Peer, nodes: Collection[str], now: float, own_disk: bool = False
+    ) -> None:
         caller = self.at[peer]
-        if caller.complaints != frozenset(nodes):
-            if caller.cut_off and not is_most(len(nodes), len(self.of[Kind.STORAGE])):
+        if (caller.complaints, caller.disk_hangs) != (frozenset(nodes), own_disk):
+            most = own_disk or is_most(len(nodes), len(self.of[Kind.STORAGE]))
+            if caller.cut_off and not most:
                 caller.complaining_since = now  # it is coming back, a few nodes at a time
-            caller.complaints, caller.cut_off = frozenset(nodes), False
-            caller.complaining_since = min(caller.complaining_since, now) if nodes else math.inf
-            if nodes:
+            caller.complaints, caller.disk_hangs, caller.cut_off = frozenset(nodes), own_disk, False
+            if nodes or own_disk:
+                caller.complaining_since = min(caller.complaining_since, now)
                 self._complainers[caller] = None
             else:
+                caller.complaining_since = math.inf
                 del self._complainers[caller]
             self.reconsider(Kind.STORAGE)
             self.reconsider(caller.kind)
@@ -162,11 +186,13 @@ class Presences:
         changes: list[tuple[Presence, State]] = []
         for kind in [kind for kind in kinds if self.due_at[kind] <= now]:
             members = list(self.of[kind].values())
-            sick, leader_in_doubt = self._diagnose(kind, members)
             self.due_at[kind] = math.inf
+            unheard, faulted, leader_in_doubt = self._diagnose(kind, members, now)
             for presence in members:
                 before = presence.state
-                if presence in sick:
+                if presence in unheard or presence in faulted:
+                    if before is UP:
+                        _suspect(presence, now, durations, presence not in unheard)
                     due_at = self._worsen(presence, now, durations, leader_in_doubt)
                     self.due_at[kind] = min(self.due_at[kind], due_at)
                 elif before is not UP:
@@ -177,14 +203,18 @@ class Presences:
                     del self.of[kind][presence.name]
         return changes
 
-    def _diagnose(self, kind: Kind, members: list[Presence]) -> tuple[set[Presence], bool]:
-        """Those that something is against, and whether the leader misses most of them."""
+    def _diagnose(
+        self, kind: Kind, members: list[Presence], now: float
+    ) -> tuple[set[Presence], set[Presence], bool]:
+        """Those that the leader finds against, those that callers do, and whether the leader
+        misses most.
+        """
         sick = {each for each in members if each.peer is None}
         serving = [
             each
             for each in members
             if each.state is not EXPIRED
-            and (each.peer is not None or each.name not in self._excused)
+            and (each.peer is not None or not (each.standby or each.name in self._excused))
         ]
         unheard = {each for each in serving if not each.answers}
         leader_in_doubt = is_most(len(unheard), len(serving))
@@ -196,22 +226,35 @@ class Presences:
                 {each for each in self._complainers if each.kind is kind and each.cut_off},
                 1,
             )
+        faulted |= self._on_probation(kind, members, faulted, now)
         lost = len(unheard | faulted)
-        if not is_most(lost, len(serving)) and len(serving) - lost >= least:
-            sick |= faulted
-        return sick, leader_in_doubt
+        believed = not is_most(lost, len(serving)) and len(serving) - lost >= least
+        return sick, faulted if believed else set(), leader_in_doubt
+
+    def _on_probation(
+        self, kind: Kind, members: list[Presence], faulted: set[Presence], now: float
+    ) -> set[Presence]:
+        held = set()
+        for each in members:
+            if each.probation_s and each.state is not UP:
+                each.cleared_at = math.inf if each in faulted else min(each.cleared_at, now)
+                if now < (ends_at := each.cleared_at + each.probation_s):
+                    held.add(each)
+                    self.due_at[kind] = min(self.due_at[kind], ends_at)
+        return held
 
     def _weigh_complaints(self, nodes: list[Presence]) -> set[Presence]:
-        """The storage nodes that most of the workers complain of, or the tape service."""
+        """The storage nodes that most of the workers complain of, or the tape service on duty."""
         answering = {node.name for node in nodes if node.answers}
         for caller in self._complainers:
-            caller.cut_off = is_most(len(caller.complaints & answering), len(answering))
-        believed = [each for each in self._complainers if each.answers and not each.cut_off]
+            failing = len(caller.complaints & answering)
+            caller.cut_off = caller.disk_hangs or is_most(failing, len(answering))
+        believed = list(filter(_is_witness, self._complainers))
         for node in nodes:
             node.faulted_by = [caller for caller in believed if node.name in caller.complaints]
         faulted = set()
         for kind in {caller.kind for caller in believed}:
-            callers = sum(each.answers and not each.cut_off for each in self.of[kind].values())
+            callers = sum(map(_is_witness, self.of[kind].values()))
             for node in nodes:
                 if is_most(sum(caller.kind is kind for caller in node.faulted_by), callers):
                     faulted.add(node)
@@ -221,32 +264,55 @@ class Presences:
         self, presence: Presence, now: float, durations: Durations, leader_in_doubt: bool
     ) -> float:
         """Move a sick peer on, and return when it is due to move again."""
-        is_node = presence.kind is Kind.STORAGE
-        if presence.state is UP:
-            if now - presence.since > durations.relapse_s:
-                presence.earlier_s = 0
-            presence.state, presence.since = SUSPECT, now
+        is_worker = presence.kind is Kind.WORKER
         # Giving up a node costs recalls and repairs. A whole pool of workers may simply have ended.
-        if presence.state is EXPIRED or presence.kind is Kind.TAPE or (is_node and leader_in_doubt):
+        if presence.state is EXPIRED or (leader_in_doubt and not is_worker):
             presence.absent_from = presence.expires_at = math.inf
             return math.inf
         if presence.absent_from == math.inf:
             presence.absent_from = now - presence.earlier_s
-        if presence.peer is not None:
+        if presence.peer is not None or presence.kind is Kind.TAPE:
             presence.expires_at = math.inf
         elif presence.expires_at == math.inf:
-            grace_s = durations.storage_grace_s if is_node else durations.worker_grace_s
+            grace_s = durations.worker_grace_s if is_worker else durations.storage_grace_s
             presence.expires_at = (now if presence.heard else presence.absent_from) + grace_s
-        patience_s = (
-            durations.down_s if presence.heard else min(durations.down_s, self._first_hello_s)
-        )
-        down_at = presence.absent_from + patience_s if is_node else math.inf
+        down_at = presence.absent_from + self._patience_s(presence, durations)
         if now >= presence.expires_at:
             presence.state = EXPIRED
             return now  # there is one fewer to count
         if now >= down_at:
             presence.state = DOWN
         return min(presence.expires_at, down_at if presence.state is SUSPECT else math.inf)
+
+    def _patience_s(self, presence: Presence, durations: Durations) -> float:
+        """Until it is DOWN."""
+        remount_s = self._remount_s
+        if presence.kind is Kind.WORKER:
+            return math.inf
+        if presence.kind is Kind.STORAGE and presence.heard:
+            worth_s = math.inf if presence.restarting else remount_s or 0
+            return max(durations.down_s, min(worth_s, durations.storage_grace_s))
+        # No read at all is ordered meanwhile.
+        worth_s = math.inf if remount_s is None else max(remount_s, durations.first_hello_s)
+        return min(durations.down_s, worth_s)
+
+
+def _is_witness(caller: Presence) -> bool:
+    return caller.answers and not (caller.cut_off or caller.standby)
+
+
+def _suspect(presence: Presence, now: float, durations: Durations, struck: bool) -> None:
+    """`struck`: for complaints, and not for silence."""
+    again = struck and presence.strikes > 0
+    if now - presence.since > (durations.flap_s if again else durations.relapse_s):
+        presence.earlier_s, again = 0, False
+    if again:
+        presence.strikes += 1
+        presence.probation_s = durations.probation.following(presence.probation_s)
+    else:
+        presence.strikes, presence.probation_s, presence.first_strike_at = int(struck), 0, now
+    presence.state, presence.since = SUSPECT, now
+    presence.struck_by, presence.cleared_at = presence.faulted_by, math.inf
 
 
 def _recover(presence: Presence, now: float) -> None:

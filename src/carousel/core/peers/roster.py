@@ -1,6 +1,7 @@
 """The storage nodes: their shares of the cap, their directory, and what the log keeps of them."""
 
 import math
+from collections.abc import Callable
 
 from carousel.core.catalog import records as r
 from carousel.core.catalog.state import Node
@@ -9,7 +10,7 @@ from carousel.core.interface import Peer
 from carousel.core.peers import shares
 from carousel.core.peers.barriers import Barriers
 from carousel.core.peers.node import LiveNode
-from carousel.core.peers.presence import EXPIRED, SUSPECT, Presence
+from carousel.core.peers.presence import EXPIRED, Kind, Presence
 from carousel.protocol.storage import (
     Address,
     Barrier,
@@ -22,11 +23,11 @@ from carousel.protocol.storage import (
 
 
 class Roster:
-    def __init__(self, context: Context) -> None:
+    def __init__(self, context: Context, drop: Callable[[Peer], None]) -> None:
         self._context = context
-        self.barriers = Barriers(context)
-        self._unconfirmed: dict[int, tuple[int, int]] = {}  # node id: the token and the share sent
-        self._told: dict[int, int] = {}  # node id: the share last sent on this connection
+        self.barriers = Barriers(context, drop)
+        self._unconfirmed: dict[int, tuple[int, SetShare]] = {}  # by node id, with its barrier
+        self._told: dict[int, SetShare] = {}  # by node id: the last on this connection
         self._changed = True
         context.nodes = list(map(self._expect, context.catalog.site.nodes))
         self._set_targets()
@@ -44,7 +45,7 @@ class Roster:
         context.node_at[peer] = node = self.node(hello.name)
         node.output_bytes, node.output_limit_bytes = hello.output_bytes, hello.output_limit_bytes
         node.output_full = hello.output_bytes >= hello.output_limit_bytes
-        self.barriers.hello(node)
+        self.barriers.hello(node, bool(hello.arriving))
         self._changed = True
 
     def gone(self, peer: Peer) -> None:
@@ -77,10 +78,11 @@ class Roster:
 
     def barrier_passed(self, peer: Peer, passed: BarrierPassed) -> None:
         node = self._context.node_at[peer]
-        token, share_bytes = self._unconfirmed.get(node.facts.id, (0, 0))
+        token, told = self._unconfirmed.get(node.facts.id, (0, SetShare(0)))
         self.barriers.passed(node, passed.token)
         if passed.token == token:
-            self._confirmed(node, share_bytes, passed.buffer_bytes)
+            node.read_floor = told.read_floor
+            self._confirmed(node, told.share_bytes, passed.buffer_bytes)
 
     def applied(self, record: r.Record) -> None:
         nodes, known = self._context.nodes, self._context.catalog.site.nodes
@@ -88,6 +90,7 @@ class Roster:
             nodes.extend(map(self._expect, known[len(nodes) :]))
             self._set_targets()
             self._changed = True
+        self._changed |= isinstance(record, r.TapeRelieved)
         if isinstance(record, r.WrittenOff):
             node = nodes[record.node]
             self._context.presences.expire(node.presence)
@@ -105,10 +108,11 @@ class Roster:
         return self.directory != before
 
     def _expect(self, facts: Node) -> LiveNode:
-        context, state = self._context, SUSPECT if facts.standing == "good" else EXPIRED
-        return LiveNode(
-            facts, context.presences.expect(facts.name, context.now, facts.absent_s, state)
-        )
+        context = self._context
+        presence = context.presences.expect(Kind.STORAGE, facts.name, context.now, facts.absent_s)
+        if facts.standing != "good":
+            context.presences.expire(presence)
+        return LiveNode(facts, presence)
 
     def _directory(self) -> Directory:
         return Directory([_address(n) for n in self._context.nodes if n.facts.standing == "good"])
@@ -116,6 +120,8 @@ class Roster:
     def _note_absence(self, node: LiveNode) -> None:
         """So that the next leader does not begin its patience anew."""
         context = self._context
+        if node.presence.restarting:
+            return
         absent_s = max(context.now - node.presence.absent_from, 0)
         if absent_s != node.facts.absent_s and (absent_s or not node.away):
             context.record(r.Absent(context.now, node.facts.id, absent_s))
@@ -139,11 +145,11 @@ class Roster:
         if facts.share_bytes < node.target_bytes and spare_bytes > 0:
             share_bytes = min(node.target_bytes, facts.share_bytes + spare_bytes)
             context.record(r.ShareChanged(context.now, facts.id, share_bytes))
-        share_bytes = min(facts.share_bytes, node.target_bytes)
-        if self._told.get(facts.id) != share_bytes:
+        order = SetShare(min(facts.share_bytes, node.target_bytes), context.catalog.site.read_floor)
+        if self._told.get(facts.id) != order:
             token = context.new_id()
-            self._told[facts.id], self._unconfirmed[facts.id] = share_bytes, (token, share_bytes)
-            context.send(node.peer, SetShare(share_bytes))
+            self._told[facts.id], self._unconfirmed[facts.id] = order, (token, order)
+            context.send(node.peer, order)
             context.send(node.peer, Barrier(token))
 
     def _confirmed(self, node: LiveNode, share_bytes: int, buffer_bytes: int) -> None:

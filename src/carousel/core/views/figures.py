@@ -20,6 +20,7 @@ from carousel.core.plan.progress import Progress
 from carousel.core.tasks.attempts import NOT_STARTED, Pool, TaskQueue
 from carousel.core.views.alarms import alarms
 from carousel.core.views.observed import Observed
+from carousel.core.views.peers import tape_services
 from carousel.core.views.stalls import Stalls, committed
 from carousel.core.views.unknowns import why_unknown
 from carousel.core.views.why import why
@@ -406,6 +407,7 @@ class Figures:
         closed = self._of.media.unreadable | site.held_cartridges
         return s.TapeStatus(
             connected=visits.peer is not None,
+            services=tape_services(self._context),
             drives=drives,
             drive_limit=site.drive_limit,
             queue=[
@@ -476,6 +478,7 @@ class Figures:
             buffer_bytes=used_bytes,
             output_bytes=node.output_bytes,
             output_limit_bytes=node.output_limit_bytes,
+            deletes_written_off_at=facts.deletes_written_off_at,
         )
 
 

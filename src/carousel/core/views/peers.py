@@ -7,9 +7,12 @@ from carousel.core.context import Context
 from carousel.core.peers.node import LiveNode
 from carousel.core.peers.presence import UP, Kind, Presence
 from carousel.protocol.alarms import Alarm
+from carousel.protocol.status import TapeServiceStatus
+from carousel.protocol.tape import TAPE
 from carousel.units import count, duration
 
 MAX_NAMED = 5
+HELPS = ("carousel status --all",)
 
 
 def absence(context: Context, node: LiveNode) -> str:
@@ -30,20 +33,53 @@ def absence(context: Context, node: LiveNode) -> str:
     return f"storage node {name}, which is written off in {left} unless it returns"
 
 
+def tape_services(context: Context) -> list[TapeServiceStatus]:
+    return [
+        TapeServiceStatus(
+            name=each.name,
+            state="away" if each.state is not UP else "standby" if each.standby else "on_duty",
+        )
+        for each in context.presences.of[Kind.TAPE].values()
+    ]
+
+
 def alarms(context: Context, workers: Iterable[Presence]) -> Iterator[Alarm]:
     """`workers` are those that have not said that they are leaving."""
     before, of = context.now - context.durations.peer_alarm_s, context.presences.of
     for node in context.nodes:
         if alarm := _of_node(context, node, before):
             yield alarm
-    callers = [*of[Kind.TAPE].values(), *workers]
-    if cut_off := [each for each in callers if each.cut_off and each.complaining_since < before]:
+    yield from _of_tape(context, list(of[Kind.TAPE].values()), before)
+    workers, now, durations = list(workers), context.now, context.durations
+    stuck = [w for w in workers if w.cut_off and w.complaining_since < before]
+    if hung := [each for each in stuck if each.disk_hangs]:
+        message = f"the scratch disk hangs for {_named(hung)}"
+        yield Alarm("node_out_of_reach", "scratch", message, HELPS)
+    stuck += [w for w in workers if w.flaps(now, durations) and w.first_strike_at < before]
+    if cut_off := [each for each in stuck if not each.disk_hangs]:
         message = f"most storage nodes are too slow for {_named(cut_off)}, or cut off"
-        yield Alarm("node_out_of_reach", "callers", message, ("carousel status --all",))
-    lost = [each for each in callers if each.unheard_since < before]
-    if lost := [each for each in lost if each.kind is Kind.WORKER or each.peer is not None]:
+        yield Alarm("node_out_of_reach", "callers", message, HELPS)
+    if lost := [each for each in workers if each.unheard_since < before]:
         message = f"the leader hears nothing from {_named(lost)}"
-        yield Alarm("node_out_of_reach", "leader", message, ("carousel status --all",))
+        yield Alarm("node_out_of_reach", "leader", message, HELPS)
+
+
+def _of_tape(context: Context, services: list[Presence], before: float) -> Iterator[Alarm]:
+    """A lone service with no connection has `tape_down`."""
+    relief = next((each for each in services if each.answers and not each.standby), None)
+    for service in services:
+        flaps = service.flaps(context.now, context.durations) and service.first_strike_at < before
+        unheard_since = service.unheard_since if service.heard else service.since
+        if flaps or (service.cut_off and service.complaining_since < before):
+            message = f"most storage nodes are too slow for {_named([service])}, or cut off"
+        elif unheard_since < before and (service.peer is not None or len(services) > 1):
+            message = f"the leader hears nothing from {_named([service])}"
+        else:
+            continue
+        if relief and service.standby:
+            message += f"; {relief.name} is on duty"
+        start = "carousel tape" + f" {service.name}" * (service.name != TAPE)
+        yield Alarm("node_out_of_reach", service.name, message, HELPS if service.peer else (start,))
 
 
 def _of_node(context: Context, node: LiveNode, before: float) -> Alarm | None:
@@ -56,10 +92,17 @@ def _of_node(context: Context, node: LiveNode, before: float) -> Alarm | None:
     if node.away and lasting and not presence.answers:
         message = f"the leader hears nothing from {absence(context, node)}"
         return Alarm("storage_away", name, message, (f"carousel storage {name}",))
-    if presence.answers and any(each.complaining_since < before for each in presence.faulted_by):
+    accused = any(each.complaining_since < before for each in presence.faulted_by)
+    if accused and presence.answers and presence.since < before:
         message = absence(context, node).replace(", which", "", 1)
         message += "; the cluster carries on without it" * node.away
-        return Alarm("node_out_of_reach", name, message, ("carousel status --all",))
+        return Alarm("node_out_of_reach", name, message, HELPS)
+    if presence.flaps(context.now, context.durations) and presence.first_strike_at < before:
+        message = (
+            f"storage node {name} is too slow for {_named(presence.struck_by)} whenever it has "
+            f"work, and has been dropped {presence.strikes} times in a row"
+        )
+        return Alarm("node_out_of_reach", name, message, HELPS)
     return None
 
 
@@ -68,4 +111,6 @@ def _named(callers: Iterable[Presence]) -> str:
     hosts = sorted({each.host for each in callers if each.kind is Kind.WORKER})
     names = ", ".join(hosts[:MAX_NAMED]) + ", ..." * (len(hosts) > MAX_NAMED)
     parts = [f"the workers on {count(len(hosts), 'host')} ({names})"] * bool(hosts)
-    return " and ".join(parts + [each.host for each in callers if each.kind is Kind.TAPE])
+    services = [each.name for each in callers if each.kind is Kind.TAPE]
+    parts += ["the tape service" + f" {name}" * (name != TAPE) for name in services]
+    return " and ".join(parts)

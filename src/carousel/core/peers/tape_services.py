@@ -1,0 +1,57 @@
+"""The tape services: one is on duty and gets every read, and the others stand by.
+
+Reads are soft state, so relief is no more than a restart of the service with an empty queue. One
+that goes on reading after it was relieved can only waste a drive: the nodes refuse its copies.
+"""
+
+from msgspec.structs import replace
+
+from carousel.core.catalog import records as r
+from carousel.core.context import Context
+from carousel.core.interface import Peer
+from carousel.core.peers.presence import DOWN, UP, Kind, Presence
+from carousel.protocol.tape import TakeBack, TapeHello, TapeReport
+
+
+class TapeServices:
+    def __init__(self, context: Context) -> None:
+        self._context = context
+        self._standbys: dict[Peer, TapeHello] = {}  # what each would say in a hello now
+        names, recorded = context.settings.tape_services, context.catalog.site.tape_service
+        expected = [context.presences.expect(Kind.TAPE, name, context.now) for name in names]
+        self.on_duty: Presence = expected[names.index(recorded) if recorded in names else 0]
+        context.presences.put_on_duty(self.on_duty.name)
+
+    def hello(self, peer: Peer, hello: TapeHello) -> bool:
+        """Whether it is on duty. If not, it gives up what it had queued."""
+        context = self._context
+        context.presences.price_a_mount(hello.timing.mount_s + hello.timing.unmount_s)
+        context.presences.put_on_duty(self.on_duty.name)
+        if hello.name == self.on_duty.name:
+            return True
+        self._standbys[peer] = replace(hello, visits=[])
+        if copies := [read.copy for visit in hello.visits for read in visit.reads]:
+            context.send(peer, TakeBack(copies))  # once the log shows that this is the leader
+        return False
+
+    def report(self, peer: Peer, report: TapeReport) -> bool:
+        """Whether it is on duty."""
+        if hello := self._standbys.get(peer):
+            hello.drives = list({d.drive: d for d in (*hello.drives, *report.drives)}.values())
+            if report.obstacles is not None:
+                hello.obstacles = report.obstacles
+        return hello is None
+
+    def gone(self, peer: Peer) -> None:
+        self._standbys.pop(peer, None)
+
+    def relieve(self) -> tuple[Peer, TapeHello] | None:
+        """If the one on duty is down, turn to a standby that is up, and return its hello."""
+        context = self._context
+        for peer in self._standbys if self.on_duty.state is DOWN else ():
+            if (relief := context.presences.at[peer]).state is UP and relief.answers:
+                self.on_duty = relief
+                context.presences.put_on_duty(relief.name)
+                context.record(r.TapeRelieved(context.now, relief.name, context.next_id))
+                return peer, self._standbys.pop(peer)
+        return None

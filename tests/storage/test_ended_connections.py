@@ -1,0 +1,52 @@
+"""A delete is valid only on the connection that carried it (promise 1)."""
+
+import os
+import socket
+import threading
+
+import pytest
+
+from carousel.protocol import storage as m
+from tests.storage.rig import read_of, rig_of
+from tests.storage.test_buffer import both_sizes
+from tests.support.sites import make_site, until
+
+
+@pytest.fixture
+async def rig(tmp_path):
+    async with rig_of(make_site(tmp_path / "cluster", storage=2)) as rig:
+        yield rig
+
+
+@both_sizes
+async def test_a_copy_stays_if_the_connection_ends_while_the_disk_hangs(rig, monkeypatch, data):
+    await rig.tape.deliver(read_of(1, data), data)
+    hanging, thawed, old = threading.Event(), threading.Event(), rig.peer("s1")
+    monkeypatch.setattr(os, "utime", lambda path: (hanging.set(), thawed.wait(30)))
+    await until(lambda: rig.staged() == [1])
+    rig.send(m.Delete([1]))
+    await until(hanging.is_set)
+    rig.leader.hub.drop(old)
+    await until(lambda: rig.peer("s1") not in (old, None))
+    assert [copy.copy for copy in rig.hello().arriving] == [1]
+    thawed.set()
+    await until(lambda: rig.staged() == [1, 1])
+    assert len(rig.buffer_files()) == 1 and not rig.removed()
+    rig.send(m.Delete([1]))
+    await until(lambda: rig.removed() == [1])
+
+
+async def test_a_node_that_wakes_to_a_delete_on_a_closed_connection_keeps_the_copy(rig):
+    """The close is behind the delete in its socket, and has yet to be read."""
+    await rig.tape.deliver(read_of(1, b"x"), b"x")
+    old = rig.peer("s1")
+    connection = rig.leader.hub._connections[old]
+    connection.outbox.put(m.Delete([1]))
+    await connection.outbox._socket.send_bytes(connection.outbox._next_frame())
+    with socket.socket(
+        fileno=os.dup(connection.transport.get_extra_info("socket").fileno())
+    ) as raw:
+        raw.shutdown(socket.SHUT_WR)
+    await until(lambda: rig.peer("s1") not in (old, None))
+    await rig.listing("s1")
+    assert len(rig.buffer_files()) == 1 and not rig.removed()

@@ -1,0 +1,33 @@
+"""Which deletes a durable record has written off. Each may still take effect, at any time."""
+
+from carousel.core.catalog import records as r
+from carousel.core.interface import Ready
+from carousel.protocol.storage import Delete
+from tests.trials.books import Books
+
+Moment = tuple[int, int]  # a leader's epoch, and a count of steps
+
+
+class Fences:
+    def __init__(self, books: Books) -> None:
+        self._books, self._steps = books, 0
+        self._ordered: dict[int, Moment] = {}  # each copy's latest delete
+        self._decided: dict[tuple[int, float], Moment] = {}
+        self._durable: dict[str, Moment] = {}  # by node
+
+    def decided(self, epoch: int, ready: Ready) -> None:
+        self._steps += 1
+        moment = epoch, self._steps
+        for record in ready.records:
+            if isinstance(record, r.DeletesWrittenOff):
+                self._decided[record.node, record.at] = moment
+        for _, message in ready.eager + ready.sends:
+            for copy in message.copies if isinstance(message, Delete) else ():
+                self._ordered[copy] = max(self._ordered.get(copy, moment), moment)
+
+    def durable(self, record: r.Record) -> None:
+        if isinstance(record, r.DeletesWrittenOff):
+            self._durable[self._books.nodes[record.node]] = self._decided[record.node, record.at]
+
+    def cover(self, node: str, copy: int) -> bool:
+        return self._ordered[copy] < self._durable.get(node, (0, 0))
