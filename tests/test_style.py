@@ -18,8 +18,8 @@ IMPURE = {
 # Each imports only from those before it. docs/architecture.md lists them in this order.
 LAYERS = [
     "errors", "units", "backoff", "files", "waits", "lane", "pages", "streams", "eventlog",
-    "protocol", "core", "inputs", "config", "net", "web", "consensus", "coordinator", "storage",
-    "tape", "worker", "client", "site", "sim", "rehearsal", "demo", "cli", "__main__",
+    "locality", "protocol", "core", "inputs", "config", "net", "web", "consensus", "coordinator",
+    "storage", "tape", "worker", "client", "site", "sim", "rehearsal", "demo", "cli", "__main__",
 ]  # fmt: skip
 
 

@@ -3,7 +3,6 @@
 import pytest
 
 from carousel.coordinator.pacing import (
-    LATEST_STEP_S,
     LONGEST_PERIOD_S,
     STALE_S,
     THREAD_SHARE,
@@ -33,18 +32,16 @@ def test_a_step_gives_way_to_an_append_but_not_for_long():
     now = 0.0
     pacer = Pacer(now, lambda: now)
     pacer.appending(now)
-    assert not pacer.gives_way(now, has_intake=False)  # a leader with time to spare
+    assert not pacer.gives_way(now)  # a leader with time to spare
     for _ in range(10):
         now += 1
         pacer.stepping(now)
 
     pacer.appending(now)
-    assert pacer.gives_way(now + LONGEST_PERIOD_S / 2, has_intake=False)
-    assert not pacer.gives_way(now + LONGEST_PERIOD_S, has_intake=False)
-    assert pacer.gives_way(now + LONGEST_PERIOD_S, has_intake=True)
-    assert not pacer.gives_way(now + LATEST_STEP_S, has_intake=True)
+    assert pacer.gives_way(now + LONGEST_PERIOD_S / 2)
+    assert not pacer.gives_way(now + LONGEST_PERIOD_S)
     pacer.appended()
-    assert not pacer.gives_way(now, has_intake=True)
+    assert not pacer.gives_way(now)
 
 
 def test_a_leader_that_has_stopped_stepping_is_not_busy():
@@ -59,7 +56,7 @@ def test_a_leader_that_has_stopped_stepping_is_not_busy():
 @pytest.mark.parametrize(("busy", "share"), [(True, THREAD_SHARE), (False, 1)])
 def test_a_thread_rests_only_beside_a_busy_loop(busy, share):
     spent = [0.0]
-    rest = Rests(lambda: busy, lambda: sum(spent), spent.append)
+    rest = Rests(lambda: busy, lambda: spent[0], spent.append)
     for _ in range(1_000):
         spent[0] += 0.001
         rest()

@@ -56,12 +56,14 @@ def simulate(
     Exits with 0 if every task committed, and 1 if a campaign was refused or could not finish.
     """
     from carousel.errors import BadInput
+    from carousel.locality import heap
     from carousel.sim import policies, summary, world
     from carousel.sim.scenario import load
 
     if report and (report.is_dir() or not report.parent.is_dir()):
         raise BadInput(f"cannot write {report}: name a file in a folder that exists")
     loaded = load(scenario)
+    heap.reuse_warm_blocks()
     run = world.simulate(loaded, policies.POLICIES[policy], trace, seed, tick, storage_nodes)
     if report:
         summary.draw(report, loaded, run, policy)

@@ -24,7 +24,7 @@ from carousel.core.catalog import records as r
 from carousel.core.catalog.state import Catalog
 from carousel.core.durations import Durations
 from carousel.core.engine import Engine
-from carousel.core.interface import Job, Lookup, Peer, Settings
+from carousel.core.interface import Job, Lookup, News, Peer, Ready, Settings
 from carousel.core.outbox import Outbox
 from carousel.core.scheduler import Scheduler
 from carousel.errors import CarouselError, Unavailable
@@ -45,12 +45,13 @@ JOB_THREADS = 2
 # An append takes some turns of the loop for each reply. With a step in every turn, a busy leader's
 # appends took a second each.
 TURNS_PER_STEP = 8
-# A step takes in messages for this long, and acts on them for a few times longer. The rest wait,
-# since a flood that kept the loop from the heartbeats of the log would cost the leader its term.
-MAX_INTAKE_S = 0.015
-# While a step gives way to an append, it takes in messages by slices, and up to a larger total: a
-# leader with a backlog must not idle through the append.
-INTAKE_SLICE_S, MAX_SLICED_INTAKE_S = 0.001, 0.03
+# News is taken in by slices, one in each turn of the loop, since a flood that kept the loop from
+# the heartbeats of the log would cost the leader its term. A slice is as long as the rest of the
+# last turn, within these bounds: while hundreds of links open at once, turns are slow.
+MIN_SLICE_S, MAX_SLICE_S = 0.001, 0.05
+BREATH_S = 0.01  # after a longer slice, such as a full node's hello, for requests that take turns
+JUDGED_AT_ONCE = 16  # messages, at least, unless a step comes first
+GIVE_WAY_S = 0.002  # between a step's looks at the append that it waits for
 # An append costs as much as fifty commits, so a busy leader pauses after each, by its size.
 APPEND_PAUSE_S_PER_BYTE = 1e-6
 MIN_APPEND_PAUSE_S, MAX_APPEND_PAUSE_S = 0.002, 0.02
@@ -73,8 +74,9 @@ class Leader:
         self._loop = asyncio.get_running_loop()
         self.replica, self.catalog, self.term = replica, replica.catalog, term
         self.engine = Engine(replica.catalog, settings, term.epoch, self.now(), Scheduler)
-        self.hub = RelayingHub(site, term.epoch, self._hear, self._hear)
-        self._inbox: deque[tuple[Peer, list[Message] | None]] = deque()  # None: the peer has gone
+        self.hub = RelayingHub(site, term.epoch, self._note, self._note, self._hear)
+        self._inbox: deque[Callable[[], None]] = deque()  # each adds to `_news`
+        self._news: News = []
         self._checkpoints = Checkpoints(replica, term, offload, self._seal)
         self._threads = ThreadPoolExecutor(JOB_THREADS, "core-job")
         self._outbox = Outbox(
@@ -93,7 +95,7 @@ class Leader:
         self._requests = itertools.count()
         self._replies: dict[int, asyncio.Future[Outcome]] = {}
         self._step_due = False
-        self._intake_s = 0.0  # spent for the next step
+        self._step_begun = False  # some of its records are in the batch already
         self._pacer = Pacer(self.now())
         self._alarm_at = 0.0
         self._alarm: asyncio.TimerHandle | None = None
@@ -180,9 +182,34 @@ class Leader:
             except Exception as bug:
                 self.ended.set_exception(bug)
 
-    def _hear(self, peer: Peer, messages: list[Message] | None = None) -> None:
-        self._inbox.append((peer, messages))
+    def _hear(self, news: Callable[[], None]) -> None:
+        if not self._inbox:
+            self._loop.call_soon(self._guarded, self._take_in, self.now())
+        self._inbox.append(news)
+
+    def _take_in(self, waiting_since: float) -> None:
+        """Each result is decoded, judged, encoded and freed before it has left the cache."""
+        inbox, unjudged = self._inbox, 0
+        now = began = self.now()
+        until = now + min(max(now - waiting_since, MIN_SLICE_S), MAX_SLICE_S)
+        while inbox and now < until:
+            inbox[0]()
+            inbox.popleft()
+            unjudged += len(self._news)
+            self.engine.receive_all(now, self._news)
+            self._news.clear()
+            if unjudged >= JUDGED_AT_ONCE:
+                unjudged, self._step_begun = 0, True
+                self._outbox.carry_out(Ready(self.engine.judge(now)))
+            now = self.now()
+        if inbox and now - began > MAX_SLICE_S:
+            self._loop.call_later(BREATH_S, self._guarded, self._take_in, now)
+        elif inbox:
+            self._loop.call_soon(self._guarded, self._take_in, now)
         self._step_soon()
+
+    def _note(self, peer: Peer, messages: list[Message] | None = None) -> None:
+        self._news.append((peer, messages))
 
     def _step_soon(self, *, paced: bool = True) -> None:
         if not self._step_due:
@@ -195,44 +222,26 @@ class Leader:
     def _step_after(self, turns: int) -> None:
         if turns:
             self._loop.call_soon(self._step_after, turns - 1)
-        elif self._pacer.gives_way(self.now(), self._has_intake()) and not self.ended.done():
-            if self._has_intake():
-                self._guarded(self._take_in, INTAKE_SLICE_S)
-            rest_s = 0 if self._has_intake() else INTAKE_SLICE_S
-            self._loop.call_later(rest_s, self._step_after, TURNS_PER_STEP)
+        elif self._pacer.gives_way(self.now()) and not self.ended.done():
+            self._loop.call_later(GIVE_WAY_S, self._step_after, 0)
         else:
             self._step_due = False
             self._guarded(self._step)
 
     def _step(self) -> None:
         self._pacer.stepping(self.now())
-        self._take_in(MAX_INTAKE_S - self._intake_s)
-        self._intake_s = 0
+        self._step_begun = False
         ready = self.engine.step(self.now())
         self._outbox.carry_out(ready)
         if self._outbox.append_due:
             self._append_due.set()
-        if self._inbox or ready.wake_at <= self.now():  # it has left work undone
+        if ready.wake_at <= self.now():  # it has left work undone
             self._step_soon(paced=False)
         elif ready.wake_at < (self._alarm_at if self._alarm else float("inf")):
             if self._alarm:
                 self._alarm.cancel()
             self._alarm = self._loop.call_later(max(ready.wake_at - self.now(), 0), self._ring)
             self._alarm_at = ready.wake_at
-
-    def _has_intake(self) -> bool:
-        return bool(self._inbox) and self._intake_s < MAX_SLICED_INTAKE_S
-
-    def _take_in(self, most_s: float) -> None:
-        now = began = self.now()
-        while self._inbox and now - began < most_s:
-            peer, messages = self._inbox.popleft()
-            if messages is None:
-                self.engine.gone(now, peer)
-            else:
-                self.engine.receive(now, peer, messages)
-            now = self.now()
-        self._intake_s += now - began
 
     def _ring(self) -> None:
         self._alarm = None
@@ -274,7 +283,8 @@ class Leader:
     async def _append_forever(self) -> None:
         replica = self.replica
         while await self._append_due.wait():
-            if self.engine.context.ready.records:  # the batch must have all that the catalog has
+            # The batch must have all that the catalog has, and only whole steps.
+            if self._step_begun or self.engine.context.ready.records:
                 self._guarded(self._step)
             if self.ended.done():
                 await self.ended

@@ -9,6 +9,7 @@ import ctypes
 import gc
 import re
 import sys
+import time
 from pathlib import Path
 
 import pyarrow as pa
@@ -18,7 +19,8 @@ import pyarrow as pa
 GC_THRESHOLDS = (2_000_000, 2**30, 2**30)
 FULL_GC_S = 3_600
 
-COLLAPSE_S = 2
+COLLAPSE_S, LATEST_COLLAPSE_S = 2, 60
+GROWTH = 1.1
 MIN_COLLAPSE_KB = 8 * 1024
 MIN_RESIDENT_SHARE = 3 / 4  # a huge page takes memory for its holes too
 _MADV_COLLAPSE = 25  # Linux 6.1. An older kernel refuses it, and the leader is slower
@@ -42,10 +44,20 @@ async def collect_garbage() -> None:
 
 async def keep_pages_huge() -> None:
     """Python takes its memory in pieces too small for the kernel to give it huge pages unasked."""
-    while True:
+    least_kb, at = 0, time.monotonic()
+    while sys.platform == "linux":
         await asyncio.sleep(COLLAPSE_S)
-        if sys.platform == "linux":
+        resident_kb = _resident_kb()
+        least_kb = min(least_kb, resident_kb)
+        # A look at the mappings costs 2% of a core, so it waits until there are new ones.
+        if resident_kb > GROWTH * least_kb or time.monotonic() > at + LATEST_COLLAPSE_S:
             await asyncio.to_thread(_collapse)
+            least_kb, at = _resident_kb(), time.monotonic()
+    await asyncio.Future()
+
+
+def _resident_kb() -> int:
+    return int(Path("/proc/self/status").read_text().partition("RssAnon:")[2].split()[0])
 
 
 def dense_ranges(smaps: bytes) -> list[tuple[int, int]]:

@@ -24,6 +24,7 @@ from carousel.coordinator.replica import Replica
 from carousel.coordinator.uploads import Uploads
 from carousel.coordinator.watch import Watch
 from carousel.errors import Forbidden, Unavailable
+from carousel.locality import heap, prefetch
 from carousel.net import http, security
 from carousel.net.relay import Relay
 from carousel.net.security import Identity
@@ -108,6 +109,8 @@ class Coordinator:
 async def run(site: Site, name: str, data: Path) -> None:
     sys.setswitchinterval(SWITCH_INTERVAL_S)
     memory.return_freed_columns()
+    if not (heap.reuse_warm_blocks() and prefetch.NATIVE):
+        log.warning("a C module is missing or cannot load, so each commit costs a quarter more")
     with files.locked(data):
         await _serve(site, name, data)
 

@@ -5,8 +5,7 @@ hundreds. A leader that stepped whenever it had news would fill its core at any 
 its loop is, the longer news gathers. A leader with time to spare does not wait at all.
 
 An append needs the loop about five times, and each time would wait behind one of those large steps.
-So they give way to it while they have news to take in. They idle for it for one period at most,
-since a slow log must not stop dispatch.
+So they give way to it, but for one period at most, since a slow log must not stop dispatch.
 """
 
 import time
@@ -16,13 +15,10 @@ from collections.abc import Callable
 IDLE_SHARE, BUSY_SHARE = 0.4, 0.6
 LONGEST_PERIOD_S = 0.04
 WINDOW_S = 0.25  # over which the share is measured
-# No step gives way for longer than this after the last one began. While hundreds of links open at
-# once, a turn of the loop is slow, and slices between turns would take in next to nothing.
-LATEST_STEP_S = 0.15
 STALE_S = 1  # a leader that has not stepped for this long is idle, or has been deposed
 # Beside a busy loop, a thread works for a turn, and has this share of the time.
-THREAD_TURN_S, THREAD_SHARE = 0.002, 1 / 10
-LONGEST_REST_S = 0.1
+THREAD_TURN_S, THREAD_SHARE = 0.002, 1 / 30
+LONGEST_REST_S = 0.1  # before it looks whether the loop is still busy
 
 
 class Pacer:
@@ -42,12 +38,10 @@ class Pacer:
     def appended(self) -> None:
         self._appending_since = None
 
-    def gives_way(self, now: float, has_intake: bool) -> bool:
+    def gives_way(self, now: float) -> bool:
         """Whether a step that is due should wait for the append in flight."""
         since = self._appending_since
-        if since is None or now >= self._stepped_at + LATEST_STEP_S:
-            return False
-        return has_intake or now < since + self._period_s
+        return since is not None and now < since + self._period_s
 
     def stepping(self, now: float) -> None:
         self._stepped_at = now
@@ -74,15 +68,19 @@ class Rests:
     def __init__(
         self,
         busy: Callable[[], bool],
-        clock: Callable[[], float] = time.monotonic,
+        cpu_s: Callable[[], float] = time.thread_time,
         sleep: Callable[[float], None] = time.sleep,
     ) -> None:
-        self._busy, self._clock, self._sleep = busy, clock, sleep
-        self._working_since = clock()
+        self._busy, self._cpu_s, self._sleep = busy, cpu_s, sleep
+        self._rested_at: float | None = None  # by the thread's own clock
 
     def __call__(self) -> None:
-        worked_s = self._clock() - self._working_since
-        if worked_s >= THREAD_TURN_S:
-            if self._busy():
-                self._sleep(min(worked_s * (1 / THREAD_SHARE - 1), LONGEST_REST_S))
-            self._working_since = self._clock()
+        now = self._cpu_s()
+        if self._rested_at is None:
+            self._rested_at = now
+        elif now - self._rested_at >= THREAD_TURN_S:
+            owed_s = (now - self._rested_at) * (1 / THREAD_SHARE - 1)
+            while owed_s > 0 and self._busy():
+                self._sleep(min(owed_s, LONGEST_REST_S))
+                owed_s -= LONGEST_REST_S
+            self._rested_at = self._cpu_s()

@@ -14,7 +14,7 @@ from carousel.core.catalog.bulk import FileBatch, TaskBatch
 from carousel.core.catalog.campaign import Campaign
 from carousel.core.catalog.state import Catalog
 from carousel.core.context import Context, Scheduling
-from carousel.core.interface import Job, Lookup, Peer, Ready, Settings
+from carousel.core.interface import Job, Lookup, News, Peer, Ready, Settings
 from carousel.core.outputs import deletion
 from carousel.core.outputs.keeper import OutputKeeper
 from carousel.core.peers.presence import Kind, Presence, State
@@ -25,6 +25,7 @@ from carousel.core.people.notices import HookCommand, Notices
 from carousel.core.people.tokens import Change, TokenCommand, Tokens
 from carousel.core.tasks.commits import Judge
 from carousel.errors import CarouselError
+from carousel.locality import prefetch
 from carousel.protocol import relay, storage, tape, worker
 from carousel.protocol.base import Message
 from carousel.protocol.commands import CampaignSpec, Command, DeleteOutputs, Outcome, Redo
@@ -90,6 +91,17 @@ class Engine(Generic[S]):
             if peer not in self._dropped:
                 route = self._routes.get(type(message)) or self.outputs.receive
                 route(peer, message)
+
+    def receive_all(self, now: float, news: News) -> None:
+        """Like `receive` or `gone` for each in turn, but quicker."""
+        if len(news) >= prefetch.LEAST_BATCH:
+            firsts = [(peer, messages[0]) for peer, messages in news if messages]
+            self.scheduler.expect([(p, m) for p, m in firsts if type(m) is worker.Report])
+        for peer, messages in news:
+            if messages is None:
+                self.gone(now, peer)
+            else:
+                self.receive(now, peer, messages)
 
     def gone(self, now: float, peer: Peer) -> None:
         self.context.now = now
@@ -206,13 +218,26 @@ class Engine(Generic[S]):
             outcome = deletion.delete(self.context, command, outputs)
             self.context.ready.replies.append((request, outcome))
 
+    def judge(self, now: float) -> list[r.Record]:
+        """Begin a step early, while the results that have come are still in the processor's cache.
+
+        Return the records so far. They go into the same append as the rest of the step's.
+        """
+        self.context.now = now
+        self._judge_offers()
+        records, self.context.ready.records = self.context.ready.records, []
+        return records
+
+    def _judge_offers(self) -> None:
+        dismissed = self._judge.judge()
+        self.scheduler.dismissed(dismissed)
+        if dismissed:
+            self.outputs.dismissed(dismissed)
+
     def step(self, now: float) -> Ready:
         context = self.context
         context.now = now
-        dismissed = self._judge.judge()
-        if dismissed:
-            self.scheduler.dismissed(dismissed)
-            self.outputs.dismissed(dismissed)
+        self._judge_offers()
         context.timers.fire(now)
         self._review_peers()
         self._relieve_tape()

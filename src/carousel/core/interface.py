@@ -15,6 +15,7 @@ from carousel.protocol.tape import TAPE
 from carousel.protocol.worker import OutputFile
 
 Peer = int  # one connection; a node that reconnects is a new peer, and opens with its hello
+News = list[tuple[Peer, list[Message] | None]]  # None: the connection has closed
 
 
 @dataclass(frozen=True, slots=True)

@@ -79,6 +79,9 @@ class Scheduler(Observed):
         if presence.state is DOWN:
             self.buffer.set_aside(store)
 
+    def expect(self, reports: list[tuple[Peer, worker.Report]]) -> None:
+        self.workforce.expect(reports)
+
     def dismissed(self, results: list[worker.Result]) -> None:
         self.workforce.dismissed(results)
 
@@ -86,7 +89,7 @@ class Scheduler(Observed):
         if isinstance(unclaimed, np.ndarray):
             unclaimed = self.staged(unclaimed).tolist()
         if unclaimed:
-            self.buffer.release(unclaimed)
+            self.buffer.release(list(unclaimed))
             self.admission.released(unclaimed)
         if isinstance(record, r.Committed):
             if self.workforce.committed(record.results):
@@ -100,7 +103,6 @@ class Scheduler(Observed):
     def advance(self) -> None:
         """Each phase comes after those whose changes it must see within the step."""
         context = self._context
-        self.workforce.forget_offers()  # they have been judged
         self._follow_the_nodes()
         if kept := self.buffer.count_on_spares():
             self._returned(kept)
@@ -146,9 +148,7 @@ class Scheduler(Observed):
         self.replanner.retry(queue, tasks, decided)
 
     def staged(self, files: NDArray[np.int32]) -> NDArray[np.int32]:
-        on_disk = np.zeros(len(self._context.catalog.files), np.bool_)
-        on_disk[self.buffer.files()] = True
-        return files[on_disk[files]]
+        return files[self.buffer.counted[files]]
 
     def spare_outputs(self, root: Campaign, until: float) -> None:
         self.production.spare(root, until)

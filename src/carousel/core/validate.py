@@ -59,6 +59,7 @@ def _buffer(context: Context, buffer: Buffer) -> None:
         _same(f"marked on {store.name}", store.marked.keys() - marked.keys(), set())
     _same("bytes in the buffer", buffer.used_bytes, sum(copy.size for copy in copies))
     _same("booked copies that are gone", [c.id for c in copies if c.state is GONE], [])
+    _same("counted files", np.flatnonzero(buffer.counted).tolist(), sorted(buffer.by_file))
     _same("copies in use", set(buffer.by_file.values()), {c for c in copies if c.in_use})
     _same("copies to delete", set(buffer.deleting), {c.id for c in copies if c.state is DELETING})
     within_reach = [c for c in copies if c.state is STAGED and c.store.node.up]

@@ -8,8 +8,10 @@ import asyncio
 import logging
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
+from functools import partial
 from typing import Any, NoReturn, cast
 
+import msgspec
 from aiohttp import web
 
 from carousel.config import Site
@@ -19,7 +21,7 @@ from carousel.net import http, wire
 from carousel.net.hub import Hub, new_peer
 from carousel.net.link import LeaderLink
 from carousel.protocol.base import Message
-from carousel.protocol.relay import Detour, FromWorkers, RelayHello, ToWorkers
+from carousel.protocol.relay import Batches, Detour, FromWorkers, RelayHello, ToWorkers
 from carousel.protocol.worker import WorkerHello
 
 log = logging.getLogger(__name__)
@@ -31,7 +33,11 @@ UNEVEN = 1.05  # a follower with more than this times its share gives up workers
 FIRST_PATIENCE_TICKS = 20  # for those that were moved to arrive; it doubles whenever they do not
 FRESH_TICKS = 4  # a relay that has been silent for longer is given no more workers
 LEASE_TICKS = 8  # a relay that hears no leader lets its workers go
+MAX_BATCHES = 64  # in one message, so that the leader can judge them within its cache
 GATHER_S = 0.01  # for which a follower collects workers' messages into one frame
+
+_encode = msgspec.msgpack.Encoder().encode
+_decode_batches = msgspec.msgpack.Decoder(Batches).decode
 
 
 class Relay:
@@ -44,7 +50,7 @@ class Relay:
         self._hub: Hub | None = None
         self._unlinked = asyncio.Event()
         self._unlinked.set()
-        self._unsent: FromWorkers | None = None
+        self._unsent: list[msgspec.Raw] = []  # of `Batches`
 
     async def run(self) -> NoReturn:
         self._link.heartbeat_ticks = FRESH_TICKS / 2
@@ -77,19 +83,18 @@ class Relay:
     def _lost(self) -> None:
         if self._hub:
             self._hub.end()
-        self._hub = self._unsent = None
+        self._hub, self._unsent = None, []
         self._unlinked.set()
 
     def _heard(self, peer: Peer, messages: list[Any]) -> None:
-        if self._unsent is None:
-            self._unsent = FromWorkers()
+        if not self._unsent:
             asyncio.get_running_loop().call_later(GATHER_S, self._flush)
-        self._unsent.batches.append((peer, messages))
+        self._unsent.append(msgspec.Raw(_encode((peer, messages))))
 
     def _flush(self) -> None:
-        unsent, self._unsent = self._unsent, None
-        if unsent:
-            self._link.send(unsent)
+        unsent, self._unsent = self._unsent, []
+        for first in range(0, len(unsent), MAX_BATCHES):
+            self._link.send(FromWorkers(msgspec.Raw(_encode(unsent[first : first + MAX_BATCHES]))))
 
     def _receive(self, orders: Message) -> None:
         if self._hub and isinstance(orders, ToWorkers):
@@ -106,6 +111,7 @@ class _Follower:
     peers: dict[int, Peer] = field(default_factory=dict)  # by the follower's numbers
     offered: int = 0  # workers sent its way in this tick
     unsent: ToWorkers | None = None
+    broken: bool = False  # it has sent what cannot be read, so the rest has a gap before it
     # No more are moved for its sake until it has this many, or the wait is over.
     awaited: int = 0
     wait_ticks: int = 0
@@ -113,7 +119,10 @@ class _Follower:
 
 
 class RelayingHub(Hub):
-    """The leader's end. To its callbacks, a relayed worker is a peer like any other."""
+    """The leader's end. To its callbacks, a relayed worker is a peer like any other.
+
+    `in_turn` gets the calls that lead to those callbacks, and makes them in order, now or later.
+    """
 
     def __init__(
         self,
@@ -121,9 +130,10 @@ class RelayingHub(Hub):
         epoch: int,
         received: Callable[[Peer, list[Message]], None],
         gone: Callable[[Peer], None],
+        in_turn: Callable[[Callable[[], None]], None] = lambda call: call(),
     ) -> None:
-        super().__init__(site, epoch, self._sort, self._left)
-        self._deliver, self._report_gone = received, gone
+        super().__init__(site, epoch, self._sort, lambda peer: in_turn(partial(self._left, peer)))
+        self._deliver, self._report_gone, self._in_turn = received, gone, in_turn
         self._followers: dict[Peer, _Follower] = {}
         self._relayed: dict[Peer, tuple[_Follower, int]] = {}
         self._direct: dict[Peer, None] = {}  # workers
@@ -159,13 +169,14 @@ class RelayingHub(Hub):
             follower.wait_ticks -= 1
             link = self._connections.get(follower.peer)
             if link and link.silent_ticks == FRESH_TICKS + 1:
-                self._excuse(follower.peers.values())
+                self._in_turn(partial(self._excuse, follower.peers.values()))
         workers, fresh = len(self._direct) + len(self._relayed), self._fresh_followers()
         if fresh and workers > 2 * DIRECT_WORKERS:
             here = (peer for peer in self._direct if peer in self._connections)
             due = [peer for peer in here if self._connections[peer].stay_ticks <= 0]
             moved = due[:MOVED_PER_TICK] or self._surplus(fresh)
-            self._excuse(moved)
+            if moved:
+                self._in_turn(partial(self._excuse, moved))
             for peer in moved:
                 self.drop(peer)
 
@@ -216,14 +227,21 @@ class RelayingHub(Hub):
         elif isinstance(first, WorkerHello):
             self._direct[peer] = None
         if peer not in self._followers:
-            self._deliver(peer, messages)
+            self._in_turn(partial(self._deliver, peer, messages))
             return
         for message in messages:
             if isinstance(message, FromWorkers):
-                self._unpack(self._followers[peer], message)
+                self._in_turn(partial(self._unpack, self._followers[peer], message))
 
     def _unpack(self, follower: _Follower, relayed: FromWorkers) -> None:
-        for number, messages in relayed.batches:
+        try:
+            batches = [] if follower.broken else _decode_batches(relayed.batches)
+        except (msgspec.DecodeError, UnicodeDecodeError) as error:
+            log.warning("refused a link", extra={"from": follower.url, "cause": str(error)})
+            follower.broken = True
+            self.drop(follower.peer)
+            return
+        for number, messages in batches:
             peer = follower.peers.get(number)
             if peer is None:
                 peer = follower.peers[number] = new_peer()

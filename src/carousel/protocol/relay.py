@@ -19,9 +19,12 @@ class Detour(Message):
     """
 
 
+# By the follower's number for a worker. An empty list of messages: the worker has gone.
+Batches = list[tuple[int, list[WorkerHello | Report | Complaints]]]
+
+
 class FromWorkers(Message):
-    # An empty one: the worker has gone.
-    batches: list[tuple[int, list[WorkerHello | Report | Complaints]]] = []
+    batches: msgspec.Raw  # `Batches`, which the leader decodes only when it gets to them
 
 
 class ToWorkers(Message):

@@ -87,11 +87,7 @@ class Simulation:
 
 
 def feed(engine: Engine[Policy], now: float, messages: list[tuple[Peer, Message | None]]) -> None:
-    for peer, message in messages:
-        if message is None:
-            engine.gone(now, peer)
-        else:
-            engine.receive(now, peer, [message])
+    engine.receive_all(now, [(peer, m if m is None else [m]) for peer, m in messages])
 
 
 def spec_of(campaign: Campaign) -> CampaignSpec:

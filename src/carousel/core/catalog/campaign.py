@@ -11,6 +11,7 @@ from numpy.typing import NDArray
 from carousel.core.catalog.bulk import TaskBatch, extended
 from carousel.core.catalog.records import Declared, Failure, Phase, StepRedone, TaskState
 from carousel.core.catalog.steps import Column, FormedTasks, Ints
+from carousel.locality import prefetch
 from carousel.protocol.commands import CampaignSpec, Destination
 
 NO_NODE = -1
@@ -170,6 +171,18 @@ class Campaign:
         if self.single:  # a slice costs four times as much
             return (self._input_at[task],)
         return self._input_at[self._offset_at[task] : self._offset_at[task + 1]]
+
+    def prefetch(self, tasks: list[int]) -> None:
+        """The rows that a commit of these tasks needs."""
+        inputs = self._input_at if self.single else self._offset_at
+        prefetch.rows(tasks, self.state_at, self.attempt_at, self.holders, inputs)
+
+    def first_inputs(self, tasks: list[int]) -> list[int]:
+        inputs, offsets = self._input_at, self._offset_at
+        if self.single:
+            prefetch.rows(tasks, inputs)
+            return [inputs[task] for task in tasks]
+        return [] if self.step else [inputs[offsets[task]] for task in tasks]
 
     def can_win(self, task: int, attempt: int) -> bool:
         """Once this is false for an attempt that has been assigned, it is false for good."""

@@ -26,6 +26,7 @@ from carousel.core.catalog.hooks import HookRecord, Hooks
 from carousel.core.catalog.people import People, PeopleRecord
 from carousel.core.catalog.records import TaskFlag, TaskState
 from carousel.errors import NotFound
+from carousel.locality import prefetch
 from carousel.protocol.commands import SUPPLIER_SUFFIX, SUPPLY
 from carousel.protocol.worker import Result
 
@@ -417,6 +418,10 @@ class Catalog:
         facts, states, holders = campaign.facts, campaign.state_at, campaign.holder_at
         if not facts.settled:
             raise ValueError(f"tasks of {campaign.name} cannot commit")
+        if len(results) >= prefetch.LEAST_BATCH:
+            tasks = [result.task for result in results]
+            prefetch.rows(tasks, states, campaign.attempt_at, campaign.holders)
+            prefetch.rows(campaign.first_inputs(tasks), claims, sizes)
         opened, seconds, input_bytes, output_bytes = len(results), facts.committed_seconds, 0, 0
         for result in results:
             task = result.task

@@ -9,6 +9,7 @@ from carousel.core.context import Context
 from carousel.core.interface import Peer
 from carousel.core.recall.media import Media
 from carousel.core.recall.obstacles import Obstacles
+from carousel.locality import prefetch
 from carousel.protocol.tape import (
     Drive,
     Read,
@@ -114,6 +115,7 @@ class Visits:
     def arrived(self, copies: list[Copy]) -> None:
         if self.obstacles.setbacks:
             self.obstacles.arrived(copy.file for copy in copies)
+        prefetch.entries(self.visit_of, copies)
         for copy in copies:
             visit = self.visit_of.get(copy)
             if visit is not None:

@@ -7,6 +7,7 @@ from carousel.core.catalog.campaign import Campaign
 from carousel.core.catalog.state import COMMITTED
 from carousel.core.context import Context
 from carousel.core.interface import Peer
+from carousel.locality import prefetch
 from carousel.protocol.worker import Cancel, Ended, Held, Report, Result, Verdicts, WorkerHello
 
 SHA256_BYTES = 32
@@ -52,6 +53,7 @@ class Judge:
             for node in context.catalog.site.nodes
             if node.standing == "good" and not node.draining
         }
+        self._prefetch()
         record = r.Committed(context.now, [], [])
         winners: defaultdict[int, dict[int, int]] = defaultdict(dict)  # by campaign and task
         dismissed, answers = [], []
@@ -77,6 +79,14 @@ class Judge:
             context.record(record)
         context.ready.sends.extend(answers)
         return dismissed
+
+    def _prefetch(self) -> None:
+        tasks: defaultdict[int, list[int]] = defaultdict(list)  # by campaign
+        for _, _, results in self._offers if len(self._offers) >= prefetch.LEAST_BATCH else ():
+            for result in results:
+                tasks[result.campaign].append(result.task)
+        for number, its in tasks.items():
+            self._context.catalog.campaigns[number].prefetch(its)
 
     def _known(self, attempt: Held | Result | Ended) -> bool:
         """A deposed leader may have assigned work under records that never became durable, and a

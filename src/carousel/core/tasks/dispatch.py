@@ -14,6 +14,7 @@ from carousel.core.tasks.attempts import NOT_STARTED, Pool, Run, TaskQueue, Work
 from carousel.core.tasks.queues import TaskQueues
 from carousel.core.tasks.runtimes import OVERDUE_FACTOR, RunTimes
 from carousel.core.tasks.workforce import Workforce
+from carousel.locality import prefetch
 from carousel.protocol.worker import Assign, Attempt, Input, Payload
 
 OUTPUT_COPIES = 2
@@ -47,6 +48,7 @@ class Dispatcher:
             return
         blocked = self.outputs_blocked
         self._allowance = MAX_ASSIGNED_PER_STEP
+        self._queues.begin_dispatch()
         for pool in self._workforce.pools.values():
             if not (pool.idle or pool.spare or pool.passed):
                 continue
@@ -64,12 +66,12 @@ class Dispatcher:
             if pool.passed and any(queue.id not in pool.refused for queue in queues):
                 self._workforce.recall_passed(pool)
             if pool.idle:
-                self._serve(pool, queues, prefetch=False)
+                self._serve(pool, queues, ahead=False)
             queues = [
                 queue for queue in queues if not queue.has_needs and not queue.breaker.tripped
             ]
             if queues and pool.spare:
-                self._serve(pool, queues, prefetch=True)
+                self._serve(pool, queues, ahead=True)
         if self._allowance <= 0:
             self._context.wake(self._context.now)
 
@@ -157,10 +159,10 @@ class Dispatcher:
             ]
             self._workforce.cancel(waiting[:free], only_waiting=True)
 
-    def _serve(self, pool: Pool, queues: list[TaskQueue], *, prefetch: bool) -> None:
+    def _serve(self, pool: Pool, queues: list[TaskQueue], *, ahead: bool) -> None:
         """Go round the workers, giving each its whole part of what is ready in one message."""
-        workers, now = pool.spare if prefetch else pool.idle, self._context.now
-        keep = int(PREFETCH_BACKLOG * pool.slots) if prefetch else 0
+        workers, now = pool.spare if ahead else pool.idle, self._context.now
+        keep = int(PREFETCH_BACKLOG * pool.slots) if ahead else 0
         backlog = sum([len(queue.ready) + len(queue.again) for queue in queues]) - keep
         if any(queue.bulk for queue in queues):
             backlog = MAX_ASSIGNED_PER_STEP
@@ -170,10 +172,12 @@ class Dispatcher:
         turns: list[Worker] = []
         while queues and backlog > 0 and refusals < len(workers) and self._allowance > 0:
             # To find its first, a dict steps over all that have left it. So take many at a time.
-            turns = turns or list(islice(workers, backlog))[::-1]
+            if not turns:
+                turns = list(islice(workers, backlog))[::-1]
+                prefetch.objects(turns)
             count, worker = -(-backlog // len(turns)), turns.pop()
             peer = workers.pop(worker)
-            room = (worker.most if prefetch else worker.slots) - worker.load
+            room = (worker.most if ahead else worker.slots) - worker.load
             suited = queues
             if some_needs or worker.host.barred or worker.deadline < math.inf:
                 suited = [queue for queue in queues if worker.suits(queue, now)]

@@ -1,7 +1,7 @@
 """Brings tasks into their campaigns' queues as their inputs are staged, and takes them out."""
 
 import math
-from bisect import bisect_right
+from bisect import bisect_left, bisect_right
 
 import numpy as np
 
@@ -12,12 +12,14 @@ from carousel.core.plan.demand import Ints
 from carousel.core.tasks.attempts import TaskQueue
 from carousel.core.tasks.backlog import PARKED
 from carousel.core.tasks.readers import Readers
+from carousel.locality import prefetch
 
 HELD_STATES = (TaskState.HELD, TaskState.UNREADABLE)
 WIDE_READERS = 64  # a file with more is handled with arrays rather than task by task
 # A file can make millions of tasks ready at once. They join the queue this many at a time, so
 # that other campaigns get their turn.
 BULK_CHUNK = 1_024
+MAX_PREFETCHED = 96  # of the ready tasks of a queue
 MAX_READY = 2**18  # a campaign with this many ready tasks gets no more reads, however small
 
 
@@ -82,6 +84,8 @@ class TaskQueues:
         first_at, task_at, bases = readers.first_at, readers.task_at, readers.bases
         indexed, now, servable = self._indexed, self._context.now, self._buffer.servable_at
         gained_bytes = 0
+        if len(copies) >= prefetch.LEAST_BATCH:
+            self._prefetch_readers(readers, [copy.file for copy in copies if servable[copy.file]])
         for copy in copies:
             file = copy.file
             if not servable[file]:
@@ -150,7 +154,13 @@ class TaskQueues:
             queue.push(self._context.now, task, size)
         self._gained(queue, size)
 
+    def begin_dispatch(self) -> None:
+        for queue in self.waiting.values():
+            queue.begin_step()
+
     def take(self, queue: TaskQueue, most: int) -> list[tuple[float, int, int]]:
+        if queue.prefetched <= 0 and queue.taken + most >= prefetch.LEAST_BATCH:
+            self._prefetch_ready(queue, min(2 * queue.taken + most, MAX_PREFETCHED))
         before_bytes, taken = queue.ready_bytes, queue.take(most)
         self.churn_bytes += before_bytes - queue.ready_bytes
         return taken
@@ -241,6 +251,30 @@ class TaskQueues:
             if queue.live and len(tasks):
                 found.append((queue, np.unique(tasks)))
         return found
+
+    def _prefetch_readers(self, readers: Readers, files: list[int]) -> None:
+        first_at, task_at = readers.first_at, readers.task_at
+        prefetch.rows(files, first_at)
+        rows = [row for file in files for row in (first_at[file], first_at[file + 1] - 1)]
+        prefetch.rows(rows, task_at)
+        numbers = sorted({task_at[row] for row in rows if 0 <= row < len(task_at)})
+        start = 0
+        while start < len(numbers):
+            k = bisect_right(readers.bases, numbers[start]) - 1
+            queue, base = self._indexed[k], readers.bases[k]
+            end = bisect_left(numbers, readers.bases[k + 1], start)
+            tasks, start = [number - base for number in numbers[start:end]], end
+            prefetch.rows(tasks, queue.place_at, queue.campaign.state_at)
+            prefetch.entries(queue.runs, tasks)
+
+    def _prefetch_ready(self, queue: TaskQueue, count: int) -> None:
+        """All that dispatch needs of the next tasks."""
+        tasks, campaign, files = queue.prefetch_ready(count), queue.campaign, self._files
+        prefetch.rows(tasks, queue.place_at, queue.failures_at, queue.suspect_at, campaign.state_at)
+        inputs = campaign.first_inputs(tasks)
+        prefetch.rows(inputs, self._buffer.servable_at, files.claims_at, files.floor)
+        prefetch.entries(queue.runs, tasks)
+        prefetch.entries(self._buffer.by_file, inputs)
 
     def _gained(self, queue: TaskQueue, size: int) -> None:
         self.churn_bytes += size

@@ -16,6 +16,7 @@ from carousel.core.tasks.attempts import (
     Worker,
 )
 from carousel.core.tasks.queues import TaskQueues
+from carousel.locality import prefetch
 from carousel.protocol.worker import Cancel, Ended, Report, Result, WorkerHello
 
 
@@ -34,7 +35,7 @@ class Workforce:
         self.last_hello_at = -math.inf
         self.changed = True  # since the queues' slots were counted
         self.has_deadlines = False  # so that what a worker suits changes with time alone
-        self.offers: list[tuple[Worker, list[Result]]] = []  # reported in this step
+        self._offers: list[tuple[Worker, list[Result]]] = []  # yet to be judged
         self._by_name: dict[str, Worker] = {}
         self._by_peer: dict[Peer, Worker] = {}
 
@@ -74,6 +75,18 @@ class Workforce:
             patience_s = context.durations.detour_s
             worker.detour = context.now, context.now + patience_s
 
+    def expect(self, reports: list[tuple[Peer, Report]]) -> None:
+        prefetch.entries(self._by_peer, [peer for peer, _ in reports])
+        tables: list[dict[int, Run]] = []
+        attempts: list[int] = []
+        for peer, report in reports:
+            if worker := self._by_peer.get(peer):
+                attempts += report.started
+                for result in report.results:
+                    attempts.append(result.attempt)
+                tables += [worker.runs] * (len(attempts) - len(tables))
+        prefetch.entries(tables, attempts)
+
     def report(self, peer: Peer, report: Report) -> None:
         worker = self._by_peer.get(peer)
         if worker is None:
@@ -105,7 +118,7 @@ class Workforce:
                 run.queue.cramped[run] = waiting.size
 
     def _offered(self, worker: Worker, results: list[Result]) -> None:
-        self.offers.append((worker, results))
+        self._offers.append((worker, results))
         runs, breaker = worker.runs, worker.host.breaker
         for result in results:
             attempt = result.attempt
@@ -125,6 +138,9 @@ class Workforce:
     def committed(self, results: list[Result]) -> bool:
         """Say whether one of the tasks was held: an attempt from before can still win."""
         queues, was_held = self._queues.all, False
+        if len(results) >= prefetch.LEAST_BATCH:
+            tables = [queues[result.campaign].runs for result in results]
+            prefetch.entries(tables, [result.task for result in results])
         for result in results:
             queue, task = queues[result.campaign], result.task
             for run in queue.runs.pop(task, ()):
@@ -145,10 +161,11 @@ class Workforce:
 
     def dismissed(self, results: list[Result]) -> None:
         attempts = {result.attempt for result in results}
-        for worker, offered in self.offers:
+        for worker, offered in self._offers if attempts else ():
             for result in offered:
                 if result.attempt in attempts and result.attempt in worker.runs:
                     self._lose(worker.runs[result.attempt])
+        self._offers.clear()
 
     def cancel(self, runs: list[Run], *, only_waiting: bool = False) -> None:
         by_peer: dict[Peer, list[int]] = {}
@@ -189,9 +206,6 @@ class Workforce:
     def recount(self) -> None:
         """Have the slots counted again in this step."""
         self.changed = True
-
-    def forget_offers(self) -> None:
-        self.offers.clear()
 
     def review_host(self, host: str) -> None:
         for worker in self._by_name.values():

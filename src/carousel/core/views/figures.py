@@ -148,7 +148,7 @@ class Figures:
         if self._totals[0] != version:
             self._totals = (version, sums(files.cartridge, files.size, count))
         self._order = np.r_[self._order, np.arange(len(self._order), count)]
-        on_disk = self._of.buffer.files()
+        on_disk = np.flatnonzero(self._of.buffer.counted)
         staged = self._of.buffer.servable[on_disk]
         where, sizes = files.cartridge[on_disk], files.size[on_disk]
         to_read = sums(where[~staged], sizes[~staged], count)
@@ -244,12 +244,12 @@ class Figures:
         """The work reads states as they change, which blurs the count by a moment's commits."""
         readers, sizes = self._of.queues.readers, self._catalog.files.size
         states = {queue.id: queue.campaign.state for queue in self._of.queues.live.values()}
-        on_disk = self._of.buffer.files()
-        staged = self._of.buffer.servable
-        until = self._context.now + len(on_disk) // FILES_PER_COUNT_S
+        counted, staged = self._of.buffer.counted, self._of.buffer.servable
+        until = self._context.now + len(self._of.buffer.by_file) // FILES_PER_COUNT_S
 
         def count() -> _Count:
             by_campaign, staged_by_campaign, claimed = {}, {}, [np.zeros(0, np.int32)]
+            on_disk = np.flatnonzero(counted.copy())  # the loop may be writing to it
             found = readers.of(on_disk, MAX_READERS_SAMPLED) if readers else ()
             for campaign, file, tasks in found:
                 if campaign in states:

@@ -1,0 +1,1 @@
+"""Keeping a busy process from waiting for memory. Nothing here changes what it computes."""
