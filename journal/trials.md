@@ -86,3 +86,7 @@ any other that is away". That described the bug. The two seeds had only slipped 
 The common mistake was to judge when the second copy arrived, and to excuse a copy for good. An order is now judged when it
 is given. The stricter judge passed 4,000 fresh seeds at once. In 6,000 more, chosen to provoke it, it raised three false alarms:
 it had not counted the time before a node's first hello to a new leader as absence.
+
+Seed 1284 of `--changing`, which failed on older code, was the judge's mistake too. It dated an absence from the step that told
+of it, up to 2 s late. The seed fails just before the commit that mended that, and passes with it. Seed 25205 was recorded without its
+options, and we could not make it fail again.

@@ -35,6 +35,15 @@ node's room, though no seed had shown it.
 | Count them in every proof | Not built. While a node hangs, the buffer would be proven only for all nodes, and the live ones could fill |
 | Count them where the proof needs their node, and move no split without them: chosen | A new leader that has never heard the node cannot count them. It orders nothing on such a plan until the node is back or written off |
 
+One more gridlock, in 6,000 seeds with every fault of nodes at once, came after a drain. No split of the remaining nodes had an
+order, so a new leader had no guard, and spoiled the way back to the old split. The recorded split is now guarded while its nodes are out.
+The test for that then found a flaw in the proof itself: its count of files takes every node to be within its share, and after
+shares move, one need not be. Such a proof is no longer believed while a node is overfull, and the tightest split now begins from
+what each node holds.
+
+Letting campaigns with single inputs in first changed the order of seniority among campaigns submitted together, and cost
+`joined` 0.7 days at 60,000 files (67.8 against 67.1). They keep their order again.
+
 ## The list of copies
 
 It was skipped above 20,000 copies, for its size, and whenever a node was unheard, without being made up for. Sorted

@@ -18,7 +18,7 @@ ROWS, COLUMNS = groups(range(64), 8), [list(range(column, 64, 8)) for column in 
 def add_node(site, name, files):
     nodes = site.nodes
     nodes.storage[name] = StorageNode(
-        nodes.wire, site, name, files * FILE_BYTES, nodes.storage, True
+        nodes.wire, site, name, int(files * FILE_BYTES), nodes.storage, True
     )
     site.dial()
 
@@ -234,3 +234,21 @@ def test_the_split_stays_while_a_node_is_down_with_copies():
     assert shares(site)[1:] == [30, 30, 0]
     bring_back(site, site.nodes.storage["s1"])
     site.until(lambda: shares(site) == [22.5] * 4, within_s=2_000)
+
+
+def test_while_a_drain_leaves_no_order_the_way_back_to_the_old_split_is_guarded():
+    site = Site(tidy(40), shares=(2, 2, 0))
+    site.command(Limit(drives=0))
+    site.submit("fours", groups(range(40), 4))
+    add_node(site, "s4", 1.5)
+    add_node(site, "s5", 1.5)
+    site.wait(10)
+    assert site.command(ChangeNode(node="s1", verb="drain")).changed
+    site.fail_over()
+    site.wait(10)
+    assert not site.engine.scheduler.admission.guard.grant(39, FILE_BYTES)
+    assert "carousel node undrain s1" in alarm(site, "buffer_too_small").commands
+    site.command(Limit(lift=True))
+    site.wait(1_000)
+    site.command(ChangeNode(node="s1", verb="undrain"))
+    site.finish()

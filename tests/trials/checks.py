@@ -58,7 +58,7 @@ class Checker(Observer):
         self._site = site
         self._stays: dict[int, _Stay] = {}
         self._homes: dict[int, str] = {}  # the node of every copy that there has been
-        self._silent: set[str] = set()
+        self._silent: defaultdict[int, set[str]] = defaultdict(set)  # to each epoch's leader
         # What each epoch's leader has been told is whole, and has not condemned: by copy, the
         # file and the node. And the copies that were condemned while it had another within reach.
         self._told: defaultdict[int, dict[int, tuple[int, str]]] = defaultdict(dict)
@@ -178,11 +178,11 @@ class Checker(Observer):
             oversee(epoch, ready, deposed)
         for _, message in ready.eager + ready.sends:
             if isinstance(message, Directory):
-                self._silent = {node.name for node in message.nodes if node.silent}
+                self._silent[epoch] = {node.name for node in message.nodes if node.silent}
             elif isinstance(message, Assign):
                 self._inputs |= {a.attempt: [i.copy for i in a.inputs] for a in message.attempts}
             elif isinstance(message, Delete) and not message.unless_whole:
-                self._judge_spares(self._told[epoch], message.copies, linked - self._silent)
+                self._judge_spares(self._told[epoch], message.copies, linked - self._silent[epoch])
 
     @staticmethod
     def _on(name: str, told: dict[int, tuple[int, str]]) -> list[int]:

@@ -16,6 +16,7 @@ from carousel.sim.storage import StorageNode
 from tests.trials.books import Books
 
 BRIEF_FAULT_S = 10  # a node that is out of use for less has no file read again
+FIRST_HELLO_S = 1.5  # likewise, for one that a new leader has yet to hear
 RELAPSE_S = 3  # one that fails again so soon has not been back
 FLAP_S = 8  # likewise, if it is for complaints
 
@@ -160,5 +161,5 @@ class Recalls:
             return True
         absence = view.absences[read.node]
         absent_s = absence.seconds + now - absence.since + self.batch_s
-        never_met = read.node not in view.greeted.values()
-        return view.silent[read.node] and (never_met or absent_s >= BRIEF_FAULT_S)
+        patience_s = BRIEF_FAULT_S if read.node in view.greeted.values() else FIRST_HELLO_S
+        return view.silent[read.node] and absent_s >= patience_s

@@ -11,16 +11,17 @@ MOVED_BY = r.NodeJoined | r.WrittenOff | r.NodeDraining | r.FilesAdded | r.Files
 
 def targets(settings: Settings, catalog: Catalog, *, with_draining: bool = False) -> Shares:
     """Each node's share once all are here: as last recorded, if the nodes can still hold that."""
-    kept, most = catalog.site.split, _most(settings, catalog, with_draining=False)
+    kept, most = catalog.site.split, _most(settings, catalog, with_draining=with_draining)
     held = all(share_bytes <= most.get(name, 0) for name, share_bytes in kept.items())
     if kept and held and sum(kept.values()) <= settings.cap_bytes:
         return dict.fromkeys(most, 0) | kept
     return ideal(settings, catalog, with_draining=with_draining)
 
 
-def options(settings: Settings, catalog: Catalog) -> tuple[list[Shares], int]:
+def options(settings: Settings, catalog: Catalog, used: Shares) -> tuple[list[Shares], int]:
     """The splits that work may choose from, the best for traffic first, and which is in force."""
-    splits = ideal(settings, catalog), targets(settings, catalog), _tightest(settings, catalog)
+    tightest = _tightest(settings, catalog, used)
+    splits = ideal(settings, catalog), targets(settings, catalog), tightest
     found = [{name: share for name, share in split.items() if share} for split in splits]
     distinct = [split for number, split in enumerate(found) if split not in found[:number]]
     return distinct, distinct.index(found[1])
@@ -44,12 +45,15 @@ def ideal(settings: Settings, catalog: Catalog, *, with_draining: bool = False) 
     return _in_proportion(most, settings.cap_bytes - share_bytes) | {roomiest: share_bytes}
 
 
-def _tightest(settings: Settings, catalog: Catalog) -> Shares:
-    """On as few nodes as will hold the cap, which leaves the fewest gaps."""
-    most, left_bytes, shares = _most(settings, catalog, with_draining=False), settings.cap_bytes, {}
-    for name in sorted(most, key=most.__getitem__, reverse=True):
-        shares[name] = min(most[name], left_bytes)
-        left_bytes -= shares[name]
+def _tightest(settings: Settings, catalog: Catalog, used: Shares) -> Shares:
+    """Each node keeps what it holds, and the free room is on as few as will take it. That leaves
+    the fewest gaps.
+    """
+    most = _most(settings, catalog, with_draining=False)
+    shares = {name: min(used.get(name, 0), most_bytes) for name, most_bytes in most.items()}
+    for name in sorted(most, key=lambda name: shares[name] - most[name]):
+        left_bytes = max(settings.cap_bytes - sum(shares.values()), 0)
+        shares[name] = min(most[name], shares[name] + left_bytes)
     return shares
 
 

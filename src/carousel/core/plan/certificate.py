@@ -27,14 +27,26 @@ def fit_by_turn(joins: Joins, turn: Ints, splits: list[Split]) -> tuple[NDArray[
     whether they can from the buffer as it is. No task is counted on to run before its turn, and
     any of its inputs may be the last to come. So taking files or tasks away spoils neither.
     """
+    empty, from_disk = _proofs(joins, turn, splits)
+    return empty.need_bytes, from_disk.holds
+
+
+def fits_by_bytes(joins: Joins, turn: Ints, split: Split) -> bool:
+    """Whether the proof from the buffer as it is needs no count of files. Only then does it hold
+    while some node has more than its share, and the others less.
+    """
+    return _proofs(joins, turn, [split])[1].peak_bytes <= sum(split)
+
+
+def _proofs(joins: Joins, turn: Ints, splits: list[Split]) -> tuple[Certificate, Certificate]:
     wanted, largest = joins.wanted, np.empty(len(turn), np.int64)
     largest[turn] = np.maximum.reduceat(joins.size[joins.inputs], joins.starts)
     since, until = joins.earliest(turn)[wanted], joins.latest(turn)[wanted]
-    proof = empty = _fit(since, until, joins.size[wanted], largest, splits)
+    from_disk = empty = _fit(since, until, joins.size[wanted], largest, splits)
     if joins.maybe_on_disk.any():
         since[joins.maybe_on_disk[wanted]] = 0
-        proof = _fit(since, until, joins.size[wanted], largest, splits)
-    return empty.need_bytes, proof.holds
+        from_disk = _fit(since, until, joins.size[wanted], largest, splits)
+    return empty, from_disk
 
 
 def _fit(since: Ints, until: Ints, kept: Ints, size: Ints, splits: list[Split]) -> Certificate:

@@ -44,16 +44,23 @@ def propose(
     If the live nodes are too few for any plan, it is made for `full_shares`: following that as far
     as room allows leaves a way to finish once the other nodes are back, with the files `aside`.
     """
-    singles = [want for want in waiting if not want.joined]
-    waiting = [want for want in waiting if want.joined]
     # A repack writes to the column of cartridges.
-    demand = replace(_with(demand, singles), cartridge=demand.cartridge.copy())
-    plan, need_bytes = _trial(demand, waiting) if waiting else (None, None)
+    running = replace(demand, cartridge=demand.cartridge.copy())
+    singles, arrivals = [want for want in waiting if not want.joined], waiting
+    waiting = [want for want in waiting if want.joined]
+
+    def including(joiners: list[Want]) -> Demand:
+        chosen = {want.campaign for want in singles + joiners}
+        wants = running.wants + [want for want in arrivals if want.campaign in chosen]
+        return replace(running, wants=list({want.campaign: want for want in wants}.values()))
+
+    demand = including([])
+    plan, need_bytes = _trial(including(waiting)) if waiting else (None, None)
     joiners = waiting if plan else []
     left_out = {} if plan else {want.campaign: need_bytes for want in waiting}
     if not plan and len(waiting) > 1:
         for want in waiting:
-            larger, left_out[want.campaign] = _trial(demand, [*joiners, want])
+            larger, left_out[want.campaign] = _trial(including([*joiners, want]))
             if larger:
                 plan, joiners = larger, [*joiners, want]
                 del left_out[want.campaign]
@@ -69,14 +76,9 @@ def propose(
     )
 
 
-def _with(demand: Demand, joiners: list[Want]) -> Demand:
-    wants = {want.campaign: want for want in demand.wants + joiners}
-    return replace(demand, wants=list(wants.values()))
-
-
-def _trial(demand: Demand, joiners: list[Want]) -> tuple[Plan | None, int | None]:
-    """A plan that lets them in. Failing that, the room that they need, unless a drain would do."""
-    demand = replace(_with(demand, joiners), past=[])
+def _trial(demand: Demand) -> tuple[Plan | None, int | None]:
+    """A plan that lets all in. Failing that, the room that they need, unless a drain would do."""
+    demand = replace(demand, past=[])
     empty = demand.emptied()
     from_empty = find_fallback(empty, Joins(empty)) if has_joins(empty) else None
     # The review of one that is alone has found it a way.

@@ -6,8 +6,9 @@ The split therefore changes only to one for which the running tasks have a fixed
 
 from collections.abc import Callable
 from dataclasses import dataclass, field, replace
+from typing import NamedTuple
 
-from carousel.core.plan.certificate import Split
+from carousel.core.plan.certificate import Split, fits_by_bytes
 from carousel.core.plan.demand import Demand, Want
 from carousel.core.plan.guard import Fallback, find_fallback
 from carousel.core.plan.joins import Joins, has_joins
@@ -17,6 +18,7 @@ from carousel.core.plan.proposals import Misfit, Proposal, misfit
 @dataclass(frozen=True, slots=True)
 class Options:
     splits: list[Split]  # the best for traffic first
+    overfull: list[bool]  # for each: some node holds more than it would give it
     in_force: int
     campaign_names: dict[int, str]
     file_name: Callable[[int], str]
@@ -26,14 +28,23 @@ class Options:
 class Choice:
     split: int  # of the options
     fallback: Fallback | None = None  # for a new split, if any task is joined
+    by_bytes: bool = True  # that proof holds even while a node is overfull
     too_large: dict[int, Misfit] = field(default_factory=dict)  # campaigns that fit no split
     too_large_now: dict[int, Misfit] = field(default_factory=dict)  # only not the live buffer
+
+
+class _Trial(NamedTuple):
+    proven: bool
+    fallback: Fallback | None
+    by_bytes: bool
+    misfits: dict[int, Misfit]
 
 
 def choose(live: Demand, waiting: list[Want], proposal: Proposal, options: Options) -> Choice:
     """`live` and `waiting` are what the proposal was made from."""
     plan = proposal.progress.plan
     sure = plan.certified and (not plan.fallback or plan.fallback.fixed)
+    sure &= not (plan.starts and options.overfull[options.in_force])
     if sure and not proposal.crowded_out and options.in_force == 0:
         return Choice(0)
     left_out = [_new_part(want, live) for want in waiting if want.campaign not in proposal.joiners]
@@ -47,26 +58,31 @@ def choose(live: Demand, waiting: list[Want], proposal: Proposal, options: Optio
         ]
         return {campaign: reason for campaign, reason in found if reason}
 
-    found: list[tuple[bool, Fallback | None, dict[int, Misfit]]] = []
-    for split in options.splits:
+    trials: list[_Trial] = []
+    for split, overfull in zip(options.splits, options.overfull, strict=True):
         demand = replace(plan.demand, shares=split, spare_shares=())
-        fallback = find_fallback(demand, Joins(demand)) if has_joins(demand) else None
-        found.append((bool(fallback) or not has_joins(demand), fallback, misfits(demand, wants)))
-        if found[-1][0] and not found[-1][2]:
+        proven, fallback, by_bytes = True, None, True
+        if has_joins(demand):
+            fallback = find_fallback(demand, joins := Joins(demand))
+            by_bytes = fallback is not None and fits_by_bytes(joins, fallback.turn, split)
+            proven = by_bytes or (fallback is not None and not overfull)
+        trials.append(_Trial(proven, fallback, by_bytes, misfits(demand, wants)))
+        if proven and not trials[-1].misfits:
             break
     running = {want.campaign for want in plan.demand.wants}
     ranks = [
-        (len(running & unfit.keys()), len(unfit), number)
-        for number, (proven, _, unfit) in enumerate(found)
-        if proven
+        (len(running & trial.misfits.keys()), len(trial.misfits), number)
+        for number, trial in enumerate(trials)
+        if trial.proven
     ]
     number = min(ranks)[-1] if ranks else options.in_force
-    too_large = {c: m for c, m in found[number][2].items() if all(c in x[2] for x in found)}
+    best = trials[number]
+    too_large = {c: m for c, m in best.misfits.items() if all(c in x.misfits for x in trials)}
     if number != options.in_force:
-        return Choice(number, found[number][1], too_large)
+        return Choice(number, best.fallback, best.by_bytes, too_large)
     crowded = [want for want in left_out if want.campaign in proposal.crowded_out]
     now = misfits(live, [want for want in crowded if want.campaign not in too_large])
-    return Choice(number, None, too_large, now)
+    return Choice(number, too_large=too_large, too_large_now=now)
 
 
 def _new_part(want: Want, demand: Demand) -> Want:

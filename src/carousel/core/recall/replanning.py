@@ -153,7 +153,7 @@ class Replanner:
 
     def review_split(self) -> None:
         """The nodes or the inventory have changed, and so may the ideal split of the cap."""
-        if shares.options(self._context.settings, self._catalog)[1]:
+        if shares.options(self._context.settings, self._catalog, {})[1]:
             self.replan()
 
     def waits(self, queue: TaskQueue) -> bool:
@@ -354,7 +354,7 @@ class Replanner:
         admission.reconsider()
 
     def _move_split(self, sharing: Sharing, plan: Plan, on_disk: Ints) -> None:
-        moved, guard = sharing.move(plan, on_disk)
+        moved, guard = sharing.move(on_disk)
         if moved:
             self._admission.obey(guard)
             self.replan()

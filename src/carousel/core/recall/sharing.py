@@ -18,9 +18,10 @@ class Sharing:
     def __init__(self, context: Context, buffer: Buffer, demand: Demand, waiting: list[Want]):
         self._context, self._buffer = context, buffer
         self._demand, self._waiting, catalog = demand, waiting, context.catalog
-        self._splits, in_force = shares.options(context.settings, catalog)
+        self._splits, in_force = shares.options(context.settings, catalog, self._used())
         self._options = Options(
             [tuple(split.values()) for split in self._splits],
+            list(map(self._overfull, self._splits)),
             in_force,
             {campaign.id: campaign.name for campaign in catalog.campaigns},
             catalog.files.names.__getitem__,
@@ -48,21 +49,24 @@ class Sharing:
         ):
             self._record(self._options.in_force)
 
-    def move(self, plan: Plan, on_disk: Ints) -> tuple[bool, Guard | None]:
+    def move(self, on_disk: Ints) -> tuple[bool, Guard | None]:
         """Say whether the split has changed, and give the guard for the new one."""
         number, fallback = self.choice.split, self.choice.fallback
         if number == self._options.in_force:
             return False, None
         guard = Guard(fallback, self._context.catalog, on_disk) if fallback else None
         if guard:
-            # A proof that counts files, and not only bytes, takes no node to be over its share.
-            split = self._splits[number]
-            within = all(s.used_bytes <= split.get(s.name, 0) for s in self._buffer.stores)
-            sure = self._all_counted and guard.catch_up(on_disk)
-            if not (sure and (within or guard.headroom_bytes(0) >= 0 or not plan.fallback)):
+            placed = self.choice.by_bytes or not self._overfull(self._splits[number])
+            if not (placed and self._all_counted and guard.catch_up(on_disk)):
                 return False, None
         self._record(number)
         return True, guard
+
+    def _used(self) -> shares.Shares:
+        return {store.name: store.used_bytes for store in self._buffer.stores}
+
+    def _overfull(self, split: shares.Shares) -> bool:
+        return any(used_bytes > split.get(name, 0) for name, used_bytes in self._used().items())
 
     def _record(self, number: int) -> None:
         """While no task is joined, nothing depends on the ideal split, which may change freely."""
