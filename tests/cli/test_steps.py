@@ -249,3 +249,18 @@ def test_a_production_many_times_the_output_area_gets_through_it_and_a_restart(c
     )
     eventually(lambda: client.books("reco").deleted == 60)
     assert client.audit().problems == []
+
+
+def test_outputs_that_grow_all_at_once_leave_the_step_its_room(cramped):
+    """The first have a few bytes. Then several tasks end at once, each a fifth of the area."""
+    carousel = cramped
+    first = '[ -e "$WOKEN" ] || sleep 2; touch "$WOKEN"'
+    pad = f'case $(cat "$1") in a?|a1?) n=1;; *) n=199500; {first};; esac'
+    script = f'{pad}; echo "$(cat "$1") good" > "$2/line.txt"; head -c $n /dev/zero > "$2/pad"'
+    command = ["sh", "-c", script, "sh", "{input}", "{output}"]
+    env = {"WOKEN": str(carousel.folder / "woken")}
+    parent(carousel, "reco", command, intermediate=True, env=env)
+    bulky = 'cat "$@" > "$CAROUSEL_OUTPUT/merged"; head -c 3000 /dev/zero > "$CAROUSEL_OUTPUT/x"'
+    step(carousel, "merge", "reco", ["sh", "-c", bulky, "sh", "{inputs}"], files="line.txt")
+    carousel("wait", "reco", "merge", "--timeout", "150s")
+    assert len(lines(merged(carousel, "merge"))) == 60

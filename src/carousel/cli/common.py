@@ -26,6 +26,7 @@ ClusterOption = Annotated[
 CampaignArgument = Annotated[str, typer.Argument(help="The campaign's name.")]
 JsonOption = Annotated[bool, typer.Option("--json", help="Print JSON, for scripts.")]
 YesOption = Annotated[bool, typer.Option("--yes", "-y", help="Do not ask first.")]
+UndoOption = Annotated[bool, typer.Option("--undo", help="Put it back in service.")]
 DryRunOption = Annotated[
     bool, typer.Option("--dry-run", help="Say what would happen, and change nothing.")
 ]

@@ -6,7 +6,7 @@ import typer
 
 from carousel.cli import common
 from carousel.cli.common import DEFAULT_CLUSTER, ClusterOption, DryRunOption, JsonOption
-from carousel.cli.steering import send
+from carousel.cli.sending import send
 from carousel.protocol import commands
 from carousel.protocol.commands import HookEvent
 

@@ -13,7 +13,7 @@ from carousel.cli.common import (
     DryRunOption,
     JsonOption,
 )
-from carousel.cli.steering import send
+from carousel.cli.sending import send
 from carousel.errors import BadInput
 from carousel.protocol import commands
 from carousel.protocol.commands import PersonRole

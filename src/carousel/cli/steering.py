@@ -4,7 +4,6 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Annotated, Literal
 
-import msgspec
 import typer
 
 from carousel import units
@@ -15,11 +14,12 @@ from carousel.cli.common import (
     ClusterOption,
     DryRunOption,
     JsonOption,
+    UndoOption,
     YesOption,
 )
+from carousel.cli.sending import send
 from carousel.errors import BadInput
 from carousel.protocol import commands
-from carousel.protocol.commands import AnyCommand
 
 TasksArgument = Annotated[
     list[str] | None, typer.Argument(help="The tasks' names.", show_default="the held ones")
@@ -28,7 +28,6 @@ TasksFileOption = Annotated[
     Path | None, typer.Option(metavar="FILE", help="Read the tasks' names here, one a line.")
 ]
 ReasonOption = Annotated[str, typer.Option(help="Shown in `status`.")]
-UndoOption = Annotated[bool, typer.Option("--undo", help="Put it back in service.")]
 Argv = Annotated[
     list[str] | None, typer.Argument(metavar="-- COMMAND...", help="The new command's words.")
 ]
@@ -45,33 +44,8 @@ TASK_VERBS: dict[Literal["retry", "abandon", "defer"], str] = {
     "abandon": "Give tasks up, and withdraw their claims.",
     "defer": "Withdraw tasks' claims now, and run them in a later sweep.",
 }
-STILL_A_WITNESS = (
-    ". It is still one of the `witnesses`, half of which must be up for anything to commit. If it"
-    " goes for good, name another in cluster.toml and restart all the coordinators together"
-)
 REPLACE_HELP = "Take the files of superseded outputs from the destination as their fixes arrive."
 WITHDRAWING = ("suspend", "cancel", "abandon", "defer")
-
-
-def send(cluster: Path, command: AnyCommand, as_json: bool, ask: bool = False) -> None:
-    try:
-        msgspec.convert(msgspec.to_builtins(command), type(command))
-    except msgspec.ValidationError as error:
-        raise BadInput(str(error)) from None
-    with common.connect(cluster) as client:
-        if ask and not command.dry_run:
-            effect = client.command(msgspec.structs.replace(command, dry_run=True))
-            if not effect.changed:
-                common.emit(effect, as_json, effect.message)
-                return
-            common.confirm(
-                f"If you go ahead: {effect.message.removeprefix('dry run: ')}.", yes=False
-            )
-        outcome = client.command(command)
-        leaving = isinstance(command, commands.ChangeNode) and command.verb != "undrain"
-        if leaving and getattr(command, "node", None) in client.site.cluster.witnesses:
-            outcome.message += STILL_A_WITNESS
-    common.emit(outcome, as_json, outcome.message)
 
 
 def _task_names(tasks: list[str] | None, file: Path | None) -> list[str] | None:
@@ -295,70 +269,6 @@ def drain(
     send(cluster, commands.DrainWorker(host=host, drained=not undo, reason=reason), as_json)
 
 
-NodeArgument = Annotated[str, typer.Argument(help="The storage node's name.")]
-
-
-def node_add(
-    name: NodeArgument,
-    host: Annotated[str, typer.Option(help="Where the others reach it.")] = "127.0.0.1",
-    port: Annotated[
-        int | None, typer.Option(min=1, max=65_535, show_default="the next unused one")
-    ] = None,
-    buffer: Annotated[
-        str | None,
-        typer.Option(metavar="SIZE", help="The most it may stage.", show_default="as the last"),
-    ] = None,
-    output_size: Annotated[
-        str | None,
-        typer.Option(metavar="SIZE", help="Its output area.", show_default="as the last"),
-    ] = None,
-    cluster: ClusterOption = DEFAULT_CLUSTER,
-    as_json: JsonOption = False,
-) -> None:
-    """Add a storage node to cluster.toml, with a certificate. It joins when it starts."""
-    from carousel.config import Site
-    from carousel.site.init import add_storage
-
-    sizes = [None if text is None else units.parse_size(text) for text in (buffer, output_size)]
-    node = add_storage(Site(cluster), name, host, port, *sizes)
-    next_step = f"up {name}" if node.on_loopback else f"bundle {name} --to DIR"
-    common.emit(node, as_json, f"{name} is at {host}:{node.port}. Next: carousel {next_step}")
-
-
-def node_drain(
-    name: NodeArgument,
-    undo: UndoOption = False,
-    dry_run: DryRunOption = False,
-    cluster: ClusterOption = DEFAULT_CLUSTER,
-    as_json: JsonOption = False,
-) -> None:
-    """Move a node's outputs and its share to the others. Stop it once `status` says drained."""
-    command = commands.ChangeNode(node=name, verb="undrain" if undo else "drain", dry_run=dry_run)
-    send(cluster, command, as_json)
-
-
-def node_write_off(
-    name: NodeArgument,
-    dry_run: DryRunOption = False,
-    cluster: ClusterOption = DEFAULT_CLUSTER,
-    as_json: JsonOption = False,
-) -> None:
-    """Go on without an absent node until it returns. While most are away, none is unless asked."""
-    send(cluster, commands.ChangeNode(node=name, verb="write_off", dry_run=dry_run), as_json)
-
-
-def node_destroyed(
-    name: NodeArgument,
-    dry_run: DryRunOption = False,
-    yes: YesOption = False,
-    cluster: ClusterOption = DEFAULT_CLUSTER,
-    as_json: JsonOption = False,
-) -> None:
-    """Declare that a node's disk is gone for good, so that its share can go to the others."""
-    command = commands.ChangeNode(node=name, verb="destroyed", dry_run=dry_run)
-    send(cluster, command, as_json, ask=not yes)
-
-
 def register(app: typer.Typer) -> None:
     for verb, text in CAMPAIGN_VERBS.items():
         app.command(verb, help=text, rich_help_panel=common.STEER)(_campaign_verb(verb))
@@ -366,9 +276,3 @@ def register(app: typer.Typer) -> None:
         app.command(task_verb, help=text, rich_help_panel=common.STEER)(_task_verb(task_verb))
     for command in (close, amend, redo, limit, hold, drain):
         app.command(rich_help_panel=common.STEER)(command)
-    node = typer.Typer(no_args_is_help=True, help="Add, drain or write off a storage node.")
-    node.command("add")(node_add)
-    node.command("drain")(node_drain)
-    node.command("write-off")(node_write_off)
-    node.command("destroyed")(node_destroyed)
-    app.add_typer(node, name="node", rich_help_panel=common.REPAIR)

@@ -1,11 +1,9 @@
 """The calls of the client. Arrow is imported only by those that need it, since that is slow."""
 
 import asyncio
-import difflib
 import logging
 import tempfile
-import time
-from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Sequence
+from collections.abc import AsyncIterator, Callable, Coroutine, Sequence
 from contextlib import asynccontextmanager, suppress
 from functools import partial
 from pathlib import Path
@@ -16,9 +14,9 @@ import aiohttp
 import msgspec
 
 from carousel import files, waits
-from carousel.backoff import Backoff
 from carousel.client import answers, reasons, tokens
 from carousel.client.transport import Transport
+from carousel.client.waiting import Wait, named
 from carousel.config import Site
 from carousel.errors import (
     BadInput,
@@ -26,7 +24,6 @@ from carousel.errors import (
     Conflict,
     Forbidden,
     NoRoom,
-    NotFound,
     TooLarge,
     Unavailable,
 )
@@ -53,8 +50,6 @@ T = TypeVar("T")
 _CREDENTIALS: tuple[security.Credential, ...] = ("personal", "operator")
 PATIENCE_S = 30
 BREAKER_PATIENCE_S = 30  # a probe may yet show that the cause has passed
-FIRST_POLL_S = 0.1
-LAST_POLL_S = 1.0
 SLOW_ANSWER_S = 3
 DEFAULT_PATH = "{task}/{file}"
 
@@ -300,37 +295,10 @@ class AsyncClient:
         it waits for all that are unfinished now. It outlasts any outage of a cluster that is
         running, and raises TimeoutError after `timeout_s`. `watch` is told of progress and outages.
         """
-        failing_since: dict[str, float] = {}
-
-        async def patiently(ask: Callable[[], Awaitable[T]]) -> T:
-            while True:
-                try:
-                    return await ask()
-                except Unavailable as outage:
-                    if self._transport.never_up(outage):
-                        raise
-                    watch(outage)
-                await asyncio.sleep(LAST_POLL_S)
-
-        def settled(campaign: CampaignStatus) -> bool:
-            if campaign.why.limit == "breaker":
-                since = failing_since.setdefault(campaign.name, time.monotonic())
-                return time.monotonic() - since >= breaker_patience_s
-            failing_since.pop(campaign.name, None)
-            return answers.ending(campaign) is not None
-
+        wait = Wait(self.status, self._transport.never_up, watch, breaker_patience_s)
+        names = [campaigns] if isinstance(campaigns, str) else campaigns
         async with asyncio.timeout(timeout_s):
-            status = await patiently(self.status)
-            names = [campaigns] if isinstance(campaigns, str) else campaigns or _unfinished(status)
-            pause_s = FIRST_POLL_S
-            while True:
-                latest = _with_roots(status, names)
-                watch(latest)
-                if not [campaign for campaign in latest if not settled(campaign)]:
-                    return latest
-                await asyncio.sleep(pause_s)
-                pause_s = Backoff(FIRST_POLL_S, LAST_POLL_S, factor=1.05).following(pause_s)
-                status = await patiently(self.status)
+            return await wait.until_settled(names)
 
     async def books(self, campaign: str) -> answers.Books:
         return answers.books(await self.campaign(campaign))
@@ -378,8 +346,9 @@ class AsyncClient:
         """
         from carousel.client.fetching import Fetch
 
-        fetch = Fetch(campaign, (await self.detail(campaign)).id, Path(folder), path, overwrite)
-        nodes = (await self.status()).storage
+        fetch = Fetch(campaign, Path(folder), path, overwrite)
+        named(status := await self.status(), campaign)
+        nodes = status.storage
         part = partial(_manifest_path, campaign, fetch.needs_inputs)
         async with (
             self._downloaded(part("committed")) as manifest,
@@ -449,29 +418,6 @@ class AsyncClient:
 
         async with self._downloaded(path) as parquet:
             return await asyncio.to_thread(lambda: pq.ParquetFile(parquet).read())
-
-
-def named(status: Status, name: str) -> CampaignStatus:
-    campaigns = {campaign.name: campaign for campaign in status.campaigns}
-    if name not in campaigns:
-        hint = "".join(f"; is it {n}?" for n in difflib.get_close_matches(name, campaigns, n=1))
-        raise NotFound(f"there is no campaign named {name!r}{hint}")
-    return campaigns[name]
-
-
-def _with_roots(status: Status, names: Sequence[str]) -> list[CampaignStatus]:
-    """Only its root can tell what became of the tasks that a later redo took over from a redo."""
-    asked = [named(status, name) for name in names]
-    roots = dict.fromkeys(c.redoes for c in asked if c.redoes and c.superseded)
-    return asked + [named(status, root) for root in roots if root not in names]
-
-
-def _unfinished(status: Status) -> list[str]:
-    """Or, if all have ended, the latest: a quick campaign may end before anyone waits for it."""
-    if not status.campaigns:
-        raise NotFound("there is no campaign to wait for: `carousel submit` one")
-    names = [c.name for c in status.campaigns if c.state not in ("done", "cancelled")]
-    return names or [max(status.campaigns, key=lambda campaign: campaign.submitted_at).name]
 
 
 def _as_path(value: T | str) -> T | Path:

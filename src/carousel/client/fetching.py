@@ -30,10 +30,8 @@ MAX_PROBLEMS = 20
 
 
 class Fetch:
-    def __init__(
-        self, campaign: str, campaign_id: int, folder: Path, template: str, overwrite: bool
-    ) -> None:
-        self._campaign, self._campaign_id = campaign, campaign_id
+    def __init__(self, campaign: str, folder: Path, template: str, overwrite: bool) -> None:
+        self._campaign = campaign
         self._folder, self._template, self._overwrite = folder, template, overwrite
         used, known = set(re.findall(r"{([^{}]*)}", template)), PLACEHOLDERS + INPUT_PLACEHOLDERS
         if not used or used - set(known):

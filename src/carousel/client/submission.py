@@ -38,9 +38,6 @@ def locate(campaign: Path, refusal: CarouselError) -> CarouselError:
     if ", line " in str(refusal):
         return refusal
     key = "name" if isinstance(refusal, Conflict) else "inputs"
-    for word in ("destination", "pools", "command"):
-        if word in str(refusal) and not isinstance(refusal, Conflict):
-            key = word
     return type(refusal)(f"{Document(campaign).place((key,))}: {refusal}")
 
 

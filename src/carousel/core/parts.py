@@ -26,7 +26,7 @@ class Parts:
         self.blame = Blame(context, queues)
         self.workforce = self.blame.workforce
         self.dispatcher = Dispatcher(context, buffer, queues, self.workforce)
-        self.production = Production(context, queues)
+        self.production = Production(context, queues, self.workforce.cancel)
         # Until the workers are back, a task whose inputs an earlier leader staged may be running.
         self.awaits_workers = any(c.active and c.unfinished for c in context.catalog.campaigns)
 

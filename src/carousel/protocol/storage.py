@@ -134,6 +134,16 @@ class OutputSpace(Message):
     full: bool
 
 
+class PaceOutputs(Message):
+    """On this connection, keep each family of campaigns to a share of the room that the other
+    outputs leave. What the `excused` have stored so far counts among those others.
+    """
+
+    families: list[list[int]]
+    share: float
+    excused: list[int] = []
+
+
 class ListOutputs(Message):
     """Ask for the first `limit` outputs held whose attempt is above `after_attempt`."""
 

@@ -135,6 +135,7 @@ class StorageNode:
 
     def _hello(self) -> m.StorageHello:
         space = self.outputs.tell_space()
+        self.outputs.pacing.follow(m.PaceOutputs([], 1))
         if self.outputs.has_lost:
             self._answer(self.outputs.losses)
         return m.StorageHello(
@@ -162,6 +163,8 @@ class StorageNode:
                 self._client.update(message)
             case m.CollectOutputs(keys):
                 self._spawn(_logged(self.outputs.collect(keys)))
+            case m.PaceOutputs():
+                self._spawn(_logged(self.outputs.pace(message)))
             case m.Readers(digests):
                 self._readers.update(digests)
             case m.ListCopies(token):

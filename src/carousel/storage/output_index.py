@@ -40,6 +40,11 @@ CREATE TRIGGER IF NOT EXISTS added AFTER INSERT ON outputs
     BEGIN UPDATE state SET used_bytes = used_bytes + new.size + {ROW_BYTES}; END;
 CREATE TRIGGER IF NOT EXISTS removed AFTER DELETE ON outputs
     BEGIN UPDATE state SET used_bytes = used_bytes - old.size - {ROW_BYTES}; END;
+CREATE TABLE IF NOT EXISTS paced (campaign INTEGER PRIMARY KEY, bytes INTEGER);
+CREATE TRIGGER IF NOT EXISTS paced_added AFTER INSERT ON outputs
+    BEGIN UPDATE paced SET bytes = bytes + new.size WHERE campaign = new.campaign; END;
+CREATE TRIGGER IF NOT EXISTS paced_removed AFTER DELETE ON outputs
+    BEGIN UPDATE paced SET bytes = max(bytes - old.size, 0) WHERE campaign = old.campaign; END;
 COMMIT;
 """
 
@@ -122,8 +127,22 @@ class OutputIndex:
                 path.unlink()
         files.sync(self._layout.folder)
 
-    def used_bytes(self) -> int:
-        return int(self._db.execute("SELECT used_bytes FROM state").fetchone()[0])
+    def usage(self) -> tuple[int, dict[int, int]]:
+        """The bytes of all outputs, and those of each campaign that is paced."""
+        used_bytes, paced = self._db.execute(
+            "SELECT used_bytes, (SELECT json_group_object(campaign, bytes) FROM paced) FROM state"
+        ).fetchone()
+        return used_bytes, msgspec.json.decode(paced, type=dict[int, int])
+
+    def count_apart(self, campaigns: Sequence[int], anew: Sequence[int]) -> None:
+        """Count the bytes of these campaigns from now on, and of some of them from nothing."""
+        self._db.execute(
+            "DELETE FROM paced WHERE campaign NOT IN (SELECT value FROM json_each(?))",
+            (_json([campaign for campaign in campaigns if campaign not in anew]),),
+        )
+        self._db.execute(
+            "INSERT OR IGNORE INTO paced SELECT value, 0 FROM json_each(?)", (_json(campaigns),)
+        )
 
     def get(self, attempt: int) -> Output | None:
         rows = self._db.execute("SELECT * FROM outputs WHERE attempt = ?", (attempt,)).fetchall()

@@ -27,10 +27,11 @@ from carousel.errors import (
     Unavailable,
 )
 from carousel.protocol.base import Message
-from carousel.protocol.storage import OutputKey, OutputsLost, OutputSpace
+from carousel.protocol.storage import OutputKey, OutputsLost, OutputSpace, PaceOutputs
 from carousel.storage import disk
 from carousel.storage.batcher import Batcher, Done
 from carousel.storage.output_index import ROW_BYTES, Layout, Output, OutputIndex
+from carousel.storage.pacing import Pacing
 from carousel.storage.wire import SMALL_BYTES
 
 log = logging.getLogger(__name__)
@@ -62,6 +63,7 @@ class Outputs:
         self._send = send
         self._loop = asyncio.get_running_loop()
         self._reserved_bytes = 0
+        self.pacing = Pacing()
         self._full = self._disk_full = False
         self._told: OutputSpace | None = None
         self._small = Batcher[Output](lambda rows: self.write(lambda shelf: shelf.add_small(rows)))
@@ -76,7 +78,7 @@ class Outputs:
                     contextlib.closing(OutputIndex(self.layout))
                 )
                 self._writer.recover()
-                self.used_bytes = self._writer.used_bytes()
+                self.used_bytes, self.pacing.stored = self._writer.usage()
                 self._reader = OutputIndex(self.layout)
                 on_failure.pop_all()
         except sqlite3.DatabaseError as error:
@@ -112,6 +114,19 @@ class Outputs:
         self._send(self._told)
         return self._told
 
+    def pace(self, order: PaceOutputs) -> asyncio.Future[None]:
+        self.pacing.follow(order)
+        campaigns = [campaign for family in order.families for campaign in family]
+        return self.write(lambda shelf: shelf.count_apart(campaigns, order.excused))
+
+    def check_share(self, key: OutputKey, size: int) -> None:
+        """For a worker's output. A repair adds nothing that was not allowed before."""
+        self.pacing.check(key.campaign, size, self.used_bytes, self.limit_bytes)
+
+    def _reserve(self, key: OutputKey, more_bytes: int) -> None:
+        self._reserved_bytes += more_bytes
+        self.pacing.arriving[key.campaign] += more_bytes
+
     def _check_room(self, size: int) -> None:
         if size + ROW_BYTES > self.limit_bytes:
             raise TooLarge(
@@ -129,10 +144,10 @@ class Outputs:
             raise _corrupt(key)
         self._small.check_room()
         self._check_room(len(data))
-        self._reserved_bytes += len(data) + ROW_BYTES
+        self._reserve(key, len(data) + ROW_BYTES)
 
         def ended(error: CarouselError | None) -> None:
-            self._reserved_bytes -= len(data) + ROW_BYTES
+            self._reserve(key, -len(data) - ROW_BYTES)
             done(error)
 
         output = Output(key.attempt, key.campaign, key.task, len(data), sha256, data)
@@ -145,13 +160,15 @@ class Outputs:
             raise refusal
 
     async def receive(
-        self, key: OutputKey, size: int, sha256: bytes, source: streams.Source
+        self, key: OutputKey, size: int, sha256: bytes, source: streams.Source, *, new: bool = False
     ) -> None:
         """Store a large output."""
         if size <= SMALL_BYTES:
             raise BadInput(f"an output of up to {SMALL_BYTES} bytes must come in a batch")
         self._check_room(size)
-        self._reserved_bytes += size + ROW_BYTES
+        if new:
+            self.check_share(key, size)
+        self._reserve(key, size + ROW_BYTES)
         draft = self.layout.pending / f"{key.attempt}.{uuid.uuid4().hex}"
         digest = hashlib.sha256()
         try:
@@ -166,7 +183,7 @@ class Outputs:
             raise disk.failure(error) from None
         finally:
             draft.unlink(missing_ok=True)
-            self._reserved_bytes -= size + ROW_BYTES
+            self._reserve(key, -size - ROW_BYTES)
 
     async def get_many(self, keys: Sequence[OutputKey]) -> list[Output | CarouselError]:
         """A small output is checked here; a large one only has to be there."""
@@ -220,10 +237,10 @@ class Outputs:
         """Takes its turn from this call, not from when it is awaited."""
         outcome: asyncio.Future[T] = self._loop.create_future()
 
-        def ended(future: asyncio.Future[tuple[T, int]]) -> None:
+        def ended(future: asyncio.Future[tuple[T, tuple[int, dict[int, int]]]]) -> None:
             error = future.exception()
             if error is None:
-                self.used_bytes = future.result()[1]
+                self.used_bytes, self.pacing.stored = future.result()[1]
                 self._judge_space()
             elif isinstance(error, sqlite3.DatabaseError | OSError):
                 error = self._failure(error)
@@ -235,7 +252,7 @@ class Outputs:
                 outcome.set_result(future.result()[0])
 
         self._loop.run_in_executor(
-            self._write_thread, lambda: (work(self._writer), self._writer.used_bytes())
+            self._write_thread, lambda: (work(self._writer), self._writer.usage())
         ).add_done_callback(ended)
         return outcome
 

@@ -155,6 +155,7 @@ class Server:
     def _answer(self, number: int, request: wire.Request, outbox: Outbox) -> None:
         stored = partial(self._stored, number, outbox)
         if isinstance(request, wire.PutOutput):
+            self._outputs.check_share(request.key, len(request.data))
             self._outputs.put(request.key, request.sha256, request.data, stored)
         elif isinstance(request, wire.GetCopy):
             outbox.add(number, wire.Reply(*self._buffer.get(request.copy)))
@@ -213,7 +214,8 @@ class Server:
             case wire.PullCopy():
                 await _reply(pipe, await _busy(pipe, self._pull(request)))
             case wire.PutOutput(key, size, sha256):
-                await _busy(pipe, self._outputs.receive(key, size, sha256, _Upload(pipe, size)))
+                upload = _Upload(pipe, size)
+                await _busy(pipe, self._outputs.receive(key, size, sha256, upload, new=True))
                 await _reply(pipe, self._receipt)
             case wire.CheckCopy(copy):
                 await _busy(pipe, self._buffer.recheck(copy))

@@ -2,7 +2,7 @@
 
 import contextlib
 from collections import Counter, defaultdict
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 
 import numpy as np
 
@@ -10,16 +10,22 @@ from carousel.core.catalog import records as r
 from carousel.core.catalog.campaign import Campaign
 from carousel.core.catalog.records import Phase, TaskFlag, TaskState
 from carousel.core.context import Context
-from carousel.core.interface import Commit
+from carousel.core.interface import Commit, Peer
 from carousel.core.steps.cascade import source_of
 from carousel.core.steps.reader import Reader
-from carousel.core.steps.turnover import Turnover, passes_through
+from carousel.core.steps.turnover import NODES_SHARE, Turnover, passes_through
+from carousel.core.tasks.attempts import Run
 from carousel.core.tasks.queues import TaskQueues
+from carousel.protocol.storage import PaceOutputs
 from carousel.protocol.worker import OutputFile, Result
 
 
 class Production:
-    def __init__(self, context: Context, queues: TaskQueues) -> None:
+    def __init__(
+        self, context: Context, queues: TaskQueues, cancel: Callable[[list[Run]], None]
+    ) -> None:
+        self._cancel = cancel
+        self._told: dict[Peer, list[list[int]]] = {}  # the families that each node paces
         self._context, self._queues, self._campaigns = context, queues, context.catalog.campaigns
         self.readers: dict[int, Reader] = {}  # by campaign
         self._turnovers: dict[int, Turnover] = {}  # by root
@@ -100,10 +106,23 @@ class Production:
                 turnover.remove()
         for turnover in paced:
             if not self._is_halted(turnover.root):
-                turnover.pace(len(paced))
+                self._cancel(turnover.pace(len(paced)))
+        if paced or self._told:
+            self._tell_nodes(paced)
         for reader in self.readers.values() if self._halts else ():
             if self._is_halted(reader.campaign):
                 reader.queue.allow(0)
+
+    def _tell_nodes(self, paced: list[Turnover]) -> None:
+        families = [[member.id for member in turnover.root.family] for turnover in paced]
+        excused = [c.id for t in paced if t.excuse_due for c in t.root.family]
+        order = PaceOutputs(families, NODES_SHARE / max(len(paced), 1), excused)
+        for peer in self._context.node_at:
+            if excused or self._told.get(peer, []) != families:
+                self._context.send(peer, order)
+        self._told = dict.fromkeys(self._context.node_at, families) if paced else {}
+        for turnover in paced:
+            turnover.excuse_due = False
 
     def _add(self, campaign: Campaign) -> None:
         if campaign.step and (reading := campaign.spec.outputs_of):

@@ -2,6 +2,9 @@
 
 A campaign whose outputs wait for a step starts only as many tasks as leave that step room for its
 own outputs. So the step can always run, and its commits free what lets the campaign go on.
+
+That rests on the sizes seen so far. Should outputs grow all at once, the storage nodes refuse those
+past a somewhat larger share, and the attempts that are left waiting give their slots to the step.
 """
 
 import math
@@ -15,14 +18,17 @@ from carousel.core.catalog.records import TaskFlag, TaskState
 from carousel.core.catalog.steps import Ints
 from carousel.core.context import Context
 from carousel.core.steps.reader import Reader
+from carousel.core.tasks.attempts import Run
 from carousel.core.tasks.queues import TaskQueues
 
 COPIES = 2
 # Of the room that others leave. As much again is for the step's outputs, and nodes are full at 90%.
 WAITING_SHARE = 0.4
+NODES_SHARE = 0.45  # the same, as each storage node enforces it
 # Little is known of the outputs' sizes at first, so few tasks start, and each commit allows more.
 FIRST_TASKS, TASKS_PER_COMMIT = 4, 16
 SCAN_KEYS = 1 << 17
+EXCUSE_EVERY_S = 5.0  # a waiting attempt tries the nodes again several times meanwhile
 DROPPED, DELIVERED = np.uint8(TaskFlag.DROPPED), np.uint8(TaskFlag.DELIVERED)
 
 
@@ -43,7 +49,8 @@ class Turnover:
         self._unwanted = 0  # of those: those that were kept when no step could use any
         self._largest_bytes = 0
         self._superseded = True  # some such outputs may be left
-        self.spared_until = -math.inf
+        self.spared_until = self._excused_at = -math.inf
+        self.excuse_due = False  # the nodes count outputs against it that no step can use now
 
     def committed(self, size_bytes: int) -> None:
         self._largest_bytes = max(self._largest_bytes, size_bytes)
@@ -111,8 +118,10 @@ class Turnover:
                     )
                     context.wake(context.now)
 
-    def pace(self, sharers: int) -> None:
-        """Set how many more attempts the family may start. `sharers` are paced in this way."""
+    def pace(self, sharers: int) -> list[Run]:
+        """Set how many more attempts the family may start. `sharers` are paced in this way.
+        Return those that have to give way.
+        """
         root, queues = self.root, [self._queues.all[member.id] for member in self.root.family]
         readers = [self._readers[reader.id] for reader, _ in live_readers(root)]
         starved, kept = all(reader.starved for reader in readers), self._count_kept()
@@ -121,13 +130,28 @@ class Turnover:
         self._unwanted = kept if drained and not awaited else min(self._unwanted, kept)
         running = sum([len(queue.runs) for queue in queues])
         allowance = self._most_running(kept - self._unwanted, sharers) - running
+        for queue in queues:
+            queue.review_cramped()
+        cramped = sum([len(queue.cramped) for queue in queues])
+        allowance = min(allowance, 0) if cramped else allowance
         wanting = [queue for queue in queues if queue.ready_tasks()]
         for queue in queues:
             queue.allow(-(-allowance // max(len(wanting), 1)))
-        if wanting and starved and not (running or drained) and allowance <= 0:
+        if starved and not drained and (cramped or (wanting and not running and allowance <= 0)):
             for reader in readers:
                 reader.former.flush()
             self._context.wake(self._context.now)
+        elif cramped and drained and not awaited:
+            self._excuse()
+        if cramped and any(reader.lacks_slots for reader in readers):
+            return [run for queue in queues for run in queue.take_cramped()]
+        return []
+
+    def _excuse(self) -> None:
+        context = self._context
+        if context.now >= self._excused_at + EXCUSE_EVERY_S:
+            self._excused_at, self.excuse_due = context.now, True
+        context.wake(self._excused_at + EXCUSE_EVERY_S)
 
     def _count_kept(self) -> int:
         if self._kept is None:

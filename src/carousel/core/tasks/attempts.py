@@ -138,6 +138,10 @@ class TaskQueue(Backlog):
         for run in [run for run in self.cramped if run not in self.runs.get(run.task, ())]:
             del self.cramped[run]
 
+    def take_cramped(self) -> list["Run"]:
+        runs, self.cramped = list(self.cramped), {}
+        return runs
+
     def find_inputs_with(self, find: Callable[[int], list[Input] | None]) -> None:
         self.find_inputs = find
 

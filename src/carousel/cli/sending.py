@@ -1,0 +1,36 @@
+"""Sends one of the recorded commands, after showing its effect if that is to be agreed to."""
+
+from pathlib import Path
+
+import msgspec
+
+from carousel.cli import common
+from carousel.errors import BadInput
+from carousel.protocol import commands
+from carousel.protocol.commands import AnyCommand
+
+STILL_A_WITNESS = (
+    ". It is still one of the `witnesses`, half of which must be up for anything to commit. If it"
+    " goes for good, name another in cluster.toml and restart all the coordinators together"
+)
+
+
+def send(cluster: Path, command: AnyCommand, as_json: bool, ask: bool = False) -> None:
+    try:
+        msgspec.convert(msgspec.to_builtins(command), type(command))
+    except msgspec.ValidationError as error:
+        raise BadInput(str(error)) from None
+    with common.connect(cluster) as client:
+        if ask and not command.dry_run:
+            effect = client.command(msgspec.structs.replace(command, dry_run=True))
+            if not effect.changed:
+                common.emit(effect, as_json, effect.message)
+                return
+            common.confirm(
+                f"If you go ahead: {effect.message.removeprefix('dry run: ')}.", yes=False
+            )
+        outcome = client.command(command)
+        leaving = isinstance(command, commands.ChangeNode) and command.verb != "undrain"
+        if leaving and getattr(command, "node", None) in client.site.cluster.witnesses:
+            outcome.message += STILL_A_WITNESS
+    common.emit(outcome, as_json, outcome.message)

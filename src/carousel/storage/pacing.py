@@ -1,0 +1,31 @@
+"""Keeps outputs that wait for a step from taking the room that the step needs for its own.
+
+The leader paces their campaign by the sizes that it has seen. Only a node sees a size before the
+bytes are stored, so the bound is kept here.
+"""
+
+from collections import Counter
+
+from carousel.errors import NoRoom
+from carousel.protocol.storage import PaceOutputs
+
+
+class Pacing:
+    def __init__(self) -> None:
+        self._families: dict[int, list[int]] = {}  # by each of its campaigns
+        self._share = 1.0
+        self.stored: dict[int, int] = {}  # bytes by campaign, since it was first paced
+        self.arriving: Counter[int] = Counter()  # bytes by campaign, paced or not
+
+    def follow(self, order: PaceOutputs) -> None:
+        self._families = {campaign: family for family in order.families for campaign in family}
+        self._share = order.share
+
+    def check(self, campaign: int, size: int, used_bytes: int, limit_bytes: int) -> None:
+        """One output is always let in, so that even the largest can pass."""
+        if not (family := self._families.get(campaign)):
+            return
+        own_bytes = sum([self.stored.get(c, 0) + self.arriving[c] for c in family])
+        others_bytes = used_bytes - sum([self.stored.get(c, 0) for c in self._families])
+        if own_bytes and own_bytes + size > self._share * (limit_bytes - others_bytes):
+            raise NoRoom("outputs that wait for a step fill their part of the output area")
