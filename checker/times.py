@@ -35,6 +35,7 @@ class Cost:
     reread_elsewhere: int  # of those, with neither copy on a node that was struck
     condemned: list[str]  # storage nodes that were not struck, and were given up
     epochs: int
+    idle: bool  # each victim is a follower that was cut off from callers, who need only the leader
 
     @property
     def name(self) -> str:
@@ -59,7 +60,8 @@ class Cost:
             return
         if slowed:
             yield f"{self.pace:.0%} of the usual pace"
-        if self.seconds > ALARM_S < self.alarm_s and (slowed or not all(map(_quiet, self.faults))):
+        quiet = self.idle or all(map(_quiet, self.faults))
+        if self.seconds > ALARM_S < self.alarm_s and (slowed or not quiet):
             yield "no alarm named it in time"
 
     def render(self) -> str:
@@ -75,7 +77,18 @@ class Cost:
 def _quiet(fault: Fault) -> bool:
     """Whether it may pass with no alarm, as long as it costs nothing."""
     unused = fault.fault == "storage" and fault.how in HARMLESS
+    unused |= fault.fault == "tape" and fault.how == "hang"  # the library writes nothing
     return unused or fault.how.startswith("slow-") or fault.how == "failovers"
+
+
+def _is_idle_follower(h: History, fault: Fault) -> bool:
+    said = [
+        r
+        for r in h.between("member", fault.start - BEFORE_S, fault.start)
+        if r["node"] == fault.node
+    ]
+    callers = fault.how.partition("-")[2] in ("worker", "tape", "clients")
+    return callers and bool(said) and said[-1]["role"] == "follower"
 
 
 def costs(h: History) -> list[Cost]:
@@ -119,6 +132,7 @@ def _cost(h: History, faults: list[Fault], usual: float) -> Cost:
         sum(map(struck.isdisjoint, again)),
         sorted({node for row in statuses for node in row["given_up"]} - struck),
         len({row["epoch"] for row in statuses}),
+        all(_is_idle_follower(h, fault) for fault in faults),
     )
 
 
@@ -154,16 +168,24 @@ def _starved_s(h: History, start: float, end: float, struck: set[str]) -> float:
 
 
 def _work(h: History, start: float, end: float) -> float:
-    """The mean number of commands running that went on to commit. Unlike a count of commits, it
-    does not depend on whether the campaigns of the moment have long tasks or short ones.
+    """The mean number of commands running that went on to commit, or that their owner stopped.
+    Unlike a count of commits, it depends little on how long the tasks of the moment are.
     """
     seconds = 0.0
     for (campaign, task), runs in h.runs.items():
         winner = h.winner(campaign, task)
-        for run in runs:
-            if winner and run["end"] and run["attempt"] == winner["attempt"]:
-                seconds += max(min(run["end"]["at"], end) - max(run["at"], start), 0)
+        for run in (run for run in runs if run["at"] < end):
+            won = winner and run["end"] and run["attempt"] == winner["attempt"]
+            until = run["end"]["at"] if won else _stopped_at(h, campaign, run)
+            seconds += max(min(until, end) - max(run["at"], start), 0)
     return seconds / (end - start)
+
+
+def _stopped_at(h: History, campaign: str, run: dict) -> float:
+    """When a `cancel` or a `suspend` cut the run short, or else its start."""
+    due = run["at"] + h.declared[campaign]["task_s"]
+    stops = (r["asked"] for r in h.requests[campaign] if r["verb"] in ("cancel", "suspend"))
+    return next((at for at in stops if run["at"] < at < due and not run["end"]), run["at"])
 
 
 def _named_at(statuses: list[dict], node: str) -> float:

@@ -51,7 +51,7 @@ class Load:
 
 
 @contextmanager
-def under_load(folder, *options, timers=None):
+def under_load(folder, *options, timers=None, reads_once=True):
     """Afterwards the campaign must finish with the right outputs, having staged each file once."""
     carousel, contents = Shell(folder), write_files(folder / "raw", FILES, 10_000)
     carousel.init("--time-scale", 2_000, "--cap", "200kB", "--slots", 4, *options)
@@ -79,7 +79,7 @@ def under_load(folder, *options, timers=None):
     verdicts = load.events("worker", "verdict")
     assert {attempt for _, _, attempt, verdict in verdicts if verdict == "accepted"} <= winners
     copies = Counter(file for _, _, _, file, *_ in load.events("storage", "staged"))
-    assert copies == Counter(range(FILES))
+    assert copies == Counter(range(FILES)) or not reads_once
 
 
 @needs_etcd
@@ -91,6 +91,20 @@ def test_every_node_is_restarted_in_turn_and_no_file_is_recalled_again(tmp_path)
             load.local.start(name)
             load.local.wait_ready()
             load.advance()
+
+
+def test_a_standby_tape_service_relieves_one_that_is_killed_and_is_relieved_in_turn(tmp_path):
+    def on_duty():
+        return [s.name for s in load.client.status().tape.services if s.state == "on_duty"]
+
+    with under_load(tmp_path, "--coordinators", 1, "--tape-services", 2, reads_once=False) as load:
+        for _ in range(2):
+            (first,) = on_duty()
+            load.local.kill(first)
+            eventually(lambda first=first: on_duty() not in ([], [first]))
+            load.advance()
+            load.local.start(first)
+            load.local.wait_ready()
 
 
 def other_worker(load: Load, program, name: str) -> None:

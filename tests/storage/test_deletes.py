@@ -75,6 +75,11 @@ async def test_a_node_that_ends_around_an_unlink_lists_what_is_really_there(
     assert (await rig.barrier()).buffer_bytes == 0 and not rig.buffer_files()
 
 
+async def test_a_node_that_is_stopped_says_that_it_is_restarting(rig):
+    await rig.stop("s1")
+    await until(lambda: rig.leader.of(m.Restarting))
+
+
 async def test_a_read_from_before_a_relief_of_the_tape_service_is_refused(rig):
     rig.send(m.SetShare(1_000, read_floor=5))
     await rig.listing("s1")

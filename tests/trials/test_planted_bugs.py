@@ -295,7 +295,12 @@ BUGS = [
     (no_barrier_before_new_claims, ["late", "crowd"], ["late"], "early delete"),
     (a_suspect_node_is_given_up_at_once, ["split"], ["node_restart"], "recalled twice"),
     (complaints_are_ignored, ["split"], ["node_obstructed"], "slow to avoid"),
-    (claims_go_ahead_with_no_write_off, ["late", "crowd", "split"], ["node_hung"], "early delete"),
+    (
+        claims_go_ahead_with_no_write_off,
+        ["late", "split"],
+        ["node_hung", "commands"],
+        "early delete",
+    ),
     (
         the_census_forgets_the_copies_of_an_absent_node,
         ["joins", "hot", "split", "late", "crowd"],

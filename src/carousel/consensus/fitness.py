@@ -1,17 +1,21 @@
-"""Whether a leader's own network is so slow that another coordinator would lead better.
+"""Whether a leader's own network or disk is so slow that another coordinator would lead better.
 
 The rule is the one for every peer. A leader that finds most of its followers slow suspects itself,
-and is sure once one of them finds the rest quick.
+and is sure once one of them finds the rest quick. Its disk is timed along with them.
 """
 
 import asyncio
 import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 from aiohttp import web
 
+from carousel import files
 from carousel.consensus.calls import procedure
 from carousel.consensus.interface import ROUTES_PREFIX
 from carousel.consensus.peers import Peers, poll
+from carousel.net import fair_clock
 from carousel.protocol.storage import is_most
 
 ECHO_PATH, RIVAL_PATH = ROUTES_PREFIX + "echo", ROUTES_PREFIX + "rival"
@@ -26,8 +30,9 @@ TURNS = 5
 
 
 class Fitness:
-    def __init__(self, name: str, peers: Peers) -> None:
-        self._peers = peers
+    def __init__(self, name: str, peers: Peers, folder: Path) -> None:
+        self._peers, self._probe = peers, folder / "probe"
+        self._thread = ThreadPoolExecutor(1, "probe")
         self._others = [other for other in peers.roster.coordinators if other != name]
         self._name = name
         self._late = asyncio.Event()
@@ -52,8 +57,11 @@ class Fitness:
 
     async def _is_slow(self) -> bool:
         for _ in range(ECHOES):
-            quick = await self._echoes(self._others, SLOW_ECHO_S)
-            if not is_most(len(self._others) - quick, len(self._others)) or await _is_busy():
+            quick, written = await asyncio.gather(
+                self._echoes(self._others, SLOW_ECHO_S), self._writes(SLOW_ECHO_S)
+            )
+            reaches = not is_most(len(self._others) - quick, len(self._others))
+            if (reaches and written) or await _is_busy():
                 return False
         return True
 
@@ -63,7 +71,18 @@ class Fitness:
 
     async def _is_quick(self, leader: str) -> bool:
         others = [name for name in self._others if name != leader]
-        return is_most(await self._echoes(others, QUICK_ECHO_S), len(others))
+        reaches = is_most(await self._echoes(others, QUICK_ECHO_S), len(others))
+        return reaches and await self._writes(QUICK_ECHO_S)
+
+    async def _writes(self, timeout_s: float) -> bool:
+        """Whether its disk answers in time. One that is full or broken is found elsewhere."""
+        loop = asyncio.get_running_loop()
+        try:
+            async with fair_clock.timeout(timeout_s):
+                await loop.run_in_executor(self._thread, files.write_atomic, self._probe, b"x")
+        except OSError as error:
+            return not isinstance(error, TimeoutError)
+        return True
 
     async def _echoes(self, names: list[str], timeout_s: float) -> int:
         """How many come back in time."""

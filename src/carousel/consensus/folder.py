@@ -5,6 +5,7 @@ generation the greatest that this coordinator has started a member of
 seed       the whole log, as it stood when this coordinator last started or was restored
 live/      what has been written since: etcd's data, or the local log's segments
 blobs/     bulk files
+probe      written to time the disk
 """
 
 import shutil

@@ -88,6 +88,9 @@ class Log(Protocol):
     def waiting_for(self) -> str | None:
         """Why this coordinator may not answer now, in words for an operator; None when it may."""
 
+    def handicap(self) -> str:
+        """Why this coordinator would make a poor leader, in words for an operator, or nothing."""
+
     def leader(self) -> str | None:
         """The name of the coordinator last seen to lead."""
 

@@ -51,7 +51,7 @@ class ReplicatedTerm(BaseTerm):
         self.store = store
         self.begun = False
         self.ended_at = 0.0
-        self.outdone = False  # it ended because this machine's network is slow
+        self.outdone = False  # it ended because this machine's network or disk is slow
         self._fitness = fitness
         self.stuck = False  # an entry has waited a whole lease for the witnesses
         self._seen, self._claim, self._peers, self._spread = seen, claim, peers, blobs
@@ -168,7 +168,7 @@ class ReplicatedTerm(BaseTerm):
     async def _watch_pace(self) -> None:
         rival = await self._fitness.until_outdone()
         self.outdone = True
-        self.end(f"its network is slow, and that of {rival} is not")
+        self.end(f"its network or disk is slow, and that of {rival} is not")
 
     async def _watch_marks(self) -> None:
         """Step down if cut off from the witnesses. If they are down, no other could do better."""

@@ -81,6 +81,9 @@ class LocalLog:
     def waiting_for(self) -> str | None:
         return None if self._term and not self._term.over else self._obstacle
 
+    def handicap(self) -> str:
+        return ""
+
     def leader(self) -> str | None:
         return self._name
 

@@ -25,7 +25,7 @@ log = logging.getLogger(__name__)
 T = TypeVar("T")
 
 ANSWER_TIMEOUT_S = 1.0
-TOUCH_S = 5
+TOUCH_S, RETOUCH_S = 5, 1
 STANDING_PATH = ROUTES_PREFIX + "standing"
 
 
@@ -68,6 +68,7 @@ class Peers:
         names = [node.name for node in site.cluster.coordinator]
         self.roster = Roster(names, site.cluster.witnesses)
         self.incarnations: dict[str, str] = {}  # of the witnesses, as each last answered
+        self.unreached: list[str] = []  # the witnesses that it lacks for a mark, if it lacks any
         self._changed_ns = self._config_changed_ns()
         self._session: aiohttp.ClientSession | None = None
 
@@ -128,8 +129,10 @@ class Peers:
     async def keep_in_touch(self) -> None:
         """With an open connection and a known incarnation, a term's first mark takes one call."""
         while True:
-            await self.testimonies()
-            await asyncio.sleep(TOUCH_S)
+            answers = await self.testimonies()
+            silent = [name for name in self.roster.witnesses if name not in answers]
+            self.unreached = silent * (len(answers) < self.roster.marks_needed)
+            await asyncio.sleep(RETOUCH_S if self.unreached else TOUCH_S)
 
     async def testimonies(self, seal: int = 0) -> dict[str, Testimony]:
         answers, _ = await poll(self.roster.witnesses, lambda name: self.ask(name, Ask(seal)))

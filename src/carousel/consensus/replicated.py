@@ -1,6 +1,7 @@
 """The log of several coordinators, kept in etcd: following it, and standing for election."""
 
 import asyncio
+import math
 import secrets
 import time
 from collections.abc import AsyncIterator, Iterator
@@ -34,6 +35,7 @@ ASK_TIMEOUT_S = 0.25
 QUORUM_S = 1  # that a leader is given to be heard, once etcd is back after an outage
 REST_S = 1  # from the end of a term until this coordinator stands again, so that others can
 OUTDONE_REST_S = 10  # if it gave the lead up to a quicker one
+OUTDONE_TOLD_S = 30
 
 
 @dataclass(slots=True)
@@ -79,8 +81,9 @@ class ReplicatedLog:
         self.blobs = ReplicatedBlobs(folder.blobs, name, self._peers)
         self.membership = Membership(name, folder, self._peers, self.blobs)
         self._behind: str | None = "its catalog to catch up with the log"
-        self._fitness = Fitness(name, self._peers)
+        self._fitness = Fitness(name, self._peers, folder.path)
         self._rested_at = 0.0
+        self._outdone_at = -math.inf
 
     def routes(self) -> list[web.RouteDef]:
         return [
@@ -111,6 +114,12 @@ class ReplicatedLog:
                 return f"its witnesses, without which nothing commits: start {lacking}"
             return None if term.begun else f"witnesses to mark its term ({lacking} have not)"
         return self._behind if gate.standing.phase == Phase.SERVING else gate.obstacle
+
+    def handicap(self) -> str:
+        if self._peers.unreached:
+            return f"cannot reach the storage nodes {', '.join(self._peers.unreached)}"
+        recent = time.monotonic() < self._outdone_at + OUTDONE_TOLD_S
+        return "has just given up the lead, since its network or disk was slow" * recent
 
     def leader(self) -> str | None:
         term = self.membership.term
@@ -231,6 +240,7 @@ class ReplicatedLog:
             if term.won:
                 self._rested_at = term.ended_at + (OUTDONE_REST_S if term.outdone else REST_S)
             if term.outdone:
+                self._outdone_at = term.ended_at
                 await self.membership.hand_over(term.store.gateway)
 
     async def _reaches_witnesses(self, _: None) -> bool:

@@ -62,6 +62,7 @@ class Coordinator:
             role="waiting" if waiting else "leader" if self.leading else "follower",
             sequence=self._replica.sequence,
             detail=waiting or "",
+            handicap=self.log.handicap(),
         )
 
     def person(self, request: web.Request, token: str) -> Identity:

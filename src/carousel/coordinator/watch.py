@@ -16,7 +16,7 @@ from carousel.coordinator.leader import Leader
 from carousel.core.catalog import account
 from carousel.core.interface import Job
 from carousel.errors import CarouselError
-from carousel.net import http
+from carousel.net import fair_clock, http
 from carousel.protocol.alarms import Alarm
 from carousel.protocol.status import CoordinatorStatus, Sample, Status
 
@@ -24,7 +24,7 @@ MAX_SAMPLES = 600
 POLL_S = 1
 FORECAST_WAIT_S = 0.3
 HISTORY_COPY_S = 10
-POLL_TIMEOUT = aiohttp.ClientTimeout(total=2)
+POLL_TIMEOUT_S = 2
 
 log = logging.getLogger(__name__)
 
@@ -88,6 +88,13 @@ class Watch:
             for row in self._others.values()
             if row.role in ("waiting", "unreachable")
         )
+        context = engine.context
+        if context.now > context.started_at + context.durations.peer_alarm_s:  # it has asked anew
+            status.add_alarms(
+                Alarm("node_out_of_reach", row.name, f"coordinator {row.name} {row.handicap}")
+                for row in self._others.values()
+                if row.handicap and row.role == "follower"
+            )
         return status
 
     async def poll_others(self) -> None:
@@ -144,9 +151,10 @@ class Watch:
 
     async def _get(self, node: CoordinatorConfig, path: str) -> bytes | None:
         try:
-            async with self._session.get(
-                self._site.url(node) + path, timeout=POLL_TIMEOUT
-            ) as reply:
+            async with (
+                fair_clock.timeout(POLL_TIMEOUT_S),
+                self._session.get(self._site.url(node) + path) as reply,
+            ):
                 await http.check(reply)
                 return await reply.read()
         except (*http.UNREACHABLE, CarouselError):

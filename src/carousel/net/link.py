@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import select
+import time
 from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
@@ -51,7 +52,7 @@ class LeaderLink:
         self._epoch_file = epoch_file
         self.lease_ticks = site.cluster.timers.link_lease_s / wire.TICK_S
         self._outbox: wire.Outbox | None = None
-        self._silent_ticks = 0
+        self._silent_ticks, self._heard_at = 0, 0.0
         self._relayed, self._stay_s = False, STAY.first_s
         self.heartbeat_ticks = self.lease_ticks / HEARTBEATS_PER_LEASE
         self.may_detour = True  # through a follower, if the leader is out of reach
@@ -79,8 +80,8 @@ class LeaderLink:
 
     @property
     def hears(self) -> bool:
-        """Whether the leader's heartbeats are coming."""
-        return self.connected and self._silent_ticks < SUSPECT_TICKS
+        """Whether the leader's heartbeats are coming. A starved process must not vouch for them."""
+        return self.connected and time.monotonic() - self._heard_at < SUSPECT_TICKS * wire.TICK_S
 
     async def flush(self) -> None:
         """Return once the socket has all that was sent, or the connection is gone."""
@@ -146,7 +147,7 @@ class LeaderLink:
         self.connection += 1
         self._descriptor = raw.fileno() if (raw := socket.get_extra_info("socket")) else -1
         self._outbox = outbox = wire.Outbox(socket)
-        self._silent_ticks = 0
+        self._silent_ticks, self._heard_at = 0, time.monotonic()
         tasks: list[asyncio.Task[str | None]] = []
         successor = None
         try:
@@ -182,7 +183,7 @@ class LeaderLink:
                 log.error("the leader refused a message", extra={"cause": str(refusal)})
             if frame.type is not WSMsgType.BINARY:
                 return
-            self._silent_ticks = 0
+            self._silent_ticks, self._heard_at = 0, time.monotonic()
             for message in _DECODER.decode(frame.data):
                 if not self.connected:
                     return

@@ -168,6 +168,7 @@ class CoordinatorStatus(View, kw_only=True):
     role: Literal["leader", "follower", "waiting", "unreachable"]
     sequence: int
     detail: str = ""  # what a waiting one waits for
+    handicap: str = ""  # why it would make a poor leader
 
 
 class Status(View, kw_only=True):

@@ -84,7 +84,7 @@ class SetShare(Message):
     """Admit a new copy only while all that is on disk stays within this."""
 
     share_bytes: int
-    read_floor: int = 0  # and none with a lower number: its tape service has been relieved
+    read_floor: int = 0  # and none with a lower number, even if begun: its service was relieved
 
 
 class Delete(Message):

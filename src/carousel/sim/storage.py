@@ -123,7 +123,8 @@ class StorageNode(Node):
             self._delete(copies, message.reason, now, ordered=True)
         elif isinstance(message, SetShare):
             self.share_bytes = min(message.share_bytes, self.most_bytes)
-            self._read_floor = message.read_floor
+            self._read_floor = floor = message.read_floor
+            self.lose([copy for copy in self.arriving if copy < floor], now)
         elif isinstance(message, Barrier):
             self.flush()
             self.send(BarrierPassed(message.token, self.used_bytes))

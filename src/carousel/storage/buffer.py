@@ -70,7 +70,7 @@ class Buffer:
     ) -> None:
         self.most_bytes = most_bytes
         self.used_bytes = 0
-        self.read_floor = 0  # no copy with a lower number is admitted
+        self._read_floor = 0  # no copy with a lower number is admitted
         self.removals = Removals()
         self._share_bytes: int | None = None  # none until the leader has spoken
         self._folder = folder
@@ -101,6 +101,12 @@ class Buffer:
 
     def set_share(self, share_bytes: int) -> None:
         self._share_bytes = min(share_bytes, self.most_bytes)
+
+    def set_read_floor(self, floor: int) -> None:
+        """Transfers under way end too, since a new leader may know nothing of them."""
+        if floor > self._read_floor:
+            self._read_floor = floor
+            self.delete([copy for copy in self._entries if copy < floor], "lost", unless_whole=True)
 
     async def open(self) -> None:
         """Count the disk again, and keep every copy that is provably whole."""
@@ -308,7 +314,7 @@ class Buffer:
             return Unavailable(f"copy {copy} is arriving already")
         if copy in self._entries or copy in self._tombstones:
             return Conflict(f"copy {copy} has been removed already")
-        if copy < self.read_floor:
+        if copy < self._read_floor:
             return Conflict(f"copy {copy} comes from a tape service that has been relieved")
         if self._share_bytes is None:
             return Unavailable("the storage node has not been given its share yet")

@@ -158,7 +158,7 @@ class StorageNode:
                 self._barrier(token)
             case m.SetShare(share_bytes, read_floor):
                 self.buffer.set_share(share_bytes)
-                self.buffer.read_floor = read_floor
+                self.buffer.set_read_floor(read_floor)
             case m.Directory():
                 self._client.update(message)
             case m.CollectOutputs(keys):

@@ -90,7 +90,9 @@ class Roster:
             nodes.extend(map(self._expect, known[len(nodes) :]))
             self._set_targets()
             self._changed = True
-        self._changed |= isinstance(record, r.TapeRelieved)
+        if isinstance(record, r.TapeRelieved):  # the new floor goes ahead of this step's barriers
+            self._unconfirmed.clear()
+            self._changed = True
         if isinstance(record, r.WrittenOff):
             node = nodes[record.node]
             self._context.presences.expire(node.presence)
