@@ -102,7 +102,8 @@ def test_bad_steps_are_refused_and_change_nothing(carousel):
     assert "no file named '/a/b'" in step(carousel, "hot", "known", status=2, shared="/a/b")
     assert "cannot depend" in step(carousel, "hot", "known", status=2, shared="{input_dir}/a0")
     assert "is it known?" in step(carousel, "hot", "knwon", status=2, shared="/a/a0")
-    assert "needs no tape" in carousel("plan", "none.toml", status=2)
+    assert "such as line.txt" in carousel("plan", "none.toml", status=2)
+    assert "submit it first" in carousel("plan", "lost.toml", status=2)
     assert len(carousel.client.status().campaigns) == before
 
 
@@ -202,6 +203,27 @@ def test_every_task_of_a_step_gets_its_shared_files_after_its_own(carousel):
     carousel("wait", "with")
     assert merged(carousel, "with") == outputs
     assert carousel.client.campaign("with").redone == 2
+
+
+def test_a_step_is_planned_from_its_parents_outputs_or_beside_its_parents_file(carousel):
+    def plan(name, of, *options, **inputs):
+        file = carousel.campaign(name, MERGE, {"outputs_of": of, **inputs}, estimate="1000 s")
+        return carousel.json("plan", file, *options)
+
+    parent(carousel, "first", estimate="100 s")
+    carousel("wait", "first")
+    answer = plan("second", "first", files="*.txt", bytes_per_task=16)
+    assert (answer["reads"], answer["tasks"], answer["input_bytes"]) == ("first", 4, 64)
+    assert answer["finish_s"] == pytest.approx(1_000, rel=0.3) and not answer["unknown"]
+    assert "about 64 B in 8 files of first" in carousel("plan", "second.toml")
+
+    listing = next((carousel.folder / "cluster").glob("a.csv"))
+    offline = ("--inventory", listing, "--slots", 1, "--beside", "first.toml")
+    answer = plan("second", "first", *offline)
+    assert answer["tasks"] == 5 and answer["finish_s"] == pytest.approx(5_600, rel=0.1)
+    third = plan("third", "second", *offline, "--beside", "second.toml", files_per_task=5)
+    assert third["tasks"] == 1 and 1_000 <= third["finish_s"] - answer["finish_s"] < 3_000
+    assert "--beside" in carousel("plan", "third.toml", *offline, status=2)
 
 
 def test_a_steps_remainder_is_what_has_not_got_through_it(carousel):

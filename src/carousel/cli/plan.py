@@ -107,19 +107,14 @@ def _from_files(
     from msgspec.structs import replace
 
     from carousel.core.catalog.bulk import FileBatch, TaskBatch, Texts
+    from carousel.core.forecast import step_proposal
     from carousel.core.forecast.proposal import Picture, forecast
     from carousel.core.plan.demand import Demand
     from carousel.inputs import campaign, inventory, resolve
     from carousel.tape.machine import timing_of
 
     read = [campaign.read(toml) for toml in campaigns]
-    table, declared = inventory.read(path), []
-    for spec, selection in read:
-        campaign.require_tape(spec)
-        resolved = resolve.resolve(selection, table, skip_unknown)
-        if len(resolved.unknown) and not skip_unknown:
-            raise BadInput(resolve.describe_unknown(resolved.unknown))
-        declared.append((replace(spec, pools=[]), TaskBatch(resolved.tasks)))
+    table = inventory.read(path)
     files = FileBatch(table)
     shares = (buffer_bytes or int(files.size.sum()),)
     demand = Demand(
@@ -128,9 +123,26 @@ def _from_files(
     picture = Picture(
         time.time(), timing_of(library), {ANY_POOL: slots}, demand, Texts(files.names).__getitem__
     )
-    for spec, tasks in declared[:-1]:
-        picture = picture.with_campaign(spec, tasks)
-    return forecast(picture, *declared[-1])
+    supplies: dict[str, step_proposal.Supply] = {}
+    for place, (spec, selection) in enumerate(read, 1):
+        spec, number, last = replace(spec, pools=[]), picture.next_number, place == len(read)
+        if reading := spec.outputs_of:
+            if reading.campaign not in supplies:
+                raise BadInput(f"name the file of {reading.campaign} first, with --beside")
+            step = picture, spec, reading, supplies[reading.campaign]
+            if last:
+                return step_proposal.forecast(*step)
+            picture = step_proposal.with_step(*step)
+            supplies[spec.name] = step_proposal.Supply(number, 0, picture.steps[number].unstarted)
+            continue
+        resolved = resolve.resolve(selection, table, skip_unknown)
+        if len(resolved.unknown) and not skip_unknown:
+            raise BadInput(resolve.describe_unknown(resolved.unknown))
+        tasks = TaskBatch(resolved.tasks)
+        if not last:
+            picture = picture.with_campaign(spec, tasks)
+            supplies[spec.name] = step_proposal.Supply(number, 0, tasks.count)
+    return forecast(picture, spec, tasks)
 
 
 def _late_s(answer: Forecast) -> float:
@@ -148,6 +160,8 @@ def _finish(answer: Forecast) -> str:
     )
     if answer.waits_for:
         names = ", ".join(answer.waits_for)
+        if answer.reads:
+            return f"unknown while {names} cannot run. If that ended now: {text}"
         return (
             f"unknown while {names} cannot run, since shared files stay on disk for it. "
             f"If that ended now, or after `carousel suspend`: {text}"
@@ -171,6 +185,10 @@ def describe(answer: Forecast) -> str:
         f"has {size(answer.buffer_bytes)}",
         "Finishes": _finish(answer),
     }
+    if answer.reads:
+        amount = f"{size(answer.input_bytes)} in " * bool(answer.input_bytes)
+        reads = f"about {amount}{count(answer.files, 'file')} of {answer.reads}, and no tape"
+        facts = {"Tasks": f"about {answer.tasks:,}", "Reads": reads, "Finishes": _finish(answer)}
     lines = [f"Plan for {answer.name}", *(f"  {label:<10}{text}" for label, text in facts.items())]
     lines += [f"  {'Assumes':<10}{text}" for text in answer.assumptions]
     if answer.neighbours:

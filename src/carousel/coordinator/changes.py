@@ -17,9 +17,8 @@ import pyarrow as pa
 from carousel.coordinator import preparation, steps, superseding, tables
 from carousel.coordinator.callers import Caller
 from carousel.coordinator.context import LeaderContext
-from carousel.core.forecast import proposal
+from carousel.core.forecast import proposal, step_proposal
 from carousel.errors import BadInput, Conflict, NotFound
-from carousel.inputs.campaign import require_tape
 from carousel.inputs.resolve import TASKS_SCHEMA
 from carousel.protocol import destination, template
 from carousel.protocol.api import Submission, Submitted
@@ -125,7 +124,6 @@ async def submit(leading: LeaderContext, submission: Submission, caller: Caller)
 
 async def plan(leading: LeaderContext, submission: Submission) -> Forecast:
     """What `submit` would lead to."""
-    require_tape(submission.spec)
     with leading.scratch() as path, leading.scratch() as left:
         answer = await _resolve(leading, submission, path, left)
         if not answer.accepted:
@@ -135,11 +133,36 @@ async def plan(leading: LeaderContext, submission: Submission) -> Forecast:
         picture = proposal.of_cluster(engine.context, engine.scheduler, measures)
         file_name = partial(preparation.file_name, leading.inventory_paths(moves=False))
         picture = replace(picture, file_name=file_name)
+        if reading := submission.spec.outputs_of:
+            return await _plan_step(leading, picture, submission.spec, reading)
         tasks = await asyncio.to_thread(tables.MappedTasks, path)
         rows = len(leading.catalog.files) + len(tasks.inputs)
         return await leading.offload.run_large(
             rows, proposal.forecast, picture, submission.spec, tasks
         )
+
+
+async def _plan_step(
+    leading: LeaderContext, picture: proposal.Picture, spec: CampaignSpec, reading: Reading
+) -> Forecast:
+    catalog = leading.catalog
+    if spec.name in catalog.campaign_ids and not catalog.campaign(spec.name).ended:
+        raise Conflict(f"{spec.name} is running already: `carousel status` has its forecast")
+    if reading.campaign not in catalog.campaign_ids:
+        raise BadInput(
+            f"there is no campaign {reading.campaign!r} whose outputs {spec.name} could read: "
+            "submit it first, or plan both with --inventory and --beside"
+        )
+    parent = catalog.campaign(reading.campaign).root
+    supply = step_proposal.supply_of(parent, picture)
+    await _supplier(leading, spec)  # which refuses unknown shared files
+    await leading.leader.confirm()
+    pages = leading.ledger.pages(parent.family)
+    files, size_bytes = await leading.offload.run(pages.rows, steps.measure, pages, reading)
+    supply = replace(supply, files_each=files, bytes_each=size_bytes)
+    return await leading.offload.run_large(
+        len(catalog.files), step_proposal.forecast, picture, spec, reading, supply
+    )
 
 
 async def command(leading: LeaderContext, command: Command, caller: Caller) -> Outcome:

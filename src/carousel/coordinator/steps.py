@@ -19,10 +19,11 @@ from carousel.core.steps.cascade import SLICE
 from carousel.core.steps.selection import Selection
 from carousel.errors import BadInput, NotFound
 from carousel.protocol.commands import Reading
-from carousel.protocol.worker import LOG_NAME
+from carousel.protocol.worker import LOG_NAME, log_name
 
 MAX_EXAMPLES = 3
 NAMES_AT_ONCE = 100_000
+OUTPUTS_MEASURED = 10_000
 
 
 def require_a_match(pages: Pages, reading: Reading) -> None:
@@ -43,6 +44,20 @@ def require_a_match(pages: Pages, reading: Reading) -> None:
             f"no output of {reading.campaign} has a file that matches "
             f"{' or '.join(map(repr, reading.files))}; they have such as {', '.join(examples)}"
         )
+
+
+def measure(pages: Pages, reading: Reading) -> tuple[float | None, float | None]:
+    """The files and the bytes that a step would read of an output, by the parent's first ones."""
+    commits = pages.commits().filter(pl.col("campaign").is_in(pages.only or ()))
+    rows = commits.select("attempt", "files").head(OUTPUTS_MEASURED).collect().rows()
+    selection = Selection(reading)
+    sizes = [
+        file["size"]
+        for attempt, files in rows
+        for file in files
+        if selection.wants(file["name"]) and file["name"] != log_name(attempt)
+    ]
+    return (len(sizes) / len(rows), sum(sizes) / len(rows)) if rows else (None, None)
 
 
 def rows_named(campaign: Campaign, step: Step, names: list[str]) -> NDArray[np.int32]:

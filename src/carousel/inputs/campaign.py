@@ -99,13 +99,6 @@ def _shared_by_all(document: Document, inputs: _Inputs) -> list[str]:
     return names
 
 
-def require_tape(spec: CampaignSpec) -> None:
-    if reading := spec.outputs_of:
-        raise BadInput(
-            f"{spec.name} needs no tape, and goes at the pace of {reading.campaign}: plan that"
-        )
-
-
 def _section(document: Document, name: str, known: Collection[str]) -> dict[str, Any]:
     table = document.data[name]
     if not isinstance(table, dict):

@@ -15,6 +15,7 @@ class Neighbour(View, kw_only=True):
 class Forecast(View, kw_only=True):
     name: str
     at: float
+    reads: str | None = None  # for a step: its parent, whose outputs `files` and `input_bytes` are
     tasks: int
     files: int
     input_bytes: int  # each file once

@@ -44,16 +44,23 @@ class Picture:
     tape_factor: float = 1
     steps: Mapping[int, Work] = field(default_factory=dict)  # they read no tape, but take slots
 
-    def with_campaign(self, spec: CampaignSpec, tasks: TaskBatch) -> "Picture":
+    @property
+    def next_number(self) -> int:
+        return 1 + max([-1, *self.steps, *(want.campaign for want, _ in self.running.values())])
+
+    def pools_of(self, spec: CampaignSpec) -> frozenset[str]:
+        """Of a campaign that is proposed."""
         if spec.name in self.running:
             raise Conflict(f"{spec.name} is running already: `carousel status` has its forecast")
         for pool in sorted(set(spec.pools) - set(self.slots)):
             raise BadInput(
                 f"there is no pool named {pool!r}; the pools are {', '.join(self.slots)}"
             )
-        number = 1 + max([-1, *self.steps, *(want.campaign for want, _ in self.running.values())])
-        want = Want(number, tasks, np.ones(tasks.count, np.bool_), spec.priority)
-        pools, run_s = frozenset(spec.pools or self.slots), spec.estimate_s or 0
+        return frozenset(spec.pools or self.slots)
+
+    def with_campaign(self, spec: CampaignSpec, tasks: TaskBatch) -> "Picture":
+        want = Want(self.next_number, tasks, np.ones(tasks.count, np.bool_), spec.priority)
+        pools, run_s = self.pools_of(spec), spec.estimate_s or 0
         size, staged = self.demand.size, np.zeros(len(self.demand.size), np.bool_)
         staged[self.demand.on_disk] = True
         for visit in self.visits:
@@ -164,8 +171,9 @@ def forecast(before: Picture, spec: CampaignSpec, tasks: TaskBatch) -> Forecast:
             if name in old and name in new
         ],
         waits_for=waits_for,
-        assumptions=_assumptions(after, work, spec.name, None if refused else plan, least_bytes),
-        unknown=_unknown(after, spec.name, others),
+        assumptions=assumptions(after, work, spec.name)
+        + ([] if refused else _about_the_buffer(after, plan, least_bytes)),
+        unknown=unknown(after, spec.name, work, others),
     )
 
 
@@ -178,10 +186,16 @@ def _files_of(want: Want, count: int) -> Flags:
 
 
 def _ends(picture: Picture, plan: Plan, names: list[str]) -> dict[str, replay.End]:
-    if not names:
-        return {}
+    found = ends(picture, plan, names) if names else {}
     numbers = {name: picture.running[name][0].campaign for name in names}
-    works = {numbers[name]: picture.running[name][1] for name in names}
+    return {name: found[number] for name, number in numbers.items() if number in found}
+
+
+def ends(picture: Picture, plan: Plan, names: list[str]) -> dict[int, replay.End]:
+    """Of these campaigns and of every step, by number."""
+    works = {picture.running[name][0].campaign: picture.running[name][1] for name in names}
+    if not (works or picture.steps):
+        return {}
     progress = Progress(plan)
     scene = Scene(
         progress=progress,
@@ -194,13 +208,11 @@ def _ends(picture: Picture, plan: Plan, names: list[str]) -> dict[str, replay.En
         visits=picture.visits,
         tape_factor=picture.tape_factor,
     )
-    ends = replay.ends(scene).by_campaign
-    return {name: ends[number] for name, number in numbers.items() if number in ends}
+    return replay.ends(scene).by_campaign
 
 
-def _unknown(picture: Picture, name: str, others: list[str]) -> str:
-    work = picture.running[name][1]
-    if picture.no_drives:
+def unknown(picture: Picture, name: str, work: Work, others: list[str]) -> str:
+    if picture.no_drives and _waits_for_tape(picture, name, work):
         return "no drive is in service"
     if not work.run_s:
         return f"{name} gives no estimate"
@@ -211,21 +223,30 @@ def _unknown(picture: Picture, name: str, others: list[str]) -> str:
     return f"the run time of {', '.join(rivals)} is not known" * bool(rivals)
 
 
-def _assumptions(
-    picture: Picture, work: Work, name: str, plan: Plan | None, least_bytes: int
-) -> list[str]:
+def _waits_for_tape(picture: Picture, name: str, work: Work) -> bool:
+    return name in picture.running or work.parent is not None
+
+
+def assumptions(picture: Picture, work: Work, name: str) -> list[str]:
     found = []
     if not work.run_s:
         found.append(f'tasks take no time, since {name} gives no estimate = "1 h" or the like')
     elif work.slots == math.inf:
         found.append("there will be slots enough, since none is known")
+    if not _waits_for_tape(picture, name, work):
+        return found
     if picture.no_drives:
         found.append("every drive comes back now, though all are down or lent out")
     if (rule := picture.timing.mount_rule) and rule.age_s:
         wait = duration(rule.age_s)
         found.append(f"the site mounts at once, though its rules can delay a small visit by {wait}")
-    if plan and not plan.certified:
+    return found
+
+
+def _about_the_buffer(picture: Picture, plan: Plan, least_bytes: int) -> list[str]:
+    found = []
+    if not plan.certified:
         found.append("it starts now, though it would be queued until others have made room")
-    if plan and least_bytes > CRAMPED_SHARE * sum(picture.demand.shares):
+    if least_bytes > CRAMPED_SHARE * sum(picture.demand.shares):
         found.append("a tight buffer is used perfectly, so the real finish will be later")
     return found
