@@ -20,3 +20,21 @@ def test_far_more_outputs_than_the_window_holds_are_all_delivered(monkeypatch, f
     seen = sum((trial.run() for trial in trials), Counter())
     assert seen["deliveries"] and seen["deliveries refused"]
     assert seen["superseded files replaced"] or "releases" not in faults
+
+
+def test_a_refused_output_that_is_then_lost_is_no_longer_said_to_wait_on_the_nodes(monkeypatch):
+    def losing_what_is_refused(route, refused):
+        note(route, refused)
+        for commit, _ in refused:
+            for node in trial.checker.holders(commit.attempt):
+                key = node.outputs[commit.attempt]
+                trial._nemesis._lose_outputs(node, [key])
+                node.report_rotten(key)
+
+    note, seen = route.Route._note_refusals, Counter()
+    monkeypatch.setattr(route.Route, "_note_refusals", losing_what_is_refused)
+    for seed in range(8):
+        trial = Trial(seed, ["delivered", "split"], ["in_the_way"])
+        seen += trial.run()
+        assert not trial.council.leader.engine.outputs.deliveries.alarms()
+    assert seen["deliveries refused"]

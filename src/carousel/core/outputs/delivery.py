@@ -101,11 +101,12 @@ class Deliveries:
         if route is None:
             return
         status.undelivered, alarms = route.owed, _alarms(route)
-        sendable = route.owed - route.without_a_copy()
+        gone, refused_and_gone = route.without_a_copy()
+        sendable = route.owed - gone
         trouble = "; ".join(alarm.message for alarm in alarms)
         cures = list(dict.fromkeys(command for alarm in alarms for command in alarm.commands))
         if status.state == "done" and sendable:
-            held = route.refused >= sendable
+            held = route.refused - refused_and_gone >= sendable
             status.state, status.finished_at = "held" if held else "delivering", None
             left = f"{count(sendable, 'output')} still to deliver to {route.destination.url}"
             status.why = Why(
@@ -122,10 +123,11 @@ class Deliveries:
 def _alarms(route: Route) -> list[Alarm]:
     name, url = route.campaign.name, route.destination.url
     amend, alarms = f"carousel amend {shlex.quote(name)}", []
-    if route.refused and route.refusal:
+    refused = route.refused and route.refused - route.without_a_copy()[1]
+    if refused and route.refusal:
         task, refusal = route.refusal
         message = (
-            f"{count(route.refused, 'output')} of {name} cannot be delivered to {url}, and "
+            f"{count(refused, 'output')} of {name} cannot be delivered to {url}, and "
             f"will stay on the nodes. For task {task}, {refusal.cause}"
         )
         if refusal.superseded:

@@ -138,11 +138,12 @@ class Route:
         away = ", ".join(node.facts.name for node in self._context.nodes if node.away)
         return f"; storage nodes that are away: {away}" * bool(away)
 
-    def without_a_copy(self) -> int:
-        """Of those owed. The keeper has an alarm for them."""
+    def without_a_copy(self) -> tuple[int, int]:
+        """Of those owed, and of those refused. The keeper has an alarm for them."""
         campaign, gone = self.campaign, (Need.STRANDED, Need.LOST)
         found = (self._needs.needy(campaign, page, *gone) for page in pages(campaign))
-        return sum(int(owed(campaign, tasks).sum()) for tasks in found if len(tasks))
+        due = [tasks[owed(campaign, tasks)] for tasks in found if len(tasks)]
+        return sum(map(len, due)), sum(int(self._refused[tasks].sum()) for tasks in due)
 
     def committed(self, result: Result) -> None:
         if self._counts:
