@@ -78,6 +78,10 @@ def measure(args: argparse.Namespace, stack: contextlib.ExitStack) -> dict[str, 
     shell("outputs", "big", "--fetch", "fetched")
     seconds = {"fetch": time.monotonic() - began}
     check(client, lambda path: (folder / "fetched" / path).open("rb"))
+    if count == 1:  # SHA-256 cannot be shared out among cores, so this is the most for one output
+        began = time.monotonic()
+        sha256((folder / "fetched/0/out").open("rb"))
+        seconds["SHA-256 alone"] = time.monotonic() - began
     shutil.rmtree(folder / "fetched")
 
     if server:

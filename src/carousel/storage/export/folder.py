@@ -5,7 +5,6 @@ right after they are delivered.
 import errno
 import hashlib
 import os
-from collections.abc import Iterator
 from io import FileIO
 from pathlib import Path
 
@@ -57,7 +56,7 @@ class Folder:
         try:
             # Reading the draft back checks the node's copy too, so each byte is hashed once.
             with FileIO(part, "x+") as file:
-                sha256 = _write_and_read_back(file, write.pieces(streams.CHUNK_BYTES))
+                sha256 = _write_and_read_back(file, write)
             if sha256 != write.sha256:
                 raise Corrupt(f"{write.draft.path} did not read back as it was committed")
             (os.replace if replace else os.link)(part, target)  # a link never replaces
@@ -87,7 +86,7 @@ class Folder:
         return (self._root / draft.path).with_name(f".carousel-{draft.attempt}-{draft.node}.part")
 
 
-def _write_and_read_back(file: FileIO, pieces: Iterator[bytes]) -> bytes:
+def _write_and_read_back(file: FileIO, write: Write) -> bytes:
     """Reading back follows the writes a stretch at a time, and hashing follows that."""
     digest, descriptor, written_bytes, read_bytes = hashlib.sha256(), file.fileno(), 0, 0
 
@@ -100,8 +99,9 @@ def _write_and_read_back(file: FileIO, pieces: Iterator[bytes]) -> bytes:
             read_bytes += len(piece)
 
     with Lane[bytes](digest.update, 8) as hashing, Lane(read_back, 3) as reading:
-        for piece in pieces:
-            streams.write_all(file, piece)
+        sink = streams.FileSink(file, size_bytes=write.size)
+        for piece in write.pieces(streams.CHUNK_BYTES):
+            sink(piece)
             written_bytes += len(piece)
             if not written_bytes % STRETCH_BYTES:
                 reading.add(written_bytes)
