@@ -38,8 +38,8 @@ node's room, though no seed had shown it.
 One more gridlock, in 6,000 seeds with every fault of nodes at once, came after a drain. No split of the remaining nodes had an
 order, so a new leader had no guard, and spoiled the way back to the old split. The recorded split is now guarded while its nodes are out.
 The test for that then found a flaw in the proof itself: its count of files takes every node to be within its share, and after
-shares move, one need not be. Such a proof is no longer believed while a node is overfull, and the tightest split now begins from
-what each node holds.
+shares move, one need not be. Such a proof is no longer believed while a node is overfull, and a fourth split begins from
+what each node holds. At first it replaced the tightest, and 7 of 4,800 seeds then called a campaign too large that was not.
 
 Letting campaigns with single inputs in first changed the order of seniority among campaigns submitted together, and cost
 `joined` 0.7 days at 60,000 files (67.8 against 67.1). They keep their order again.

@@ -252,3 +252,15 @@ def test_while_a_drain_leaves_no_order_the_way_back_to_the_old_split_is_guarded(
     site.wait(1_000)
     site.command(ChangeNode(node="s1", verb="undrain"))
     site.finish()
+
+
+def test_a_campaign_that_waits_for_a_tighter_split_is_not_called_too_large():
+    site = Site(tidy(80), shares=(2, 2))
+    site.submit("fours", groups(range(40), 4))
+    site.tell("fours", "suspend")
+    add_node(site, "s3", 2)
+    site.submit("pairs", groups(range(40, 80), 2), seconds=2_000)
+    site.until(lambda: site.nodes.storage["s3"].staged)
+    site.tell("fours", "resume")
+    assert "campaign_too_large" not in [alarm.kind for alarm in site.status().alarm_details]
+    site.finish()

@@ -20,8 +20,8 @@ def targets(settings: Settings, catalog: Catalog, *, with_draining: bool = False
 
 def options(settings: Settings, catalog: Catalog, used: Shares) -> tuple[list[Shares], int]:
     """The splits that work may choose from, the best for traffic first, and which is in force."""
-    tightest = _tightest(settings, catalog, used)
-    splits = ideal(settings, catalog), targets(settings, catalog), tightest
+    tightest = [_tightest(settings, catalog, held) for held in ({}, used)]
+    splits = ideal(settings, catalog), targets(settings, catalog), *tightest
     found = [{name: share for name, share in split.items() if share} for split in splits]
     distinct = [split for number, split in enumerate(found) if split not in found[:number]]
     return distinct, distinct.index(found[1])
