@@ -4,12 +4,14 @@ import asyncio
 import mmap
 import os
 import subprocess
+import time
 from collections.abc import Iterator
 from contextlib import suppress
 from pathlib import Path
 
 import pytest
 
+from carousel import files
 from carousel.consensus import alarms, member, membership, room
 from carousel.consensus.gateway import Gateway, put
 from carousel.consensus.interface import MAX_ENTRY_BYTES, Lost
@@ -195,3 +197,19 @@ async def test_a_leader_whose_disk_fills_says_so_and_returns_with_the_room(
         (small_disk / "filler").unlink()
         await writing
         await cluster.settled()
+
+
+@needs_etcd
+async def test_a_leader_whose_disk_is_slow_hands_over_and_says_why(tmp_path, monkeypatch) -> None:
+    async with started(tmp_path) as cluster:
+        old = await cluster.leader()
+        fitness, write, term = old.log._fitness, files.write_atomic, old.term
+
+        def slowly(path: Path, *more) -> None:
+            time.sleep(0.9 if path == fitness._probe else 0)
+            write(path, *more)
+
+        monkeypatch.setattr(files, "write_atomic", slowly)
+        await cluster.until(lambda: fitness.wrote(1) or term.over)
+        assert await cluster.write(1) is not old
+        await cluster.until(lambda: "given up the lead" in old.log.handicap())

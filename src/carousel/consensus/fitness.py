@@ -23,6 +23,7 @@ ECHO = bytes(2**16)
 LATE_WRITE_S = 0.15  # a write to the log that takes longer starts a trial
 SLOW_ECHO_S, QUICK_ECHO_S = 0.5, 0.15
 ECHOES = 3  # in a row must be slow
+WRITES, WRITE_GAP_S, SLOW_WRITES_S = 5, 0.05, 1.75  # a disk is slow if they take longer in all
 RIVAL_TIMEOUT_S = 3
 PAUSE_S = 1  # after a trial that has found nothing
 BUSY_LOOP_S = 0.01  # if a turn of the loop takes longer, the process is busy, and not its network
@@ -56,14 +57,19 @@ class Fitness:
             await asyncio.sleep(PAUSE_S)
 
     async def _is_slow(self) -> bool:
+        found = await asyncio.gather(self._network_is_slow(), self._disk_is_slow())
+        return any(found) and not await _is_busy()
+
+    async def _network_is_slow(self) -> bool:
         for _ in range(ECHOES):
-            quick, written = await asyncio.gather(
-                self._echoes(self._others, SLOW_ECHO_S), self._writes(SLOW_ECHO_S)
-            )
-            reaches = not is_most(len(self._others) - quick, len(self._others))
-            if (reaches and written) or await _is_busy():
+            quick = await self._echoes(self._others, SLOW_ECHO_S)
+            if not is_most(len(self._others) - quick, len(self._others)) or await _is_busy():
                 return False
         return True
+
+    async def _disk_is_slow(self) -> bool:
+        """Several, since one stall is no reason to hand over, and a write can slip between two."""
+        return not await self._writes(WRITES, SLOW_WRITES_S)
 
     async def _ask(self, name: str) -> bool:
         url = self._peers.url(name) + RIVAL_PATH
@@ -72,14 +78,16 @@ class Fitness:
     async def _is_quick(self, leader: str) -> bool:
         others = [name for name in self._others if name != leader]
         reaches = is_most(await self._echoes(others, QUICK_ECHO_S), len(others))
-        return reaches and await self._writes(QUICK_ECHO_S)
+        return reaches and await self._writes(1, QUICK_ECHO_S)
 
-    async def _writes(self, timeout_s: float) -> bool:
+    async def _writes(self, count: int, timeout_s: float) -> bool:
         """Whether its disk answers in time. One that is full or broken is found elsewhere."""
         loop = asyncio.get_running_loop()
         try:
             async with fair_clock.timeout(timeout_s):
-                await loop.run_in_executor(self._thread, files.write_atomic, self._probe, b"x")
+                for number in range(count):
+                    await asyncio.sleep(WRITE_GAP_S if number else 0)
+                    await loop.run_in_executor(self._thread, files.write_atomic, self._probe, b"x")
         except OSError as error:
             return not isinstance(error, TimeoutError)
         return True
@@ -98,7 +106,12 @@ async def _echo(data: bytes) -> bytes:
 
 
 async def _is_busy() -> bool:
-    began = time.monotonic()
+    """A loop that waits for its disk is not."""
+
+    def spent_s() -> float:
+        return time.process_time() + time.monotonic() - fair_clock.now()
+
+    began = spent_s()
     for _ in range(TURNS):
         await asyncio.sleep(0)
-    return time.monotonic() - began > TURNS * BUSY_LOOP_S
+    return spent_s() - began > TURNS * BUSY_LOOP_S

@@ -55,6 +55,7 @@ class Presence:
     cut_off: bool = False  # it complains of most of them, or of its own disk
     standby: bool = False  # a tape service that is not on duty
     restarting: bool = False  # a storage node that has stopped in good order
+    restarted_at: float = -math.inf
     faulted_by: list["Presence"] = field(default_factory=list)  # the callers that are believed
     # The next two stand still, at infinity, while the leader is itself in doubt.
     absent_from: float = math.inf
@@ -134,7 +135,8 @@ class Presences:
         presence.state = min(presence.state, DOWN)
         if presence.restarting:  # the time that it took is not held against it
             presence.restarting, presence.absent_from, presence.earlier_s = False, math.inf, 0
-            presence.strikes, presence.probation_s, presence.since = 0, 0, now
+            presence.strikes, presence.probation_s = 0, 0
+            presence.since = presence.restarted_at = now
         if kind is not Kind.STORAGE and presence.state is not UP:  # it brings no complaint yet
             _recover(presence, now)
         self.at[peer] = presence
@@ -226,10 +228,11 @@ class Presences:
                 {each for each in self._complainers if each.kind is kind and each.cut_off},
                 1,
             )
-        faulted |= self._on_probation(kind, members, faulted, now)
-        lost = len(unheard | faulted)
-        believed = not is_most(lost, len(serving)) and len(serving) - lost >= least
-        return sick, faulted if believed else set(), leader_in_doubt
+        for found in (faulted | self._on_probation(kind, members, faulted, now), faulted):
+            lost = len(unheard | found)
+            if not is_most(lost, len(serving)) and len(serving) - lost >= least:
+                return sick, found, leader_in_doubt
+        return sick, set(), leader_in_doubt
 
     def _on_probation(
         self, kind: Kind, members: list[Presence], faulted: set[Presence], now: float

@@ -93,7 +93,7 @@ def _of_node(context: Context, node: LiveNode, before: float) -> Alarm | None:
         message = f"the leader hears nothing from {absence(context, node)}"
         return Alarm("storage_away", name, message, (f"carousel storage {name}",))
     accused = any(each.complaining_since < before for each in presence.faulted_by)
-    if accused and presence.answers and presence.since < before:
+    if accused and presence.answers and presence.restarted_at < before:
         message = absence(context, node).replace(", which", "", 1)
         message += "; the cluster carries on without it" * node.away
         return Alarm("node_out_of_reach", name, message, HELPS)
