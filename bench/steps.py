@@ -7,12 +7,14 @@ is queued and has been given its inputs.
 """
 
 import argparse
+import gc
 import resource
 import time
 
 import numpy as np
 
 from bench.redo import finished, timed
+from carousel.coordinator.memory import GC_THRESHOLDS
 from carousel.core.buffer.copies import Buffer
 from carousel.core.catalog import records as r
 from carousel.core.catalog import snapshot
@@ -26,7 +28,7 @@ from carousel.protocol.worker import OutputFile, Receipt, Result
 from tests.core.harness import Obliging
 
 FILES = [OutputFile("events.root", 1, bytes(32))]
-COMMITS_PER_STEP_INPUTS = 5_000
+COMMITS_PER_STEP_INPUTS = 2_500
 
 
 class Steps(Obliging):
@@ -79,6 +81,7 @@ def main():
     parser.add_argument("--outputs", type=int, default=1_000_000)
     parser.add_argument("--files-per-task", type=int, default=100)
     args = parser.parse_args()
+    gc.set_threshold(*GC_THRESHOLDS)  # as a coordinator does
     engine, table = finished(args.outputs, intermediate=True)
     context, steps = engine.context, Steps(engine.context)
     engine.scheduler.spare_outputs = steps.production.spare

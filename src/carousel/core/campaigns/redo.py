@@ -24,6 +24,7 @@ from carousel.core.catalog import records as r
 from carousel.core.catalog.account import REDO_PATIENCE_S
 from carousel.core.catalog.bulk import TaskBatch
 from carousel.core.catalog.campaign import Campaign
+from carousel.core.catalog.files import parts_of
 from carousel.core.catalog.records import Phase, TaskFlag, TaskState
 from carousel.core.context import Context, Scheduling
 from carousel.core.outputs.redirect import destination_of_redo, redo_warning
@@ -77,8 +78,13 @@ def _left_undone(member: Campaign, tasks: Tasks | slice) -> NDArray[np.bool_]:
     return np.asarray((member.state[tasks] < TaskState.COMMITTED) & free & cancelled)
 
 
+def _made(member: Campaign, tasks: Tasks) -> NDArray[np.bool_]:
+    states = [member.state.take(part) for part in parts_of(tasks)]
+    return np.asarray(np.concatenate([member.state[:0], *states]) == TaskState.COMMITTED)
+
+
 def _open_to_redo(member: Campaign, tasks: Tasks) -> NDArray[np.bool_]:
-    made = member.state.take(tasks) == TaskState.COMMITTED
+    made = _made(member, tasks)
     return np.asarray(made if made.all() else made | _left_undone(member, tasks))
 
 
@@ -157,6 +163,7 @@ class Redos:
         yield from cascade.in_turns(search)
         for root, marked in marks.items():
             for member, _, rows in root.versions.locate(np.flatnonzero(marked)):
+                yield None
                 yield Part.of(member, np.sort(rows, kind="stable"))
 
     def _seeds(self, parts: Sequence[Part]) -> list[tuple[Campaign, Tasks]]:
@@ -314,7 +321,7 @@ class Redos:
 
     def _take_over(self, member: Campaign, part: Part, by: str) -> None:
         context = self._context
-        made = member.state.take(part.tasks) == TaskState.COMMITTED
+        made = _made(member, part.tasks)
         if made.any():
             tasks = r.pack(part.tasks if made.all() else part.tasks[made])
             state = TaskState.SUPERSEDED

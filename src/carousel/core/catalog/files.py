@@ -13,12 +13,12 @@ PART_ROWS = 2**16  # at a time: a thread gives up the interpreter lock in betwee
 TALLIED_SHARE = 1 / 4  # of the files: a list with fewer inputs is not worth a count for each file
 
 
-def _parts(files: NDArray[np.int32]) -> Iterator[NDArray[np.int32]]:
+def parts_of(files: NDArray[np.int32]) -> Iterator[NDArray[np.int32]]:
     return (files[at : at + PART_ROWS] for at in range(0, len(files), PART_ROWS))
 
 
 def count_into(counts: NDArray[np.int32], files: NDArray[np.int32]) -> None:
-    for part in _parts(files):
+    for part in parts_of(files):
         np.add.at(counts, part, np.int32(1))
 
 
@@ -48,7 +48,7 @@ class Files:
         return len(self.size)
 
     def bytes_of(self, files: NDArray[np.int32]) -> int:
-        return sum(int(self.size.take(part).sum()) for part in _parts(files))
+        return sum(int(self.size.take(part).sum()) for part in parts_of(files))
 
     def tally(self, tasks: TaskBatch) -> None:
         """Make beforehand, on a thread, the passes over a task list that would stall the loop."""

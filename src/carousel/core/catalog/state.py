@@ -21,7 +21,7 @@ from carousel.core.catalog.campaign import (
     FailureGroup,
     Step,
 )
-from carousel.core.catalog.files import Files, count_into
+from carousel.core.catalog.files import Files, count_into, parts_of
 from carousel.core.catalog.hooks import HookRecord, Hooks
 from carousel.core.catalog.people import People, PeopleRecord
 from carousel.core.catalog.records import TaskFlag, TaskState
@@ -339,16 +339,29 @@ class Catalog:
         campaign.facts.floor = max(campaign.facts.floor, record.floor)
         _decided(campaign, record, f"revision {record.revision} withdrawn, to be redone")
 
-    def _superseded(self, campaign: Campaign, tasks: NDArray[np.int32], output_bytes: int) -> None:
-        facts = campaign.facts
-        facts.superseded_input_bytes += self.files.bytes_of(campaign.tasks.inputs_of(tasks))
-        if step := campaign.step:
-            facts.superseded_input_bytes += int(step.size.values[step.key.values[tasks]].sum())
-        facts.superseded_output_bytes += output_bytes
+    def _superseded(self, campaign: Campaign, record: r.TasksChanged) -> None:
+        """It ends no claim. All of a campaign's tasks may come at once, so it goes by parts."""
+        facts, step, tasks = campaign.facts, campaign.step, r.unpack(record.tasks)
+        if any((campaign.state.take(part) < COMMITTED).any() for part in parts_of(tasks)):
+            raise ValueError(f"tasks of {campaign.name} cannot become SUPERSEDED")
+        for part in parts_of(tasks):
+            valid = int(np.count_nonzero(campaign.state.take(part) == COMMITTED))
+            facts.counts[COMMITTED] -= valid
+            facts.counts[TaskState.SUPERSEDED] += valid
+            campaign.state[part] = TaskState.SUPERSEDED
+            campaign.touch(part)
+            facts.superseded_input_bytes += self.files.bytes_of(campaign.tasks.inputs_of(part))
+            if step:
+                facts.superseded_input_bytes += int(step.size.values[step.key.values[part]].sum())
+            deleted = campaign.flags.take(part) & np.uint8(TaskFlag.DELETED)
+            facts.deleted -= int(np.count_nonzero(deleted))
+        facts.superseded_output_bytes += record.output_bytes
         facts.half_redone = {
-            n: at for n, at in facts.half_redone.items() if campaign.made_by(n).any()
+            n: at
+            for n, at in facts.half_redone.items()
+            if facts.counts[COMMITTED] and campaign.made_by(n).any()
         }
-        facts.deleted -= int(np.count_nonzero(campaign.flags[tasks] & np.uint8(TaskFlag.DELETED)))
+        _changed(campaign, record, len(tasks))
 
     def _outputs_deleted(self, record: r.OutputsDeleted) -> None:
         campaign, tasks = self.campaigns[record.campaign], r.unpack(record.tasks)
@@ -364,6 +377,9 @@ class Catalog:
             r.unpack(record.tasks),
             record.state,
         )
+        if state == TaskState.SUPERSEDED:
+            self._superseded(campaign, record)
+            return None
         before = campaign.state[tasks]
         allowed = (
             state in r.TASK_MOVES[old] for old in np.flatnonzero(np.bincount(before)).tolist()
@@ -383,17 +399,8 @@ class Catalog:
             campaign.facts.unreadable = record.reason
             latest = r.Failure(campaign.id, int(tasks[0]), 0, 0, 0, "", record.reason, "")
             _group(campaign, "input", record.reason, FailureGroup(len(tasks), latest, record.at))
-        if state == TaskState.SUPERSEDED:
-            self._superseded(campaign, tasks, record.output_bytes)
-        else:
-            campaign.attempt[tasks[(before > LAST_CLAIMING) | (state > LAST_CLAIMING)]] = (
-                record.floor
-            )
-        _decided(
-            campaign,
-            record,
-            f"{units.count(len(tasks), 'task')} {state.name.lower()}: {record.reason}",
-        )
+        campaign.attempt[tasks[(before > LAST_CLAIMING) | (state > LAST_CLAIMING)]] = record.floor
+        _changed(campaign, record, len(tasks))
         if not campaign.active:
             return None
         if state <= LAST_CLAIMING:
@@ -581,6 +588,11 @@ def _group(campaign: Campaign, kind: str, key: str, more: FailureGroup) -> None:
         key = OTHERS
     more.count += groups[key].count if key in groups else 0
     groups[key] = more
+
+
+def _changed(campaign: Campaign, record: r.TasksChanged, tasks: int) -> None:
+    what = f"{units.count(tasks, 'task')} {record.state.name.lower()}: {record.reason}"
+    _decided(campaign, record, what)
 
 
 def _decided(campaign: Campaign, record: r.Record, what: str) -> None:

@@ -14,7 +14,7 @@ from carousel.core.catalog.records import TaskFlag, TaskState
 from carousel.core.catalog.steps import Ints, any_in_runs
 from carousel.core.context import Context
 from carousel.core.interface import Commit
-from carousel.core.steps.listings import Listings
+from carousel.core.steps.listings import BATCH_OUTPUTS, Listings
 from carousel.core.steps.selection import Chosen, Selection
 from carousel.core.steps.shared_files import SharedFiles
 from carousel.core.tasks.attempts import TaskQueue
@@ -22,7 +22,6 @@ from carousel.core.tasks.queues import TaskQueues
 from carousel.protocol.worker import Input, OutputPart
 
 WINDOW_FILES = 400_000
-BATCH_OUTPUTS = 10_000  # for one step of the core, and for one look in the ledger
 SCAN_ROWS = 1 << 17
 OUT_OF_REACH_S = 2.0  # until a task is tried again whose input has no holder within reach
 

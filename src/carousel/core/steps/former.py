@@ -11,14 +11,14 @@ import pyarrow as pa
 
 from carousel.core.catalog import records as r
 from carousel.core.catalog.campaign import Campaign, Step
+from carousel.core.catalog.files import parts_of
 from carousel.core.catalog.records import TaskState
 from carousel.core.catalog.steps import NONE, Column, Ints
 from carousel.core.context import Context
-from carousel.core.steps.listings import Listings
+from carousel.core.steps.listings import BATCH_OUTPUTS, Listings
 from carousel.core.steps.selection import Selection, size_of
 
 MAX_OPEN_TASKS = 100_000  # no more are formed ahead of the workers
-BATCH_OUTPUTS = 10_000  # for one step of the core, and for one look in the ledger
 SCAN_KEYS = 1 << 17
 FIRST_LOOK_KEYS = 64
 GATHERED, PASSED = 1, 2  # an output is in a group; it has no file for this step
@@ -94,8 +94,9 @@ class Former:
 
     def superseded(self, keys: Ints) -> None:
         seen = self._seen.reach(self._versions.count)
-        self.passed -= int(np.count_nonzero(seen[keys] == PASSED))
-        seen[keys] = 0
+        for part in parts_of(keys):
+            self.passed -= int(np.count_nonzero(seen.take(part) == PASSED))
+            seen[part] = 0
         for group in self._groups.values():
             seen[group.keys] = 0
         self._groups.clear()

@@ -12,6 +12,7 @@ from carousel.core.catalog.steps import Ints
 from carousel.core.context import Context
 from carousel.core.interface import Commit, Lookup
 
+BATCH_OUTPUTS = 2_500  # for one step of the core, and for one look in the ledger
 MAX_KNOWN = 200_000  # past it, the oldest are forgotten, and looked up again if need be
 RETRY_S = 10.0
 
