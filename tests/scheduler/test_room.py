@@ -259,7 +259,7 @@ def test_a_campaign_that_waits_for_a_tighter_split_is_not_called_too_large():
     site.submit("fours", groups(range(40), 4))
     site.tell("fours", "suspend")
     add_node(site, "s3", 2)
-    site.submit("pairs", groups(range(40, 80), 2), seconds=2_000)
+    site.submit("threes", groups(range(40, 79), 3), seconds=2_000)
     site.until(lambda: site.nodes.storage["s3"].staged)
     site.tell("fours", "resume")
     assert "campaign_too_large" not in [alarm.kind for alarm in site.status().alarm_details]
