@@ -49,7 +49,7 @@ class _Begun(NamedTuple):
     quiet: bool
     answers: int  # that were due
     obstacles: Obstacles
-    live_bytes: int
+    sure_bytes: int  # a plan for more counts on the room of a node that is away
     unheard: bool
 
 
@@ -258,6 +258,9 @@ class Replanner:
             cartridge, position = cartridge.copy(), position.copy()
             cartridge[list(detours)], position[list(detours)] = zip(*detours.values(), strict=True)
         spare = self._nominal_shares(draining=True, limit_bytes=self._context.settings.cap_bytes)
+        # A node keeps its old share until it has shrunk, which one that is away cannot do.
+        lent = any(n.away and n.facts.share_bytes > n.target_bytes for n in self._context.nodes)
+        aside = copy_snapshot.aside(self._buffer)
         demand = Demand(
             wants=[self._want(queue) for queue in active],
             size=files.size,
@@ -267,21 +270,21 @@ class Replanner:
             drives=self._drives(),
             spare_shares=() if sorted(spare) == sorted(self._buffer.shares) else spare,
             on_disk=self._buffer.files(),
-            leaving=self._buffer.leaving(),
+            leaving=np.r_[self._buffer.leaving(), aside if lent else aside[:0]],
             closed=admission.closed,
             past=[self._past(queue) for queue in self._cast() if queue not in active],
         )
         joiners = [self._want(queue, joining=True) for queue in waiting]
         self.busy, self._stale = True, False
         full_shares = self._nominal_shares(draining=False)
-        work = partial(propose, demand, joiners, full_shares, copy_snapshot.aside(self._buffer))
+        work = partial(propose, demand, joiners, full_shares, aside)
         additions = Additions(self._context, queues, [queue.campaign for queue in waiting])
         sharing = Sharing(self._context, self._buffer, demand, joiners)
         begun = _Begun(
             admission.quiet,
             len(self._answers),
             self._count_obstacles(),
-            sum(demand.shares),
+            0 if lent else sum(demand.shares),
             copy_snapshot.unheard(self._context),
         )
         self._context.run(
@@ -321,7 +324,7 @@ class Replanner:
         self.choice, self._obstacles = sharing.choice, None
         admission, queues, plan = self._admission, self._queues, proposal.progress.plan
         on_disk = np.r_[self._buffer.files(), self._buffer.leaving()]
-        counts_on_absent = bool(plan.starts) and sum(plan.demand.shares) > begun.live_bytes
+        counts_on_absent = bool(plan.starts) and sum(plan.demand.shares) > begun.sure_bytes
         if counts_on_absent:
             on_disk = np.r_[on_disk, copy_snapshot.aside(self._buffer)]
         self._blind = counts_on_absent and begun.unheard
