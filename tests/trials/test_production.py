@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 
 from carousel.core.catalog.bulk import Texts
+from carousel.core.durations import Durations
 from carousel.core.steps import cascade, turnover
 from carousel.core.steps.former import Former
 from tests.trials.checks import Violation
@@ -22,7 +23,9 @@ def test_each_output_is_read_once_under_faults_and_redos(first):
 
 
 def test_a_redo_reaches_as_far_in_small_slices(monkeypatch):
+    """The turns are far enough apart for faults to fall between them."""
     monkeypatch.setattr(cascade, "SLICE", 2)
+    monkeypatch.setattr(Durations, "between_turns_s", property(lambda _: 2.0, lambda *_: None))
     assert sum(ProductionTrial(seed).run()["TasksRepeated"] for seed in range(30, 36))
 
 

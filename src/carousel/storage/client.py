@@ -7,6 +7,7 @@ call may work later. An OSError is about the caller's own files.
 import asyncio
 import contextlib
 import hashlib
+import itertools
 import logging
 import random
 import time
@@ -39,7 +40,7 @@ from carousel.errors import (
     Unavailable,
 )
 from carousel.lane import Lane
-from carousel.net import http
+from carousel.net import http, line
 from carousel.net.process_pool import ProcessPool
 from carousel.net.security import Credential
 from carousel.protocol.storage import Address, Directory, OutputKey
@@ -525,12 +526,12 @@ def _survey(folder: Path, names: Sequence[str]) -> tuple[bytes, list[OutputFile]
 
 def _download_to_each(get: wire.GetOutput, sinks: Sequence[streams.Sink], call: Call) -> wire.Reply:
     """Receiving and each sink have a thread, so one large output goes at the slowest's pace."""
+    reply = call.ask(get)
     with contextlib.ExitStack() as stack:
-        lanes = [stack.enter_context(Lane[bytes](sink, LANE_PIECES)) for sink in sinks]
-
-        def share_out(data: bytes | memoryview) -> None:
-            piece = bytes(data)
+        # A lane holds back no more pieces than its depth, so the oldest is free again.
+        ring = [stack.enter_context(line.piece()) for _ in range(LANE_PIECES + 1)]
+        lanes = [stack.enter_context(Lane[memoryview](sink, LANE_PIECES)) for sink in sinks]
+        for piece in call.pipe.receive_in_turn(reply.size, itertools.cycle(ring)):
             for lane in lanes:
                 lane.add(piece)
-
-        return call.download(get, share_out)
+    return reply

@@ -6,7 +6,7 @@ import asyncio
 import contextlib
 import socket
 import struct
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 from io import FileIO
 from typing import TypeVar
@@ -128,6 +128,18 @@ class Pipe:
     def receive_file(self, size_bytes: int, sink: Sink) -> None:
         with self._on_line():
             self.line.pour(size_bytes, sink)
+
+    def receive_in_turn(
+        self, size_bytes: int, spaces: Iterable[memoryview]
+    ) -> Iterator[memoryview]:
+        """Fill each of `spaces` with the next of so many bytes, for others to work on meanwhile."""
+        self.line.expect(size_bytes)
+        for space in spaces:
+            if not size_bytes:
+                return
+            self._fill(part := space[:size_bytes])
+            size_bytes -= len(part)
+            yield part
 
     def send_file(self, file: FileIO, size_bytes: int, offset: int = 0) -> bool:
         """False if the file was short. The connection is then of no more use."""

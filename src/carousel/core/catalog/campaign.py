@@ -9,6 +9,7 @@ import pyarrow.compute as pc
 from numpy.typing import NDArray
 
 from carousel.core.catalog.bulk import TaskBatch, extended
+from carousel.core.catalog.files import PART_ROWS
 from carousel.core.catalog.records import Declared, Failure, Phase, StepRedone, TaskState
 from carousel.core.catalog.steps import Column, FormedTasks, Ints
 from carousel.locality import prefetch
@@ -284,5 +285,7 @@ class Versions:
             origins = tasks.origins
             if origins is None:  # its list was stored without them
                 origins = pc.index_in(tasks.names.column(), root.tasks.names.column()).to_numpy()
-            places[origins], rows[origins] = place, np.arange(len(origins))
+            for first in range(0, len(origins), PART_ROWS):
+                part = origins[first : first + PART_ROWS]
+                places[part], rows[part] = place, np.arange(first, first + len(part))
             self._origins[root.family[place].id] = origins
