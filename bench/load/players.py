@@ -169,7 +169,7 @@ class Worker:
         self.team.unsent.pop(self, None)
         self.link.send(w.Report(results=[result for result, _ in self.kept.values()]))
         place = (self.name, "grid", self.slots, w.Resources())
-        return w.WorkerHello(self.name, *place, held)
+        return w.WorkerHello(self.name, *place, held, connection=self.link.connection)
 
     def receive(self, message: object) -> None:
         now = time.time()

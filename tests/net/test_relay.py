@@ -217,3 +217,24 @@ async def test_the_core_is_told_of_a_silent_relay_while_it_still_has_its_workers
         monkeypatch.setattr(carrier._link._outbox, "tick", lambda _: None)
         await until(lambda: carried <= excused(leader))
         assert set(relayed(leader)) == carried
+
+
+async def test_a_crowd_that_comes_before_any_follower_waits_for_one(site, monkeypatch):
+    monkeypatch.setattr(relay, "RELAY_WAIT_S", 60)
+    monkeypatch.setattr(link, "OPEN_TIMEOUT_S", 60)
+    async with fake_leader(site) as leader, workers(site, 8):
+        await until(lambda: len(leader.hub._relay_heard._waiters) == 7 and len(leader.peers) == 1)
+        async with follower(site):
+            await until(lambda: len(relayed(leader)) >= 7)
+
+
+async def test_a_follower_knows_how_many_workers_its_last_leader_had(site, monkeypatch):
+    async with follower(site) as carrier:
+        async with fake_leader(site) as leader:
+            await until(lambda: leader.hub._followers)
+            leader.hub.tell_headcount(5)
+            await until(lambda: carrier._headcount)
+        await carrier.unlinked()
+        with monkeypatch.context() as patch:
+            patch.setattr(relay, "HEADCOUNT_KEPT_S", 600)
+            assert (carrier.take_headcount(), carrier.take_headcount()) == (5, 0)

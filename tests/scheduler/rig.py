@@ -2,6 +2,7 @@
 
 import math
 from collections import Counter
+from dataclasses import replace
 from pathlib import Path
 
 import numpy as np
@@ -144,7 +145,7 @@ class Site(Observer):
         self.nodes.set_pool(pool, up, self.now)
         self.dial()
 
-    def fail_over(self, gap_s=3):
+    def fail_over(self, gap_s=3, earlier_workers=0):
         """A new leader, with the same catalog and none of the soft state."""
         for node in self.nodes:
             node.disconnect()
@@ -152,7 +153,8 @@ class Site(Observer):
         self.nodes.advance(self.now)
         self.nodes.wire.take()
         epoch, self._jobs = self.engine.context.epoch + 1, []
-        self.engine = Engine(self.catalog, self.nodes.settings(0), epoch, self.now, Scheduler)
+        settings = replace(self.nodes.settings(0), earlier_workers=earlier_workers)
+        self.engine = Engine(self.catalog, settings, epoch, self.now, Scheduler)
         self.dial()
 
     def submit(self, *campaign, **spec):

@@ -59,12 +59,15 @@ SLOW_APPEND_S = 0.04  # no pause goes on past this from the append's start: comm
 
 
 class Leader:
-    def __init__(self, site: Site, replica: Replica, term: Term, offload: Offload) -> None:
+    def __init__(
+        self, site: Site, replica: Replica, term: Term, offload: Offload, earlier_workers: int
+    ) -> None:
         cluster, timers = site.cluster, site.cluster.timers
         settings = Settings(
             cap_bytes=cluster.cap_bytes,
             pools=tuple(cluster.pools),
             tape_services=tuple(cluster.tape_services),
+            earlier_workers=earlier_workers,
             storage_nodes={node.name: node.buffer_bytes for node in cluster.storage},
             durations=Durations(timers.worker_grace_s, timers.storage_grace_s).sped_up(
                 timers.speedup
@@ -92,6 +95,7 @@ class Leader:
         self._batch = Batch()  # the next to be appended
         self._batch_campaigns: set[int] = set()  # for the ledger
         self._append_due = asyncio.Event()
+        self._log_idle = True
         self._requests = itertools.count()
         self._replies: dict[int, asyncio.Future[Outcome]] = {}
         self._step_due = False
@@ -191,14 +195,17 @@ class Leader:
         """Each result is decoded, judged, encoded and freed before it has left the cache."""
         inbox, unjudged = self._inbox, 0
         now = began = self.now()
-        until = now + min(max(now - waiting_since, MIN_SLICE_S), MAX_SLICE_S)
+        until = now + MIN_SLICE_S
+        if not self._pacer.append_is_late(now):  # or the next might grow without end
+            until = max(until, now + min(now - waiting_since, MAX_SLICE_S))
         while inbox and now < until:
             inbox[0]()
             inbox.popleft()
             unjudged += len(self._news)
             self.engine.receive_all(now, self._news)
             self._news.clear()
-            if unjudged >= JUDGED_AT_ONCE:
+            # An append that is about to begin would have to wait for another step.
+            if unjudged >= JUDGED_AT_ONCE and not (self._log_idle and self._append_due.is_set()):
                 unjudged, self._step_begun = 0, True
                 self._outbox.carry_out(Ready(self.engine.judge(now)))
             now = self.now()
@@ -232,6 +239,7 @@ class Leader:
         self._pacer.stepping(self.now())
         self._step_begun = False
         ready = self.engine.step(self.now())
+        self.hub.tell_headcount(self.engine.scheduler.workers_to_await())
         self._outbox.carry_out(ready)
         if self._outbox.append_due:
             self._append_due.set()
@@ -289,6 +297,7 @@ class Leader:
             if self.ended.done():
                 await self.ended
             self._append_due.clear()
+            self._log_idle = False
             self._outbox.appending()
             batch, campaigns, began = self._batch, self._batch_campaigns, self.now()
             self._batch, self._batch_campaigns = Batch(), set()
@@ -308,6 +317,7 @@ class Leader:
             pause_s = min(len(data) * APPEND_PAUSE_S_PER_BYTE, MAX_APPEND_PAUSE_S, left_s)
             if pause_s >= MIN_APPEND_PAUSE_S:
                 await asyncio.sleep(pause_s)
+            self._log_idle = True
 
 
 def _add_names(catalog: Catalog, sends: list[tuple[Peer, Message]]) -> None:

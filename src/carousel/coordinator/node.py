@@ -93,7 +93,9 @@ class Coordinator:
     async def _lead(self, term: Term) -> None:
         log.info("leading", extra={"epoch": term.epoch, "sequence": self._replica.sequence})
         try:
-            leader = Leader(self.site, self._replica, term, self._offload)
+            leader = Leader(
+                self.site, self._replica, term, self._offload, self.relay.take_headcount()
+            )
             self.leading = LeaderContext(self.site, leader, self._offload, self._uploads)
             self._leading.set()
             chores = self.watch.record_history(leader), self.leading.growth.follow()

@@ -15,6 +15,7 @@ from collections.abc import Callable
 IDLE_SHARE, BUSY_SHARE = 0.4, 0.6
 LONGEST_PERIOD_S = 0.04
 WINDOW_S = 0.25  # over which the share is measured
+LATE_APPEND_S = 0.1
 STALE_S = 1  # a leader that has not stepped for this long is idle, or has been deposed
 # Beside a busy loop, a thread works for a turn, and has this share of the time.
 THREAD_TURN_S, THREAD_SHARE = 0.002, 1 / 30
@@ -37,6 +38,9 @@ class Pacer:
 
     def appended(self) -> None:
         self._appending_since = None
+
+    def append_is_late(self, now: float) -> bool:
+        return self._appending_since is not None and now > self._appending_since + LATE_APPEND_S
 
     def gives_way(self, now: float) -> bool:
         """Whether a step that is due should wait for the append in flight."""

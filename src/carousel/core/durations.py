@@ -18,6 +18,7 @@ class Durations:
 
     # Workers and their attempts.
     workers_back_s: float = 3  # with no hello for so long, a new leader has all its workers
+    all_back_s: float = 0.5  # likewise, once as many are back as the last leader had
     detour_s: float = 7.5  # to find a new link: a relay's lease and a dial that times out fit in
     late_answer_s: float = 3.75  # a result or the answer to a poll may be so late through load
     least_round_s: float = 0.1  # between two looks for stragglers and probes
@@ -66,5 +67,5 @@ class Durations:
 _FOLLOW_THE_PLAY = (
     "workers_back_s", "detour_s", "late_answer_s", "least_round_s", "idle_round_s", "least_run_s",
     "first_retry_s", "probe_pause_s", "refusal_pause_s", "shrink_check_s",
-    "repair_retry_s",
+    "repair_retry_s", "all_back_s",
 )  # fmt: skip

@@ -27,6 +27,7 @@ class Settings:
     durations: Durations = field(default_factory=Durations)
     seed: int = 0
     tape_services: tuple[str, ...] = (TAPE,)
+    earlier_workers: int = 0  # that the last leader had just before it ended, if that is known
 
 
 @dataclass(slots=True)

@@ -191,6 +191,10 @@ class Scheduler(Observed):
         runs = self.queues.all[campaign.id].runs.get(task, ())
         return [(run.attempt, run.worker.host.name, run.worker.peer) for run in runs]
 
+    def workers_to_await(self) -> int:
+        """For the next leader: how many may hold attempts, or 0 if that is not known yet."""
+        return 0 if self.awaits_workers else self.workforce.count
+
     def hosts(self) -> list[str]:
         """Those that have a worker connected."""
         return list(self.workforce.hosts)
@@ -258,7 +262,9 @@ class Scheduler(Observed):
         context = self._context
         until = context.started_at + context.durations.worker_grace_s
         if self.workforce.last_hello_at >= context.started_at:
-            until = min(until, self.workforce.last_hello_at + context.durations.workers_back_s)
+            all_back = 0 < context.settings.earlier_workers <= self.workforce.returned
+            quiet_s = context.durations.all_back_s if all_back else context.durations.workers_back_s
+            until = min(until, self.workforce.last_hello_at + quiet_s)
         if context.now < until:
             context.wake(until)
         elif self.queues.readers:

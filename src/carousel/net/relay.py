@@ -6,7 +6,9 @@ on the messages of hundreds of workers in one frame.
 
 import asyncio
 import logging
+import time
 from collections.abc import Callable, Iterable
+from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import partial
 from typing import Any, NoReturn, cast
@@ -21,7 +23,7 @@ from carousel.net import http, wire
 from carousel.net.hub import Hub, new_peer
 from carousel.net.link import LeaderLink
 from carousel.protocol.base import Message
-from carousel.protocol.relay import Batches, Detour, FromWorkers, RelayHello, ToWorkers
+from carousel.protocol.relay import Batches, Detour, FromWorkers, Headcount, RelayHello, ToWorkers
 from carousel.protocol.worker import WorkerHello
 
 log = logging.getLogger(__name__)
@@ -33,8 +35,10 @@ UNEVEN = 1.05  # a follower with more than this times its share gives up workers
 FIRST_PATIENCE_TICKS = 20  # for those that were moved to arrive; it doubles whenever they do not
 FRESH_TICKS = 4  # a relay that has been silent for longer is given no more workers
 LEASE_TICKS = 8  # a relay that hears no leader lets its workers go
+RELAY_WAIT_S = 1.5  # half of what a worker waits for its welcome
+HEADCOUNT_KEPT_S = 5  # an election takes less; after longer, another leader may have come and gone
 MAX_BATCHES = 64  # in one message, so that the leader can judge them within its cache
-GATHER_S = 0.01  # for which a follower collects workers' messages into one frame
+GATHER_S = 0.02  # for which a follower collects workers' messages into one frame
 
 _encode = msgspec.msgpack.Encoder().encode
 _decode_batches = msgspec.msgpack.Decoder(Batches).decode
@@ -51,6 +55,7 @@ class Relay:
         self._unlinked = asyncio.Event()
         self._unlinked.set()
         self._unsent: list[msgspec.Raw] = []  # of `Batches`
+        self._headcount, self._lost_at = 0, 0.0
 
     async def run(self) -> NoReturn:
         self._link.heartbeat_ticks = FRESH_TICKS / 2
@@ -67,6 +72,11 @@ class Relay:
         """The epoch of the leader, if its heartbeats are coming."""
         return self._link.epoch if self._link.hears else None
 
+    def take_headcount(self) -> int:
+        """How many workers the last leader had, or 0 if that is not known."""
+        workers, self._headcount = self._headcount, 0
+        return workers if time.monotonic() < self._lost_at + HEADCOUNT_KEPT_S else 0
+
     async def unlinked(self) -> None:
         await self._unlinked.wait()
 
@@ -78,12 +88,13 @@ class Relay:
     def _hello(self) -> RelayHello:
         self._hub = Hub(self._site, self._link.epoch, self._heard, lambda p: self._heard(p, []))
         self._unlinked.clear()
+        self._headcount = 0
         return RelayHello(self._url)
 
     def _lost(self) -> None:
         if self._hub:
             self._hub.end()
-        self._hub, self._unsent = None, []
+        self._hub, self._unsent, self._lost_at = None, [], time.monotonic()
         self._unlinked.set()
 
     def _heard(self, peer: Peer, messages: list[Any]) -> None:
@@ -97,7 +108,9 @@ class Relay:
             self._link.send(FromWorkers(msgspec.Raw(_encode(unsent[first : first + MAX_BATCHES]))))
 
     def _receive(self, orders: Message) -> None:
-        if self._hub and isinstance(orders, ToWorkers):
+        if isinstance(orders, Headcount):
+            self._headcount = orders.workers
+        elif self._hub and isinstance(orders, ToWorkers):
             for peer, message in orders.messages:
                 self._hub.send(peer, cast(Message, message))  # it is encoded already
             for peer in orders.drops:
@@ -111,6 +124,7 @@ class _Follower:
     peers: dict[int, Peer] = field(default_factory=dict)  # by the follower's numbers
     offered: int = 0  # workers sent its way in this tick
     unsent: ToWorkers | None = None
+    headcount: int = 0  # as it was last told
     broken: bool = False  # it has sent what cannot be read, so the rest has a gap before it
     # No more are moved for its sake until it has this many, or the wait is over.
     awaited: int = 0
@@ -137,6 +151,9 @@ class RelayingHub(Hub):
         self._followers: dict[Peer, _Follower] = {}
         self._relayed: dict[Peer, tuple[_Follower, int]] = {}
         self._direct: dict[Peer, None] = {}  # workers
+        self._worker_links = 0  # with those that have yet to say hello
+        self._has_followers = len(site.cluster.coordinator) > 1
+        self._relay_heard = asyncio.Event()
 
     def send(self, peer: Peer, message: Message) -> None:
         if route := self._relayed.get(peer):
@@ -153,11 +170,34 @@ class RelayingHub(Hub):
         else:
             super().drop(peer)
 
+    def tell_headcount(self, workers: int) -> None:
+        for follower in self._followers.values():
+            if follower.headcount != workers:
+                follower.headcount = workers
+                super().send(follower.peer, Headcount(workers))
+
+    async def handle(self, request: web.Request) -> web.StreamResponse:
+        """A new leader's workers often come before its followers. Hundreds of links of its own
+        would make each turn of its loop so slow that no append could end, so they wait.
+        """
+        if request[http.ROLE] != "worker" or "Upgrade" not in request.headers:
+            return await super().handle(request)
+        crowd = self._has_followers and self._worker_links >= DIRECT_WORKERS
+        if crowd and wire.DIRECT not in request.query and not self._fresh_followers():
+            self._relay_heard.clear()
+            with suppress(TimeoutError):
+                await asyncio.wait_for(self._relay_heard.wait(), RELAY_WAIT_S)
+        self._worker_links += 1
+        try:
+            return await super().handle(request)
+        finally:
+            self._worker_links -= 1
+
     def _via(self, request: web.Request) -> str | None:
         if request[http.ROLE] != "worker" or wire.DIRECT in request.query:
             return None
         fresh = self._fresh_followers()
-        if not fresh or len(self._direct) + len(self._relayed) < DIRECT_WORKERS:
+        if not fresh or self._worker_links + len(self._relayed) <= DIRECT_WORKERS:
             return None
         follower = min(fresh, key=lambda follower: len(follower.peers) + follower.offered)
         follower.offered += 1
@@ -229,6 +269,7 @@ class RelayingHub(Hub):
         if peer not in self._followers:
             self._in_turn(partial(self._deliver, peer, messages))
             return
+        self._relay_heard.set()
         for message in messages:
             if isinstance(message, FromWorkers):
                 self._in_turn(partial(self._unpack, self._followers[peer], message))

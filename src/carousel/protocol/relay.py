@@ -27,6 +27,12 @@ class FromWorkers(Message):
     batches: msgspec.Raw  # `Batches`, which the leader decodes only when it gets to them
 
 
+class Headcount(Message):
+    """How many workers a follower should wait for if it leads next. 0: the leader does not know."""
+
+    workers: int
+
+
 class ToWorkers(Message):
     messages: list[tuple[int, msgspec.Raw]] = []
     drops: list[int] = []

@@ -102,7 +102,10 @@ class Buffer:
         return sum([max(store.room_bytes - store.used_bytes, 0) for store in self._open])
 
     def files(self) -> Ints:
-        """Oldest first. For a large buffer, `counted` is fifty times quicker to go through."""
+        """In rising order, in which a large buffer is many times quicker to list and to look up."""
+        return np.flatnonzero(self.counted).astype(np.int32)
+
+    def files_oldest_first(self) -> Ints:
         return np.fromiter(self.by_file, np.int32, len(self.by_file))
 
     def leaving(self) -> Ints:
@@ -119,7 +122,7 @@ class Buffer:
         servable[np.flatnonzero(self.servable)] = True
         self.servable, self.servable_at = servable, servable.data
         self.counted = np.zeros(len(self._files), np.bool_)
-        self.counted[self.files()] = True
+        self.counted[self.files_oldest_first()] = True
         self._counted_at = self.counted.data
 
     def store(self, node: int) -> Store:

@@ -178,6 +178,11 @@ class Campaign:
         inputs = self._input_at if self.single else self._offset_at
         prefetch.rows(tasks, self.state_at, self.attempt_at, self.holders, inputs)
 
+    def all_inputs(self, tasks: list[int]) -> list[int]:
+        if self.single:
+            return [self._input_at[task] for task in tasks]
+        return [file for task in tasks for file in self.inputs(task)]
+
     def first_inputs(self, tasks: list[int]) -> list[int]:
         inputs, offsets = self._input_at, self._offset_at
         if self.single:

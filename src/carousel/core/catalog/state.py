@@ -425,10 +425,10 @@ class Catalog:
         facts, states, holders = campaign.facts, campaign.state_at, campaign.holder_at
         if not facts.settled:
             raise ValueError(f"tasks of {campaign.name} cannot commit")
-        if len(results) >= prefetch.LEAST_BATCH:
-            tasks = [result.task for result in results]
-            prefetch.rows(tasks, states, campaign.attempt_at, campaign.holders)
-            prefetch.rows(campaign.first_inputs(tasks), claims, sizes)
+        tasks, attempts = [result.task for result in results], campaign.attempt_at
+        campaign.prefetch(tasks)
+        inputs = campaign.all_inputs(tasks)
+        prefetch.rows(inputs, claims, sizes)
         opened, seconds, input_bytes, output_bytes = len(results), facts.committed_seconds, 0, 0
         for result in results:
             task = result.task
@@ -438,22 +438,21 @@ class Catalog:
                 facts.counts[before] -= 1
                 opened -= 1
             states[task] = COMMITTED
-            campaign.attempt_at[task] = result.attempt
+            attempts[task] = result.attempt
             first, second = result.receipts
             holders[task + task] = node_ids[first.node]
             holders[task + task + 1] = node_ids[second.node]
-            campaign.changed_pages.add(task >> PAGE_SHIFT)
             seconds += result.seconds
             output_bytes += result.size
-            for file in campaign.inputs(task):
-                input_bytes += sizes[file]
-                claims[file] = left = claims[file] - 1
-                if not left:
-                    unclaimed.append(file)
+        campaign.changed_pages.update([task >> PAGE_SHIFT for task in tasks])
+        for file in inputs:
+            input_bytes += sizes[file]
+            claims[file] = left = claims[file] - 1
+            if not left:
+                unclaimed.append(file)
         if step := campaign.step:
-            rows = [result.task for result in results]
-            step.output_bytes.values[rows] = [result.size for result in results]
-            input_bytes = int(step.size.values[step.key.values[rows]].sum())
+            step.output_bytes.values[tasks] = [result.size for result in results]
+            input_bytes = int(step.size.values[step.key.values[tasks]].sum())
         for result in results if facts.shortfalls else ():
             facts.shortfalls.pop(result.task, None)
         facts.counts[0] -= opened

@@ -179,6 +179,12 @@ class Pool:
 
 
 class Worker:
+    __slots__ = (
+        "deadline", "detour", "heard_at", "host", "joined_at", "leaving", "left_at", "load", "most",
+        "name", "payloads", "polled_at", "pool", "presence", "resources", "runs", "slots", "taken",
+        "top_up_at", "usable",
+    )  # fmt: skip
+
     def __init__(self, hello: WorkerHello, host: Host, pool: Pool, presence: Presence) -> None:
         self.name, self.host, self.pool = hello.worker, host, pool
         self.slots, self.resources = hello.slots, hello.resources

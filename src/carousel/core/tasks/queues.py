@@ -115,13 +115,14 @@ class TaskQueues:
         """Queue every task of these campaigns whose inputs are staged already."""
         chosen = {queue.id: queue for queue in queues if queue.live}
         if self.readers and chosen:
-            for campaign, _, tasks in self.readers.of(self._buffer.files()):
+            for campaign, _, tasks in self.readers.of(self._buffer.files_oldest_first()):
                 if campaign in chosen:
                     queue = chosen[campaign]
                     queue.missing.clear()
                     tasks = tasks[~np.isin(tasks, np.fromiter(queue.runs, np.int32), kind="table")]
-                    firsts = np.unique(tasks, return_index=True)[1]
-                    self.offer(queue, tasks[np.sort(firsts)], MAX_READY)
+                    if not queue.single:  # a task comes once for each input
+                        tasks = tasks[np.sort(np.unique(tasks, return_index=True)[1])]
+                    self.offer(queue, tasks, MAX_READY)
 
     def offer(self, queue: TaskQueue, tasks: Ints, at_once: int = BULK_CHUNK) -> None:
         """Queue those of these distinct tasks that are open and have their inputs."""

@@ -52,14 +52,18 @@ class Readers:
         files = files[files < len(self.first) - 1]
         starts = self.first[files].astype(np.int64)
         counts = self.first[files + 1] - starts
-        taken = counts if most is None else np.minimum(counts, most)
-        nth = np.arange(taken.sum()) - np.repeat(np.cumsum(taken) - taken, taken)
-        if most is not None:
+        if most is not None and counts.max(initial=0) > most:
+            taken = np.minimum(counts, most)
+            nth = np.arange(taken.sum()) - np.repeat(np.cumsum(taken) - taken, taken)
             nth = nth * np.repeat(counts - 1, taken) // np.repeat(np.maximum(taken - 1, 1), taken)
-        tasks, file = self.tasks[np.repeat(starts, taken) + nth], np.repeat(files, taken)
-        owner = np.searchsorted(self.bases, tasks, "right") - 1
+            rows = np.repeat(starts, taken) + nth
+        else:
+            taken = counts
+            rows = np.repeat(starts - (np.cumsum(taken) - taken), taken) + np.arange(taken.sum())
+        tasks, file = self.tasks[rows], np.repeat(files, taken)
+        owner = np.searchsorted(np.array(self.bases, tasks.dtype), tasks, "right") - 1
         for k in np.flatnonzero(np.bincount(owner)).tolist():
-            its = owner == k
+            its = np.flatnonzero(owner == k)
             yield self.campaigns[k], file[its], tasks[its] - self.bases[k]
 
 

@@ -11,14 +11,17 @@ from carousel.core.peers.presence import UP
 from carousel.core.tasks.attempts import NOT_STARTED, Worker
 from carousel.core.tasks.queues import TaskQueues
 from carousel.core.tasks.workforce import Workforce
+from carousel.locality import prefetch
 from carousel.protocol.worker import Assign
 
 QUIET_SHARE = 1 / 4  # of the patience: a worker that has said nothing for so long is polled
+# In one round. More would stall the leader just when many workers are trying to reach it.
+MAX_DUPLICATES = 10_000
 
 
 def review(context: Context, queues: TaskQueues, workforce: Workforce, patience_s: float) -> None:
     """`patience_s` is how long an answer may take."""
-    now = context.now
+    now, allowance = context.now, MAX_DUPLICATES
     for worker in (worker for pool in workforce.pools.values() for worker in pool.workers.values()):
         presence = worker.presence
         if worker.polled_at > worker.heard_at:
@@ -28,14 +31,18 @@ def review(context: Context, queues: TaskQueues, workforce: Workforce, patience_
             if presence.peer is not None:
                 context.send_eager(presence.peer, Assign([]))
         stuck = presence.state is not UP and (presence.silent or presence.cut_off)
-        if stuck and not worker.on_its_way(now):
-            _duplicate_late(now, queues, worker)
+        if stuck and allowance > 0 and not worker.on_its_way(now):
+            allowance -= _duplicate_late(now, queues, worker)
 
 
-def _duplicate_late(now: float, queues: TaskQueues, worker: Worker) -> None:
-    for run in worker.runs.values():
+def _duplicate_late(now: float, queues: TaskQueues, worker: Worker) -> int:
+    runs, count = list(worker.runs.values()), 0
+    prefetch.objects(runs)
+    for run in runs:
         queue, task = run.queue, run.task
         late = run.started == NOT_STARTED or now - run.started > (queue.times.typical_s or math.inf)
-        if late and queue.runs.get(task) == (run,) and task not in queue.overdue:
+        if late and task not in queue.overdue and queue.runs.get(task) == (run,):
             queue.overdue.add(task)
             queues.requeue(queue, task)
+            count += 1
+    return count

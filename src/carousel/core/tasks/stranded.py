@@ -1,14 +1,17 @@
 """Which campaigns have tasks that wait for a storage node, for `why` to name it."""
 
 from collections.abc import Callable
+from itertools import islice
 
 import numpy as np
 
-from carousel.core.buffer.copies import Buffer, Copy
+from carousel.core.buffer.copies import Buffer, Copy, Store
 from carousel.core.catalog.records import TaskState
 from carousel.core.context import Context
-from carousel.core.plan.demand import Ints
 from carousel.core.tasks.queues import WIDE_READERS, TaskQueues
+from carousel.locality import prefetch
+
+COPIES_AT_ONCE = 1_024
 
 
 def review(
@@ -18,23 +21,25 @@ def review(
     being_read: Callable[[Copy], bool],
 ) -> None:
     """Bring each queue's `awaited` up to date."""
-    stores = [store for store in buffer.stores if store.node.away]
-    # A node that has lost only the leader still takes copies, and cannot report them.
-    copies = (copy for store in stores for copy in store.copies.values())
-    away = [copy for copy in copies if copy.in_use and not being_read(copy)]
-    awaited = _awaited(buffer, queues, away)
+    awaited: dict[int, list[int]] = {campaign: [] for campaign in queues.live}
+    for store in buffer.stores:
+        if store.node.away:
+            for campaign in _waiting_for(store, queues, being_read):
+                awaited[campaign].append(store.node.facts.id)
     for queue in queues.live.values():
-        queue.awaited = awaited.get(queue.id, [])
+        queue.awaited = awaited[queue.id]
 
 
-def _awaited(buffer: Buffer, queues: TaskQueues, away: list[Copy]) -> dict[int, list[int]]:
-    awaited = {}
-    for campaign, files, tasks in _readers(queues, [copy.file for copy in away]):
-        files = files[queues.all[campaign].campaign.state[tasks] == TaskState.OPEN]
-        awaited[campaign] = sorted({buffer.by_file[f].store.node.facts.id for f in files.tolist()})
-    return awaited
-
-
-def _readers(queues: TaskQueues, files: list[int]) -> list[tuple[int, Ints, Ints]]:
-    readers = queues.readers
-    return list(readers.of(np.array(files, np.int32), WIDE_READERS)) if readers and files else []
+def _waiting_for(store: Store, queues: TaskQueues, being_read: Callable[[Copy], bool]) -> set[int]:
+    """A node may have 100,000 copies, and its first few mostly have tasks of every campaign."""
+    copies, readers, found = iter(store.copies.values()), queues.readers, set[int]()
+    sought = {queue.id for queue in queues.live.values() if queue.open_tasks}
+    while readers and found != sought and (some := list(islice(copies, COPIES_AT_ONCE))):
+        prefetch.objects(some)
+        # A node that has lost only the leader still takes copies, and cannot report them.
+        files = np.array([c.file for c in some if c.in_use and not being_read(c)], np.int32)
+        for campaign, _, tasks in readers.of(files, WIDE_READERS):
+            state = queues.all[campaign].campaign.state
+            if campaign in sought and (state[tasks] == TaskState.OPEN).any():
+                found.add(campaign)
+    return found

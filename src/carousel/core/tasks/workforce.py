@@ -33,11 +33,17 @@ class Workforce:
         self.pools = {name: Pool(name) for name in context.settings.pools}
         self.hosts: dict[str, Host] = {}
         self.last_hello_at = -math.inf
+        self.returned = 0  # workers that came with a link to an earlier leader behind them
         self.changed = True  # since the queues' slots were counted
         self.has_deadlines = False  # so that what a worker suits changes with time alone
         self._offers: list[tuple[Worker, list[Result]]] = []  # yet to be judged
         self._by_name: dict[str, Worker] = {}
         self._by_peer: dict[Peer, Worker] = {}
+
+    @property
+    def count(self) -> int:
+        """With those that have lost their links, and have not expired."""
+        return len(self._by_name)
 
     def hello(self, peer: Peer, hello: WorkerHello) -> None:
         context, worker = self._context, self._by_name.get(hello.worker)
@@ -51,6 +57,7 @@ class Workforce:
             pool.slots += worker.slots
             self.last_hello_at = context.now  # one that merely changes its link brings no news
             host.workers += 1
+            self.returned += hello.connection > 1
         self._by_peer[peer] = worker
         worker.leaving, worker.payloads = hello.draining, {}
         if hello.seconds_left is not None:

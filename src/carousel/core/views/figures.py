@@ -148,7 +148,7 @@ class Figures:
         if self._totals[0] != version:
             self._totals = (version, sums(files.cartridge, files.size, count))
         self._order = np.r_[self._order, np.arange(len(self._order), count)]
-        on_disk = np.flatnonzero(self._of.buffer.counted)
+        on_disk = self._of.buffer.files()
         staged = self._of.buffer.servable[on_disk]
         where, sizes = files.cartridge[on_disk], files.size[on_disk]
         to_read = sums(where[~staged], sizes[~staged], count)
