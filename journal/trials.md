@@ -90,3 +90,6 @@ it had not counted the time before a node's first hello to a new leader as absen
 Seed 1284 of `--changing`, which failed on older code, was the judge's mistake too. It dated an absence from the step that told
 of it, up to 2 s late. The seed fails just before the commit that mended that, and passes with it. Seed 25205 was recorded without its
 options, and we could not make it fail again.
+
+With new nodes in the trials, a rollback could bring back more bytes than the node's share had shrunk to (36384396), which no
+scheduler can keep under the cap. The fault had meant to leave that out, and did so only after drains and limits.

@@ -41,6 +41,12 @@ The test for that then found a flaw in the proof itself: its count of files take
 shares move, one need not be. Such a proof is no longer believed while a node is overfull, and a fourth split begins from
 what each node holds. At first it replaced the tightest, and 7 of 4,800 seeds then called a campaign too large that was not.
 
+The last was a node that had lost its share but still held two files, and was down when more tasks came in. Its copies now count in
+every proof until it has shrunk.
+
+What is left: if every node of the recorded split is down, no plan is made, so a node with no share gets none until one of them is
+back or declared destroyed. And the split does not wait for a suspended campaign, which may then fit none of the four.
+
 Letting campaigns with single inputs in first changed the order of seniority among campaigns submitted together, and cost
 `joined` 0.7 days at 60,000 files (67.8 against 67.1). They keep their order again.
 

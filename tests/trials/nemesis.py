@@ -255,7 +255,8 @@ class Nemesis:
     def _roll_back(self, node: StorageNode) -> None:
         """The disk returns to how it was at a backup, if the node's share still covers that."""
         copies, keys = self._backups.get(node.name, ([], []))
-        if self._owners.shrunk:
+        share_bytes = self._checker.books.shares[node.name]
+        if self._owners.shrunk or sum(copy.size for copy in copies) > share_bytes:
             copies = []
         self._lose_outputs(node, [key for key in node.outputs.values() if key not in keys])
         node.outputs = {key.attempt: key for key in keys}

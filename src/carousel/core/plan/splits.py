@@ -77,7 +77,10 @@ def choose(live: Demand, waiting: list[Want], proposal: Proposal, options: Optio
     ]
     number = min(ranks)[-1] if ranks else options.in_force
     best = trials[number]
-    too_large = {c: m for c, m in best.misfits.items() if all(c in x.misfits for x in trials)}
+    # A running campaign with no fixed order may still have an improvised one.
+    stuck = {want.campaign for want in (left_out if plan.certified else wants) if want.open.any()}
+    stuck.intersection_update(*(trial.misfits for trial in trials))
+    too_large = {campaign: best.misfits[campaign] for campaign in sorted(stuck)}
     if number != options.in_force:
         return Choice(number, best.fallback, best.by_bytes, too_large)
     crowded = [want for want in left_out if want.campaign in proposal.crowded_out]
