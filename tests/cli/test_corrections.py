@@ -1,6 +1,7 @@
 """A wrong inventory entry is found, corrected or retired, on a live cluster."""
 
 import csv
+import shlex
 import zlib
 
 import pytest
@@ -124,3 +125,22 @@ def test_a_task_that_is_skipped_keeps_its_name_and_all_its_inputs(carousel):
         *("y,/pairs/f001.dat", "y,/late/a", "y,/pairs/f003.dat"),
         *("z,/pairs/f002.dat", "z,/late/a", "z,/pairs/f003.dat"),
     ]
+
+
+def test_a_task_that_grows_past_the_buffer_is_named_with_the_command_that_frees_the_rest(carousel):
+    _, rows = ingest(carousel, "grown", 8)
+    carousel("inventory", "add", listing(carousel, rows))
+    inputs = {"datasets": ["grown"], "files_per_task": 4}
+    carousel("limit", "--drives", 0)
+    carousel("submit", carousel.campaign("grown", COPY, inputs))
+    cartridge = {"cartridge": "GROWN", "size": 300_000}
+    grown = [row | cartridge | {"position": n * 300_000} for n, row in enumerate(rows[:4])]
+    carousel("inventory", "correct", listing(carousel, grown), "--yes")
+    carousel("limit", "--lift")
+    eventually(lambda: carousel.client.campaign("grown").committed == 1)
+    eventually(lambda: "no longer fits" in carousel("why", "grown"))
+    (alarm,) = (a for a in carousel.client.status().alarm_details if a.subject == "grown")
+    assert alarm.kind == "campaign_too_large"
+    assert "reads 1.2 MB, and the whole buffer is 1 MB" in alarm.message
+    carousel(*shlex.split(alarm.commands[0])[1:], "--yes")
+    eventually(lambda: carousel.client.campaign("grown").state == "done")
