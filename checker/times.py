@@ -77,7 +77,7 @@ class Cost:
 def _quiet(fault: Fault) -> bool:
     """Whether it may pass with no alarm, as long as it costs nothing."""
     unused = fault.fault == "storage" and fault.how in HARMLESS
-    unused |= fault.fault == "tape" and fault.how == "hang"  # the library writes nothing
+    unused |= fault.fault == "tape" and fault.how == "hang"  # the simulated library writes nothing
     return unused or fault.how.startswith("slow-") or fault.how == "failovers"
 
 

@@ -224,3 +224,26 @@ def test_a_worker_whose_disk_hangs_is_named_and_gets_no_tasks():
     complain(site, [worker])
     site.wait(100)
     assert worker.running and not alarms_of(site)
+
+
+def test_a_brief_loss_of_a_node_and_the_leader_costs_no_read_where_a_mount_takes_longer():
+    site = busy_site()
+    node = site.nodes.storage["s2"]
+    site.until(lambda: node.staged and not node.arriving)
+    node.kill(site.now)
+    site.fail_over()
+    site.wait(6.9)
+    bring_back(site, node)
+    site.finish()
+    assert set(site.reads.values()) == {1}
+
+
+def test_a_file_that_becomes_hot_while_its_node_restarts_is_run_from_the_caches_too():
+    site = Site(tidy(40), shares=[20] * 4)
+    site.submit("one", each([0]), seconds=5_000)
+    site.until(lambda: site.runs)
+    holder(site, 0).stop(site.now)
+    site.wait(1)
+    site.submit("hot", [[0, file] for file in range(1, 20)])
+    assert site.engine.scheduler.buffer.servable[0]
+    site.finish("hot")

@@ -3,6 +3,7 @@
 from collections import Counter
 
 import pytest
+from msgspec.structs import force_setattr
 
 from carousel.protocol import storage
 from carousel.protocol.storage import Delete
@@ -62,6 +63,8 @@ def test_each_fault_by_itself(fault):
 def test_a_failover_repeats_no_read_and_no_run():
     for seed in range(10):
         trial = Trial(seed, ["split"], ["failover"])
+        for declared in trial.site.campaigns:  # standing aside cancels attempts, with no fault too
+            force_setattr(declared.spec, "may_step_aside", False)
         seen = trial.run()
         files = {file for c in trial.site.campaigns for inputs in c.inputs for file in inputs}
         assert seen["failover"]

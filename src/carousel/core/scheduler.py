@@ -286,6 +286,7 @@ class Scheduler(Observed):
                 self.workforce.recount()
                 self.media.check_again()
             case r.Settled():
+                self._returned(self.buffer.heated())
                 self._review_stranded()
             case r.PhaseChanged():
                 self._phase_changed(record)

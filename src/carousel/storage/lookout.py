@@ -2,7 +2,7 @@
 
 A late call proves nothing, since it may only be large. So it starts probes, which are all alike,
 and a node is faulted once several in a row fail or take far longer than other nodes' do.
-A worker's own disk is probed and judged alike.
+A caller's own disk is probed and judged alike.
 """
 
 import asyncio
@@ -142,6 +142,8 @@ class Lookout:
             gap_ticks = 1 if node.passes else FAULTED_GAP_TICKS
         elif node.misses or node.probes:
             gap_ticks = 1
+        elif node is self._own_disk and self.patrols:  # every read waits for it
+            gap_ticks = PATROL_TICKS
         elif late or doubted or node.worrying:
             gap_ticks = SOUND_GAP_TICKS
         else:
@@ -160,7 +162,7 @@ class Lookout:
             if other is not node and (other.probes or other.took_ticks is not None)
         ]
         usual_ticks = statistics.median_low(others or [0])
-        if node is self._own_disk:  # there is nothing to compare it with
+        if node is self._own_disk and not self.patrols:  # a worker's may stall from its own tasks
             usual_ticks = MOST_PATIENCE_TICKS
         patience_ticks = min(
             max(SLOWER_FACTOR * usual_ticks, LEAST_PATIENCE_TICKS), MOST_PATIENCE_TICKS

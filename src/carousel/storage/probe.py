@@ -6,6 +6,7 @@ It crosses the network both ways, and is answered once the node has fsynced a ne
 import asyncio
 import contextlib
 import errno
+import os
 import shutil
 import tempfile
 from concurrent.futures import ThreadPoolExecutor
@@ -36,9 +37,10 @@ async def send(session: aiohttp.ClientSession, url: str) -> None:
 
 
 class OwnDisk:
-    """A worker's probe of its scratch folder. As with its real work, nothing is fsynced."""
+    """A caller's probe of its own folder. It is `durable` if the caller's real work is."""
 
-    def __init__(self, folder: Path) -> None:
+    def __init__(self, folder: Path, durable: bool = False) -> None:
+        self._durable = durable
         self._folder, self._thread = folder, ThreadPoolExecutor(1, "probe")
 
     async def probe(self) -> None:
@@ -48,9 +50,12 @@ class OwnDisk:
         self._thread.shutdown(wait=False, cancel_futures=True)
 
     def _write(self) -> None:
-        """A disk that gives errors fails its attempts, which bars its host."""
+        """A disk that gives errors fails the real work too, which tells more."""
         with contextlib.suppress(OSError), tempfile.TemporaryFile(dir=self._folder) as file:
             file.write(REQUEST)
+            if self._durable:
+                file.flush()
+                os.fsync(file.fileno())
 
 
 class Answerer:

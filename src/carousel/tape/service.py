@@ -11,9 +11,10 @@ from carousel.errors import CarouselError
 from carousel.eventlog import EventLog
 from carousel.net.link import LeaderLink
 from carousel.protocol.base import Message
-from carousel.protocol.storage import Directory
+from carousel.protocol.storage import Complaints, Directory
 from carousel.protocol.tape import TAPE, Recall, TakeBack
 from carousel.storage.client import StorageClient
+from carousel.storage.probe import OwnDisk
 from carousel.tape import server
 from carousel.tape.backend import Backend
 from carousel.tape.courier import Courier
@@ -79,6 +80,8 @@ class _Service:
             remote = SiteClient(tape, site.folder)
             stack.push_async_callback(remote.aclose)
             record = stack.enter_context(contextlib.closing(Record(data)))
+            disk = stack.enter_context(contextlib.closing(OwnDisk(data, durable=True)))
+            self._lookout.probe_own_disk = disk.probe
             copier = Copier(remote, courier, events)
             self._backend = Gateway(tape, remote, record, events, copier, send, tasks)
 
@@ -94,7 +97,7 @@ class _Service:
                     await asyncio.wait_for(self._link.flush(), FLUSH_S)
 
     def _hello(self) -> Message:
-        if self._lookout.complaints.nodes:
+        if self._lookout.complaints != Complaints([]):
             self._link.send(self._lookout.complaints)
         hello = self._backend.hello()
         hello.name = self._name

@@ -357,6 +357,17 @@ class Buffer:
             if copy.state is STAGED and claims[copy.file] < SHARED_CLAIMS:
                 self.servable_at[copy.file] = False
 
+    def heated(self) -> list[Copy]:
+        """After new claims: return the copies that have become hot while their nodes were away."""
+        claims, stores = self._files.claims_at, (s for s in self.stores if s.node.away)
+        staged = (c for store in stores for c in store.copies.values() if c.state is STAGED)
+        hot = [
+            c for c in staged if claims[c.file] >= SHARED_CLAIMS and not self.servable_at[c.file]
+        ]
+        for copy in hot:
+            self.servable_at[copy.file] = True
+        return hot
+
     def back(self, store: Store) -> list[Copy]:
         """Undo `away` and `set_aside`, and return the copies that this makes servable."""
         aside, store.aside = store.aside, {}

@@ -139,6 +139,7 @@ class Presences:
             presence.since = presence.restarted_at = now
         if kind is not Kind.STORAGE and presence.state is not UP:  # it brings no complaint yet
             _recover(presence, now)
+            presence.strikes = max(presence.strikes - 1, 0)  # the same one may follow
         self.at[peer] = presence
         self.reconsider(kind)
         return presence

@@ -72,6 +72,8 @@ def _of_tape(context: Context, services: list[Presence], before: float) -> Itera
         unheard_since = service.unheard_since if service.heard else service.since
         if flaps or (service.cut_off and service.complaining_since < before):
             message = f"most storage nodes are too slow for {_named([service])}, or cut off"
+            if service.disk_hangs:
+                message = f"the disk of {_named([service])} hangs"
         elif unheard_since < before and (service.peer is not None or len(services) > 1):
             message = f"the leader hears nothing from {_named([service])}"
         else:
