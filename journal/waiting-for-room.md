@@ -20,7 +20,7 @@ inventory, and knew nothing of the work.
 | Let the shares move, and move them back when a proof fails | Not built. Reads are taken back twice, and the split to go back to has to be recorded anyway |
 | Record the split, and move it only with a proof for the new one: chosen | A new node gets its share one plan later. It takes outputs at once |
 
-Each plan in trouble, or under a split that is not the ideal, tries three: the ideal, the one in force, and the tightest.
+Each plan in trouble, or under a split that is not the ideal, tries the ideal, the one in force, and the tightest.
 It takes the one under which most campaigns fit. The tightest is for campaigns that were suspended while the split moved.
 An ordinary plan does none of this.
 
@@ -43,6 +43,10 @@ what each node holds. At first it replaced the tightest, and 7 of 4,800 seeds th
 
 The last was a node that had lost its share but still held two files, and was down when more tasks came in. Its copies now count in
 every proof until it has shrunk.
+
+Seed 36654121 showed that one of the "fixed" orders was not. The order as on tape followed the files' present places, so a repack took it
+away from a campaign that had no other. A correction, a read from a second copy or a new cartridge could have too. It now goes
+by the entries as first listed. The price is that a repack which brings a task's files together does not help that order.
 
 What is left: if every node of the recorded split is down, no plan is made, so a node with no share gets none until one of them is
 back or declared destroyed. And the split does not wait for a suspended campaign, which may then fit none of the four.

@@ -1,8 +1,12 @@
 """The buffer's split and the files' sizes change under campaigns that only just fit."""
 
+from random import Random
+
+import pyarrow as pa
 import pytest
 
 from carousel.core.catalog.bulk import FileBatch
+from carousel.core.plan.joins import Joins
 from carousel.protocol.commands import ChangeNode, Limit
 from carousel.protocol.storage import Copy
 from carousel.sim.storage import StorageNode
@@ -264,3 +268,25 @@ def test_a_campaign_that_waits_for_a_tighter_split_is_not_called_too_large():
     site.tell("fours", "resume")
     assert "campaign_too_large" not in [alarm.kind for alarm in site.status().alarm_details]
     site.finish()
+
+
+def test_no_repack_correction_or_new_cartridge_changes_a_fixed_order():
+    rng = Random(1)
+    table = inventory([rng.randrange(6) for _ in range(60)])
+    site = with_blobs(table, (100,))
+    site.command(Limit(drives=0))
+    site.submit("strays", [rng.sample(range(50), 3) for _ in range(30)])
+
+    def orders():
+        site.fail_over()
+        site.wait(30)
+        demand = site.engine.scheduler.admission.progress.plan.demand
+        return [order.tolist() for order in Joins(demand).fixed_orders()]
+
+    before, moved = orders(), rng.sample(range(60), 30)
+    rows = table.take(moved).set_column(1, "cartridge", pa.array([f"R{f % 9}" for f in moved]))
+    batch = FileBatch(rows.append_column("id", pa.array(moved, pa.int32())))
+    site._ask(site.engine.add_files, None, ("repack", batch))
+    correct(site, table, moved[:10], 3 * FILE_BYTES)
+    site.wait(30)
+    assert orders() == before

@@ -2,10 +2,10 @@
 
 from collections.abc import Iterator
 from copy import copy
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
-from numpy.typing import NDArray
+from numpy.typing import ArrayLike, NDArray
 
 from carousel.core.catalog.bulk import NO_CARTRIDGE, FileBatch, Places, TaskBatch, Texts, extended
 
@@ -20,6 +20,15 @@ def parts_of(files: NDArray[np.int32]) -> Iterator[NDArray[np.int32]]:
 def count_into(counts: NDArray[np.int32], files: NDArray[np.int32]) -> None:
     for part in parts_of(files):
         np.add.at(counts, part, np.int32(1))
+
+
+class Entries(NamedTuple):
+    """Some files, as they were listed."""
+
+    ids: NDArray[np.int32]
+    size: NDArray[np.int64]
+    cartridge: NDArray[np.int32]
+    position: NDArray[np.int64]
 
 
 class Files:
@@ -42,6 +51,7 @@ class Files:
         self.cartridge_names: list[str] = []
         self.cartridge_ids: dict[str, int] = {}
         self.total_bytes = self.largest_bytes = 0
+        self.replaced: tuple[Entries, ...] = ()  # by each move or correction, the oldest first
         self._prepared: tuple[FileBatch, Files] | None = None
 
     def __len__(self) -> int:
@@ -57,6 +67,10 @@ class Files:
             readers = np.zeros(int(tasks.inputs.max()) + 1, np.int32)
             count_into(readers, tasks.inputs)
             tasks.readers = readers.astype(np.uint8) if readers.max() < 2**8 else readers
+
+    def entries(self, files: ArrayLike) -> Entries:
+        ids = np.asarray(files, np.int32)
+        return Entries(ids, self.size[ids], self.cartridge[ids], self.position[ids])
 
     def second_copy(self, file: int) -> tuple[int, int] | None:
         """The cartridge and position of a file's second copy on tape."""
@@ -97,6 +111,7 @@ class Files:
         if batch.ids is None:
             raise ValueError("moved files need an `id` column")
         self._prepared = None
+        self.replaced += (self.entries(batch.ids),)
         self._place(batch.ids, batch)
 
     def correct(self, batch: FileBatch, floor: int) -> None:

@@ -7,6 +7,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from carousel.core.catalog.bulk import TaskBatch
+from carousel.core.catalog.files import Entries
 
 Ints = NDArray[np.signedinteger[Any]]
 Flags = NDArray[np.bool_]
@@ -43,6 +44,7 @@ class Demand:
     closed: frozenset[int] = frozenset()  # cartridges that may not be mounted now
     # Campaigns that have no open task now, but had a part in the fixed orders in force.
     past: list[Want] = field(default_factory=list)
+    replaced: tuple[Entries, ...] = ()  # what the columns said before, the oldest first
 
     @property
     def splits(self) -> list[tuple[int, ...]]:

@@ -88,10 +88,17 @@ class Joins:
         return order[order < tasks]
 
     def _as_on_tape(self) -> Ints:
-        counts, inputs = self._declared
-        nothing, demand = np.zeros(len(self.files), np.bool_), self._demand
-        layout = Layout(counts, inputs, self.size, self.cartridge, nothing, demand.cartridges)
-        position = demand.position[self.files][inputs] * layout.leads
+        """As the files were first listed, so that no repack or correction changes the order."""
+        (counts, inputs), files = self._declared, self.files
+        size, cartridge = self.size.copy(), self.cartridge.copy()
+        position = self._demand.position[files]
+        for old in reversed(self._demand.replaced):
+            _, here, there = np.intersect1d(files, old.ids, return_indices=True)
+            size[here], cartridge[here] = old.size[there], old.cartridge[there]
+            position[here] = old.position[there]
+        nothing, cartridges = np.zeros(len(files), np.bool_), int(cartridge.max()) + 1
+        layout = Layout(counts, inputs, size, cartridge, nothing, cartridges)
+        position = position[inputs] * layout.leads
         return np.lexsort((np.maximum.reduceat(position, np.cumsum(counts) - counts), layout.turn))
 
     def chains(self, linking: Flags) -> Ints:

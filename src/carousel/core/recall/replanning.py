@@ -172,8 +172,9 @@ class Replanner:
         files, want = self._catalog.files, Want(0, tasks, np.ones(tasks.count, np.bool_))
         settings, drives = self._context.settings, self._drives()
         ideals = [shares.ideal(settings, self._catalog, with_draining=x) for x in (True, False)]
+        columns = files.size, files.cartridge, files.position
         demands = [
-            Demand([want], files.size, files.cartridge, files.position, split, drives)
+            Demand([want], *columns, split, drives, replaced=files.replaced)
             for split in sorted(set(map(self._limited, ideals)))
         ]
         reasons = (refusal(spec.name, demand, files.names.__getitem__) for demand in demands)
@@ -272,6 +273,7 @@ class Replanner:
             on_disk=self._buffer.files(),
             leaving=np.r_[self._buffer.leaving(), aside if lent else aside[:0]],
             closed=admission.closed,
+            replaced=(*files.replaced, files.entries(list(detours))),
             past=[self._past(queue) for queue in self._cast() if queue not in active],
         )
         joiners = [self._want(queue, joining=True) for queue in waiting]
