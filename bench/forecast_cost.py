@@ -13,6 +13,7 @@ import pyarrow as pa
 from carousel.core.catalog.bulk import TaskBatch
 from carousel.core.forecast import replay
 from carousel.core.forecast.forecaster import KEEP_S_PER_EFFORT
+from carousel.core.forecast.lengths import Lengths
 from carousel.core.forecast.scene import Scene, Work
 from carousel.core.plan.demand import Demand, Want
 from carousel.core.plan.planner import make_plan
@@ -41,8 +42,8 @@ def measure(files: int, campaigns: int) -> None:
         tasks = batch(ids[(draw.random(DATASETS) < share)[dataset]])
         wants.append(Want(number, tasks, np.ones(tasks.count, np.bool_)))
         run_s = 3_000 if number == 0 else 300
-        rest = tasks.count, run_s * tasks.count, np.array([run_s])
-        works[number] = Work(0, frozenset(pools), pools["grid"], run_s, size, *rest)
+        lengths = Lengths(run_s, power=0), np.ones(1)
+        works[number] = Work(0, frozenset(pools), pools["grid"], *lengths, size, tasks.count)
     places = np.full(files, size), ids // each, ids % each * size
     progress = Progress(make_plan(Demand(wants, *places, (ROOM_BYTES,), DRIVES)))
     survey, began = Survey(progress, TIMING), time.process_time()

@@ -71,6 +71,50 @@ def test_plan_foresees_an_urgent_request_as_status_then_does():
     assert planned.finish_s == pytest.approx(site.ends["now"] - planned.at, rel=0.1)
 
 
+def test_a_request_whose_file_lies_at_the_end_of_a_mounted_cartridge_waits_for_it():
+    site = Site(tidy(2_400, 400), shares=(60, 60, 60), drives=3)
+    site.submit("pass", each(range(2_400)), estimate_s=20)
+    site.wait(300)
+    mounted = {file // 400 for file in site.reads}
+    idle = next(cartridge for cartridge in range(6) if cartridge not in mounted)
+    files = [*range(400 * idle, 400 * idle + 40), 400 * min(mounted) + 300]
+    began_s = site.now
+    site.submit("now", each(files), priority=1, estimate_s=20)
+    site.until(lambda: site.catalog.campaign("now").unfinished < 38)
+    forecast_at = site.status("now").forecast_at
+    site.finish("now")
+    assert forecast_at - began_s == pytest.approx(site.ends["now"] - began_s, rel=0.05)
+
+
+def test_long_tasks_that_fill_the_buffer_leave_the_larger_campaign_its_reserve():
+    site = Site(tidy(4_000), shares=(40, 40, 40), drives=3, pools={"grid": (20, 10)})
+    site.submit("pass", each(range(3_200)), seconds=spread(100, 3_200, 1), estimate_s=100)
+    times = spread(1_000, 800, 2)
+    site.submit("long", each(range(3_200, 4_000)), seconds=times, priority=1, estimate_s=1_000)
+    assert np.abs(errors(site, 1_000)["long"]).max() < 0.1
+
+
+def test_a_rival_with_no_run_time_does_not_matter_where_slots_abound():
+    site = Site(tidy(1_200), shares=(60, 60, 60), pools={"grid": (20, 10)})
+    site.submit("known", each(range(600)))
+    site.wait(500)
+    site.submit("unknown", each(range(600, 1_200)), seconds=5_000, priority=-1)
+    site.wait(100)
+    assert site.status("known").forecast_at and site.status("unknown").no_forecast
+
+
+def test_failures_and_the_longest_run_so_far_shape_the_end_of_the_last_tasks():
+    def end_s(**known):
+        model, tasks = lengths.Lengths(100, 0, 0.6, **known), np.ones(100)
+        nothing = lengths.Starts(tasks[:0], tasks[:0])
+        return lengths.last_end_s(model, [lengths.Tasks(tasks, 0 * tasks)], tasks, nothing)
+
+    draws = 100 * np.random.default_rng(1).lognormal(-0.18, 0.6, (2_000, 100))
+    assert end_s() == pytest.approx(np.median(draws.max(axis=1)), rel=0.03)
+    assert end_s(longest_s=200) == pytest.approx(200, rel=0.1)
+    assert end_s(failing=0.1, longest_s=200) > 300
+
+
 def test_why_names_the_campaign_that_has_the_drives():
     site = Site(tidy(2_000))
     site.submit("pass", each(range(1_000)))

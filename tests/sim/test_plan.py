@@ -1,5 +1,6 @@
 """`carousel plan`: its facts are exact, and its times are near those of a simulation."""
 
+import re
 from dataclasses import replace as with_fields
 from random import Random
 
@@ -51,7 +52,7 @@ def test_each_cartridge_is_read_in_order_of_position(shell):
 def test_few_slots_set_the_pace_and_a_missed_deadline_fails(shell):
     late = shell.campaign("late", ["true"], {"datasets": ["d*"]}, estimate="1 h", deadline=1e9)
     text = shell("plan", late, "--slots", 4, *OFFLINE, status=1)
-    assert "in 10.7 h" in text
+    assert re.search(r"in 10\.[4-7] h", text), "ten rounds, and the slowest of the last"
     assert "limited by the slots" in text
     assert "PAST its deadline" in text
 
@@ -78,10 +79,10 @@ def test_bad_requests_are_refused(shell):
 
 
 @pytest.mark.parametrize(
-    ("name", "within"),
-    [("helix", 0.1), ("busy", 0.1), ("sparse", 0.1), ("urgent", 0.15), ("scattered", 0.15)],
+    "name",
+    ["helix", "busy", "sparse", "urgent", "scattered"],
 )
-def test_the_forecast_is_near_the_simulation(tmp_path, name, within):
+def test_the_forecast_is_near_the_simulation(tmp_path, name):
     """The last campaign is planned, and submitted, once the others are under way."""
     site = scenario.load(workload(tmp_path, name, cap_tb=100, files=8_000, cartridges=240))
     *others, last = [replace(campaign, start_s=0) for campaign in site.campaigns]
@@ -97,7 +98,7 @@ def test_the_forecast_is_near_the_simulation(tmp_path, name, within):
             super().review(spec, tasks, then)
 
     simulated_s = world.simulate(site, Asked).summary.campaigns[-1].end_s - 4_000
-    assert answers[0].finish_s == pytest.approx(simulated_s, rel=within)
+    assert answers[0].finish_s == pytest.approx(simulated_s, rel=0.05)
 
 
 def test_a_running_cluster_is_asked_only_for_what_is_left():

@@ -11,6 +11,7 @@ from carousel.core.forecast.scene import Scene
 from carousel.core.interface import Job
 from carousel.core.parts import Parts
 from carousel.core.tasks.attempts import TaskQueue
+from carousel.protocol.status import Limiter
 
 # A forecast stands for this long for each unit of its effort, which takes about 15 µs. So
 # forecasts cost the leader about a hundredth of its time, however often it is asked.
@@ -89,6 +90,11 @@ class Forecaster:
     def end_at(self, campaign: int) -> float | None:
         end = self._made.ends.get(campaign)
         return max(self._made.at + end.after_s, self._context.now) if end else None
+
+    def limit(self, campaign: int) -> Limiter | None:
+        """What will set its pace for most of the time."""
+        end = self._made.ends.get(campaign)
+        return end.limit if end else None
 
     def _keep(
         self, at: float, basis: object, asked: frozenset[int], ends: replay.Ends | None

@@ -5,10 +5,10 @@ them: that they take longer than they have so far.
 """
 
 import math
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 import numpy as np
-from scipy.special import log_ndtr, ndtri
+from scipy.special import log_ndtr
 
 from carousel.core.catalog.bulk import TaskBatch
 from carousel.core.plan.demand import Floats, Ints
@@ -17,8 +17,30 @@ from carousel.core.plan.demand import Floats, Ints
 USUAL_POWER, USUAL_SPREAD, PRIOR_TASKS = 1.0, 0.25, 2
 ROUNDS = 30
 MAX_CORRECTION = 3  # a hung task is not to be taken for the first of many slow ones
-TIMES_TRIED = 128
-_GOLDEN = (5**0.5 - 1) / 2
+# Real run times have a limit, where a lognormal has none. After so many tasks, an attempt is taken
+# to last at most this much longer than any has, or than it has so far.
+MANY_TASKS, LONGEST_MARGIN = 200, 1.1
+MAX_ATTEMPTS = 3  # more are too rare to move a median
+TIMES_TRIED, SIZES_TRIED = 128, 32
+
+
+@dataclass(frozen=True, slots=True)
+class Tasks:
+    """Some tasks, of which one stands for `each`. One that has yet to start has a negative age."""
+
+    size: Floats = field(default_factory=lambda: np.zeros(0))
+    age_s: Floats = field(default_factory=lambda: np.zeros(0))
+    each: float = 1
+
+    @property
+    def tasks(self) -> float:
+        return self.each * len(self.size)
+
+
+@dataclass(frozen=True, slots=True)
+class Starts:
+    at_s: Floats
+    tasks: Floats  # so many start at each of those times
 
 
 @dataclass(frozen=True, slots=True)
@@ -28,38 +50,62 @@ class Lengths:
     scale: float  # the mean of a task with one byte
     power: float = USUAL_POWER
     spread: float = USUAL_SPREAD  # the deviation of the logarithm
+    failing: float = 0  # the share of attempts that fail; the mean allows for them
+    longest_s: float = math.inf  # of one attempt, once so many have been seen that it is known
 
     def mean_s(self, size: Floats) -> Floats:
         return self.scale * size**self.power
 
-    def examples_s(self, size: Floats) -> Floats:
-        """A run time for each, spread as chance would."""
-        evenly = (np.arange(len(size)) * _GOLDEN + 1 / 2) % 1
-        examples: Floats = self._median_s(size) * np.exp(self.spread * ndtri(evenly))
-        return examples
-
-    def rest_s(self, size: Floats, age_s: Floats) -> Floats:
-        """The mean of what is left of tasks that have run for so long."""
-        place = self._place(size, age_s)
-        longer = np.exp(log_ndtr(self.spread - place) - log_ndtr(-place))
-        rest_s: Floats = np.maximum(self.mean_s(size) * longer - age_s, 0)
-        return rest_s
-
-    def last_end_s(self, size: Floats, age_s: Floats, each: float) -> float:
-        """When it is as likely as not that all have ended. One stands for `each` such tasks."""
-        most_s = float(self._median_s(size).max()) * math.exp(5 * self.spread)
-        after_s = np.geomspace(most_s / 1_000, most_s, TIMES_TRIED)
-        running = log_ndtr(-self._place(size, age_s + after_s[:, None]))
-        running = np.exp(running - log_ndtr(-self._place(size, age_s)))
-        over = each * np.log(np.maximum(1 - running, 1e-300)).sum(axis=1)
-        return float(np.interp(math.log(1 / 2), over, after_s))
+    def running_after(self, size: Floats, seconds: Floats, age_s: Floats | float = 0) -> Floats:
+        """The chance that a task which has run for `age_s` is not through so many seconds later.
+        Attempts that fail are taken to do so at their end, and to be followed at once.
+        """
+        before = log_ndtr(-self._place(size, age_s + 0 * size))
+        chance: Floats = np.zeros(np.broadcast_shapes(size.shape, seconds.shape))
+        for attempts in range(1, MAX_ATTEMPTS + 1):
+            likelihood = self.failing ** (attempts - 1) * (1 - self.failing)
+            each_s = np.maximum((age_s + seconds) / attempts, age_s)
+            longer = np.exp(log_ndtr(-self._place(size, each_s)) - before)
+            chance += (
+                likelihood * longer * (each_s < np.maximum(self.longest_s, LONGEST_MARGIN * age_s))
+            )
+        return chance
 
     def _median_s(self, size: Floats) -> Floats:
-        return self.mean_s(size) * math.exp(-(self.spread**2) / 2)
+        """Of one attempt."""
+        return self.mean_s(size) * (1 - self.failing) * math.exp(-(self.spread**2) / 2)
 
     def _place(self, size: Floats, seconds: Floats) -> Floats:
         place: Floats = np.log(np.maximum(seconds, 1e-12) / self._median_s(size)) / self.spread
         return place
+
+
+def last_end_s(model: Lengths, known: list[Tasks], sizes: Floats, others: Starts) -> float:
+    """When it is as likely as not that all tasks have ended. Of the `others`, only some `sizes`
+    are known.
+    """
+    starts = [*(-tasks.age_s for tasks in known), others.at_s]
+    last_s = float(np.concatenate(starts).max(initial=0))
+    if not model.scale or not any(map(len, starts)):
+        return last_s
+    size = np.concatenate([*(tasks.size for tasks in known), sizes])
+    longest_s = float(model.mean_s(size).max()) * math.exp(4 * model.spread)
+    after_s = np.geomspace(longest_s / 1_000, MAX_ATTEMPTS * longest_s, TIMES_TRIED)[:, None]
+    over = np.zeros(TIMES_TRIED)
+    for tasks in known:
+        seconds = last_s + after_s + np.minimum(tasks.age_s, 0)
+        running = model.running_after(tasks.size, seconds, np.maximum(tasks.age_s, 0))
+        over += tasks.each * _log_not(running).sum(axis=1)
+    if (late := others.at_s > last_s - after_s.max()).any():
+        sizes = np.quantile(sizes, (np.arange(SIZES_TRIED) + 1 / 2) / SIZES_TRIED)
+        through = _log_not(model.running_after(sizes, after_s).mean(axis=1))
+        run_s = last_s - others.at_s[late] + after_s
+        over += np.interp(run_s, after_s.ravel(), through) @ others.tasks[late]
+    return last_s + float(np.interp(math.log(1 / 2), over, after_s.ravel()))
+
+
+def _log_not(chance: Floats) -> Floats:
+    return np.log(np.maximum(1 - chance, 1e-12))
 
 
 def fit(
@@ -85,7 +131,8 @@ def fit(
     correction = min(max(math.exp(spread**2 / 2) / seen, 1), MAX_CORRECTION)
     correction = 1 + (correction - 1) * min(2 * weight * len(running[0]) / count, 1)
     scale = correction * s_per_byte * ended[0].sum() / (ended[0] ** power).sum()
-    return Lengths(float(scale), power, spread)
+    longest_s = LONGEST_MARGIN * float(ended[1].max()) if count >= MANY_TASKS else math.inf
+    return Lengths(float(scale), power, spread, longest_s=longest_s)
 
 
 def _regress(x: Floats, y: Floats, weights: Floats, doubt: float) -> tuple[float, float, float]:

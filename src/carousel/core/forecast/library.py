@@ -1,42 +1,29 @@
-"""The drives of a replay. They go from visit to visit, and know files only by the lot."""
+"""The drives of a replay. They go from visit to visit.
+
+The first visits, which decide when short campaigns end, are timed file by file. Later ones know
+files only by the lot, and stage them evenly.
+"""
 
 import heapq
-from dataclasses import dataclass
+from collections.abc import Iterable
+from functools import partial
 
 import numpy as np
 
+from carousel.core.forecast.lengths import Tasks
 from carousel.core.forecast.scene import OpenVisit, Scene
-from carousel.core.plan.demand import Flags, Floats, Ints
-from carousel.core.plan.planner import MINOR
+from carousel.core.forecast.visit import Visit, slices
+from carousel.core.plan.demand import Flags, Floats, Ints, spans
+from carousel.core.plan.planner import LEAD, MINOR
 from carousel.core.plan.shares import Share
 from carousel.core.recall.routes import LAST_ROUNDS, MAX_TRIES
 from carousel.protocol.travel import travel_s
 
 ROUNDING = 1e-10
-SAMPLED_CARTRIDGES = 12  # on which the cost of a visit is worked out read by read
-
-
-@dataclass(slots=True)
-class Visit:
-    """Its bytes come evenly from `began` to `until`."""
-
-    cartridge: int
-    column: int
-    began: float
-    since: float  # when its arrivals were last counted
-    until: float
-    flow: Floats  # by column, in bytes a second
-    unordered: Floats  # by lot of its cartridge: the bytes that ending it early could leave
-    firm_until: float  # it has orders until then
-    ends: Floats | None = None  # by column, where it is known that their files come sooner
-
-
-def _to_come(visit: Visit) -> Floats:
-    if visit.ends is None:
-        return visit.flow * (visit.until - visit.since)
-    part = np.maximum(visit.ends - visit.since, 0) / np.maximum(visit.ends - visit.began, 1e-9)
-    to_come: Floats = visit.flow * (visit.until - visit.began) * part
-    return to_come
+EXACT_ROUNDS = 16  # visits of each drive that are timed file by file
+SAMPLED_CARTRIDGES = 12  # on which the cost of a later visit is worked out
+LAST_TASKS = 256  # of a campaign, whose own sizes count in when it ends
+SAMPLED_FILES = 128  # of a campaign, to see how much their other readers' tasks bring along
 
 
 class Library:
@@ -51,34 +38,41 @@ class Library:
         # A file that is minor to some task waits for it, unless an express campaign fetches it.
         joined = (self.readers[:, : len(live) - steps] & ~plan.kinds.alone).sum(axis=1) > 0
         self._not_yet = plan.kinds.alone & (joined & (plan.kinds.role == MINOR))[:, None]
-        self._left = progress.unread
+        # By lot, and by file. The files' states are copied here, off the leader's loop. A few more
+        # may have been ordered meanwhile, which only shifts reads within a visit.
+        self._left, self._on_tape = progress.unread, progress.state.copy()
         self._left[(self.readers.sum(axis=1) == 0)[self._kind] | (self._left < 1)] = 0
         self._by_kind = np.bincount(self._kind, self._left, len(self.readers)).astype(np.float64)
         self.unread: Floats = self._by_kind @ self._reads  # this and the next three are by column
         self.coming = np.zeros(len(live))  # in visits, and not yet staged
-        self.inflow = np.zeros(len(live))  # in drives
+        for visit in scene.visits:
+            self.coming += self._bytes_of(visit.ordered)
         self._arrived = np.zeros(len(live))
-        self.last_read_s = np.zeros(len(live))
+        self._last_read_s = np.zeros(len(live))  # in the visits that are over
         # Sums of petabytes are not exact to the byte.
-        self._dust: Floats = np.maximum(ROUNDING * self.unread, 1 / 2)
+        self._dust: Floats = np.maximum(ROUNDING * (self.unread + self.coming), 1 / 2)
         self.visits: dict[int, Visit] = {}  # by drive
         self._free = [(0.0, drive) for drive in range(scene.drives)]
-        self._busy: set[int] = set()
+        self._busy = {visit.cartridge for visit in scene.visits}
         self._longest_bytes = float(progress.left_bytes().max(initial=0))
         self._cartridges = [self._in_turn(column) for column in range(len(live) - steps)]
         self._cartridges += [[] for _ in range(steps)]
         self._tolls: dict[tuple[int, bool], float] = {}
+        self._drags: dict[int, float] = {}
         self._ending: set[int] = set()
         self._queued = list(scene.visits)[::-1]
+        self._timed_visits: list[Visit] = []
+        self._most_timed = len(self._queued) + EXACT_ROUNDS * scene.drives
+        while self._queued and self._free[0][0] == 0:
+            self._go_on(0, heapq.heappop(self._free)[1], self._queued.pop())
 
     @property
     def unread_bytes(self) -> float:
         return float(self._by_kind.sum())
 
-    def bytes_of(self, files: Ints) -> Floats:
-        """By column."""
-        plan = self._plan
-        total: Floats = plan.demand.size[files] @ self._reads[self._kind[plan.lot[files]]]
+    def _bytes_of(self, files: Ints) -> Floats:
+        plan, size = self._plan, np.maximum(self._plan.demand.size[files], 1)
+        total: Floats = size @ self._reads[self._kind[plan.lot[files]]]
         return total
 
     def shared_bytes(self) -> Floats:
@@ -88,24 +82,28 @@ class Library:
     def wants(self, column: int) -> bool:
         return bool(self._cartridges[column])
 
-    def feeding(self, now: float, ahead_s: float) -> Floats:
-        """The inflow that the scheduler counts: of the visits that have reads yet to be ordered."""
-        flows = [visit.flow for visit in self.visits.values() if visit.until > now + ahead_s]
-        return np.add.reduce(flows) / self._rate if flows else np.zeros(len(self.inflow))
+    def feeding(self, after: float) -> Floats:
+        """By column, in drives: the inflow from the visits that go on past that time."""
+        feeds = [visit.feeds for visit in self.visits.values() if visit.times[-1] > after]
+        return np.add.reduce(feeds) if feeds else np.zeros(len(self.unread))
 
-    def cartridges_left(self, column: int) -> int:
-        return len(self._cartridges[column])
+    def free_cartridges(self, column: int) -> int:
+        """How many drives could go to one for the campaign."""
+        found, drives = set(), self._scene.drives
+        for cartridge in self._cartridges[column][-drives - len(self._busy) :]:
+            lots = self._scene.progress.lots_on(cartridge)
+            if self._left[lots] @ self.readers[self._kind[lots], column] > 0:
+                found.add(cartridge)
+        return len(found - self._busy)
 
     def next_drive(self, before: float) -> tuple[float, int] | None:
         """A drive that falls free by then, and when. It must be given to `begin` or to `rest`."""
         while self._free and self._free[0][0] < before:
             now, drive = heapq.heappop(self._free)
             if visit := self.visits.pop(drive, None):
-                self._land(visit, now)
-                self.inflow -= visit.flow / self._rate
+                self._arrived += visit.land(now)
                 self._busy.discard(visit.cartridge)
-                if visit.ends is None:
-                    np.putmask(self.last_read_s, visit.flow > 0, now - self._scene.timing.unmount_s)
+                np.maximum(self._last_read_s, visit.last_reads_s(), out=self._last_read_s)
             if not self._queued:
                 return now, drive
             self._go_on(now, drive, self._queued.pop())
@@ -117,13 +115,38 @@ class Library:
     def arrivals(self, now: float) -> Floats:
         """By column, the bytes that have been staged since the last call."""
         for visit in self.visits.values():
-            self._land(visit, now)
+            self._arrived += visit.land(now)
         arrived, self._arrived = self._arrived, np.zeros(len(self._arrived))
         self.coming -= arrived
         return arrived
 
-    def being_read(self, column: int) -> bool:
-        return bool(self._queued) or bool((self.unread + self.coming > self._dust)[column])
+    def being_read(self) -> Flags:
+        """By column."""
+        return self.unread + self.coming > self._dust
+
+    def last_read_s(self, column: int) -> float:
+        under_way = [visit.last_reads_s().item(column) for visit in self.visits.values()]
+        return max([self._last_read_s.item(column), *under_way])
+
+    def last_tasks(self, column: int) -> Tasks:
+        """Those that will be ready last, the very last first, if each has one input and the visits
+        that read them are timed file by file. Their ages are from when they are ready.
+        """
+        alone, times, sizes = self._plan.kinds.alone, list[Floats](), list[Floats]()
+        if column < alone.shape[1] and not (self.readers[:, column] & ~alone[:, column]).any():
+            for visit in self._timed_visits:
+                if visit.files and visit.feeds[column]:
+                    files, ends_s = visit.files
+                    its = self._read_by(files, column) & (ends_s <= visit.times[-1])
+                    times.append(ends_s[its][-LAST_TASKS:])
+                    sizes.append(self._plan.demand.size[files[its][-LAST_TASKS:]].astype(float) + 1)
+        if not times:
+            return Tasks()
+        ends_s, size = np.concatenate(times), np.concatenate(sizes)
+        if ends_s.max(initial=0) < self.last_read_s(column):
+            return Tasks()
+        last = np.argsort(-ends_s)[:LAST_TASKS]
+        return Tasks(size[last], -ends_s[last])
 
     def begin(
         self, now: float, drive: int, column: int, open_: Flags, narrow: Flags | None, share: Share
@@ -131,90 +154,180 @@ class Library:
         """Visit the campaign's next cartridge, if it has one, for the kinds that are `open_`.
         Unless that feeds it well enough, read only for the columns in `narrow`.
         """
-        cartridges, tries, plan = self._turn_of(column), 0, self._plan
-        for place in range(len(cartridges) - 1, -1, -1):
+        cartridges, tries = self._turn_of(column), 0
+        places: Iterable[int] = range(len(cartridges) - 1, -1, -1)
+        if narrow is None and self._by_kind @ ~open_ >= 1:
+            places = self._least_left_out(cartridges, column, open_)
+        for place in places:
             cartridge = cartridges[place]
-            lots = slice(plan.first_lot[cartridge], plan.first_lot[cartridge + 1])
+            lots = self._scene.progress.lots_on(cartridge)
             kind, left = self._kind[lots], self._left[lots]
             own = self.readers[kind, column]
-            if not left @ own:
+            if left @ own <= 0:
                 del cartridges[place]
             elif cartridge not in self._busy:
                 take = left * (open_[kind] & self._takes(kind, column))
                 take *= share.express | ~self._not_yet[kind, column]
-                if own_bytes := take @ own:
+                if (own_bytes := take @ own) > 0:
                     drives = own_bytes / take.sum() * self._scene.drives
                     only = narrow if drives < share.enough else None
                     if only is not None:
-                        take *= self.readers[kind] @ only
-                    toll_s = self._toll_s(column, only is not None)
-                    self._start(now, drive, cartridge, column, take, toll_s)
+                        take = self._narrowed(take, kind, column, only)
+                    self._visit(now, drive, cartridge, column, take, only is not None)
                     return True
                 if (tries := tries + 1) >= MAX_TRIES:
                     break
         return False
 
-    def cut_short(self, drive: int, now: float, ahead_s: float) -> bool:
-        """End the drive's visit after the reads that it has on order, if that is any sooner."""
+    def cut_short(self, drive: int, when: float) -> bool:
+        """End the drive's visit then, or after the reads that it has on order, if that is any
+        sooner than it would.
+        """
         visit = self.visits[drive]
-        until = max(now + ahead_s, visit.firm_until)
-        if until >= visit.until or not visit.unordered.any():
+        if (when := max(when, visit.firm_until)) >= visit.times[-1]:
             return False
-        self._land(visit, now)
-        back = visit.unordered * ((visit.until - until) / (visit.until - visit.firm_until))
-        early = np.zeros(len(self.unread), np.bool_) if visit.ends is None else visit.ends <= until
-        back *= ~(self.readers[self._kind[self._scene.progress.lots_on(visit.cartridge)]] @ early)
-        got = self._book(visit.cartridge, -back)
-        flow = np.maximum(_to_come(visit) + got, 0) / (until - now)
-        self.inflow += (flow - visit.flow) / self._rate
-        visit.flow, visit.until, visit.unordered, visit.ends = flow, until, back * 0, None
-        self._free = [(until if other == drive else at, other) for at, other in self._free]
+        back = self._book(visit.cartridge, -visit.cut(when))
+        if visit.files:
+            self._on_tape[visit.files[0][visit.files[1] > when]] = 1
+        self._free = [(visit.until if other == drive else at, other) for at, other in self._free]
         heapq.heapify(self._free)
-        for column in np.flatnonzero(got).tolist():
+        for column in np.flatnonzero(back).tolist():
             self._cartridges[column].append(visit.cartridge)
         return True
+
+    def _least_left_out(self, cartridges: list[int], column: int, open_: Flags) -> list[int]:
+        """The best place among `cartridges`, if any, as `Router` chooses while gates are shut."""
+        if not cartridges:
+            return []
+        by_cartridge = partial(
+            np.bincount, self._plan.lot_cartridge, minlength=len(self._plan.rank)
+        )
+        passing, turn = self._left * open_[self._kind], np.array(cartridges[::-1])
+        share = by_cartridge(passing)[turn] / np.maximum(by_cartridge(self._left)[turn], 1)
+        useful = by_cartridge(passing * self.readers[self._kind, column]) > 0
+        useful[list(self._busy)] = False
+        quarters = np.where(useful[turn], np.ceil(4 - 4 * share), np.inf)
+        return [len(turn) - 1 - int(quarters.argmin())] * bool(useful[turn].any())
 
     def _takes(self, kind: Ints, column: int) -> Flags:
         """A later campaign's second reads are left for its own visits."""
         takes: Flags = ~self._plan.kinds.again[kind] | (self._oldest[kind] <= column)
         return takes
 
+    def _narrowed(self, take: Floats, kind: Ints, column: int, only: Flags) -> Floats:
+        """A file that leads a task brings the task's other inputs along, whoever it is read for."""
+        kept, leads = self.readers[kind] @ only, self._plan.kinds.role[kind] == LEAD
+        if not (others_bytes := take @ (leads & ~kept)):
+            narrowed: Floats = take * kept
+            return narrowed
+        dragged_bytes = self._drag(column) * (take @ (leads & self.readers[kind, column]))
+        return take * np.where(kept, 1, leads * min(dragged_bytes / others_bytes, 1))
+
+    def _drag(self, column: int) -> float:
+        """The bytes that it does not read in the tasks that its files lead, for each of its own."""
+        if column not in self._drags and (starts := self._plan.starts):
+            plan, first = self._plan, starts.triggers.first
+            cartridges = self._cartridges[column]
+            cartridges = cartridges[:: len(cartridges) // SAMPLED_CARTRIDGES + 1]
+            files = np.concatenate([self._unread_on(cartridge) for cartridge in cartridges])
+            files = files[self._read_by(files, column) & (first[files + 1] > first[files])]
+            files, drags = files[:: len(files) // SAMPLED_FILES + 1], []
+            for file in files.tolist():
+                tasks = starts.triggers.tasks[first[file] : first[file + 1]]
+                counts = starts.offsets[tasks + 1] - starts.offsets[tasks]
+                inputs = np.unique(starts.inputs[spans(starts.offsets[tasks], counts)])
+                size = plan.demand.size[inputs] * (self._on_tape[inputs] > 0) + 1
+                drags.append(size.sum() / (size @ self._read_by(inputs, column)) - 1)
+            self._drags[column] = sum(drags) / max(len(drags), 1)
+        return self._drags.get(column, 0)
+
+    def _read_by(self, files: Ints, column: int) -> Flags:
+        read: Flags = self.readers[self._kind[self._plan.lot[files]], column]
+        return read
+
+    def _unread_on(self, cartridge: int) -> Ints:
+        files = self._scene.progress.shelf(cartridge)
+        return files[self._on_tape[files] > 0]
+
     def _go_on(self, now: float, drive: int, visit: OpenVisit) -> None:
         plan, column = self._plan, self._scene.progress.column.get(visit.campaign, 0)
-        lots, lot = self._scene.progress.lots_on(visit.cartridge), plan.lot[visit.ahead]
-        size, left = np.maximum(plan.demand.size[visit.ahead], 1), self._left[lots]
-        take = np.minimum(np.bincount(lot - lots.start, size, len(left)), left)
-        ordered = int(plan.demand.size[visit.ordered].sum()), self.bytes_of(visit.ordered)
-        self.coming += ordered[1]
-        toll_s = self._toll_s(column, visit.narrow) / (2 if visit.mounted else 1)
-        self._start(now, drive, visit.cartridge, column, take, toll_s, ordered)
-        # By column, the bytes that it reads after the last of theirs.
-        after_bytes = size[::-1] @ (self.readers[self._kind[lot[::-1]]].cumsum(axis=0) == 0)
-        begun, after_s = self.visits[drive], after_bytes * self._scene.tape_factor / self._rate
-        begun.ends = np.maximum(begun.until - after_s, begun.firm_until)
-        np.maximum(self.last_read_s, begun.ends * (begun.flow > 0), out=self.last_read_s)
+        lots = self._scene.progress.lots_on(visit.cartridge)
+        ahead = visit.ahead[self._left[plan.lot[visit.ahead]] > 0]
+        size = np.maximum(plan.demand.size[np.r_[visit.ordered, ahead]], 1).astype(np.float64)
+        lot, count = plan.lot[ahead] - lots.start, lots.stop - lots.start
+        take = np.bincount(lot, size[len(visit.ordered) :], count).astype(np.float64)
+        self._book(visit.cartridge, take)
+        self._on_tape[ahead] = 0
+        files, place = np.r_[visit.ordered, ahead], (visit.cartridge, column)
+        if len(files):
+            begun = self._timed(now, *place, files, size, mounted=visit.mounted)
+            if begun.files and len(visit.ordered):
+                begun.firm_until = begun.files[1].item(len(visit.ordered) - 1)
+        else:
+            begun = self._even(now, *place, take, self._scene.timing.unmount_s)
+        self._start(drive, begun)
 
-    def _start(
+    def _visit(
+        self, now: float, drive: int, cartridge: int, column: int, take: Floats, narrow: bool
+    ) -> None:
+        plan, lots = self._plan, self._scene.progress.lots_on(cartridge)
+        visit = None
+        if len(self._timed_visits) < self._most_timed:
+            files = self._unread_on(cartridge)
+            files = files[take[plan.lot[files] - lots.start] > 0]
+            lot, size = plan.lot[files] - lots.start, np.maximum(plan.demand.size[files], 1)
+            there = np.bincount(lot, size, len(take))
+            if np.array_equal(there > 0, take > 0):
+                self._on_tape[files[(take >= self._left[lots])[lot]]] = 0
+                visit = self._timed(now, cartridge, column, files, size * take[lot] / there[lot])
+        visit = visit or self._even(now, cartridge, column, take, self._toll_s(column, narrow))
+        self._book(cartridge, take)
+        self._start(drive, visit)
+
+    def _timed(
         self,
         now: float,
-        drive: int,
         cartridge: int,
         column: int,
-        take: Floats,
-        toll_s: float,
-        ordered: tuple[int, Floats | int] = (0, 0),
-    ) -> None:
-        """`ordered` are the bytes that it has on order already, in all and by column."""
-        factor = self._scene.tape_factor
-        firm_s = factor * (toll_s + ordered[0] / self._rate)
-        length_s = max(firm_s + factor * float(take.sum()) / self._rate, 1e-9)
-        flow = (self._book(cartridge, take) + ordered[1]) / length_s
-        self.visits[drive] = Visit(
-            cartridge, column, now, now, now + length_s, flow, take, now + firm_s
-        )
-        self.inflow += flow / self._rate
-        self._busy.add(cartridge)
-        heapq.heappush(self._free, (now + length_s, drive))
+        files: Ints,
+        size: Floats,
+        *,
+        mounted: bool = False,
+    ) -> Visit:
+        """A visit that reads so much of each of these files. If `mounted`, it is amid the first."""
+        plan, timing, factor = self._plan, self._scene.timing, self._scene.tape_factor
+        lots, position = self._scene.progress.lots_on(cartridge), plan.demand.position[files]
+        heads, targets = np.r_[0, position + plan.demand.size[files]], np.r_[position, 0]
+        moves_s, reads_s = travel_s(timing, heads, targets, np.minimum), size / self._rate
+        moves_s[0] = -reads_s[0] / 2 if mounted else moves_s[0] + timing.mount_s
+        ends_s = now + factor * np.cumsum(moves_s[:-1] + reads_s)
+        first_s = now + factor * max(float(moves_s[0]), 0)
+        lot = plan.lot[files] - lots.start
+        times, read = slices(first_s, ends_s, lot, size, lots.stop - lots.start)
+        until = times[-1] + factor * (float(moves_s[-1]) + timing.unmount_s)
+        visit = self._made(now, cartridge, column, times, read, until)
+        visit.files = files, ends_s
+        self._timed_visits.append(visit)
+        return visit
+
+    def _even(self, now: float, cartridge: int, column: int, take: Floats, toll_s: float) -> Visit:
+        factor, unmount_s = self._scene.tape_factor, self._scene.timing.unmount_s
+        until = now + factor * (toll_s + float(take.sum()) / self._rate)
+        times = [now + factor * (toll_s - unmount_s) / 2, until - factor * unmount_s]
+        return self._made(now, cartridge, column, times, np.array([0 * take, take]), until)
+
+    def _made(
+        self, now: float, cartridge: int, column: int, times: list[float], read: Floats, end: float
+    ) -> Visit:
+        reads = self._reads[self._kind[self._scene.progress.lots_on(cartridge)]]
+        feeds = read[-1] @ reads / max(float(read[-1].sum()), 1)
+        until = max(end, now + 1e-9)
+        return Visit(cartridge, column, times, read, reads, now, times[0], until, feeds)
+
+    def _start(self, drive: int, visit: Visit) -> None:
+        self.visits[drive] = visit
+        self._busy.add(visit.cartridge)
+        heapq.heappush(self._free, (visit.until, drive))
 
     def _book(self, cartridge: int, take: Floats) -> Floats:
         lots = self._scene.progress.lots_on(cartridge)
@@ -225,12 +338,6 @@ class Library:
         self.unread -= got
         self.coming += got
         return got
-
-    def _land(self, visit: Visit, now: float) -> None:
-        if (now := min(now, visit.until)) > visit.since:
-            before = _to_come(visit)
-            visit.since = now
-            self._arrived += before - _to_come(visit)
 
     def _in_turn(self, column: int) -> list[int]:
         """The campaign's cartridges, the next one last: where older campaigns are served too, and
@@ -254,7 +361,12 @@ class Library:
             self._longest_bytes = float(left.max())
             if left.sum() <= LAST_ROUNDS * drives * self._longest_bytes:
                 self._ending.add(column)
-                cartridges.sort(key=left.item)
+                lots = self._scene.progress.lots_of(column)
+                lots, oldest = lots[self._left[lots] > 0], np.full(len(left), len(self.unread))
+                np.minimum.at(
+                    oldest, self._plan.lot_cartridge[lots], self._oldest[self._kind[lots]]
+                )
+                cartridges.sort(key=lambda cartridge: (-oldest[cartridge], left[cartridge]))
         return cartridges
 
     def _toll_s(self, column: int, narrow: bool) -> float:

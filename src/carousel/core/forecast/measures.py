@@ -2,6 +2,7 @@
 
 import math
 from collections import deque
+from dataclasses import replace
 from itertools import islice
 
 import numpy as np
@@ -21,6 +22,8 @@ from carousel.core.tasks.runtimes import SAMPLES
 MEMORY_SHARE, MEMORY_TASKS = 1 / 10, 2_000
 MARKS = 8  # in that stretch
 MAX_EXAMINED = 512  # of a campaign's running tasks, and of its others
+PRIOR_ATTEMPTS = 10  # that are taken to have succeeded, so that one early failure means little
+MOST_FAILING = 1 / 4  # more are a bad spell, which says nothing of the last tasks
 TAPE_MEMORY_VISITS = 200
 # A library that seems to keep its timing to within this factor is taken to keep it. From twice as
 # far off, what is seen counts in full.
@@ -59,30 +62,27 @@ class Measures:
         each, unstarted = len(queue.runs) / max(len(running), 1), queue.open_tasks - len(queue.runs)
         waiting = self._waiting(queue, each * running.sum())
         model = self._lengths(queue, (running, age_s), each)
-        run_s = float(model.mean_s(waiting).mean())
-        rest_s = running_s = 0.0
-        if len(running) and model.scale:
-            rest_s = each * float(model.rest_s(running, age_s).sum())
-            running_s = model.last_end_s(running, age_s, each)
+        attempts = facts.failures + sum(facts.counts[TaskState.COMMITTED :]) + PRIOR_ATTEMPTS
+        model = replace(model, failing=min(facts.failures / attempts, MOST_FAILING))
         ready = min(queue.ready_tasks() + len(queue.resting), max(unstarted, 0))
         unstarted += self._unformed(queue)
         load, deadline = self._of.admission.outlook.loads.get(queue.id), campaign.spec.deadline
         slots = (load and load.usual_slots) or queue.slots or math.inf
-        width = self._width(queue)
+        width, account = self._width(queue), self._of.admission.budgets.accounts.get(queue.id)
         return Work(
             priority=facts.priority,
             pools=queue.pools,
             slots=slots / width,
-            run_s=run_s,
+            lengths=model,
+            size=waiting,
             task_bytes=0 if campaign.step else queue.task_bytes,
-            unstarted=max(unstarted, 0),
-            unready_s=run_s * max(unstarted - ready, 0),
-            seconds=model.examples_s(waiting),
-            ready_s=run_s * ready + rest_s,
-            running_s=running_s,
+            unready=max(unstarted - ready, 0),
+            ready=ready,
+            running=lengths.Tasks(running, age_s, each),
             width=width,
             deadline_s=math.inf if deadline is None else deadline - now,
             parent=campaign.step.parent.id if campaign.step else None,
+            reserve_bytes=account.reserve if account else 0,
         )
 
     def visits(self) -> list[OpenVisit]:
@@ -97,7 +97,10 @@ class Measures:
                 )
                 ahead = ahead[(state == OWED) | ((state == UNREAD) & route.takes[kind])]
                 place = visit.cartridge, route.campaign
-                found.append(OpenVisit(*place, files, ahead, visit.mounted, route.narrow))
+                head = None
+                if visit.more and visit.last_file >= 0 and not (route.narrow or route.errand):
+                    head = self._of.media.position(visit.last_file)
+                found.append(OpenVisit(*place, files, ahead, visit.mounted, head))
         return found
 
     def _unformed(self, queue: TaskQueue) -> int:
@@ -145,6 +148,8 @@ class Measures:
         done = sum(facts.counts[TaskState.COMMITTED :])
         if not times.done_bytes or len(times.samples) < min(done, SAMPLES):
             mean_s = facts.committed_seconds / done if done else queue.campaign.spec.estimate_s
+            if not done and len(running[1]):  # they are as likely to be past half-way as not
+                mean_s = max(mean_s or 2 * float(running[1].max()), float(running[1].max()))
             if queue.campaign.step:
                 return lengths.Lengths(mean_s or 0, power=0)
             mean_bytes = (

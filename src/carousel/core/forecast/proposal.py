@@ -15,7 +15,7 @@ from carousel.core.forecast.measures import MAX_EXAMINED, Measures
 from carousel.core.forecast.scene import OpenVisit, Scene, Work
 from carousel.core.parts import Parts
 from carousel.core.plan.demand import Demand, Flags, Want
-from carousel.core.plan.planner import Plan, least_buffer_bytes, make_plan
+from carousel.core.plan.planner import MINOR, Plan, least_buffer_bytes, make_plan
 from carousel.core.plan.progress import Progress
 from carousel.core.plan.proposals import refusal
 from carousel.core.plan.survey import Survey
@@ -72,12 +72,11 @@ class Picture:
             priority=spec.priority,
             pools=pools,
             slots=sum(self.slots[pool] for pool in pools) or math.inf,
-            run_s=run_s,
+            lengths=lengths.guess(run_s, float(sizes.mean())),
+            size=sizes,
             task_bytes=int(size[_files_of(want, len(size))].sum()) / max(tasks.count, 1),
-            unstarted=tasks.count,
-            unready_s=run_s * (tasks.count - ready),
-            ready_s=run_s * ready,
-            seconds=lengths.guess(run_s, float(sizes.mean())).examples_s(sizes),
+            unready=tasks.count - ready,
+            ready=ready,
             deadline_s=math.inf if spec.deadline is None else spec.deadline - self.at,
         )
         return replace(self, running=self.running | {spec.name: (want, work)})
@@ -205,10 +204,22 @@ def ends(picture: Picture, plan: Plan, names: list[str]) -> dict[int, replay.End
         drives=plan.demand.drives,
         room_bytes=sum(plan.demand.shares),
         pools=picture.slots,
-        visits=picture.visits,
+        visits=[_rerouted(visit, progress) for visit in picture.visits],
         tape_factor=picture.tape_factor,
     )
     return replay.ends(scene).by_campaign
+
+
+def _rerouted(visit: OpenVisit, progress: Progress) -> OpenVisit:
+    """An open visit goes on with the files of a new plan."""
+    plan = progress.plan
+    if visit.head is None or not 0 <= visit.cartridge < len(plan.rank):
+        return visit
+    files = progress.shelf(visit.cartridge)
+    files = files[(plan.demand.position[files] >= visit.head) & (progress.state[files] > 0)]
+    kind = plan.lot_kind[plan.lot[files]]
+    passing = (plan.kinds.role[kind] != MINOR) & ~plan.kinds.again[kind]
+    return replace(visit, ahead=files[passing | np.isin(files, visit.ahead)])
 
 
 def unknown(picture: Picture, name: str, work: Work, others: list[str]) -> str:

@@ -1,7 +1,7 @@
 """The rest of the work, played forward by the scheduler's own rules (`plan/shares.py`).
 
-Drives are played visit by visit. Tasks are a fluid: each staged byte adds work to its readers'
-backlogs, which the pools work off by weight, and the backlogs steer the drives as they do in life.
+Drives are played visit by visit. Each staged byte makes a part of its readers' tasks ready, which
+the pools work off by weight, and the backlogs steer the drives as they do in life.
 """
 
 import math
@@ -10,20 +10,27 @@ from dataclasses import dataclass, replace
 
 import numpy as np
 
+from carousel.core.forecast.farm import FEW, RUNNING_SHARE, Farm
 from carousel.core.forecast.library import Library
 from carousel.core.forecast.scene import Scene
 from carousel.core.plan import shares as rules
 from carousel.core.plan.demand import Flags, Floats, Ints
 from carousel.core.recall.budgets import RESERVED_SHARE, SPILL_SHARE
 from carousel.core.recall.claims import UNFAIR_FACTOR
-from carousel.core.recall.orders import AHEAD_SHARE, UNMOUNTED_SHARE
+from carousel.core.recall.orders import AHEAD_SHARE, START_SHARE, UNMOUNTED_SHARE
+from carousel.core.recall.visits import FEW_READS
 from carousel.protocol.status import Limiter
 
 FEWEST_STEPS, MOST_STEPS = 40, 300  # of the longest length, in which all the work would be done
-OWN_STEPS = 16  # for a short campaign, steps are so short that it has about this many
+OWN_STEPS = 24  # for a short campaign, steps are so short that it has about this many
+# While a backlog steers the drives, a step stages at most this much of the buffer, unless that
+# would take so many times the steps. Longer ones would starve and flood the slots by turns.
+STEP_SHARE, MAX_REFINEMENT = 1 / 8, 4
+# Of the buffer, and of a reserve: what ready and running tasks get where tasks have several inputs.
+# The rest goes to inputs that wait for one another.
+JOINED_USE = 0.7
+LEAST_RUNNING_SHARE = 0.3  # of the buffer: the others' needs hold no campaign's tasks below this
 MAX_LENGTHS = 20  # times as many steps: a campaign that has not ended by then has no forecast
-RUNNING_SHARE = 0.85  # of the buffer: the most that running tasks get, since reads need room too
-ENDLESS = 1e12  # slots, where none is known
 
 
 @dataclass(frozen=True, slots=True)
@@ -65,59 +72,42 @@ class _Replay:
         self._works = {n: scene.works[c] for n, c in enumerate(campaigns) if c in scene.works}
         self._going = np.array([campaign in scene.works for campaign in campaigns], np.bool_)
         self._library = library = Library(scene, self._going.copy())
+        self._farm = farm = Farm(scene, self._works, len(campaigns))
         self._survey, self._favoured = scene.survey, np.zeros(len(campaigns), np.bool_)
         self._favoured[: self._on_tape] = scene.survey.favoured
-        self._run_s, self._width = self._column("run_s"), np.maximum(self._column("width"), 1)
-        self._task_bytes = self._column("task_bytes")
-        self._bytes_per_s = self._task_bytes / np.maximum(self._run_s, 1e-9)
-        self._slots = np.minimum(self._column("slots"), ENDLESS)
-        held = RUNNING_SHARE * scene.room_bytes / np.maximum(self._task_bytes, 1)
-        self._most = np.maximum(np.minimum(self._slots, held), 1)
-        unread = sum([library.bytes_of(visit.ordered) for visit in scene.visits], library.unread)
-        unready_s = self._column("unready_s")
-        self._s_per_byte = unready_s / np.maximum(unread, 1)
-        self._work_s = self._column("ready_s") + unready_s
-        self._parents: dict[
-            int, tuple[int, float]
-        ] = {}  # and the work that each second of it brings
+        self._reserves = np.zeros(len(campaigns))
+        self._reserves[list(self._works)] = [work.reserve_bytes for work in self._works.values()]
+        self._tasks_per_byte = farm.unready / np.maximum(library.unread + library.coming, 1)
+        self._parents: dict[int, tuple[int, float]] = {}  # and the tasks that each of its brings
         for column, work in self._works.items():
             if work.parent is not None and work.parent in scene.works:
-                parent = campaigns.index(work.parent)
-                self._parents[column] = parent, work.unready_s / max(self._work_s[parent], 1e-9)
-                unready_s[column] = 0
-        self._backlog_s = self._column("ready_s") + unready_s * (unread < 1)
-        self._running = np.zeros(len(campaigns))
-        self._queued_s = np.zeros(len(campaigns))  # for how long tasks have had to wait
-        pools = [(self._members(pool), slots) for pool, slots in _slots_by_pool(scene).items()]
-        self._pools = sorted(pools, key=lambda pool: pool[0].sum())
-        self._now, self._effort = 0.0, 0
+                its, parent = scene.works[work.parent], campaigns.index(work.parent)
+                tasks = its.unready + its.ready + its.running.tasks
+                self._parents[column] = parent, work.unready / max(tasks, FEW)
+        plan, rate = scene.progress.plan, scene.timing.drive_bytes_per_s / scene.tape_factor
+        self._few_s = FEW_READS * float(plan.lot_bytes.sum()) / max(len(plan.files), 1) / rate
+        self._now, self._effort, self._steered = 0.0, 0, False
+        self._cramped_s = np.zeros(len(campaigns))  # for how long drives have been denied it room
         self._ends: dict[int, End] = {}
 
     def run(self, rest: Callable[[], None]) -> Ends:
         library, scene = self._library, self._scene
         tape_s = self._survey.all_s(library.unread_bytes) * scene.tape_factor / scene.drives
         length_s = max(tape_s, float(self._alone_s().max(initial=0)), 1e-6)
-        steps = int(
-            np.clip(np.count_nonzero(scene.progress.left_bytes()), FEWEST_STEPS, MOST_STEPS)
-        )
+        cartridges = np.count_nonzero(scene.progress.left_bytes())
+        steps = int(np.clip(cartridges, FEWEST_STEPS, MOST_STEPS))
+        fine_s = STEP_SHARE * scene.room_bytes / (scene.drives * scene.timing.drive_bytes_per_s)
         for _ in range(MAX_LENGTHS * (steps + OWN_STEPS * len(self._works))):
             if not self._going.any():
                 break
             longest_s = max(length_s, self._now) / steps
             own_s = max(self._alone_s()[self._going].min(), self._now / 2) / OWN_STEPS
-            self._step(min(longest_s, max(own_s, longest_s / 1_000)))
+            step_s = min(longest_s, max(own_s, longest_s / 1_000))
+            if self._steered:
+                step_s = min(step_s, max(fine_s, longest_s / MAX_REFINEMENT))
+            self._step(step_s)
             rest()
         return Ends(self._ends, self._effort)
-
-    def _column(self, field: str) -> Floats:
-        values = np.zeros(len(self._going))
-        values[list(self._works)] = [getattr(work, field) for work in self._works.values()]
-        return values
-
-    def _members(self, pool: str) -> Flags:
-        members = np.zeros(len(self._going), np.bool_)
-        members[[column for column, work in self._works.items() if pool in work.pools]] = True
-        return members
 
     def _drive_s(self, unread: Floats) -> Floats:
         drive_s = np.zeros(len(unread))
@@ -125,27 +115,28 @@ class _Replay:
         return drive_s * (unread >= 1)
 
     def _alone_s(self) -> Floats:
-        scene, library = self._scene, self._library
+        scene, library, farm = self._scene, self._library, self._farm
         tape_s = self._drive_s(library.unread + library.coming) * scene.tape_factor
-        return np.maximum(tape_s / scene.drives, self._work_s / self._most + self._run_s)
+        return np.maximum(tape_s / scene.drives, farm.work_s / farm.most + farm.run_s)
 
     def _step(self, step_s: float) -> None:
         drive_s, going = self._drive_s(self._library.unread), self._going[: self._on_tape]
-        loads = {c: self._load(c, drive_s.item(c)) for c in np.flatnonzero(going).tolist()}
+        work_s = self._farm.work_s.tolist()
+        loads = {
+            c: self._load(c, drive_s.item(c), work_s[c]) for c in np.flatnonzero(going).tolist()
+        }
         all_s = self._survey.all_s(max(self._library.unread_bytes, 0))
         found = rules.shares(list(loads.values()), self._scene.drives, all_s)
         shares = dict(zip(loads, found, strict=True))
         self._read(loads, shares, step_s)
-        arrived = self._library.arrivals(self._now + step_s)
-        self._backlog_s += self._s_per_byte * arrived
         self._work(shares, step_s)
         self._now += step_s
         self._effort += 10 + len(loads)
 
-    def _load(self, column: int, drive_s: float) -> rules.Load:
+    def _load(self, column: int, drive_s: float, slot_s: float) -> rules.Load:
         work, unread = self._works[column], max(self._library.unread.item(column), 0)
-        slot_s, slots = self._work_s.item(column), self._slots.item(column)
-        unread_s = unread * self._s_per_byte.item(column)
+        run_s, slots = self._farm.run_s.item(column), self._farm.slots.item(column)
+        unread_s = unread * self._tasks_per_byte.item(column) * run_s
         return rules.Load(
             priority=work.priority,
             pools=work.pools,
@@ -154,7 +145,7 @@ class _Replay:
             unread_share=min(unread_s / slot_s, 1) if slot_s > 0 else 1,
             slot_s=slot_s,
             buffer_s=slot_s * work.task_bytes / self._scene.room_bytes,
-            run_s=work.run_s,
+            run_s=run_s,
             slots=slots,
             usual_slots=slots,
             deadline_s=work.deadline_s - self._now,
@@ -165,13 +156,13 @@ class _Replay:
         self, loads: dict[int, rules.Load], shares: dict[int, rules.Share], step_s: float
     ) -> None:
         """Give out the drives that fall free in this step, by the backlogs at its start."""
-        library, until = self._library, self._now + step_s
-        waiting = np.maximum(self._backlog_s - self._running * self._run_s / 2, 0)
-        waiting *= self._bytes_per_s
-        room_bytes = max(self._scene.room_bytes - float(self._running @ self._task_bytes), 0)
+        library, farm, until = self._library, self._farm, self._now + step_s
+        waiting = farm.waiting * farm.task_bytes
+        room_bytes = max(self._scene.room_bytes - float(farm.running @ farm.task_bytes), 0)
         limit = rules.backlog_limits(room_bytes, waiting.sum(), len(loads), stalled=False)[0]
         crowded, fullness = waiting > max(limit, 1), waiting / max(rules.FED_SHARE * limit, 1)
         fed = fullness >= 1
+        self._steered = bool(fed.any())
         fed[[column for column, share in shares.items() if share.critical]] = False
         riders_fed = np.zeros(len(fed), np.bool_)
         if fed.any():
@@ -180,20 +171,46 @@ class _Replay:
         state = list(zip(fullness.tolist(), crowded.tolist(), riders_fed.tolist(), strict=True))
 
         def supplies(now: float) -> dict[int, rules.Supply]:
-            inflow = library.feeding(now, UNMOUNTED_SHARE * ahead_s).tolist()
+            inflow = library.feeding(now + max(UNMOUNTED_SHARE * ahead_s, few_s)).tolist()
             return {c: rules.Supply(inflow[c], *state[c]) for c in loads if library.wants(c)}
 
         ahead_s = AHEAD_SHARE * (room_bytes - waiting.sum()) / self._scene.drives
         ahead_s *= self._scene.tape_factor / self._scene.timing.drive_bytes_per_s
         ahead_s = max(ahead_s, self._survey.toll_s)
+        # A visit has all its reads on order so long before its end, and then feeds nobody.
+        few_s = min(self._few_s, START_SHARE / AHEAD_SHARE * ahead_s)
         self._make_way(shares, supplies(self._now), crowded, ahead_s)
-        open_ = self._open_kinds(crowded)
+        open_, roomy = self._open_kinds(crowded), self._roomy()
+        self._cramped_s += step_s * ~roomy
+        in_vain = -math.inf  # when a drive last found nothing to do
         while free := library.next_drive(until):
-            supply = supplies(free[0])
-            self._effort += 3 + len(supply) // 4
+            supply = supplies(free[0]) if free[0] != in_vain else {}
+            self._effort += bool(supply) * (3 + len(supply) // 4)
             order = sorted(supply, key=lambda c: rules.precedence(loads[c], shares[c], supply[c]))
-            if not any(self._visit(*free, c, shares[c], supply[c], open_) for c in order):
+            if not any(
+                roomy[c] and self._visit(*free, c, shares[c], supply[c], open_) for c in order
+            ):
                 library.rest(free[1], until)
+                in_vain = free[0]
+
+    def _roomy(self) -> Flags:
+        """Who may have a new visit. In a full buffer, only those that are within their reserves.
+        Visits under way do not stop for want of room, so their tasks are kept waiting instead.
+        """
+        library, farm, scene = self._library, self._farm, self._scene
+        use = JOINED_USE if scene.progress.plan.starts else RUNNING_SHARE
+        held, room_bytes = (farm.running + farm.waiting) * farm.task_bytes, use * scene.room_bytes
+        reserves = use * self._reserves * (library.unread >= 1)
+        needs = np.maximum(held, reserves)
+        if needs.sum() > room_bytes:  # what it shares with one that needs more counts once
+            shared = library.shared_bytes()
+            overlap = shared / np.maximum(shared.diagonal(), 1)[:, None] * (needs > needs[:, None])
+            needs *= 1 - overlap.max(axis=1)
+        full = bool(needs.sum() > room_bytes)
+        self._steered |= full
+        left_bytes = room_bytes - (needs.sum() - needs)
+        farm.allow(np.maximum(left_bytes, LEAST_RUNNING_SHARE * scene.room_bytes))
+        return (held <= np.maximum(reserves, farm.task_bytes)) | (not full)
 
     def _open_kinds(self, crowded: Flags) -> Flags:
         """A crowded campaign holds up another unless all that they share fits, as in `Budgets`."""
@@ -231,75 +248,49 @@ class _Replay:
         ahead_s: float,
     ) -> None:
         """End visits early for express campaigns whose slots run dry, as `Claims.victim` does."""
-        library, scene = self._library, self._scene
+        library, soon = self._library, self._now + ahead_s
+        cut_at = soon if self._now else 0  # at the start, what each has on order is known
         for column, supply in supplies.items():
-            share, drives = shares[column], supply.inflow
-            if not rules.is_pressing(share, supply):
+            if not rules.is_pressing(share := shares[column], supply):
                 continue
-            for drive, visit in list(library.visits.items()):
-                if drives >= min(share.appetite, library.cartridges_left(column) + supply.inflow):
-                    break
-                if 2 * visit.flow[column] >= scene.timing.drive_bytes_per_s:
+            drives, inflow = supply.inflow, library.feeding(self._now)
+            enough = min(share.appetite, drives + library.free_cartridges(column))
+            for *_, drive in sorted(
+                (visit.until > soon, visit.feeds.item(column), -visit.began, drive)
+                for drive, visit in library.visits.items()
+            ):
+                visit = library.visits[drive]
+                if drives >= enough or 2 * visit.feeds[column] >= 1 or visit.column == column:
                     continue
                 other, bar = shares.get(visit.column), UNFAIR_FACTOR * share.served(drives + 1)
-                served = other.served(library.inflow[visit.column]) if other else math.inf
-                if visit.column != column and (served > bar or crowded[visit.column]):
-                    soon = visit.until <= self._now + ahead_s
-                    drives += soon or library.cut_short(drive, self._now, ahead_s)
+                served = other.served(inflow[visit.column]) if other else math.inf
+                if served > bar or crowded[visit.column]:
+                    drives += visit.times[-1] <= soon or library.cut_short(drive, cut_at)
 
     def _work(self, shares: dict[int, rules.Share], step_s: float) -> None:
-        weight = np.ones(len(self._going))
+        library, farm, going = self._library, self._farm, self._going.copy()
+        farm.make_ready(self._tasks_per_byte * library.arrivals(self._now + step_s))
+        fed = library.being_read()
+        for column, (parent, _) in self._parents.items():
+            fed[column] = going[parent]
+        farm.make_ready(farm.unready * ~fed)
+        weight = np.ones(len(going))
         weight[list(shares)] = [share.slot_weight for share in shares.values()]
-        offered = self._backlog_s * self._going / step_s
-        wanted, given = np.minimum(offered, self._most) * self._width, np.zeros(len(weight))
-        for members, slots in self._pools:
-            given += _fair_parts(slots, (wanted - given) * members, weight * self._width)
-        self._running = running = given / self._width
-        through, going = running >= offered * (1 - 1e-9), self._going.copy()
-        self._queued_s += step_s * ~through
-        for column in np.flatnonzero(through & self._going).tolist():
-            fed = column in self._parents and going[self._parents[column][0]]
-            if not (fed or self._library.being_read(column)):
-                self._end(column, min(self._backlog_s[column] / self._most[column], step_s))
-        self._backlog_s = np.maximum(self._backlog_s - running * step_s, 0)
-        self._work_s = np.maximum(self._work_s - running * step_s, 0)
+        ended, formed = farm.work(self._now, step_s, weight), np.zeros(len(going))
         for column, (parent, ratio) in self._parents.items():
-            self._backlog_s[column] += ratio * running[parent] * step_s
+            formed[column] = ratio * ended[parent]
+        for column in np.flatnonzero(going & ~fed & (farm.waiting == 0)).tolist():
+            self._end(column)
+        farm.make_ready(formed)
 
-    def _end(self, column: int, rest_s: float) -> None:
-        """The fluid is through in `rest_s`. The slowest of the last tasks takes longer."""
-        work, most = self._works[column], self._most.item(column)
-        end_s = work.running_s
-        if work.unstarted:
-            start_s = max(self._library.last_read_s[column], self._now + rest_s - work.run_s / 2, 0)
-            last = max(min(most, work.unstarted * min(work.run_s / max(start_s, 1e-9), 1)), 1)
-            end_s = max(end_s, start_s + np.quantile(work.seconds, last / (last + 1)))
-        limit: Limiter = "slots" if most >= self._slots[column] else "buffer"
-        if 2 * self._queued_s[column] < self._now:
-            limit = "drives"
-        if parents := self._ends.get(-1 if work.parent is None else work.parent):
-            end_s = max(end_s, parents.after_s + work.run_s)
-        self._ends[self._campaigns[column]] = End(float(end_s), limit)
+    def _end(self, column: int) -> None:
+        """Its last task has started."""
+        work, farm, ready_s = self._works[column], self._farm, self._library.last_read_s(column)
+        if parent := self._ends.get(-1 if work.parent is None else work.parent):
+            ready_s = parent.after_s
+        limit: Limiter = "slots" if farm.most[column] >= farm.slots[column] else "buffer"
+        if 2 * farm.queued_s[column] < self._now:
+            limit = "buffer" if 2 * self._cramped_s[column] > self._now else "drives"
+        end_s = farm.end_s(column, ready_s, self._library.last_tasks(column))
+        self._ends[self._campaigns[column]] = End(end_s, limit)
         self._going[column] = False
-
-
-def _slots_by_pool(scene: Scene) -> dict[str, float]:
-    """A campaign whose pools have no worker now is given the slots that it counts on."""
-    pools = dict(scene.pools)
-    for work in scene.works.values():
-        if not any(scene.pools.get(pool) for pool in work.pools):
-            pool = min(work.pools)
-            pools[pool] = max(pools.get(pool, 0), min(work.slots * work.width, ENDLESS))
-    return pools
-
-
-def _fair_parts(total: float, wanted: Floats, weight: Floats) -> Floats:
-    """By weight, but none gets more than it wants."""
-    if wanted.sum() <= total:
-        return wanted
-    order = np.argsort(wanted / weight)
-    level = (total - np.cumsum(wanted[order]) + wanted[order]) / np.cumsum(weight[order][::-1])[
-        ::-1
-    ]
-    first_short = np.argmax(wanted[order] / weight[order] > level)
-    return np.minimum(wanted, float(level[first_short]) * weight)

@@ -1,9 +1,10 @@
-"""What a forecast starts from. It shares nothing that changes, so a thread may read it."""
+"""What a forecast starts from. A thread may read it: only its files' states go on changing."""
 
 import math
 from collections.abc import Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
+from carousel.core.forecast.lengths import Lengths, Tasks
 from carousel.core.plan.demand import Floats, Ints
 from carousel.core.plan.progress import Progress
 from carousel.core.plan.survey import Survey
@@ -12,21 +13,30 @@ from carousel.protocol.tape import Timing
 
 @dataclass(frozen=True, slots=True)
 class Work:
-    """One campaign's call on the workers. Amounts of work are in seconds of one task."""
+    """One campaign's call on the workers."""
 
     priority: int
     pools: frozenset[str]
     slots: float  # tasks that can run at once; endless if no worker is known
-    run_s: float  # 0 if unknown
+    lengths: Lengths  # with a scale of 0 if nothing is known
+    size: Floats  # of some of the tasks that have yet to start
     task_bytes: float  # that a task pins
-    unstarted: int  # tasks
-    unready_s: float  # of the tasks that wait for inputs
-    seconds: Floats  # some run times, for how long the slowest of the last tasks takes
-    ready_s: float = 0  # of the others, less what the running ones have done
-    running_s: float = 0  # until the last of those that run now ends
+    unready: float  # tasks that wait for inputs
+    ready: float = 0  # that wait for a slot
+    running: Tasks = field(default_factory=Tasks)
     width: float = 1  # slots that a task keeps others out of, by its cores or memory
     deadline_s: float = math.inf  # from now
-    parent: int | None = None  # of a step: its unready work comes as that campaign's is done
+    parent: int | None = None  # of a step: its unready tasks come as that campaign's are done
+    reserve_bytes: float = 0  # of the buffer, which no other campaign may take
+
+    @property
+    def unstarted(self) -> int:
+        return round(self.unready + self.ready)
+
+    @property
+    def run_s(self) -> float:
+        """For which a task holds a slot, its failed attempts included."""
+        return float(self.lengths.mean_s(self.size).mean())
 
 
 @dataclass(frozen=True, slots=True)
@@ -36,7 +46,7 @@ class OpenVisit:
     ordered: Ints  # files
     ahead: Ints  # the files that it would go on to read, in their order
     mounted: bool
-    narrow: bool
+    head: int | None = None  # from this position on, it would read a new campaign's files too
 
 
 @dataclass(frozen=True, slots=True)

@@ -8,6 +8,7 @@ import numpy as np
 from carousel.core.catalog.campaign import Campaign
 from carousel.core.catalog.records import TaskState
 from carousel.core.forecast import proposal
+from carousel.core.forecast.lengths import Lengths
 from carousel.core.forecast.proposal import Picture
 from carousel.core.forecast.scene import Work
 from carousel.core.plan.planner import make_plan
@@ -48,12 +49,11 @@ def with_step(before: Picture, spec: CampaignSpec, reading: Reading, supply: Sup
         priority=spec.priority,
         pools=pools,
         slots=sum(before.slots[pool] for pool in pools) or math.inf,
-        run_s=run_s,
+        lengths=Lengths(run_s, power=0),
+        size=np.ones(1),
         task_bytes=0,
-        unstarted=tasks,
-        unready_s=run_s * (tasks - ready),
-        ready_s=run_s * ready,
-        seconds=np.array([run_s]),
+        unready=tasks - ready,
+        ready=ready,
         deadline_s=math.inf if spec.deadline is None else spec.deadline - before.at,
         parent=supply.campaign if supply.to_come else None,
     )

@@ -20,7 +20,7 @@ def why_unknown(context: Context, of: Observed, forecaster: Forecaster, queue: T
     progress, closed = of.admission.progress, of.admission.closed
     if needed := progress and closed and closed & {*progress.left_bytes(queue.id).nonzero()[0]}:
         return f"it needs {context.catalog.files.cartridge_names[min(needed)]}, which is held"
-    if reason := _own_tasks(context, of, queue) or _others(of, queue):
+    if reason := _own_tasks(context, of, queue) or _others(of, forecaster, queue):
         return reason
     if not forecaster.covers(queue.id):
         return "the leader is still working it out"
@@ -40,7 +40,7 @@ def _own_tasks(context: Context, of: Observed, queue: TaskQueue) -> str:
     return ""
 
 
-def _others(of: Observed, queue: TaskQueue) -> str:
+def _others(of: Observed, forecaster: Forecaster, queue: TaskQueue) -> str:
     progress, shared = of.admission.progress, of.admission.budgets.shared
     columns = progress.column if progress and len(shared) == len(progress.campaigns) else {}
     for other in of.queues.running.values():
@@ -49,8 +49,8 @@ def _others(of: Observed, queue: TaskQueue) -> str:
             continue
         if not other.stalled:
             large = other.open_tasks > RIVAL_SHARE * queue.open_tasks
-            waits = queue.open_tasks > len(queue.runs) and other.pools & queue.pools
-            if large and waits and mean_run_s(other) is None:
+            waits = forecaster.limit(queue.id) == "slots" and other.pools & queue.pools
+            if large and waits and mean_run_s(other) is None and not other.runs:
                 return f"it shares its slots with {name}, whose run time is not known yet"
         elif {queue.id, other.id} <= columns.keys() and not other.campaign.spec.may_step_aside:
             shared_bytes = shared[columns[queue.id], columns[other.id]]
