@@ -176,15 +176,15 @@ class Splitter:
 
     def __init__(self, files: Sequence[tuple[Path, int]]) -> None:
         self._files, self._drafts = files, list[Path]()
-        self._sink: FileSink | None = None
+        self._file: FileIO | None = None
         self._left_bytes = 0  # of the file that is open
 
     def __call__(self, data: bytes | memoryview) -> None:
         view = memoryview(data)
         while view:
-            if self._sink and self._left_bytes:
+            if self._file and self._left_bytes:
                 piece, view = view[: self._left_bytes], view[self._left_bytes :]
-                self._sink(piece)
+                write_all(self._file, piece)
                 self._left_bytes -= len(piece)
             elif not self._next_file():
                 raise Corrupt("an output is longer than its files")
@@ -199,19 +199,18 @@ class Splitter:
         self._drafts.clear()
 
     def close(self) -> None:
-        if self._sink:
-            self._sink.file.close()
+        if self._file:
+            self._file.close()
         for draft in self._drafts:
             draft.unlink(missing_ok=True)
 
     def _next_file(self) -> bool:
-        if self._sink:
-            self._sink.file.close()
+        if self._file:
+            self._file.close()
         if len(self._drafts) == len(self._files):
             return False
         path, self._left_bytes = self._files[len(self._drafts)]
         path.parent.mkdir(parents=True, exist_ok=True)
-        draft = path.with_name(f".{uuid.uuid4().hex}.part")
-        self._sink = FileSink(FileIO(draft, "x+"), size_bytes=self._left_bytes)
+        self._file = FileIO(draft := path.with_name(f".{uuid.uuid4().hex}.part"), "x")
         self._drafts.append(draft)
         return True

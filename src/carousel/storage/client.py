@@ -9,6 +9,7 @@ import contextlib
 import hashlib
 import itertools
 import logging
+import mmap
 import random
 import time
 import zlib
@@ -40,7 +41,7 @@ from carousel.errors import (
     Unavailable,
 )
 from carousel.lane import Lane
-from carousel.net import http, line
+from carousel.net import http
 from carousel.net.process_pool import ProcessPool
 from carousel.net.security import Credential
 from carousel.protocol.storage import Address, Directory, OutputKey
@@ -60,7 +61,7 @@ log = logging.getLogger(__name__)
 
 T = TypeVar("T")
 
-LANE_PIECES = 8
+LANE_PIECES = 3
 
 COPIES = 2
 # One stream has one core at each end, and its slot waits. So a large input comes in several.
@@ -527,9 +528,13 @@ def _survey(folder: Path, names: Sequence[str]) -> tuple[bytes, list[OutputFile]
 def _download_to_each(get: wire.GetOutput, sinks: Sequence[streams.Sink], call: Call) -> wire.Reply:
     """Receiving and each sink have a thread, so one large output goes at the slowest's pace."""
     reply = call.ask(get)
+    # A lane holds back no more pieces than its depth, so the oldest is free again. Smaller pieces
+    # would have the threads of 16 outputs queue for the interpreter.
+    piece_bytes = max(min(streams.CHUNK_BYTES, reply.size), 1)
+    ring = (
+        memoryview(mmap.mmap(-1, piece_bytes, mmap.MAP_PRIVATE)) for _ in range(LANE_PIECES + 1)
+    )
     with contextlib.ExitStack() as stack:
-        # A lane holds back no more pieces than its depth, so the oldest is free again.
-        ring = [stack.enter_context(line.piece()) for _ in range(LANE_PIECES + 1)]
         lanes = [stack.enter_context(Lane[memoryview](sink, LANE_PIECES)) for sink in sinks]
         for piece in call.pipe.receive_in_turn(reply.size, itertools.cycle(ring)):
             for lane in lanes:

@@ -1,6 +1,7 @@
 """S3, through botocore, which unlike obstore can abort an upload that another process began."""
 
 import contextlib
+import io
 import os
 import threading
 from collections import deque
@@ -79,7 +80,9 @@ class S3:
 
         def send(number: int, data: bytes) -> dict[str, Any]:
             try:
-                sent = self._call("upload_part", path, **upload, PartNumber=number, Body=data)
+                sent = self._call(
+                    "upload_part", path, **upload, PartNumber=number, Body=_Whole(data)
+                )
             finally:
                 self._turns.release()
             return {"PartNumber": number, "ETag": sent["ETag"]}
@@ -130,6 +133,13 @@ class S3:
                 cause = f"{status} {told.get('Code', '')} to {error.operation_name}"
                 kind = Conflict if told.get("Code") in _BAD_NAME else Unavailable
                 raise kind(f"the store answers {cause} of {path}: {told.get('Message')}") from None
+
+
+class _Whole(io.BytesIO):
+    """It goes out in one call. In blocks, each would wait its turn for the interpreter."""
+
+    def read(self, size: int | None = -1, /) -> bytes:
+        return super().read()
 
 
 def _pieces(body: Any) -> Iterator[bytes]:
