@@ -53,7 +53,13 @@ ever being recorded. Three races were found by reasoning, before any trial:
 obstore neither tells an upload's id nor lists or aborts uploads, so with it the only cure for the
 leak was to ask for a lifecycle rule. One PUT a file would leak nothing, but ends at 5 GB. botocore
 has the calls, typed errors with the server's words, and reads back in one streamed GET, which is
-all that rclone needed. `gs://` and `az://` stay on obstore, behind the same seven calls.
+all that rclone needed. `az://` stays on obstore, behind the same seven calls: Azure drops unfinished
+blocks by itself.
+
+Google keeps and bills them for ever, so `gs://` had the same leak. One PUT a file would avoid it, but
+cannot be given up half-way when its order lapses. Google's own client would be a third set of calls.
+Its XML API is S3's, so `gs://` now uses the S3 code, with a bearer token from google-auth and another
+header for "only if absent". It has met only our stand-in.
 
 Aborting by key at a restart would kill the other holder's live upload of the same file. So a node
 notes the upload's id on its own disk and aborts just that, and aborts by key only once the object
@@ -88,11 +94,48 @@ The first two of those three were taken out in the same run, since neither is on
 - **Hashing.** 25bf687 hashed each byte four times. A folder's draft is now written unchecked and read
   back before it gets its name, which checks the node's copy and the write in one pass.
 
-**Missed.** Delivery to MinIO on the same machine made 0.86 to 0.93 GB/s. An object has no draft to
-read, so each byte is hashed on the way out and again on the way back, in parts of 8 MiB, two at a
-time. It was not profiled, and larger parts were not tried. One 2 GB output alone is fetched at 0.39
-to 0.42 GB/s and delivered at 0.67 to 0.72, since one thread does everything for it in turn.
+Delivery to MinIO on the same machine then made 0.86 to 0.93 GB/s. One 2 GB output alone was fetched at 0.39
+to 0.42 GB/s and delivered at 0.67 to 0.72, since one thread did everything for it in turn.
 
 While reading the fetch for speed I found that it never flushed. With `--fetch --delete`, a power cut
 could have taken the only copies. It now ends with one `syncfs`, which on `/dev/shm` costs nothing,
 so these figures say nothing of a real disk.
+
+## One output alone
+
+An output has one SHA-256, which a core of the quiet VM computes at 1.39 GB/s. That is the roofline. Ranges from both
+copies cannot raise it, and were not built. Keeping the hash's inner state at intervals would let cores share the check, but
+that is cryptography of our own, and a new stored format. So each stage gets a thread (`lane.py`).
+
+**Delivery to a folder** writes, syncs and reads back 16 MiB at a time, and hashes behind that: from 0.69 to 0.73 GB/s to 1.31
+to 1.41 for 2 GB, which is the roofline. Twelve outputs at once went from 3.3 to 4.4.
+
+**Fetch** took three tries. Seconds for 3 GB with the command's start, three runs each in turns, on the quiet VM:
+
+| | one output | twelve |
+| --- | --- | --- |
+| one thread for each output | 6.3 to 7.8 | 1.6 to 1.7 |
+| receiving, hashing and writing apart, pieces of 1 MiB | 3.4 to 4.6 | 3.5 to 3.6 |
+| the same into large pages | 3.7 to 5.0 | 3.5 to 3.8 |
+| pieces of 4 MiB into large pages | 4.7 to 5.3 | 2.2 to 2.4 |
+| **pieces of 4 MiB** | 3.8 to 4.3 | 1.5 to 1.6 |
+
+I had timed only the case that I was mending, and the first version halved the rate for many outputs: 36 threads handed the
+interpreter over for each MiB. I blamed the copy of each piece, but a ring of buffers with no copy was as slow. Large pages, which help
+a worker's small processes, cost time here. The table's lanes were eight pieces deep; they are now three, to bound the memory.
+
+**Missed:** one output is fetched at 0.7 to 0.8 GB/s. The hash takes 2.2 of those 4 seconds, and the command's start about 0.6. One writer into
+fresh memory made 1.1 GB/s on another such VM, so that is the likely rest.
+
+## S3 again
+
+Each node made about 0.45 GB/s, with one file or with four. So the limit was in the node's process, and not in MinIO.
+
+| change | effect |
+| --- | --- |
+| 12 parts at once for each destination, hashing beside, and a comparison in place of the second hash | 0.55 to 0.68 GB/s became 0.65 to 0.75, for 4 GB on the quiet VM. Not measured apart |
+| parts of 32 MiB | 0.70 to 0.96, one run each. Not kept: it is four times the memory, and gains little after the next |
+| a part goes out in one call, and not in blocks of 128 KiB | one node took 1.8 to 1.9 s a GB for 2.5 to 2.7, on an 8-core VM |
+
+The comparison is as good as a hash, because what was sent had been hashed. One object alone cannot reach 1 GB/s: it must be hashed
+before it is completed, and read back after.

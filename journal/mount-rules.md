@@ -46,7 +46,13 @@ waiting visit is overdue only if it has a drive, or a request newer by more than
 
 The age alone is 0.042 days. The bad seed, run twice more, gave 3.53 with 447 mounts and 3.78 with 914. In the slow one the three campaigns had been accepted
 minutes apart, smallest first, and the drives were all in use until near the end. The simulator makes 828 mounts for that order and 321 for a joint start, with or
-without the rules, which then cost it 2.4%. So the scheduler's order causes the small visits. Why they cost more on the real cluster was not found.
+without the rules, which then cost it 2.4%.
+
+That was a wrong lead: small visits cost 1 to 2%. On a quiet VM, three staggered runs were 5, 7 and 18% late, and all lost their time after day 3,
+with 6 to 11 drives empty. That is when `skim` ends. A dump of the gateway's visits showed a dozen with exactly two reads on order. They had been begun for
+`skim`, and went on to pay others' debts; a campaign that has ended has no window, and orders are sized by the window. The library keeps a cartridge
+mounted for a while, and the simulator refills an order at once, so neither minded. A site unmounts when its queue is dry, and each pair then waited an
+hour. Such a visit now passes to the campaign that it feeds most. [performance.md](../docs/performance.md#tape) has the result.
 
 Queueing ahead has a price of its own: a campaign that arrives a moment after another finds an hour of visits already ordered, and needs those cartridges again.
 In one run of `sparse` that made 1,463 mounts for 1,200 cartridges.

@@ -42,8 +42,7 @@ must be paced from its first task, before any step exists.
 
 Unpaced, the parent fills the area, and the step that would empty it has nowhere to write. So the parent may
 keep 40% of the free room waiting, and begins with four tasks and 16 more for each commit, because the size of
-an output is unknown at first. This rests on sizes seen so far. It is not a bound: outputs that suddenly grow
-can overshoot it. If the room is too small for a group to fill, the group is formed short. Without that rule the
+an output is unknown at first. This rests on sizes seen so far; [the nodes keep the bound](#outputs-that-grow-all-at-once). If the room is too small for a group to fill, the group is formed short. Without that rule the
 trials gridlock.
 
 The trials found one more gridlock, in 3 of the first 40 seeds. After a redo, tasks waited for inputs that were
@@ -57,9 +56,41 @@ in one turn at 20 million outputs, which is longer than the lease. It cannot go 
 that grow, so it now goes in slices. That is safe because the steps' share is worked out again, in one turn, when
 the redo is recorded, and because nothing is removed meanwhile.
 
-That last turn cannot be split without a moment in which a merged file stands though its input does not. With
-one task for each of 20 million outputs it takes over 3 s, of which a third is spent on growing the columns. This is
-not solved.
+That last turn took 3.5 s with one task for each of 20 million outputs, and 6.6 s on a slower VM. I had thought that it could not be
+split without a moment in which a merged file stands though its input does not. That holds only in one direction.
+
+| option | verdict |
+| --- | --- |
+| Record the intent, and cascade later | A stale merge would count as having read the new outputs, and have them removed. Each leader would have to finish the job. Not built |
+| Only make it quicker | It stays one turn that grows with the production. Done for the part that reads tape |
+| **Supersede the last steps first, a slice at a time, while the steps start nothing** | Chosen. A failover in between leaves only tasks that run again needlessly. The repeated redo searches through them for inputs that are gone |
+
+| on an 8-core VM, longest turn | taking outputs in | the redo |
+| --- | --- | --- |
+| before | 2.3 s | 6.6 s |
+| in slices, and large columns get address space for good, so are never copied | 1.1 s | 1.7 s |
+| batches of 2,500 for 10,000 (the benchmark's commits too, and it now collects garbage as a coordinator does); the parent's share by parts | 0.29 s | 1.3 s |
+
+What is left is the parent's own 20 million outputs. They go in one turn with the linked campaign, since some campaign must
+always stand for a task. 400 fresh trials with slices of two outputs and 2 s between turns all passed, and so did 600 ordinary ones.
+
+## Outputs that grow all at once
+
+The leader's pace was no bound, and that was a real gridlock: with eight slots and outputs that went from a few bytes to a fifth of the area,
+`reco` stopped at 8 of 60 and its step at 0. The leader cannot cure it. By the time that it hears of a size the bytes are stored, and a refused
+result cannot be collected while its attempt might still win. A ceiling that the leader works out from the nodes' reports is up to a second old.
+So each node counts a paced family's bytes itself, and refuses past 45%, a little above the leader's 40%. Two things had to go with it. Waiting attempts
+hold slots, so they are cancelled when the step has none. And outputs that no step can use are excused, or they would stop their parent for good.
+
+## Shared files
+
+| option | verdict |
+| --- | --- |
+| Give a step's tasks claims in the buffer | The planner, the guard and the readers' index all assume a fixed task list. Not built |
+| **A small campaign copies the files to the output area** | Chosen. Promise 1 is untouched, and repair, claims and redos exist already. It costs a second name in `status`, and `cp` on the workers |
+
+A step's remainder is in terms of the campaign at the head of its production. A table of the parent's outputs would be cheaper to finish, but
+`retry` does that already, and the outputs may be gone.
 
 ## Evidence
 
