@@ -85,10 +85,12 @@ def measure(args: argparse.Namespace, stack: contextlib.ExitStack) -> dict[str, 
     shutil.rmtree(folder / "fetched")
 
     if server:
-        stack.enter_context(server.up())
         bucket = folder / "minio/data/results"
         made_ns = bucket.stat().st_mtime_ns
-        began = until(lambda: bucket.stat().st_mtime_ns != made_ns)
+        with ThreadPoolExecutor(1) as watcher:  # a node may write before `up` has returned
+            first_write = watcher.submit(until, lambda: bucket.stat().st_mtime_ns != made_ns)
+            stack.enter_context(server.up())
+            began = first_write.result()
     else:
         target.unlink()
         began = until(target.is_dir)

@@ -49,7 +49,7 @@ minutes apart, smallest first, and the drives were all in use until near the end
 without the rules, which then cost it 2.4%.
 
 That was a wrong lead: small visits cost 1 to 2%. On a quiet VM, three staggered runs were 5, 7 and 18% late, and all lost their time after day 3,
-with 6 to 11 drives empty. That is when `skim` ends. A dump of the gateway's visits showed a dozen with exactly two reads on order. They had been begun for
+with 6 to 10 drives empty. That is when `skim` ends. A dump of the gateway's visits showed a dozen with exactly two reads on order. They had been begun for
 `skim`, and went on to pay others' debts; a campaign that has ended has no window, and orders are sized by the window. The library keeps a cartridge
 mounted for a while, and the simulator refills an order at once, so neither minded. A site unmounts when its queue is dry, and each pair then waited an
 hour. Such a visit now passes to the campaign that it feeds most. [performance.md](../docs/performance.md#tape) has the result.
