@@ -86,3 +86,6 @@ The work does not grow with the archive. With the same code, the core took 75,00
 170 misses a task at a million files, and 76,700 and 167 at 20 million, where there were more files
 for each task. Time did not grow either, as far as the noise shows: 25 µs a task in full, and 29 to
 35 at 2 million files on the other VM. A real leader's growth was not measured here.
+
+[leader-throughput.md](leader-throughput.md#waiting-for-memory) has a later attack on the cache misses, with prefetching and an
+allocator. With them, Helix in full takes a fifth less time than with the first release.

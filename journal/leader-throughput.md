@@ -316,3 +316,117 @@ limit of 95 s cut off the runs before and after the change, but not that of `25b
 Two costs were seen and left. Ordering reads takes 8% of the leader's time, against 4% in `25bf687`. And when storage
 nodes fall silent beside 200,000 attempts, `stranded.review`, `silence.review` and `_follow_the_nodes` make steps of 0.4
 to 1.9 s. That showed after the workers were stopped, and silences slowed the leader while they connected too.
+
+## Waiting for memory
+
+The aims were 20,500 a second at 70% of a core with a p99 under 250 ms, 90% of the rate within 10 s of a failover, and
+Helix simulated in ten minutes. The second was met on one machine. **The first and the third were missed.**
+
+First the comparison that was owed, in turns on the quiet VM. The tail of 2 to 3.5 s was gone.
+
+| | commits a second | p99 wait, ms | leader's cores |
+| --- | --- | --- | --- |
+| `25bf687` | 19,794; 20,201; 18,204 | 953; 416; 1,499 | 1.04; 1.00; 1.02 |
+| `392a67a` | 20,293; 20,577; 19,916 | 458; 646; 740 | 0.96; 0.94; 0.99 |
+
+### The roofline
+
+A commit took 48 µs, and 70% of a core is 34. It is [about 100,000 instructions](cost-of-a-task.md) in the core, and by
+a count from the code it touches some 90 cold cache lines. What those cost depends on the neighbours. One load that
+waits for the last, in ns, with each line on a page of its own:
+
+| lines | 4,096 | 16,384 | 65,536 |
+| --- | --- | --- | --- |
+| a VM that had its share of the last cache | 16 | 46 | 91 |
+| three that had none | 17 to 47 | 520 to 600 | 440 to 580 |
+
+The same simulation took 23 and 74 µs a task on one VM within ten minutes. So variants were compared in lockstep: one
+process each, on one core, taking turns of ten steps, and counting CPU time.
+
+### Options
+
+| option | verdict |
+| --- | --- |
+| Results, attempts and copies as columns | Not built, for the third time. Messages alone were 38% of the profile, but their handling looks up each attempt's objects, which some twenty modules read. And it would slow the small batches of most simulations |
+| Gather with `map(dict.get)` or `itemgetter` | 1,990 to 1,660 ns for a cold look-up and two fields. Too little |
+| Prefetch a batch in C, one pointer at a time for all of it | 2,220 to 760 ns, against 430 when warm. Kept. It reads the interpreter's tables, but it is only a hint, so no logic is written twice |
+| An allocator that reuses the block freed last, with no pool headers | Lost: `bench/alternatives/last_freed_heap.c`. New objects still fell into scattered holes, a page each |
+| An allocator that sweeps a bitmap, so that new objects lie side by side | Kept. The leader's own memory rose from 0.75 to about 1 GB at peak, with the other changes |
+| Decode, judge, encode and free 64 reports at a time, and step later | Kept |
+| A WebSocket of our own for the followers | Not built. Their profile promised a quarter, and one follower carried all 1,000 workers without it |
+
+µs a task in the simulator, in lockstep on a VM with no share of the last cache. Each column is one trial.
+
+| | first | second |
+| --- | --- | --- |
+| `25bf687` | 81 | 75 |
+| neither module, but the lists that feed the hints | 95 | |
+| prefetching alone | 85 | 78 |
+| last-freed allocator alone; with prefetching | 85; 74 | 69 with |
+| sweeping allocator alone; with prefetching | | 75; **63** |
+
+On the real leader, judging while warm gave a tenth alone: 57.7 to 52.2 and 59.5 to 53.7 µs, on two 8-core VMs at 15,000
+a second. Prefetching, added to that, **showed no gain there** (64 and 58 µs against 62 and 62), and the sweeping
+allocator was not measured alone on a leader. On the quiet VM, a leader with neither module that worked off a backlog
+made 28,689 a second, at 35 µs.
+
+**The wrong guess** was that half of a commit is waiting for memory everywhere. It is on crowded hosts. On the quiet VM
+the profile hardly changed its shape, so instructions seem to be the limit there, and only columns would cut those.
+
+### Stalls
+
+A thread that sampled the loop whenever it was late found these. None was measured alone.
+
+| stall | cure |
+| --- | --- |
+| Recounting the budgets, 0.3 s, each time that a quarter of the buffer is booked | The buffer lists its files from a column, in rising order, so the look-ups that follow are in order too |
+| Looking for stranded tasks beside silent nodes, 0.2 to 0.55 s | It stops at the first copies that account for every campaign |
+| Duplicating the attempts of 1,000 silent workers, 1.7 s | 10,000 a round |
+| The forecast's thread had about 15% of the samples, not 10 | A thirtieth, by its own CPU time |
+| Reading the mappings for huge pages, 2% | Only after the process has grown by a tenth |
+
+Relays also gather for 20 ms, not 10. With that, and storage nodes that gathered for 50 ms, one run took 41 µs a commit,
+against 44 and 48. The second change was left out, since it would delay small rehearsals.
+
+Left: taking up a new plan holds the loop for 0.3 to 0.5 s, and a node that returns with its copies for about 0.2. The
+quiet VM still shows gaps of 180 to 250 ms, twice those of `25bf687`, and we have not found what makes them.
+
+### A failover
+
+With results judged as they came, two failovers on the quiet VM gave **almost no verdict for 18 s**. The workers had reached
+the new leader before its follower did, so all 1,000 stayed with it. A turn of its loop then took 0.2 s, and an append
+needs many turns. Our reading is that intake, which now had half of each turn, filled the next append faster than that.
+Now a crowd waits up to 1.5 s for a relay, and intake falls to 1 ms a turn while an append is late.
+
+A new leader also held back staged tasks until no worker had come for 3 s, and slots ran dry meanwhile.
+
+| option | verdict |
+| --- | --- |
+| A shorter wait | A worker whose dial timed out would have its attempts repeated |
+| Record the workers in the log | A record for each pilot that comes or goes. Not built |
+| The leader tells its followers how many it has; the next waits 0.5 s once as many are back | Chosen. A leader that is still waiting says that it does not know |
+
+With all three, on an 8-core VM, dispatch resumed 2.5 s into the term, against 6. Commits a second in each 2 s after the kill:
+
+| | offered | |
+| --- | --- | --- |
+| before | 12,000 | 0; 4,818; 22,249; 8,958; 16,227; 7,120; 10,108; 11,444 |
+| after | 13,000 | 0; 22,683; 15,812; 11,207; 11,718; 13,543; 12,002; 12,965 |
+
+### Where it ended
+
+`25bf687` and `a2c40d1` in turns on the quiet VM. The leader has about a tenth more slack, and the same tail.
+
+| | commits a second | p99 wait, ms | leader's cores |
+| --- | --- | --- | --- |
+| `25bf687` | 20,484; 19,657; 20,616; 19,658; 20,246 | 302; 759; 394; 799; 573 | 0.96; 0.98; 0.95; 1.00; 1.02 |
+| `a2c40d1` | 19,974; 20,759; 20,657; 20,540; 20,652 | 613; 675; 510; 447; 442 | 0.85; 0.91; 0.95; 0.84; 0.80 |
+
+Helix in full, side by side on one 8-core VM, took 1,233 CPU-seconds with `25bf687` and 983 with `a2c40d1`.
+
+**On separate machines there is no figure, because the storage nodes collapsed before the kill.** With 1,000 workers of
+20 slots and 12 storage nodes of 2 cores, `bench/fleet` made 68,597 commits in its first minute, at whose end the leader
+was killed. Each node's loop was full from the start, and its memory grew by 15 MB a second until the kernel killed it at
+7.9 GB. The next leader took 6 s to come, and later ones waited for witnesses that did not answer. Two nodes, restarted under that load, spent 61% and 79% of their time in TLS handshakes, with
+about 5,900 connections open. Our guess is that each slot dials for itself, times out and dials again, and that closed
+connections are freed late. `25bf687` was not run on those machines, so we do not know whether this is new.

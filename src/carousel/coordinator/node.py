@@ -113,7 +113,7 @@ async def run(site: Site, name: str, data: Path) -> None:
     sys.setswitchinterval(SWITCH_INTERVAL_S)
     memory.return_freed_columns()
     if not (heap.reuse_warm_blocks() and prefetch.NATIVE):
-        log.warning("a C module is missing or cannot load, so each commit costs a quarter more")
+        log.warning("a C module is missing or cannot load, so each commit may cost more")
     with files.locked(data):
         await _serve(site, name, data)
 

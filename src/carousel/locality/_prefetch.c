@@ -1,8 +1,8 @@
 /* Hints that bring a batch's scattered objects into the processor's cache.
  *
- * The interpreter waits for each load from memory before it finds the next, and a busy leader spent
- * half of its time so. Here each step along the pointers is taken for a whole batch at once, so the
- * waits overlap. Nothing is changed and nothing is returned: prefetch.py says how they are used.
+ * The interpreter waits for each load from memory before it finds the next. Here each step along
+ * the pointers is taken for a whole batch at once, so the waits overlap.
+ * Nothing is changed and nothing is returned: prefetch.py says how they are used.
  */
 
 #define Py_BUILD_CORE_MODULE

@@ -1,7 +1,7 @@
 """Hints that a loop is about to use these objects. They change nothing but its speed.
 
 Each attempt and each copy has left the processor's caches by the time that it is next needed, and
-waiting for them one by one took half of a busy leader's time (journal/leader-throughput.md).
+the interpreter would wait for them one by one. journal/leader-throughput.md has the gain.
 Without a C compiler at installation, the hints do nothing.
 """
 
