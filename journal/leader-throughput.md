@@ -422,6 +422,9 @@ With all three, on an 8-core VM, dispatch resumed 2.5 s into the term, against 6
 | `25bf687` | 20,484; 19,657; 20,616; 19,658; 20,246 | 302; 759; 394; 799; 573 | 0.96; 0.98; 0.95; 1.00; 1.02 |
 | `a2c40d1` | 19,974; 20,759; 20,657; 20,540; 20,652 | 613; 675; 510; 447; 442 | 0.85; 0.91; 0.95; 0.84; 0.80 |
 
+With the same command on another quiet VM, `84f9ff9` made 7,393 a second, with a p99 of 4,205 ms. Two more runs of it
+ended at their start, since its client found no coordinator running yet.
+
 Helix in full, side by side on one 8-core VM, took 1,233 CPU-seconds with `25bf687` and 983 with `a2c40d1`.
 
 **On separate machines there is no figure, because the storage nodes collapsed before the kill.** With 1,000 workers of
