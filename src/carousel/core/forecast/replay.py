@@ -17,6 +17,7 @@ from carousel.core.plan import shares as rules
 from carousel.core.plan.demand import Flags, Floats, Ints
 from carousel.core.recall.budgets import RESERVED_SHARE, SPILL_SHARE
 from carousel.core.recall.claims import UNFAIR_FACTOR
+from carousel.core.recall.course import WHOLE_SHARE
 from carousel.core.recall.orders import AHEAD_SHARE, START_SHARE, UNMOUNTED_SHARE
 from carousel.core.recall.visits import FEW_READS
 from carousel.protocol.status import Limiter
@@ -253,6 +254,10 @@ class _Replay:
         for column, supply in supplies.items():
             if not rules.is_pressing(share := shares[column], supply):
                 continue
+            for drive, visit in library.visits.items():
+                in_the_way = visit.column != column and 0 < 2 * visit.feeds[column] < 1
+                if in_the_way and self._is_tight(visit.cartridge):
+                    library.cut_short(drive, soon)
             drives, inflow = supply.inflow, library.feeding(self._now)
             enough = min(share.appetite, drives + library.free_cartridges(column))
             for *_, drive in sorted(
@@ -266,6 +271,11 @@ class _Replay:
                 served = other.served(inflow[visit.column]) if other else math.inf
                 if served > bar or crowded[visit.column]:
                     drives += visit.times[-1] <= soon or library.cut_short(drive, cut_at)
+
+    def _is_tight(self, cartridge: int) -> bool:
+        """A visit there soon lacks room and gives up its drive, so nobody waits for its end."""
+        starts, room_bytes = self._scene.progress.plan.starts, self._scene.room_bytes
+        return bool(starts and starts.whole_bytes[cartridge] > WHOLE_SHARE * room_bytes)
 
     def _work(self, shares: dict[int, rules.Share], step_s: float) -> None:
         library, farm, going = self._library, self._farm, self._going.copy()
