@@ -97,6 +97,8 @@ the project began. Commit `84f9ff9` is the first whole version, and `25bf687` is
 | [a-bad-week](a-bad-week.md) | what an operator's bad week showed |
 | [stalls](stalls.md) | noticing that a campaign has stopped |
 | [one-forecast](one-forecast.md) | one forecast, by replaying the scheduler's rules |
+| [forecast-errors](forecast-errors.md) | the kinds of forecast error, and how much of it is chance |
+| [what-is-in-the-way](what-is-in-the-way.md) | checking `why` against what would help; chains through committed tasks |
 | [forecast](forecast.md) | forecasting from a fixed plan. **Replaced** by [one-forecast](one-forecast.md) |
 | [drawing-the-sweep](drawing-the-sweep.md) | the live page |
 | [being-told](being-told.md) | hooks and logs |
@@ -118,6 +120,7 @@ the project began. Commit `84f9ff9` is the first whole version, and `25bf687` is
 | entry | about |
 | --- | --- |
 | [first-end-to-end](first-end-to-end.md) | the first whole version, which later ones are measured against |
+| [rehearsal-scale](rehearsal-scale.md) | why rehearsals were later than the simulator |
 | [helix-in-full](helix-in-full.md) | rehearsing 20 million files on a real cluster |
 | [earlier-figures](earlier-figures.md) | all that the manual of 0.1.0 measured. **Replaced** by [today's figures](../docs/performance.md) |
 | [earlier-changes](earlier-changes.md) | the changes that led up to 0.1.0 |

@@ -73,9 +73,9 @@ None of these is kept as code.
   and the dispatcher was not: ties went to the same eight until they ended. They now take turns.
 - A large task was called hung for taking four times as long as the small ones that ended first.
 
-## Where it stands
+## Where it stood
 
-docs/performance.md has the figures. The target of 10% holds for 37 of 38 long campaigns of the named workloads, but
+[forecast-errors.md](forecast-errors.md) goes on from here. The target of 10% holds for 37 of 38 long campaigns of the named workloads, but
 for 70 of 88 on random sites, and for under half of the requests of some hours. Those that were looked into end with
 a tail of one slow task, wait for a drive that the model had given them, or have long tasks with several inputs that
 fill the buffer. On a live cluster with four campaigns, one of them a step, forecasts after the last arrival were
