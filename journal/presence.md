@@ -78,6 +78,8 @@ serve a file too large to cache, but needs copies between nodes and room in ever
 
 ## New claims without the absent node
 
+**Replaced** by [a recorded write-off](written-off-deletes.md), which needs no clock.
+
 A delete may be on its way to a node that does not answer, and a new campaign may claim that file. The last release
 waited for the write-off, and [had turned down](absent-nodes.md#new-claims) letting deletes lapse, as resting on clocks.
 
@@ -111,24 +113,33 @@ Three faults came out under 85% there, all inside that range, so that run neithe
 them out. Likewise a sound cluster rests its drives for 10 s and more when its slots are behind, so a gap in reads counts
 only while the healthy nodes are under a quarter full.
 
+Later, on workers with cores to spare, we split each window into its parts. The slots that were not running a winner had two causes, and no fault was either.
+
+- **Each task costs its slot about 80 ms beside its command**: 45.4 of 48 were busy at 31 tasks a second, and 42.1 at 70. Saturated workers take 200 ms, so a stretch of
+  0.2 s tasks looked like a fault. In one run that gave 74%, the calm just before had 32.1 busy and the fault 30.4, at the same 79 tasks a second. The measure still has this in it.
+- **A cancelled campaign's runs never win.** Thirty-three tasks of 6 s filled every healthy slot and were then cancelled, which read as 6 s with no work. A run now counts until its owner stops it.
+
+The first three misses' own records were not examined again. Like faults now give 91 to 107%; the disk stalls there, where it had been held to 10 IOPS.
+
+Clocks were a trap too. Those of the VMs drifted 0.15 s apart in 40 minutes, past the checker's 0.1 s, and it called 3,665 deletes early in two runs, none by more than 0.13 s. One also had three commits "after" a withdrawal, which we put down to the same cause. The clocks are now set before each run.
+In a third run one storage machine was lost before its record was fetched. Ten claimed copies then seemed to be deleted as their nodes came back, and their readers ran on: they were spares, as far as we can tell, of copies on the unwatched node.
+
 ## What still fails
 
-The lab draws these, and `in_time` breaks on them.
+Four faults that were listed here have [their own entry](standby.md). These remain.
 
-- **Starvation.** With every process of the lab confined to two cores, on a machine at a load of 60 to 85, etcd answered
-  nothing for a lease, the leader changed, and commits stopped for 46 s of a 40 s fault. No node was written off, and no promise
-  broken. We suspected the probes, since giving one up costs the next a TLS handshake. Letting late ones run on, four at most,
-  did not help (23 s without a commit in a fault of 25 s), and delayed a node's return by up to 4 s, so it was taken out again.
-  We have no run of the last release to compare, and none on a quiet machine.
-- **The tape service, cut off from every coordinator.** Nothing orders reads, so commits stopped for 16 s of 22. An alarm came
-  after 7 s. Only a second tape service, or a way through the storage nodes, would help.
-- **A worker whose own disk hangs** costs its slots and no more, but no alarm names it.
+- **A node that is slow, but passes its probes.** At 2 Mbit/s a probe takes 0.6 s of its 0.75. Of three such faults of 30 s, one was dropped and cost 21%, one cost nothing, and one held the drives up, and gave 72%. A leader
+  at that rate once stayed, with a `status` of 6.7 s and no alarm. Judging the real transfers' rates against other nodes' would find both. Not built.
+- **A node and the leader lost together for 7 s, where a mount takes under 11 s.** The new leader does not know what the node holds, so it must either stop reading or read some of that again. It waits for a mount, at least 1.5 s, and then reads: 1 and
+  42 files in two runs. The tape service could remember its deliveries, but knows no deletes, so most of what it named would be long gone. Logging each placement, or telling tape of each delete, would tax every
+  read of a busy leader, for a case that real tape does not have. None was built.
+- **Starved machines answer slowly**, though they keep their leader.
 
 ## Alarms on separate machines
 
-These come from the run that gave [the manual's table](../docs/performance.md#faults). The node that was cut off from
+These come from the first run on separate machines. The node that was cut off from
 tape held nothing and was sent nothing, so nobody noticed. The patrol of idle nodes was added for that, and alarms
-were made to rise 3 s sooner. Neither change has been timed on separate machines.
+were made to rise 3 s sooner.
 
 | Fault | Alarm, s |
 | --- | --- |
