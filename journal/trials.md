@@ -93,3 +93,7 @@ options, and we could not make it fail again.
 
 With new nodes in the trials, a rollback could bring back more bytes than the node's share had shrunk to (36384396), which no
 scheduler can keep under the cap. The fault had meant to leave that out, and did so only after drains and limits.
+
+Seed 36851224 of `--steps` stopped with an empty buffer. Two campaigns' next files were larger than the room that each left the other,
+which the budgets allow for once the site is at rest. But a finished campaign still had a spent entry in its queue, and so
+counted as about to run. Only a campaign with open tasks does now.

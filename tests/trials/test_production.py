@@ -97,3 +97,8 @@ def test_a_planted_bug_is_caught(monkeypatch, plant, faults, rules):
         seed = next((s for s in range(MAX_SEEDS) if broken_rule(s, faults) in rules), None)
     assert seed is not None
     assert broken_rule(seed, faults) is None, "the seed fails without the bug too"
+
+
+def test_a_finished_campaign_does_not_keep_the_others_from_being_seen_to_be_jammed():
+    """It has a spent entry in its queue, and their next files are larger than their budgets."""
+    assert ProductionTrial(36851224).run()["commits"]

@@ -65,7 +65,7 @@ class Admission:
         """Whether the buffer holds only what will not leave without further reads, or a node."""
         queues = self._queues
         if self._visits.open or any(
-            queue.runs or (queue.id in queues.waiting and not queue.stalled)
+            queue.runs or (queue.id in queues.waiting and queue.open_tasks and not queue.stalled)
             for queue in queues.live.values()
         ):
             return False
