@@ -97,3 +97,6 @@ scheduler can keep under the cap. The fault had meant to leave that out, and did
 Seed 36851224 of `--steps` stopped with an empty buffer. Two campaigns' next files were larger than the room that each left the other,
 which the budgets allow for once the site is at rest. But a finished campaign still had a spent entry in its queue, and so
 counted as about to run. Only a campaign with open tasks does now.
+
+Seed 38200898 of `--steps` waited for ever for three reads that no longer existed. The search for lost reads came due while the tape service
+was away, and gave up. The service's next hello left them alone, since their node was away by then. The search now goes on until none is left.

@@ -102,3 +102,7 @@ def test_a_planted_bug_is_caught(monkeypatch, plant, faults, rules):
 def test_a_finished_campaign_does_not_keep_the_others_from_being_seen_to_be_jammed():
     """It has a spent entry in its queue, and their next files are larger than their budgets."""
     assert ProductionTrial(36851224).run()["commits"]
+
+
+def test_reads_that_were_lost_are_asked_for_again_if_the_tape_service_was_away_the_first_time():
+    assert ProductionTrial(38200898).run()["commits"]

@@ -320,8 +320,8 @@ class Visits:
     def _drop_strays(self, visit: Visit) -> None:
         if visit.ended and self.trusted:
             self._abandon(self._unexplained(visit))
-            if not self.obstacles.copies.isdisjoint(visit.pending):
-                self._later(self._ask_for_strays, visit)
+        if visit.ended and any(copy.state is ORDERED for copy in visit.pending.values()):
+            self._later(self._ask_for_strays, visit)
 
     def _unexplained(self, visit: Visit) -> list[Copy]:
         return [copy for copy in visit.pending.values() if copy.id not in self.obstacles.copies]
