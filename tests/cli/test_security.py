@@ -43,7 +43,7 @@ COORDINATOR = {
     r"(POST|PUT|GET) /v1/consensus/(standing|invite|reach|hold|echo|rival|blobs/x)": NODES,
 }
 STORAGE = {
-    r"GET /v1/transfers|POST /v1/probe": {"operator", "worker", "node"},
+    r"GET /v1/transfers": {"operator", "worker", "node"},
     r"POST /v1/witness": NODES,
 }
 

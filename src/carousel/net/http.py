@@ -15,7 +15,7 @@ from aiohttp.typedefs import Handler
 from carousel import errors, protocol
 from carousel.config import ROLES, Listener, Role, Site
 from carousel.errors import BadInput, CarouselError, Forbidden, TooFast, VersionMismatch
-from carousel.net import accept_queue, security
+from carousel.net import accept_queue, acks, security
 from carousel.net.security import Access, Credential, Identity
 
 PROTOCOL_HEADER = "Carousel-Protocol"
@@ -58,7 +58,9 @@ class RateLimit:
         self._left -= 1
 
 
-def session(site: Site, role: Credential) -> aiohttp.ClientSession:
+def session(
+    site: Site, role: Credential, connect_s: float = CONNECT_TIMEOUT_S
+) -> aiohttp.ClientSession:
     """Callers bound their own concurrency. There is no total time limit, since files stream."""
     bearer = f"Bearer {security.token(site, role)}"
 
@@ -71,12 +73,15 @@ def session(site: Site, role: Credential) -> aiohttp.ClientSession:
 
     return aiohttp.ClientSession(
         connector=aiohttp.TCPConnector(
-            ssl=security.client_ssl(site), limit=0, keepalive_timeout=KEEP_ALIVE_S
+            ssl=security.client_ssl(site),
+            limit=0,
+            keepalive_timeout=KEEP_ALIVE_S,
+            socket_factory=acks.make_socket,
         ),
         headers={PROTOCOL_HEADER: str(protocol.VERSION)},
         middlewares=[sign],
         proxy=site.proxy,
-        timeout=aiohttp.ClientTimeout(sock_connect=CONNECT_TIMEOUT_S, sock_read=READ_TIMEOUT_S),
+        timeout=aiohttp.ClientTimeout(sock_connect=connect_s, sock_read=READ_TIMEOUT_S),
         cookie_jar=aiohttp.DummyCookieJar(),
         skip_auto_headers=("User-Agent", "Accept", "Accept-Encoding"),
     )

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import itertools
+import math
 import time
 from collections import deque
 from typing import Any, Protocol
@@ -10,11 +11,14 @@ from typing import Any, Protocol
 import aiohttp
 
 from carousel.errors import CarouselError, Forbidden, Unavailable, VersionMismatch, from_code
-from carousel.storage import wire
+from carousel.net.acks import Acks
+from carousel.storage import probe, wire
 
 TICK_S = 0.5
 SILENT_TICKS = 10  # counted, not timed, so that a pause of this process condemns no node
 STUCK_TICKS = 60  # for one request, on a node whose disk hangs while it answers others
+CUT_TICKS = 4  # in which the node's machine has acknowledged nothing
+DIAL_S = 30.0  # for a node that has a crowd of handshakes to make
 
 
 class _Socket(Protocol):
@@ -63,18 +67,25 @@ def _weight_bytes(item: wire.Request | wire.Reply) -> int:
 
 
 class Channel:
-    """One connection. When it breaks, all that waits on it fails and `closed` becomes true."""
+    """One connection. When it breaks, all that waits on it fails and `closed` becomes true.
+
+    A node that is only late must not get more to do for that. So when requests are given up, the
+    connection stays, and nothing more is sent until the node has caught up.
+    """
 
     def __init__(self, session: aiohttp.ClientSession, name: str, url: str) -> None:
         self.url = url
         self.closed = False
-        self.closed_at = 0.0
+        self.failed_at = -math.inf
         self._name = name
         self._loop = asyncio.get_running_loop()
         self._numbers = itertools.count()
-        self._waiting: dict[int, asyncio.Future[wire.Reply]] = {}
+        self._waiting: dict[int, asyncio.Future[wire.Reply]] = {}  # also those given up, if sent
+        self._held: dict[int, wire.Request] | None = {}  # None while requests go out at once
         self._outbox = Outbox()
-        self._silent_ticks = self._stuck_ticks = 0
+        self._probe: asyncio.Future[wire.Reply] | None = None
+        self._acks = Acks()
+        self._silent_ticks = self._stuck_ticks = self._cut_ticks = 0
         self._oldest: int | None = None  # the request that had waited longest at the last tick
         self._timer = self._loop.call_later(TICK_S, self._tick)
         self.task = self._loop.create_task(self._run(session))
@@ -82,38 +93,77 @@ class Channel:
     def ask(self, request: wire.Request) -> asyncio.Future[wire.Reply]:
         number = next(self._numbers)
         future = self._waiting[number] = self._loop.create_future()
-        self._outbox.add(number, request)
+        if self.closed:
+            self._give_up(self._unavailable("closed the connection"))
+        elif self._held is None:
+            self._outbox.add(number, request)
+        else:
+            self._held[number] = request
         return future
 
+    async def probe(self) -> None:
+        """Only one is under way, even if its caller has left. Those who find it share the next."""
+        if self._probe and not self._probe.done():
+            await asyncio.wait([self._probe])
+        if not self._probe or self._probe.done():
+            self._probe = self.ask(wire.Probe(probe.REQUEST))
+            self._probe.add_done_callback(asyncio.Future.exception)
+        await asyncio.shield(self._probe)
+
     def close(self, why: str) -> None:
-        self._fail(Unavailable(f"storage node {self._name} {why}"))
+        self._fail(self._unavailable(why))
         self.task.cancel()
 
+    def _unavailable(self, why: str) -> Unavailable:
+        return Unavailable(f"storage node {self._name} {why}")
+
     def _fail(self, error: CarouselError) -> None:
-        self.closed, self.closed_at = True, time.monotonic()
+        self.closed = True
         self._timer.cancel()
-        waiting, self._waiting = self._waiting, {}
-        for future in waiting.values():
+        self._give_up(error)
+        self._waiting = {}
+
+    def _give_up(self, error: CarouselError) -> None:
+        self.failed_at, self._silent_ticks = time.monotonic(), 0
+        for future in self._waiting.values():
             if not future.done():
                 future.set_exception(type(error)(str(error)))
+        for number in self._held or ():
+            del self._waiting[number]
+        self._held = {}
+
+    def _release(self) -> None:
+        held, self._held, self._silent_ticks = self._held or {}, None, 0
+        for number, request in held.items():
+            if self._waiting[number].done():
+                del self._waiting[number]
+            else:
+                self._outbox.add(number, request)
 
     def _tick(self) -> None:
         self._silent_ticks = self._silent_ticks + 1 if self._waiting else 0
         before, self._oldest = self._oldest, next(iter(self._waiting), None)
         self._stuck_ticks = self._stuck_ticks + 1 if self._waiting and self._oldest == before else 0
-        if self._silent_ticks > SILENT_TICKS or self._stuck_ticks > STUCK_TICKS:
-            self.close("has stopped answering")
-        else:
-            self._timer = self._loop.call_later(TICK_S, self._tick)
+        self._cut_ticks = self._cut_ticks + 1 if self._waiting and self._acks.overdue() else 0
+        if self._cut_ticks >= CUT_TICKS:
+            return self.close("is out of reach")
+        if self._stuck_ticks > STUCK_TICKS:
+            return self.close("has stopped answering")
+        if self._silent_ticks > SILENT_TICKS:
+            self._give_up(self._unavailable("has stopped answering"))
+            self._outbox.add(next(self._numbers), wire.Ping())
+        self._timer = self._loop.call_later(TICK_S, self._tick)
 
     async def _run(self, session: aiohttp.ClientSession) -> None:
-        failure: CarouselError = Unavailable(f"storage node {self._name} closed the connection")
+        failure: CarouselError = self._unavailable("closed the connection")
+        self._acks.watch()
         try:
             socket = await session.ws_connect(
                 self.url + wire.BATCH_PATH,
                 max_msg_size=wire.MAX_FRAME_BYTES,
                 timeout=aiohttp.ClientWSTimeout(ws_close=TICK_S),
             )
+            self._release()
             pump = self._loop.create_task(self._outbox.pump(socket))
             try:
                 async for frame in socket:
@@ -129,12 +179,14 @@ class Channel:
                 f"storage node {self._name} refused the connection (HTTP {error.status})"
             )
         except (aiohttp.ClientError, OSError) as error:
-            failure = Unavailable(f"storage node {self._name} is out of reach: {error}")
+            failure = self._unavailable(f"is out of reach: {error}")
         finally:
             self._fail(failure)
 
     def _receive(self, frame: bytes) -> None:
-        self._silent_ticks = 0
+        self._silent_ticks = self._cut_ticks = 0
+        if self._held is not None:
+            self._release()
         for number, reply in wire.decode_replies(frame):
             future = self._waiting.pop(number, None)
             if future is None or future.done():

@@ -47,9 +47,9 @@ from carousel.net.security import Credential
 from carousel.protocol.storage import Address, Directory, OutputKey
 from carousel.protocol.tape import Read
 from carousel.protocol.worker import Input, OutputFile, OutputPart, Receipt
-from carousel.storage import probe, wire
+from carousel.storage import wire
 from carousel.storage.call import Access, Call, Caller
-from carousel.storage.channel import Channel
+from carousel.storage.channel import DIAL_S, Channel
 from carousel.storage.lookout import Lookout
 from carousel.storage.patience import Patience
 from carousel.storage.pull import SourceBroke
@@ -93,7 +93,7 @@ class StorageClient:
 
     def __init__(self, site: Site, role: Credential, pool: ProcessPool | None = None) -> None:
         """With a `pool`, files are fetched, hashed and stored there, and not in threads."""
-        self._session = http.session(site, role)
+        self._session = http.session(site, role, DIAL_S)
         self._caller, self._pool = Caller(Access.of(site, role)), pool
         self._urls = {node.name: site.url(node) for node in site.cluster.storage}
         self._channels: dict[str, Channel] = {}
@@ -102,7 +102,7 @@ class StorageClient:
         self._shunned_until: dict[str, float] = {}
         self._storing: dict[int, tuple[float, list[str], list[asyncio.Future[wire.Reply]]]] = {}
         self._patience = Patience()
-        self.lookout = Lookout(lambda node: probe.send(self._session, self._url(node)))
+        self.lookout = Lookout(lambda node: self._channel(node).probe())
         self._quiet_until = 0.0
         # Each is called with an output and its size, again and again while it waits for room.
         self.on_cramped: list[Callable[[OutputKey, int], None]] = []
@@ -136,9 +136,7 @@ class StorageClient:
     def reachable(self, node: str) -> bool:
         """False if no address is known, or the last connection to it failed a moment ago."""
         channel = self._channels.get(node)
-        return node in self._urls and (
-            channel is None or not channel.closed or time.monotonic() > channel.closed_at + SHUN_S
-        )
+        return node in self._urls and (not channel or time.monotonic() > channel.failed_at + SHUN_S)
 
     async def deliver(self, read: Read, data: bytes, patience_s: float = 0) -> None:
         """Stage a small copy on `read.node`, waiting up to `patience_s` for a node that is away.
@@ -340,13 +338,16 @@ class StorageClient:
             raise Unavailable(f"storage node {node} has no known address")
         return self._urls[node]
 
-    def _ask(self, node: str, request: wire.Request) -> asyncio.Future[wire.Reply]:
+    def _channel(self, node: str) -> Channel:
         channel = self._channels.get(node)
         if channel is None or channel.closed:
             if channel:
                 self.lookout.worry(node)
             channel = self._channels[node] = Channel(self._session, node, self._url(node))
-        reply = channel.ask(request)
+        return channel
+
+    def _ask(self, node: str, request: wire.Request) -> asyncio.Future[wire.Reply]:
+        reply = self._channel(node).ask(request)
         self.lookout.watch(node, reply.done)
         return reply
 

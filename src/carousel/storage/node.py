@@ -81,17 +81,15 @@ class StorageNode:
         self._failed: asyncio.Future[BaseException] = asyncio.get_running_loop().create_future()
 
     async def run(self) -> None:
+        probes = probe.Answerer(self._data / "probe")
         plane = server.Server(
-            self._site, self.buffer, self.outputs, self.incarnation, self._readers
+            self._site, self.buffer, self.outputs, self.incarnation, self._readers, probes
         )
         app = http.application(
             self._site, server.roles_for, lambda _, token: self._readers.identify(token)
         )
         app.add_routes([*plane.routes(), *witness.routes(self._site, self._data)])
         async with contextlib.AsyncExitStack() as stack:
-            answerer = probe.Answerer(self._data / "probe")
-            stack.callback(answerer.close)
-            app.add_routes([answerer.route()])
             stack.push_async_callback(self._client.close)
             stack.push_async_callback(self.outputs.close)
             stack.push_async_callback(self.buffer.close)

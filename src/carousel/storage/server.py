@@ -51,19 +51,26 @@ _MAY_ASK: dict[Role, tuple[type, ...]] = {
     "worker": (wire.GetCopy, wire.CheckCopy, wire.PutOutput, wire.GetOutput, wire.CheckOutput),
     "operator": (wire.GetOutput, wire.CheckOutput),
 }
+_ALL_MAY_ASK = (wire.Probe, wire.Ping)
 _WITNESS_ROLES: tuple[Role, ...] = ("node",)
 
 
 def roles_for(request: web.Request) -> Collection[Role]:
-    return _MAY_ASK.keys() if request.path in (wire.BATCH_PATH, probe.PATH) else _WITNESS_ROLES
+    return _MAY_ASK.keys() if request.path == wire.BATCH_PATH else _WITNESS_ROLES
 
 
 class Server:
     def __init__(
-        self, site: Site, buffer: Buffer, outputs: Outputs, incarnation: int, readers: Readers
+        self,
+        site: Site,
+        buffer: Buffer,
+        outputs: Outputs,
+        incarnation: int,
+        readers: Readers,
+        probes: probe.Answerer,
     ) -> None:
         self._roles, self._readers = security.roles_by_digest(site), readers
-        self._buffer, self._outputs = buffer, outputs
+        self._buffer, self._outputs, self._probes = buffer, outputs, probes
         self._puller = Puller(buffer)
         self._receipt = wire.Reply(incarnation=incarnation)
         self._stopping = False
@@ -90,7 +97,7 @@ class Server:
     def _vet(self, request: wire.Request | wire.StreamRequest, role: Role) -> None:
         if self._stopping:
             raise Unavailable("the storage node is stopping")
-        if not isinstance(request, _MAY_ASK.get(role, ())):
+        if not isinstance(request, (_MAY_ASK.get(role, ()), _ALL_MAY_ASK)):
             raise Forbidden(f"the {role} token may not ask for {type(request).__name__}")
         if isinstance(request, wire.GetOutput) and role == "worker" and not request.sha256:
             raise Forbidden("the worker token reads only the outputs that are its tasks' inputs")
@@ -165,6 +172,13 @@ class Server:
         elif isinstance(request, wire.Trust):
             self._puller.trust(request)
             stored(None)
+        elif isinstance(request, wire.Probe):
+            self._probes.after_a_write(partial(self._probed, number, outbox))
+        elif isinstance(request, wire.Ping):
+            stored(None)
+
+    def _probed(self, number: int, outbox: Outbox, error: CarouselError | None) -> None:
+        outbox.add(number, _refusal(error) if error else wire.Reply(self._probes.answer()))
 
     def _stored(self, number: int, outbox: Outbox, error: CarouselError | None) -> None:
         outbox.add(number, _refusal(error) if error else self._receipt)

@@ -94,7 +94,17 @@ class CheckOutput(_Request):
     sha256: bytes
 
 
-Request = PutCopy | Trust | GetCopy | PutOutput | GetOutput
+class Probe(_Request):
+    """See probe.py."""
+
+    data: bytes
+
+
+class Ping(_Request):
+    """Answered as soon as it is read, and so after all earlier requests have been."""
+
+
+Request = PutCopy | Trust | GetCopy | PutOutput | GetOutput | Probe | Ping
 StreamRequest = PullCopy | GetCopy | PutOutput | GetOutput | CheckCopy | CheckOutput
 
 
