@@ -475,6 +475,20 @@ async def test_dropped_outputs_leave_every_node_and_are_not_repaired(cluster):
     assert cluster.on_disk("s3") == cluster.on_disk("s4") == []
 
 
+async def test_a_dropped_output_s_spare_copy_goes_though_its_campaign_never_ends(cluster):
+    await cluster.commit([0, 1])
+    await cluster.write_off("s1")
+    await until(lambda: "s1" not in cluster.holders(0) + cluster.holders(1))
+    await cluster.start("s1")
+    await cluster.healthy([0, 1])
+    flags = r.TaskFlag.DELIVERED | r.TaskFlag.DROPPED
+    cluster.context.record(r.OutputsFlagged(cluster.now, 0, r.pack(np.arange(1)), flags))
+    await until(lambda: cluster.on_disk("s2") == [1])
+    assert cluster.on_disk("s1") == [0, 1]
+    cluster.now += 3_600
+    await until(lambda: cluster.on_disk("s1") == [1])
+
+
 @pytest.mark.parametrize("new_leader", [False, True])
 async def test_a_copy_lost_between_its_receipt_and_its_commit_is_repaired(cluster, new_leader):
     result = await cluster.run_task(1)

@@ -100,3 +100,7 @@ def test_a_copy_that_comes_whole_after_its_read_was_given_up_is_kept(monkeypatch
 @pytest.mark.parametrize("seed", [31016679, 31005184, 31010130, 31000566])
 def test_a_waiting_campaign_comes_in_when_the_buffer_has_emptied_and_does_not_flap(seed):
     assert reach([seed])["commits"]
+
+
+def test_a_lost_output_does_not_keep_the_spares_of_dropped_ones():
+    assert reach([38001925])["deliveries"]

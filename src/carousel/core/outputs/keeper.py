@@ -35,7 +35,9 @@ class OutputKeeper:
         self._doubts = Doubts(context)
         self._reconciler = Reconciler(context, self._needs, self._repair, self._doubts)
         self.deliveries = Deliveries(context, self._needs)
-        self._dropping: set[int] = set()  # campaigns; a node that is no holder may have a spare
+        # A node that is no holder may have a spare of a dropped output. By campaign: when to look
+        # for those at the latest, since it may never come to drop them all.
+        self._dropping: dict[int, float] = {}
         self._losses_seen = 0
         self._routine_at = context.now + context.durations.routine_check_s
         self._tidy_at = context.now  # the earliest next look for garbage on full nodes
@@ -122,7 +124,7 @@ class OutputKeeper:
             isinstance(record, r.OutputsFlagged) and record.flags & r.TaskFlag.DROPPED
         ):
             self._drop(campaigns[record.campaign], r.unpack(record.tasks))
-            self._dropping.add(record.campaign)
+            self._dropping[record.campaign] = record.at + self._context.durations.spare_check_s
         elif isinstance(record, r.TasksChanged) and record.state == r.TaskState.SUPERSEDED:
             self._needs.lessen(campaigns[record.campaign], r.unpack(record.tasks))
         elif isinstance(record, r.NodeJoined | r.WrittenOff | r.NodeDraining):
@@ -137,9 +139,12 @@ class OutputKeeper:
         while self._due:
             node, key = self._due.pop()
             self.strike(node, [key])
-        for number in [n for n in self._dropping if self._has_dropped_all(n)]:
-            self._dropping.remove(number)
-            self._list_all()
+        for number, due_at in list(self._dropping.items()):
+            if context.now >= due_at or self._has_dropped_all(number):
+                del self._dropping[number]
+                self._list_all()
+            else:
+                context.wake(due_at)
         if needs.scan():
             context.wake(context.now)
         elif needs.losses != self._losses_seen:  # some node may have a spare copy
