@@ -27,24 +27,28 @@ _last = _Reading()
 
 def now() -> float:
     """Each thread has its own."""
+    return time.monotonic() - _queued_s()
+
+
+def _queued_s() -> float:
     moment = time.monotonic()
     if moment > _last.at + FRESH_S:
         _last.at = moment
         # The kernel may keep no such count, or this process have no descriptor left.
         with suppress(OSError), open(STATISTICS, "rb", buffering=0) as file:
             _last.queued_s = int(file.read().split()[1]) / 1e9
-    return moment - _last.queued_s
+    return _last.queued_s
 
 
 class Ticks:
     """For a timer whose ticks measure a peer's silence: which of them count."""
 
     def __init__(self, tick_s: float) -> None:
-        self._tick_s, self._queued_s, self._owed_s = tick_s, time.monotonic() - now(), 0.0
+        self._tick_s, self._queued_s, self._owed_s = tick_s, _queued_s(), 0.0
 
     def counts(self) -> bool:
         """One is left out for each tick's length that the thread has waited."""
-        before, self._queued_s = self._queued_s, time.monotonic() - now()
+        before, self._queued_s = self._queued_s, _queued_s()
         self._owed_s = min(self._owed_s + self._queued_s - before, MOST_OWED_TICKS * self._tick_s)
         if skipped := self._owed_s >= self._tick_s:
             self._owed_s -= self._tick_s
