@@ -3,6 +3,7 @@
 
 bench/compare.py 0-99                        the present scheduler against the cached rivals
 bench/compare.py 17 42 --keep                each campaign's end, and the traces
+bench/compare.py 0-99 --no-deadlines         like for like: meeting a deadline can cost the others
 bench/compare.py 0-99 --policy MODULE:CLASS  another design
 bench/compare.py 0-99 --cache-rival model    run a rival, and keep its results
 bench/compare.py 0-99 --cache-rival release --python OLD/.venv/bin/python
@@ -77,7 +78,7 @@ def play(args: argparse.Namespace, seed: int) -> Result:
     scratch = Path(tempfile.mkdtemp(prefix=f"run-{seed}-", dir=args.work))
     policy = {None: args.policy, "release": "carousel"}.get(rival, rival)
     program = [BENCH / "model" / "policy.py"] if rival == "model" else ["-c", SIMULATE, policy]
-    given = without_deadlines(folder, scratch / "site") if rival else folder
+    given = without_deadlines(folder, scratch / "site") if rival or args.no_deadlines else folder
     limit = partial(resource.setrlimit, resource.RLIMIT_CPU, (args.limit, args.limit))
     began_s = sum(os.times()[2:4])
     done = subprocess.run(
@@ -95,7 +96,7 @@ def play(args: argparse.Namespace, seed: int) -> Result:
         "deadlines": {
             c["name"]: c["deadline_s"] / sites.DAY
             for c in tomllib.loads(text)["campaign"]
-            if "deadline_s" in c
+            if "deadline_s" in c and not args.no_deadlines
         },
         "cpu_s": round(sum(os.times()[2:4]) - began_s, 1),
     }
@@ -230,6 +231,7 @@ def main() -> int:
     work = Path(tempfile.gettempdir(), "carousel-bench")
     parser.add_argument("seeds", nargs="*", type=seeds_of, help="such as 7, or 0-99")
     parser.add_argument("--policy", default="carousel")
+    parser.add_argument("--no-deadlines", action="store_true", help="leave them out, as rivals do")
     parser.add_argument("--cache-rival", choices=RIVALS)
     parser.add_argument("--python", default=sys.executable, help="of the revision to run")
     parser.add_argument("--cache", type=Path, default=work / "rivals", help="the rivals' results")
