@@ -144,3 +144,16 @@ def test_a_site_with_two_slots_keeps_them_busy():
     site.submit("all", each(range(400)), seconds=100)
     site.finish()
     assert site.ends["all"] < 1.02 * 400 * 100 / 2
+
+
+def test_a_visit_that_outlasts_its_campaign_keeps_its_reads_on_order():
+    site = Site(tidy(600, 600), (300, 300, 300), drives=1)
+    site.offer("short", each(range(20)))
+    site.submit("long", each(range(600)))
+    site.finish("short")
+    site.wait(100)
+    scheduler = site.engine.scheduler
+    (visit,) = scheduler.visits.feeding.values()
+    scheduler.admission.route_of(visit).campaign = site.catalog.campaign("short").id
+    site.wait(2_000)
+    assert len(visit.pending) > 50

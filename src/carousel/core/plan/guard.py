@@ -23,6 +23,7 @@ from carousel.core.plan.joins import Joins
 # loss of a node too: nodes fill evenly, so the others then have that much less to spare.
 SMALL_SHARE = 1 / 8
 FRONT_TURNS = 512  # an early read is judged exactly if it is due within so many unfinished turns
+STRETCHES = 256  # of the order: other reads are judged by the tightest turn of each
 MAX_IMPROVISING_STEPS = 10**8  # tasks times inputs: about a second
 
 
@@ -103,7 +104,7 @@ class Guard:
 
     def __init__(self, fallback: Fallback, catalog: Catalog, on_disk: Ints) -> None:
         self._fallback, self._campaigns, self._files = fallback, catalog.campaigns, catalog.files
-        self._due, self._least_bytes = fallback.due.data, fallback.least_spare_bytes
+        self._due = fallback.due.data
         self._reviewed = False  # in this step
         self._head = 0  # no earlier turn is unfinished
         self._seen = min(FRONT_TURNS, len(fallback.task))
@@ -112,6 +113,13 @@ class Guard:
         self._early = set(early.tolist())
         self._bytes_due = sums(fallback.due[early], self._files.size[early], len(fallback.task))
         self._early_bytes = int(self._bytes_due.sum())
+        self._width = -(-len(fallback.task) // STRETCHES)  # turns in a stretch
+        firsts = np.arange(0, len(fallback.task), self._width)
+        self._stretch_spare = np.minimum.reduceat(fallback.spare_bytes, firsts)
+        self._stretch_due = np.add.reduceat(self._bytes_due, firsts)
+        self._headroom = self._stretch_spare  # for a file that is due in each, from the head's on
+        self._sure_bytes, self._measured = 0, False  # at most the least headroom; and exactly so
+        self._measure()
 
     def begin_step(self) -> None:
         """Tasks may have finished since the last."""
@@ -119,12 +127,15 @@ class Guard:
 
     def grant(self, file: int, size: int) -> bool:
         """Whether the file may be read now. Call `count` if it is."""
-        if self._early_bytes + size <= self._least_bytes or not self._is_new_and_early(file):
+        if size <= self._sure_bytes or not self._is_new_and_early(file):
             return True
         if not self._reviewed:
             self._review()
         due, spare_bytes = self._due[file], self._fallback.spare_bytes
         if due <= self._head:
+            return True
+        self._measure()
+        if size <= self._headroom[due // self._width - self._head // self._width]:
             return True
         before = self._front[self._front < due]
         return due <= self._seen and self._early_bytes + size <= int(spare_bytes[before].min())
@@ -132,13 +143,15 @@ class Guard:
     @property
     def need_bytes(self) -> int:
         """The room that the fixed order keeps for itself, and what is on disk ahead of its turn."""
-        return sum(self._fallback.splits[0]) - self._least_bytes + self._early_bytes
+        self._measure()
+        return sum(self._fallback.splits[0]) - self._sure_bytes
 
     def headroom_bytes(self, wanted_bytes: float) -> int:
         """How much more is sure to be granted. Work it out afresh if it seems less than wanted."""
-        if self._least_bytes - self._early_bytes < wanted_bytes:
+        if self._sure_bytes < wanted_bytes:
             self.first_task()
-        return self._least_bytes - self._early_bytes
+            self._measure()
+        return self._sure_bytes
 
     def front(self, fallback: Fallback | None) -> tuple[Ints, int]:
         """The first unfinished turns, if it guards this order, and what more it grants for them."""
@@ -151,23 +164,23 @@ class Guard:
     def count(self, file: int, size: int) -> None:
         if self._is_new_and_early(file):
             self._early.add(file)
-            self._bytes_due[self._due[file]] += size
-            self._early_bytes += size
+            self._add(self._due[file], size)
+            self._sure_bytes -= size
 
     def catch_up(self, on_disk: Ints) -> bool:
         """Count the copies that came without asking. Say whether the invariant is still sure."""
         new = [file for file in self._early_among(on_disk).tolist() if file not in self._early]
         for file in new:
             self.count(file, self._files.size.item(file))
-        return not new or self._early_bytes <= self._least_bytes
+        if new and self._sure_bytes < 0:
+            self._measure()
+        return not new or self._sure_bytes >= 0
 
     def released(self, files: Iterable[int]) -> None:
         for file in self._early.intersection(files):
             self._early.remove(file)
             if (due := self._due[file]) > self._head:
-                size = self._files.size.item(file)
-                self._bytes_due[due] -= size
-                self._early_bytes -= size
+                self._add(due, -self._files.size.item(file))
 
     def forget_unclaimed(self) -> None:
         claims = self._files.claims.data
@@ -184,6 +197,19 @@ class Guard:
             self._review()
         return None
 
+    def _add(self, due: int, size: int) -> None:
+        self._bytes_due[due] += size
+        self._stretch_due[due // self._width] += size
+        self._early_bytes, self._measured = self._early_bytes + size, False
+
+    def _measure(self) -> None:
+        """An early file takes spare room only until its turn, and is then part of the need."""
+        if not self._measured:
+            first = min(self._head // self._width, len(self._stretch_due) - 1)
+            later_bytes = np.cumsum(self._stretch_due[first:][::-1])[::-1]
+            self._headroom = np.minimum.accumulate(self._stretch_spare[first:] - later_bytes)
+            self._sure_bytes, self._measured = self._headroom.item(-1), True
+
     def _is_new_and_early(self, file: int) -> bool:
         return file < len(self._due) and self._due[file] > self._head and file not in self._early
 
@@ -198,7 +224,10 @@ class Guard:
             more = np.arange(self._seen, min(self._seen + FRONT_TURNS, turns))
             front, self._seen = np.r_[front, self._unfinished(more)], self._seen + len(more)
         head = int(front[0]) if len(front) else turns
-        self._early_bytes -= int(self._bytes_due[self._head + 1 : head + 1].sum())
+        passed = self._head + 1 + np.flatnonzero(self._bytes_due[self._head + 1 : head + 1])
+        for due in passed.tolist():
+            self._add(due, -self._bytes_due.item(due))
+        self._measured &= head == self._head
         self._front, self._head, self._reviewed = front, head, True
 
     def _unfinished(self, turns: Ints) -> Ints:

@@ -64,6 +64,7 @@ class Starts:
     able: Flags  # by task: it is not held, and needs nothing from a closed cartridge
     triggers: Readership  # the tasks that each file counts towards starting
     awaited: Ints  # by task: how many of its triggers it takes
+    stride: Ints  # by task: for how many a trigger counts if a visit has come upon it
     waiters: Readership  # the tasks that each file does not lead, and so must wait for
     readers: Ints  # by file: how many of the able tasks read it
     turn: Ints  # by file: the rank of the cartridge at which it is first needed
@@ -219,6 +220,8 @@ def _starts(demand: Demand, joins: Joins, layout: Layout, fallback: Fallback | N
     turn = np.full(len(demand.size), NEVER, np.int32)
     turn[joins.files] = joins.earliest(np.where(able & ~by_list, layout.turn, np.int32(NEVER)))
     here_bytes, elsewhere_bytes = layout.entangled_bytes()
+    awaited = np.add.reduceat(layout.awaits, joins.starts, dtype=np.int32)
+    stride = np.maximum((np.add.reduceat(leads, joins.starts, dtype=np.int32) + 1) // 2, 1)
     largest = joins.size[joins.wanted].max(keepdims=True)
     return Starts(
         campaign=joins.campaign,
@@ -230,7 +233,8 @@ def _starts(demand: Demand, joins: Joins, layout: Layout, fallback: Fallback | N
         triggers=readership(leads | (layout.awaits & found)),
         waiters=readership(~leads & able[joins.task]),
         readers=count(able[joins.task]),
-        awaited=np.maximum(np.add.reduceat(layout.awaits, joins.starts, dtype=np.int32), 1),
+        awaited=np.where(awaited, awaited, stride),
+        stride=stride,
         turn=turn,
         listed=listed,
         whole_bytes=demand.drives * here_bytes + elsewhere_bytes,

@@ -19,6 +19,9 @@ MAX_RANK = 64  # steps of priority that are told apart, so that weights stay fin
 # than all of it, since run times are only estimates.
 CRITICAL_SHARE = 2 / 3
 CRITICAL_SIZE = 1 / 32  # of all the work: a critical campaign weighs as much as one this short
+# A pool sets the pace once it needs this many times what the drives do. Its longest tasks then go
+# first, since short ones can fill the slots while the last long ones end.
+POOL_BOUND_FACTOR = 1.2
 DEADLINE_MARGIN = 2  # a campaign goes first while its deadline is within so many times its work
 # A favoured campaign gets visits that read only its own files, which costs the others a second
 # mount of those cartridges. The shorter it is, the more it gains. So its share of the work, times
@@ -82,34 +85,38 @@ class Supply:
     fullness: float  # its backlog, in parts of what keeps its slots busy
     crowded: bool  # past its soft limit
     riders_fed: bool  # most of its files go to a campaign that has enough too
+    empty: bool = False  # nothing of it is on disk, and no drive feeds it
 
 
 def shares(loads: Sequence[Load], drives: int, drive_s: float) -> list[Share]:
     """`drive_s` is what one drive would need for all of them together."""
     levels, due = sorted({load.priority for load in loads}), _due(loads, drives)
     appetites, least_s = [_appetite(load) for load in loads], max(1e-6 * drive_s, 1e-9)
-    by_pools: dict[frozenset[str], float] = {}
-    for load, appetite in zip(loads, appetites, strict=True):
-        by_pools[load.pools] = by_pools.get(load.pools, 0) + load.slot_s * (appetite < drives)
+    by_pools: dict[frozenset[str], list[Load]] = {}
+    for load in loads:
+        by_pools.setdefault(load.pools, []).append(load)
+    crowds = {pools: _crowd(pools, by_pools) for pools in by_pools}
     found = []
     for number, (load, appetite) in enumerate(zip(loads, appetites, strict=True)):
-        # Campaigns that the same pools hold back wait for each other, so their work adds up.
-        slot_s = sum([work_s for pools, work_s in by_pools.items() if pools <= load.pools])
-        needs_s = max(slot_s / max(load.usual_slots, 1), load.buffer_s) + load.run_s
+        slot_s, shortest_s = crowds[load.pools]
+        pool_s = slot_s / max(load.usual_slots, 1)
+        needs_s = max(pool_s, load.buffer_s) + load.run_s
         critical = appetite < drives and needs_s > CRITICAL_SHARE * drive_s / drives
         rank = levels.index(load.priority)
         size_s = load.drive_s if rank or load.favoured else load.sweep_s
         if critical:
             size_s = min(load.drive_s, CRITICAL_SIZE * drive_s)
+        slot_weight = _weight(rank)
         if number in due:
             rank, size_s = len(levels) + len(due) - due.index(number), 0
-        weight = PRIORITY_FACTOR ** min(rank, MAX_RANK)
-        # Slots that keep many drives busy are well spent, whoever has them.
-        thrift = min(max(appetite / drives, 1), PRIORITY_FACTOR) if load.slot_s else 1
-        drive_weight = weight / max(size_s, least_s) ** 2
-        found.append(
-            Share(drive_weight, weight * thrift, appetite, rank > 0, critical, load.favoured)
-        )
+            slot_weight = _weight(len(levels) - 1) * _haste(load)
+        if load.slot_s:
+            # Slots that keep many drives busy are well spent, unless the drives have time to spare.
+            pool_bound = pool_s > POOL_BOUND_FACTOR * drive_s / drives
+            worth = load.run_s / shortest_s if pool_bound else appetite / drives
+            slot_weight *= min(max(worth, 1), PRIORITY_FACTOR)
+        drive_weight = _weight(rank) / max(size_s, least_s) ** 2
+        found.append(Share(drive_weight, slot_weight, appetite, rank > 0, critical, load.favoured))
     return found
 
 
@@ -123,7 +130,10 @@ def is_hungry(share: Share, supply: Supply) -> bool:
 def precedence(load: Load, share: Share, supply: Supply) -> tuple[int, float]:
     """The next drive is offered in this order: to the hungry by weight, and then to the others.
     Of those, the longest comes first, since its cartridges are shared least and load slots least.
+    Before any comes one whose run time is unknown, since it may prove to be critical.
     """
+    if supply.empty and load.slots and not load.run_s:
+        return 0, 0
     if is_hungry(share, supply):
         return 0, share.served(supply.inflow + 1)
     if supply.crowded or not load.slots:
@@ -175,6 +185,28 @@ def backlog_limits(
     return max(SOFT_FACTOR * left_bytes, least_bytes), max(
         HARD_FACTOR * left_bytes, 2 * least_bytes
     )
+
+
+def _weight(rank: int) -> float:
+    return PRIORITY_FACTOR ** min(rank, MAX_RANK)
+
+
+def _crowd(
+    pools: frozenset[str], by_pools: dict[frozenset[str], list[Load]]
+) -> tuple[float, float]:
+    """The work of the campaigns that have only these pools, and their shortest run time."""
+    timed = [
+        load for its, loads in by_pools.items() if its <= pools for load in loads if load.run_s
+    ]
+    return sum([load.slot_s for load in timed]), min([load.run_s for load in timed], default=1)
+
+
+def _haste(load: Load) -> float:
+    """A campaign with a deadline takes the more slots the less slack it has, and not all at once.
+    The slack must allow for a last task that is long, or runs twice.
+    """
+    slack = 1 - (_alone_s(load) + 3 * load.run_s) / max(load.deadline_s, 1e-9)
+    return 1 / max(slack, 0.01) ** 2
 
 
 def _alone_s(load: Load) -> float:

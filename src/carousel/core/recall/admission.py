@@ -186,7 +186,7 @@ class Admission:
         idle = not visits.feeding and (self.lack is Lack.ROOM or bool(self.budgets.soft))
         if not (reviewed or idle or course.stale()):
             return
-        if course.refresh(self._inflow(course, visits.open)):
+        if course.refresh(self._inflow(course, visits.open), lacks_room=self.lack is Lack.ROOM):
             since, now = self.over_budget_since, self._context.now
             self.over_budget_since = {other: since.get(other, now) for other in self.budgets.soft}
             self.reconsider()
@@ -290,6 +290,8 @@ class Admission:
             room_bytes = room_bytes if account.queue.single else joined_bytes
             # A mount is not worth making for a trickle, unless nothing else is being read.
             fair_bytes = min(self._orders.start_bytes(course, campaign), account.unread)
+            if account.reserve and self.outlook.shares[campaign].express:
+                fair_bytes = min(fair_bytes, account.reserve / 2)  # all that it can be sure of
             wanted = claims.wants_more(campaign)
             roomy = room_bytes > 0 and (room_bytes >= fair_bytes or not self._visits.feeding)
             roomy &= campaign not in cramped

@@ -7,7 +7,7 @@ task waits or runs, and whoever else claims it too. Three limits apply.
 - Its *window* bounds the whole charge. Any campaign may fall sick and keep what it holds, so it
   earns its window by committing, and the more slowly the more that sick campaigns hold already.
 - Its *reserve* is what it needs to keep the drives streaming. While it is healthy, no other
-  campaign may take that.
+  campaign may take that, even with files that they share.
 """
 
 import math
@@ -27,10 +27,11 @@ from carousel.core.tasks.queues import MAX_READY, WIDE_READERS, TaskQueues
 RESERVED_SHARE = 1 / 2  # of the buffer: the most for all reserves, split by the campaigns' sizes
 # To earn half of what sick campaigns have left, a campaign must commit this many times what they
 # hold. It starts with a credit, and the sick with a little, so that none ever has the whole buffer.
-CAUTION, CREDIT_SHARE, DOUBT_SHARE = 4, 1 / 4, 1 / 128
+CAUTION, CREDIT_SHARE, DOUBT_SHARE = 2, 1 / 4, 1 / 128
 LEAST_WINDOW_SHARE = 1 / 8  # of what they have left: it gets this much if it needs it to stream
 STREAMING_FILES = 4  # for each drive: on order, being read, waiting and running
 JOINED_SHARE = 1 / 8  # of the buffer: kept besides for inputs that wait for one another
+BORROW_FACTOR = 4  # times the common room that is free: what long tasks may hold past a reserve
 SPILL_SHARE = 3 / 4  # of the room that nobody holds or needs: for files shared with the crowded
 
 
@@ -63,7 +64,8 @@ class Budgets:
         self.standing: frozenset[int] = frozenset()  # over either, until an owner or a pool acts
         self.barring: frozenset[tuple[int, int]] = frozenset()  # the first holds up the second
         self.shared: Floats = np.zeros((0, 0))  # by column and column: see Progress.shared_bytes
-        self.sick_bytes = self.running_bytes = self.owed_bytes = 0.0
+        self.sick_bytes = self._running_bytes = self.owed_bytes = 0.0
+        self.tied_bytes = 0.0  # held by sick campaigns or by running tasks
         self._kept_bytes = 0.0  # of the free room: for reserves
         self.jammed = False  # nothing at all can go on within the limits, so none applies
         self._base: dict[int, float] = {}
@@ -121,7 +123,9 @@ class Budgets:
         self._open_accounts(progress, inflow)
         soft, hard = self._limit_backlogs()
         self._set_windows(rate)
+        self._leave_reserves(progress)
         hard |= {c for c, a in self.accounts.items() if a.charge > a.window and not a.starved}
+        soft |= self._overdrawn()
         self.soft, self.hard = frozenset(soft | hard), frozenset(hard)
         self.stalled = frozenset(c for c in hard if self.accounts[c].queue.stalled)
         self.standing = frozenset(c for c in self.soft if self.accounts[c].queue.standing)
@@ -153,8 +157,8 @@ class Budgets:
         backlogs = [a.charge if a.queue.stalled else a.queue.pinned_bytes for a in accounts]
         total_bytes, running = sum(backlogs), sum([not a.queue.stalled for a in accounts])
         running_bytes = sum([a.queue.running_bytes for a in accounts if not a.queue.stalled])
-        self.running_bytes = max(min(running_bytes, self._buffer.used_bytes - total_bytes), 0)
-        room_bytes = self._buffer.room_bytes - self.running_bytes
+        self._running_bytes = max(min(running_bytes, self._buffer.used_bytes - total_bytes), 0)
+        room_bytes = self._buffer.room_bytes - self._running_bytes
         limits = [
             backlog_limits(room_bytes, total_bytes, running, stalled=s) for s in (False, True)
         ]
@@ -173,14 +177,19 @@ class Budgets:
         sick = [a.queue.stalled or a.queue.id in self._outlook.slow for a in accounts]
         stuck = [a.charge if s else a.queue.held_bytes for a, s in zip(accounts, sick, strict=True)]
         self.sick_bytes = min(sum(stuck), self._buffer.used_bytes)
-        needs = []
+        slow = [a.queue for a in accounts if a.queue.id in self._outlook.slow]
+        slow_bytes = sum([queue.running_bytes for queue in slow if not queue.stalled])
+        self.tied_bytes = self.sick_bytes + max(self._running_bytes - slow_bytes, 0)
+        all_bytes, needs = self._buffer.used_bytes + self.owed_bytes, []
         for account, is_sick, own_bytes in zip(accounts, sick, stuck, strict=True):
             others_bytes = max(self.sick_bytes - own_bytes, 0)
             rest_bytes = max(room_bytes - others_bytes, 0)
+            # What the sick hold is not part of the rest, even if this campaign claims it too.
+            both_bytes = max(account.charge + others_bytes - all_bytes, 0)
             proof_bytes = _committed_bytes(account.queue) + CREDIT_SHARE * rest_bytes + 1
             doubt_bytes = CAUTION * (others_bytes + DOUBT_SHARE * room_bytes)
             least_bytes = STREAMING_FILES * self._outlook.drives * account.queue.task_bytes
-            account.window = max(
+            account.window = both_bytes + max(
                 rest_bytes * proof_bytes / (proof_bytes + doubt_bytes),
                 min(LEAST_WINDOW_SHARE * rest_bytes, least_bytes),
             )
@@ -203,13 +212,49 @@ class Budgets:
             account.behind = self._kept_bytes
             self._kept_bytes += max(account.reserve - account.charge, 0)
 
+    def _leave_reserves(self, progress: Progress) -> None:
+        """A shared file counts towards the reserve of one reader, and then stays for the other.
+        So a window leaves out the others' reserves, as far as their files are not its own.
+        """
+        reserves = np.zeros(len(self.shared))
+        for campaign, account in self.accounts.items():
+            reserves[progress.column[campaign]] = account.reserve
+        apart = 1 - self.shared / np.maximum(self.shared.diagonal(), 1)
+        most = (self._buffer.room_bytes - apart @ reserves).tolist()
+        for campaign, account in self.accounts.items():
+            account.window = min(account.window, most[progress.column[campaign]])
+
+    def _overdrawn(self) -> set[int]:
+        """Those whose long tasks are taking the last of the common room, while a campaign with
+        far shorter ones could keep most drives busy with it.
+        """
+        outlook, buffer = self._outlook, self._buffer
+        timed = [
+            (load.run_s, account)
+            for campaign, account in self.accounts.items()
+            if (load := outlook.loads.get(campaign)) and load.run_s and load.slots
+        ]
+        brisk_s = [
+            run_s
+            for run_s, account in timed
+            if account.unread > buffer.room_bytes
+            and 2 * outlook.shares[account.queue.id].appetite >= outlook.drives
+        ]
+        long_s = 2 * min(brisk_s, default=math.inf)
+        loan_bytes = BORROW_FACTOR * max(buffer.free_bytes - self.owed_bytes - self._kept_bytes, 0)
+        return {
+            account.queue.id
+            for run_s, account in timed
+            if run_s > long_s and account.unread and account.charge > account.reserve + loan_bytes
+        }
+
     def _need_bytes(self, queue: TaskQueue, rate: float) -> float:
         """What its running tasks hold, by Little's law, and as much again for what is coming."""
         outlook = self._outlook
         run_s, appetite = outlook.loads[queue.id].run_s, outlook.shares[queue.id].appetite
         if not run_s:
             return math.inf
-        each_bytes = 2 * rate * run_s + STREAMING_FILES * queue.task_bytes
+        each_bytes = 2 * rate * run_s * queue.times.bulk + STREAMING_FILES * queue.task_bytes
         each_bytes += (not queue.single) * JOINED_SHARE * self._buffer.room_bytes / outlook.drives
         return min(appetite, outlook.drives) * each_bytes
 

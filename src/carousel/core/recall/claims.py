@@ -46,6 +46,7 @@ class Claims:
                 account.fullness,
                 campaign in budgets.soft,
                 bool(riders_fed[column[campaign]]),
+                not (account.charge or inflow[column[campaign]]),
             )
             for campaign, account in budgets.accounts.items()
             if account.unread and campaign in shares
@@ -87,11 +88,12 @@ class Claims:
 
     def victim(self, campaign: int, routes: dict[int, Route]) -> int | None:
         """The visit that should end early for a hungry campaign: one that works only for crowded
-        campaigns, or one that is far better served while the hungry one's slots run dry.
+        campaigns, or one that is far better served while the hungry one's slots run dry. That costs
+        a second mount, so one that is sick waits for a drive to fall free.
         """
         progress, shares, supply = self._progress, self._outlook.shares, self._supply[campaign]
         share, column = shares[campaign], progress.column[campaign]
-        pressing = is_pressing(share, supply)
+        pressing = is_pressing(share, supply) and campaign not in self._outlook.slow
         bar, open_ = (
             UNFAIR_FACTOR * share.served(supply.inflow + 1),
             ~progress.flags(self._budgets.soft),

@@ -22,6 +22,9 @@ CHURN_SHARE = 1 / 32  # of the buffer: the budgets are worked out again after so
 RECOUNT_SHARE = 1 / 4  # and the charges, which are estimated in between, are counted afresh
 WHOLE_SHARE = 0.8  # of the room that is not running or sick: for reading cartridges whole
 STAKE_SHARE = 0.6  # of the same room: past this, stakes are settled before new tasks start
+# When a full buffer keeps drives idle, mounts are free and stakes are dear. If it always does, the
+# limit on stakes falls by this much. If it often does, a debt starts its tasks as a visit would.
+CRAMP_SHARE, OFTEN = 0.7, 1 / 4
 BATCH_SHARE = 1 / 8  # of the buffer: what may be owed meanwhile
 SLACK_SHARE = 0.1  # of the buffer: reading early leaves this much for the sweep itself
 # A file is read early if its bytes times its wait are below a price that falls as the stakes near
@@ -45,9 +48,12 @@ class Course:
         for file in np.setdiff1d(self.plan.demand.on_disk, self._buffer.files()).tolist():
             if progress.has(file):
                 progress.give_back(file)
-        self.catch_up(self._buffer.by_file if starts else self._not_struck())
+        for file in self._not_struck():
+            progress.strike(file)
         self.survey = self._outlook.survey(progress, timing)
         self.router = Router(progress, self.survey.toll_bytes)
+        self._resize()
+        self.catch_up(self._buffer.by_file if starts else ())
         self._budgets.recount(progress)
         self._budgets.update(progress, np.zeros(len(progress.campaigns)), self._rate, spill=True)
         self.tangled = tangled & self._budgets.accounts.keys()
@@ -58,7 +64,8 @@ class Course:
         self._draining: frozenset[int] = frozenset()  # to look at again when their queues run dry
         self._counted_bytes, self._settled = progress.booked_bytes, (-1, -1)
         self._stakes_bytes = self._least_stakes_bytes = self._early_price = 0.0
-        if starts:
+        if starts and self.starter:
+            self._weigh_stakes(self.starter)
             early = (self.plan.kinds.role == MINOR)[self.plan.lot_kind[self.plan.lot]]
             early &= starts.turn != NEVER
             cartridges = int(np.count_nonzero(progress.left_bytes()))
@@ -73,7 +80,12 @@ class Course:
     def ordered(self, file: int) -> None:
         self.progress.strike(file)
         if self.starter:
-            self.starter.ordered(file)
+            frugal = self.is_frugal(self.plan.demand.cartridge.item(file))
+            self.starter.ordered(file, visited=frugal)
+
+    def is_frugal(self, cartridge: int) -> bool:
+        """Whether room is too short to leave its files as stakes until the sweep comes by."""
+        return self._outlook.cramp > OFTEN or self.router.is_tight(cartridge)
 
     def lost(self, file: int, size: int) -> None:
         """A task with several inputs has the others on disk, so its file is wanted at once."""
@@ -97,16 +109,18 @@ class Course:
         drained = not self._draining <= self._queues.waiting.keys()
         return drained or churn_bytes > CHURN_SHARE * self._buffer.room_bytes
 
-    def refresh(self, inflow: Floats) -> bool:
+    def refresh(self, inflow: Floats, *, lacks_room: bool) -> bool:
         """Work out the budgets again, and say whether the gates have changed."""
         progress, budgets, room_bytes = self.progress, self._budgets, self._buffer.room_bytes
         if abs(progress.booked_bytes - self._counted_bytes) > RECOUNT_SHARE * room_bytes:
             self._recount()
         self._queues.reset_churn()
+        free_bytes, batch_bytes = self._buffer.free_bytes - budgets.owed_bytes, self._batch_bytes
+        cramped = lacks_room and self.joined_bytes(free_bytes) < batch_bytes
+        self._outlook.note_cramp(cramped, CHURN_SHARE)
         changed = budgets.update(progress, inflow, self._rate, spill=self.spare_stakes_bytes >= 0)
         self._draining = budgets.soft & self._queues.waiting.keys()
-        idle_bytes = budgets.sick_bytes + budgets.running_bytes
-        self.router.resize(WHOLE_SHARE * (room_bytes - idle_bytes), self._outlook.drives)
+        self._resize()
         if starter := self.starter:
             tangled = frozenset(
                 campaign
@@ -121,7 +135,7 @@ class Course:
         if starter:
             if changed:
                 starter.gates_changed()
-            self._weigh_stakes(starter, idle_bytes)
+            self._weigh_stakes(starter)
             held_up = {other for one, other in budgets.barring if one in budgets.standing}
             self.links_outdated = any(map(self._stopped_since_the_plan, held_up))
         return changed
@@ -150,8 +164,9 @@ class Course:
         return not (self.starter and (self.starter.due or clogged))
 
     def start_due(self) -> None:
-        """If stakes have taken most of what the guard allows, those that are due would only add
-        more. The guard's own order adds none, and frees them as it passes.
+        """While stakes are past their limit, the tasks that free them go first. If there are none,
+        and stakes have taken most of what the guard allows, its own order adds none, and frees
+        them as it passes.
         """
         starter, guard = self.starter, self.guard
         if not (starter and (starter.due or self.spare_stakes_bytes < 0)):
@@ -160,7 +175,13 @@ class Course:
         able = [c for c, a in accounts if c not in self.gates.closed and not a.queue.single]
         room_bytes = max(map(self.room_bytes, able), default=0)
         if self.spare_stakes_bytes < 0:
-            batch_bytes = BATCH_SHARE * self._buffer.room_bytes
+            batch_bytes = self._batch_bytes
+            if starter.relief and not self._budgets.jammed:
+                most_bytes = min(room_bytes, batch_bytes - self._owed_bytes())
+                starter.relieve(self.gates, self.joined_bytes(most_bytes))
+                if starter.relief:
+                    return
+                room_bytes = max(map(self.room_bytes, able), default=0)
             if guard and guard.headroom_bytes(batch_bytes) < batch_bytes:
                 turns, granted_bytes = guard.front(self.plan.fallback)
                 granted_bytes -= int(owed_bytes := self._owed_bytes())
@@ -194,6 +215,14 @@ class Course:
         passing = unread @ (self.gates.new_visit & self.router.anything)
         return not passing and unread.sum() < self._unread_at_first[column] - 1 / 2
 
+    @property
+    def _batch_bytes(self) -> float:
+        return BATCH_SHARE * self._buffer.room_bytes
+
+    def _resize(self) -> None:
+        room_bytes = self._buffer.room_bytes - self._budgets.tied_bytes
+        self.router.resize(WHOLE_SHARE * room_bytes, self._outlook.drives)
+
     def _not_struck(self) -> list[int]:
         files = self._buffer.files()
         files = files[files < len(self.progress.state)]
@@ -206,15 +235,22 @@ class Course:
         self._budgets.recount(self.progress)
         self._counted_bytes = self.progress.booked_bytes
 
-    def _weigh_stakes(self, starter: Starter, idle_bytes: float) -> None:
+    def _weigh_stakes(self, starter: Starter) -> None:
         """Those of stalled campaigns cannot be settled, and count as sick instead."""
         fallback, room_bytes = self.plan.fallback, self._buffer.room_bytes
         spare_bytes = min(fallback.least_spare_bytes, room_bytes) if fallback else room_bytes
         self._least_stakes_bytes = min(fallback.need_bytes, spare_bytes) if fallback else 0
         self._stakes_bytes = float(starter.stakes_by_kind @ ~self.gates.stalled)
-        limit_bytes = self._least_stakes_bytes / 2 + STAKE_SHARE * max(spare_bytes - idle_bytes, 0)
+        share = STAKE_SHARE * (1 - CRAMP_SHARE * self._outlook.cramp)
+        untied_bytes = max(spare_bytes - self._budgets.tied_bytes, 0)
+        limit_bytes = self._least_stakes_bytes / 2 + share * untied_bytes
         self.spare_stakes_bytes = limit_bytes - self._stakes_bytes
-        seen = self.progress.booked_bytes, self._buffer.used_bytes
-        if self.spare_stakes_bytes < 0 and not starter.due and seen != self._settled:
+        seen, batch_bytes = (self.progress.booked_bytes, self._buffer.used_bytes), self._batch_bytes
+        moved_bytes = abs(seen[0] - self._settled[0]) + abs(seen[1] - self._settled[1])
+        under_way = bool(starter.relief or starter.due or self.progress.debts)
+        if self.spare_stakes_bytes < 0 and moved_bytes > under_way * batch_bytes / 2:
             self._settled = seen
-            starter.settle(self.gates, self.survey.toll_bytes, BATCH_SHARE / 2 * spare_bytes)
+            coming_bytes = spare_bytes - self._stakes_bytes - self._budgets.sick_bytes
+            if self.guard:
+                coming_bytes = max(coming_bytes, self.guard.headroom_bytes(room_bytes))
+            starter.seek_relief(self.gates, self.survey.toll_bytes, coming_bytes, batch_bytes / 2)

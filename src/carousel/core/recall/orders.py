@@ -65,6 +65,8 @@ class Orders:
         would otherwise run dry. Say why the visit has too little on order, if it has.
         """
         progress, plan, reads = course.progress, course.plan, list[Read]()
+        if not course.window_bytes(route.campaign):
+            route.campaign = _heir(course, route)
         self._size_order(course, visit, route)
         ahead = route.shelf[route.cursor :]
         state, kind = progress.state[ahead], plan.lot_kind[plan.lot[ahead]]
@@ -109,6 +111,7 @@ class Orders:
         sizes, state, starter = self._files.size.data, progress.state_at, course.starter
         shelf, roles, taken = route.shelf.data, course.plan.kinds.role.data, takes.data
         lot_at, kind_at = progress.lot_at, progress.kind_at
+        frugal = course.is_frugal(route.cartridge)
         room_bytes = course.room_bytes(route.campaign)
         joined_bytes = course.joined_bytes(room_bytes) if starter and course.may_lead() else 0
         largest_bytes = max(self._buffer.shares, default=0)
@@ -149,7 +152,7 @@ class Orders:
             if role and starter:
                 if role == MINOR and not owed:
                     course.stake(size)
-                starter.ordered(file)
+                starter.ordered(file, visited=frugal or bool(taken[kind]))
                 if starter.due and joined_bytes > 0:
                     starter.start_due(gates, joined_bytes - size * (not owed))
                     joined_bytes *= not starter.due
@@ -183,3 +186,12 @@ class Orders:
         if visit.pending_bytes >= self._start_bytes:
             return reads >= 1 + visit.mounted
         return reads >= FEW_READS and visit.pending_bytes >= self._few_bytes
+
+
+def _heir(course: Course, route: Route) -> int:
+    """A visit may outlast the campaign that it was begun for. It then goes on with the room of
+    the one that it feeds most, since with none it would have only two reads on order.
+    """
+    fed = zip(route.feeds.tolist(), course.progress.campaigns, strict=True)
+    able = [(share, other) for share, other in fed if share and course.window_bytes(other)]
+    return max(able)[1] if able else route.campaign

@@ -32,12 +32,16 @@ class Outlook:
         self.shares: dict[int, Share] = {}
         self.slow: set[int] = set()
         self.drives = 1
+        self.cramp = 0.0  # the part of late times in which a full buffer kept a drive idle
         self._longest_s = self._favours_s = 0.0
 
     def survey(self, progress: Progress, timing: Timing) -> Survey:
         survey = Survey(progress, timing, self._longest_s, self._favours_s)
         self._longest_s = survey.longest_s
         return survey
+
+    def note_cramp(self, cramped: bool, weight: float) -> None:
+        self.cramp += weight * (cramped - self.cramp)
 
     def count_favour(self, survey: Survey) -> None:
         self._favours_s += survey.toll_s
@@ -65,13 +69,16 @@ class Outlook:
         dilution: float,
         favoured: bool,
     ) -> Load:
-        now, facts, run_s = self._context.now, queue.campaign.facts, queue.times.mean_s
+        now, facts = self._context.now, queue.campaign.facts
+        open_bytes = facts.input_bytes - facts.committed_input_bytes
+        open_tasks = queue.campaign.tasks.count - facts.counts[TaskState.COMMITTED]
+        run_s = queue.times.mean_for(open_bytes / max(open_tasks, 1))
         slots = 0 if queue.stalled else queue.slots
         usual_slots = self._observe(queue, slots)
         if not queue.times.s_per_byte and queue.runs:  # they take at least as long as the oldest
             started = next(iter(queue.runs.values()))[0].started
             run_s = max(run_s, now - started if started > -math.inf else 0)
-        left_bytes = max((facts.input_bytes - facts.committed_input_bytes) * queue.distinct, 1)
+        left_bytes = max(open_bytes * queue.distinct, 1)
         deadline = queue.campaign.spec.deadline
         return Load(
             priority=facts.priority,
@@ -80,7 +87,7 @@ class Outlook:
             sweep_s=drive_s * dilution,
             unread_share=min(unread_bytes / left_bytes, 1),
             slot_s=run_s * queue.open_tasks,
-            buffer_s=run_s * left_bytes / max(room_bytes, 1),
+            buffer_s=run_s * queue.times.bulk * left_bytes / max(room_bytes, 1),
             run_s=run_s,
             slots=slots,
             usual_slots=min(max(usual_slots, LEAST_UPTIME * slots), slots or math.inf),

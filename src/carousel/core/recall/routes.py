@@ -125,6 +125,10 @@ class Router:
             route.narrow = True
         return route
 
+    def is_tight(self, cartridge: int) -> bool:
+        starts = self._plan.starts
+        return bool(starts and starts.whole_bytes.item(cartridge) > self._room_bytes)
+
     def _tight(self, cartridges: Ints) -> Flags:
         if self._plan.starts is None:
             return np.zeros(len(cartridges), np.bool_)
@@ -151,7 +155,7 @@ class Router:
                 yield self.route(cartridge, claim.campaign, self.nothing, None)
                 continue
             route = self._visit(claim, cartridge, None)
-            if self._tight(np.array([cartridge]))[0]:  # it joins the front where that is
+            if self.is_tight(cartridge):  # it joins the front where that is
                 leads = plan.kinds.role[plan.lot_kind[plan.lot[route.shelf]]] == LEAD
                 route.cursor = int((leads & (progress.state[route.shelf] == OWED)).argmax())
             yield route

@@ -1,8 +1,9 @@
 """Starting the tasks with several inputs. Room is booked for all of a task's inputs, or for none.
 
-A task is *due* once a file that leads it has been ordered, since that file now waits for the rest.
 A *stake* is a file on order or on disk that waits for a task which has not started. Stakes are what
-can clog the buffer, and starting their tasks is what frees them.
+can clog the buffer, and starting their tasks is what frees them. A task is *due* once a visit has
+come upon a file that leads it, or once half of those have come in any other way. If one debt were
+enough, each errand along a chain of tasks would call for the next.
 """
 
 import heapq
@@ -14,6 +15,7 @@ from carousel.core.plan.demand import Flags, Floats, Ints, spans
 from carousel.core.plan.planner import Starts
 from carousel.core.plan.progress import UNREAD, Progress
 from carousel.core.recall.gates import Gates
+from carousel.core.recall.relief import rank_relief
 from carousel.core.tasks.queues import TaskQueues
 
 MAX_AT_ONCE = 4_096  # tasks of a list, or of one file, that are looked at in one go
@@ -32,12 +34,15 @@ class Starter:
         self._first, self._triggered = starts.triggers.first.data, starts.triggers.tasks.data
         self._campaign, self._task = starts.campaign.data, starts.task.data
         self._offsets, self._inputs = starts.offsets.data, starts.inputs.data
+        self._stride = starts.stride.data
         self._leads, self._size = starts.leads.data, progress.plan.demand.size.data
         self._started: Flags = ~starts.able
+        self._shut: Flags = np.zeros(len(starts.able), np.bool_)  # by these gates, at its turn
         self._started_at = self._started.data
         # By the guard's turn. When room is short, one front then gets it all and sweeps up the
         # others' stakes, where taking them as they come would widen every front at once.
         self.due: list[tuple[int, int]] = []
+        self.relief: list[int] = []  # to go before those while stakes clog; the best is last
         self._barred: list[int] = []  # due, with an input that may not be read
         self.barred_bytes: dict[int, float] = {}  # by campaign: what those keep on disk
         self._stakes: dict[int, int] = {}  # file: its kind
@@ -47,15 +52,16 @@ class Starter:
         self._next = dict.fromkeys(self._lists, 0)
         self._passed: dict[int, int] = {}  # where a list has its first task that was left out
 
-    def ordered(self, file: int) -> None:
+    def ordered(self, file: int, *, visited: bool) -> None:
         awaited = self._awaited
         if self._readers[file] and file not in self._stakes:
             self._stakes[file] = kind = self._progress.kind_of(file)
             self._staked[kind] += self._size[file]
         for task in self._triggered[self._first[file] : self._first[file + 1]]:
-            awaited[task] -= 1
-            if not awaited[task]:
-                self._make_due(task)
+            if awaited[task] > 0:
+                awaited[task] -= self._stride[task] if visited else 1
+                if awaited[task] <= 0:
+                    self._make_due(task)
 
     def gone(self, files: Iterable[int]) -> None:
         for file in files:
@@ -66,6 +72,7 @@ class Starter:
         for task in self._barred:
             self._make_due(task)
         self._next |= self._passed
+        self._shut = np.zeros(len(self._shut), np.bool_)
         self._barred, self.barred_bytes, self._passed = [], {}, {}
 
     def start_due(self, gates: Gates, room_bytes: float) -> float:
@@ -87,10 +94,11 @@ class Starter:
         if self._by_turn is None:
             self._by_turn = np.argsort(self._turns)
         tasks = self._by_turn[turns]
-        for task in tasks[~self._started[tasks]].tolist():
+        for task in tasks[~(self._started[tasks] | self._shut[tasks])].tolist():
             cost_bytes = self._start(task, gates, gates.due_task, room_bytes)
             if cost_bytes == NO_ROOM:
                 return
+            self._shut[task] = cost_bytes == BARRED
             room_bytes -= max(cost_bytes, 0)
 
     def list_the_rest(self, campaign: int) -> None:
@@ -116,35 +124,43 @@ class Starter:
             self._next[campaign] += 1
         return True
 
-    def settle(self, gates: Gates, toll_bytes: float, most_bytes: float) -> None:
-        """Make due the tasks that free the most stakes for the least reading."""
-        starts, size = self._starts, self._progress.plan.demand.size
-        files, task = self._waiters()
-        if not len(task):
+    def seek_relief(
+        self, gates: Gates, toll_bytes: float, room_bytes: float, batch_bytes: float
+    ) -> None:
+        """List the tasks that would free stakes, and for which there will be room. If there are
+        none, and none is due, make a batch of the next best due.
+        """
+        tasks, self.relief = self._with_stakes(), []
+        tasks = tasks[~np.isin(self._starts.campaign[tasks], list(gates.closed))]
+        if not len(tasks):
             return
-        counts = starts.offsets[task + 1] - starts.offsets[task]
-        inputs = starts.inputs[spans(starts.offsets[task], counts)]
-        lacking = size[inputs] * (self._progress.state[inputs] == UNREAD)
-        cost = np.add.reduceat(lacking, np.cumsum(counts) - counts).astype(float)
-        cost[np.isin(starts.campaign[task], list(gates.closed))] = np.inf
-        files, of_pair = np.unique(files, return_inverse=True)
-        cost = np.bincount(of_pair, cost)
-        order = np.argsort((cost + toll_bytes) / (size[files] + 1))
-        before = np.r_[0, np.cumsum(cost[order])[:-1]]
-        chosen = order[(before < most_bytes) & (cost[order] < np.inf)]
-        for number in np.unique(task[np.isin(of_pair, chosen)]).tolist():
-            if self._awaited[number] > 0:
-                self._awaited[number] = 0
-                self._make_due(number)
+        readers = np.asarray(self._readers)
+        ranked = rank_relief(self._progress, self._starts, tasks, readers, toll_bytes)
+        fits = ranked.gains & (ranked.lacking_bytes <= room_bytes)
+        self.relief = ranked.tasks[fits][::-1].tolist()
+        if not (self.relief or self.due):
+            before_bytes = np.cumsum(ranked.read_bytes) - ranked.read_bytes
+            for task in ranked.tasks[before_bytes < batch_bytes].tolist():
+                self._awaited[task] = 0
+                self._make_due(task)
 
-    def _waiters(self) -> tuple[Ints, Ints]:
-        """Pairs of a stake and a task that it waits for. A file with very many is left out."""
-        waiters, files = self._starts.waiters, np.fromiter(self._stakes, np.int32)
-        counts = waiters.first[files + 1] - waiters.first[files]
-        counts[counts > MAX_AT_ONCE] = 0
-        task = waiters.tasks[spans(waiters.first[files], counts)]
-        waits = ~self._started[task]
-        return np.repeat(files, counts)[waits], task[waits]
+    def relieve(self, gates: Gates, room_bytes: float) -> None:
+        while self.relief:
+            cost_bytes = self._start(self.relief[-1], gates, gates.due_task, room_bytes)
+            if cost_bytes == NO_ROOM:
+                return
+            self.relief.pop()
+            room_bytes -= max(cost_bytes, 0)
+
+    def _with_stakes(self) -> Ints:
+        """The tasks that stakes wait for. A file with very many is left out."""
+        files, found = np.fromiter(self._stakes, np.int32), []
+        for readership in self._starts.triggers, self._starts.waiters:
+            counts = readership.first[files + 1] - readership.first[files]
+            counts[counts > MAX_AT_ONCE] = 0
+            found.append(readership.tasks[spans(readership.first[files], counts)])
+        tasks: Ints = np.unique(np.concatenate(found))
+        return tasks[~self._started[tasks]]
 
     def _make_due(self, task: int) -> None:
         heapq.heappush(self.due, (self._turns.item(task), task))

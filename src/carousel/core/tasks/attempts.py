@@ -107,7 +107,7 @@ class TaskQueue(Backlog):
 
     @property
     def running_bytes(self) -> float:
-        return len(self.runs) * self.task_bytes
+        return len(self.runs) * self.task_bytes * self.times.bulk
 
     @property
     def pinned_bytes(self) -> float:

@@ -31,12 +31,17 @@ class RunTimes:
         self.typical_s = estimate_s
         self.mean_s = estimate_s or 0.0
         self.s_per_byte = 0.0  # once there are enough samples
+        self.bulk = 1.0  # a running task's input, in parts of the mean: large ones run longer
         self.least_overdue_s = math.inf
         self._scale = math.inf
-        self._power = 0.0
+        self._power, self._mean_bytes = 0.0, 1.0
 
     def overdue_s(self, input_bytes: NDArray[np.float64]) -> NDArray[np.float64]:
         return np.maximum(self._scale * (input_bytes + 1) ** self._power, self.least_overdue_s)
+
+    def mean_for(self, input_bytes: float) -> float:
+        """Of tasks with this much input on average, which the latest need not have had."""
+        return float(self.mean_s * ((input_bytes + 1) / self._mean_bytes) ** self._power)
 
     def observe(self, now: float, running: int) -> None:
         """While fewer and fewer tasks run, those that finish are the slow ones. A fit to them would
@@ -60,6 +65,8 @@ class RunTimes:
         if len(seconds) < MIN_SAMPLES:
             return
         self.s_per_byte = float(seconds.sum() / (input_bytes.sum() + 1))
+        self._mean_bytes = float(input_bytes.mean()) + 1
+        self.bulk = float(np.average(input_bytes + 1, weights=seconds + 1e-9)) / self._mean_bytes
         x, y = np.log(input_bytes + 1), np.log(np.maximum(seconds, 1e-9))
         spread = x - x.mean()
         self._power = min(max(float(spread @ y / max(spread @ spread, 1e-9)), 0), 1)
