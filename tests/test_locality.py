@@ -3,6 +3,8 @@
 import random
 import subprocess
 import sys
+import tomllib
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -10,6 +12,15 @@ import pytest
 from carousel.locality import prefetch
 
 needs_compiler = pytest.mark.skipif(not prefetch.NATIVE, reason="installed without a C compiler")
+
+
+def test_the_install_compiles_every_c_file():
+    """Each is optional, so a wrong path would pass in silence, and skip the tests below."""
+    root = Path(__file__).parent.parent
+    modules = tomllib.loads((root / "pyproject.toml").read_text())["tool"]["setuptools"]
+    declared = {module["name"]: module["sources"] for module in modules["ext-modules"]}
+    found = [path.relative_to(root) for path in root.glob("src/**/*.c")]
+    assert declared == {".".join(p.with_suffix("").parts[1:]): [str(p)] for p in found}
 
 
 class Plain:
