@@ -3,6 +3,7 @@
 from carousel.core.catalog import records as r
 from carousel.core.interface import Ready
 from carousel.core.outbox import Outbox
+from carousel.protocol.storage import Delete
 
 PAUSED, SETTLED = r.Paused(0, 0, True), r.Settled(0, 0)
 
@@ -57,3 +58,15 @@ def test_an_answer_waits_for_an_append_that_began_after_it_even_with_no_records(
     box.appending()
     box.appended()
     assert out == ["unchanged"] and not box.append_due
+
+
+def test_so_does_a_delete():
+    box, out = outbox()
+    box.carry_out(Ready(records=[PAUSED]))
+    box.appending()
+    box.carry_out(Ready(sends=[(1, Delete([7])), (1, "barrier")]))
+    box.appended()
+    assert not out and box.append_due
+    box.appending()
+    box.appended()
+    assert out == [Delete([7]), "barrier"] and not box.append_due

@@ -157,6 +157,10 @@ class Site(Observer):
         self.engine = Engine(self.catalog, settings, epoch, self.now, Scheduler)
         self.dial()
 
+    def depose(self):
+        """The leader acts on, and none of its appends succeeds any more."""
+        self._outbox.carry_out_at_once = self._outbox.carry_out
+
     def submit(self, *campaign, **spec):
         return self._answer(self.offer(*campaign, **spec))
 

@@ -86,6 +86,20 @@ def test_a_file_released_while_its_node_is_away_goes_when_the_node_is_back():
     assert not node.staged
 
 
+def test_a_leader_that_is_deposed_and_does_not_know_it_deletes_nothing():
+    """Its successor may have accepted new claims, and the node has heard of no successor."""
+    site = four_nodes(10)
+    node = stage_one_file(site)
+    site.engine.receive(site.now, node.peer, [Silence()])
+    site.finish("first")
+    site.wait(1)
+    assert holder(site, 0) is node
+    site.depose()
+    site.engine.receive(site.now, node.peer, [Silence(over=True)])
+    site.wait(10)
+    assert holder(site, 0) is node
+
+
 def test_a_campaign_that_reads_a_file_with_an_unanswered_delete_waits_for_its_write_off():
     site = four_nodes(10)
     node = lose_a_delete(site)

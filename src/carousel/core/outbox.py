@@ -13,6 +13,7 @@ from carousel.core.interface import Job, Lookup, Peer, Ready
 from carousel.errors import CarouselError
 from carousel.protocol.base import Message
 from carousel.protocol.commands import Outcome
+from carousel.protocol.storage import Delete
 
 Sends = list[tuple[Peer, Message]]
 Answer = Outcome | CarouselError
@@ -61,6 +62,9 @@ class Outbox:
         # Even an answer that changed nothing takes an append: a deposed leader's may be stale.
         for request, answer in ready.replies:
             self.when_durable(partial(self._answer, request, answer))
+        # So does a delete: a successor may have accepted claims on the file.
+        if not self._next and any(type(message) is Delete for _, message in ready.sends):
+            self._gathering()
         for lookup in ready.lookups:
             self.when_durable(partial(self._look_up, lookup))
         pending = [append for append in (self._next, self._in_flight) if append]
