@@ -6,6 +6,7 @@ import threading
 
 import pytest
 
+from carousel.net.link import LeaderLink
 from carousel.protocol import storage as m
 from tests.storage.rig import read_of, rig_of
 from tests.storage.test_buffer import both_sizes
@@ -34,6 +35,29 @@ async def test_a_copy_stays_if_the_connection_ends_while_the_disk_hangs(rig, mon
     assert len(rig.buffer_files()) == 1 and not rig.removed()
     rig.send(m.Delete([1]))
     await until(lambda: rig.removed() == [1])
+
+
+@both_sizes
+@pytest.mark.parametrize("heals", [True, False], ids=["heals", "was closed"])
+async def test_a_node_that_is_cut_off_holds_its_unlinks_back(rig, monkeypatch, data, heals):
+    """No close can reach it, and its leader may have accepted new claims."""
+    await rig.tape.deliver(read_of(1, data), data)
+    await until(lambda: rig.staged() == [1])
+    hanging, thawed, old = threading.Event(), threading.Event(), rig.peer("s1")
+    monkeypatch.setattr(os, "utime", lambda path: (hanging.set(), thawed.wait(30)))
+    rig.send(m.Delete([1]))
+    await until(hanging.is_set)
+    with monkeypatch.context() as cut:
+        heard = []
+        cut.setattr(LeaderLink, "hears", property(lambda _: heard.append(False)))
+        thawed.set()
+        await until(lambda: len(heard) > 1 or rig.removed())
+        assert len(rig.buffer_files()) == 1
+        if not heals:
+            rig.leader.hub.drop(old)
+            await until(lambda: rig.peer("s1") not in (old, None))
+    await rig.barrier()
+    assert (len(rig.buffer_files()), rig.removed()) == ((0, [1]) if heals else (1, []))
 
 
 async def test_a_node_that_wakes_to_a_delete_on_a_closed_connection_keeps_the_copy(rig):

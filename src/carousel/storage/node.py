@@ -35,6 +35,7 @@ DRAIN_S = 25.0
 LAST_WORDS_S = 1.0
 LARGE_COPIES_AT_ONCE = 4
 RETRY_S = 1.0
+SILENCE_POLL_S = 0.05
 
 
 async def run(site: Site, name: str, data: Path, journal: Path | None = None) -> None:
@@ -150,7 +151,7 @@ class StorageNode:
     def _receive(self, message: Message) -> None:
         match message:
             case m.Delete(copies, reason, sequence, unless_whole):
-                holds = partial(self._link.is_open, self._link.connection)
+                holds = partial(self._order_holds, self._link.connection)
                 self.buffer.delete(copies, reason, sequence, unless_whole, holds)
             case m.Barrier(token):
                 self._barrier(token)
@@ -176,6 +177,14 @@ class StorageNode:
             case m.DeliverOutputs():
                 wanted = partial(self._is_connection, self._link.connection)
                 self._answer(lambda: self._exporter.deliver(message, wanted))
+
+    def _order_holds(self, connection: int) -> bool:
+        """On an unlink's thread. No close reaches a node that is cut off, so silence is a wait."""
+        while self._link.is_open(connection):
+            if self._link.hears:
+                return True
+            time.sleep(SILENCE_POLL_S)
+        return False
 
     def _is_connection(self, connection: int) -> bool:
         return connection == self._link.connection
