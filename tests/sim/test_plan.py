@@ -1,6 +1,5 @@
 """`carousel plan`: its facts are exact, and its times are near those of a simulation."""
 
-import re
 from dataclasses import replace as with_fields
 from random import Random
 
@@ -52,7 +51,7 @@ def test_each_cartridge_is_read_in_order_of_position(shell):
 def test_few_slots_set_the_pace_and_a_missed_deadline_fails(shell):
     late = shell.campaign("late", ["true"], {"datasets": ["d*"]}, estimate="1 h", deadline=1e9)
     text = shell("plan", late, "--slots", 4, *OFFLINE, status=1)
-    assert re.search(r"in 10\.[4-7] h", text), "ten rounds, and the slowest of the last"
+    assert "in 10.6 h" in text, "ten rounds, and the slowest of the last"
     assert "limited by the slots" in text
     assert "PAST its deadline" in text
 

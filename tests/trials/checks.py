@@ -159,6 +159,10 @@ class Checker(Observer):
             require(not won, "winner refused", f"{attempt}")
             self._refused.add(attempt.attempt)
 
+    def repeating(self) -> set[str]:
+        """The campaigns of which some task has run more than once."""
+        return {name for (name, _), fates in self._fates.items() if fates["started"] > 1}
+
     def heard(self, epoch: int, peer: int, message: Message) -> None:
         self.recalls.heard(epoch, peer, message)
         told = self._told[epoch]
@@ -172,7 +176,8 @@ class Checker(Observer):
 
     def decided(self, epoch: int, ready: Ready, deposed: bool, linked: set[str]) -> None:
         """`linked` are the storage nodes whose connections this leader has not seen end."""
-        self._fences.decided(epoch, ready)
+        if not deposed:  # or nothing excuses its deletes
+            self._fences.decided(epoch, ready)
         self.recalls.decided(epoch, ready, self.clock.now)
         for oversee in self.overseers:
             oversee(epoch, ready, deposed)

@@ -30,4 +30,4 @@ class Fences:
             self._durable[self._books.nodes[record.node]] = self._decided[record.node, record.at]
 
     def cover(self, node: str, copy: int) -> bool:
-        return self._ordered[copy] < self._durable.get(node, (0, 0))
+        return copy in self._ordered and self._ordered[copy] < self._durable.get(node, (0, 0))

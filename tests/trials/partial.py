@@ -146,7 +146,10 @@ class Obstructions:
     def _time_alarm(self, key: object, term: Term, name: str) -> None:
         if self._is_plain(key, term):
             alarms = term.engine.at(self._clock.now).scheduler.figures.status().alarm_details
-            named = any(name == a.subject or f"({name})" in a.message for a in alarms)
+            named = name in [a.subject for a in alarms]
+            if name not in self._nodes.storage:  # one alarm lists all such workers
+                lists = (a.message for a in alarms if a.kind == "node_out_of_reach")
+                named |= any(f"({name})" in message for message in lists)
             require(named, "slow alarm", f"{name}: {alarms}")
             self._council.checker.seen["alarms timed"] += 1
 

@@ -60,15 +60,20 @@ def test_each_fault_by_itself(fault):
     assert reach(range(2), ["joins", "split", "late", "delivered"], [fault])["commits"]
 
 
-def test_a_failover_repeats_no_read_and_no_run():
+@pytest.mark.parametrize("leave", [True, False], ids=["as drawn", "none may step aside"])
+def test_a_failover_repeats_no_read_and_no_run(leave):
+    """Standing aside cancels a campaign's own attempts, with no fault too."""
     for seed in range(10):
         trial = Trial(seed, ["split"], ["failover"])
-        for declared in trial.site.campaigns:  # standing aside cancels attempts, with no fault too
-            force_setattr(declared.spec, "may_step_aside", False)
+        specs = [declared.spec for declared in trial.site.campaigns]
+        for spec in specs:
+            force_setattr(spec, "may_step_aside", spec.may_step_aside and leave)
         seen = trial.run()
+        may_repeat = {spec.name for spec in specs if spec.may_step_aside and seen["ASIDE"]}
         files = {file for c in trial.site.campaigns for inputs in c.inputs for file in inputs}
         assert seen["failover"]
-        assert seen["runs"] == seen["commits"], f"seed {seed}"
+        assert seen["runs"] == seen["commits"] or may_repeat, f"seed {seed}"
+        assert trial.checker.repeating() <= may_repeat, f"seed {seed}"
         assert seen["reads"] == len(files) or len(trial.site.campaigns) > 1, f"seed {seed}"
 
 
