@@ -21,6 +21,7 @@ import time
 from pathlib import Path
 
 import polars as pl
+from msgspec.structs import replace
 
 sys.path.append(str(Path(__file__).parent.parent))
 from bench.fleet import setup, standin
@@ -123,7 +124,7 @@ def watch(options, pids: list[int], coordinators: dict[str, subprocess.Popen]) -
                 "node_files": max(len(os.listdir(f"/proc/{pid}/fd")) for pid in pids),
                 "node_cores": round((sum(map(cpu_s, pids)) - used_s) / took_s / len(pids), 3),
                 "least_up": least_up,
-                "alarms": [alarm[:60] for alarm in alarms[:2]],
+                "alarms": [alarm[:100] for alarm in alarms[:2]],
             }
             print(json.dumps(figures), flush=True)
 
@@ -150,15 +151,20 @@ def measure(options, stack: contextlib.ExitStack) -> None:
         child = SPAWN.Process(target=crowd, args=(numbers, options.slots))
         child.start()
         stack.callback(child.kill)
-    pl.read_parquet(INVENTORY).select("file", task="file").write_parquet("tasks.parquet")
+    tasks = pl.concat([pl.read_parquet(INVENTORY, columns=["file"])] * options.readers)
+    tasks.with_columns(task=pl.int_range(pl.len()).cast(pl.String)).write_parquet("tasks.parquet")
     with Client(CLUSTER, patience_s=120) as client:
         while sum(pool.workers for pool in client.status().pools) < options.workers:
             time.sleep(POLL_S)
-        over = threading.Event()
-        throttler = threading.Thread(target=throttle, args=(pids, options.share, over))
-        throttler.start()
-        stack.callback(throttler.join)
-        stack.callback(over.set)
+        if options.core is None:
+            over = threading.Event()
+            throttler = threading.Thread(target=throttle, args=(pids, options.share, over))
+            throttler.start()
+            stack.callback(throttler.join)
+            stack.callback(over.set)
+        else:
+            for thread in (each for pid in pids for each in os.listdir(f"/proc/{pid}/task")):
+                os.sched_setaffinity(int(thread), [options.core])
         command = ["stand-in", str(options.hold_s)]
         spec = CampaignSpec(name="load", command=command, pools=["stand-in"])
         client.submit((spec, selection.from_task_table(Path("tasks.parquet"))))
@@ -170,17 +176,21 @@ def main() -> None:
     parser.add_argument("folder", type=Path, help="a new one; only the logs stay")
     parser.add_argument("--nodes", type=int, default=6)
     parser.add_argument("--share", type=float, default=0.1, help="of a core, for each node")
+    parser.add_argument("--core", type=int, help="all nodes share it; for loads with many threads")
     parser.add_argument("--workers", type=int, default=100)
     parser.add_argument("--slots", type=int, default=10)
     parser.add_argument("--processes", type=int, default=4, help="that the workers share")
     parser.add_argument("--hold-s", type=float, default=1)
     parser.add_argument("--files", type=int, default=100_000)
+    parser.add_argument("--file-bytes", type=int, default=setup.FILE_BYTES)
+    parser.add_argument("--readers", type=int, default=1, help="tasks for each file")
     parser.add_argument("--cap-files", type=int, default=5_000)
     parser.add_argument("--seconds", type=int, default=60)
     parser.add_argument("--kill-at", type=float, default=float("inf"), help="the leader")
     parser.add_argument("--first-port", type=int, default=7_400)
     options = parser.parse_args()
-    setup.CAP_FILES = options.cap_files
+    setup.CAP_FILES, setup.FILE_BYTES = options.cap_files, options.file_bytes
+    setup.LIBRARY = replace(setup.LIBRARY, size_scale=setup.TRUE_BYTES // options.file_bytes)
     options.folder.mkdir(parents=True)
     os.chdir(options.folder)
     with contextlib.ExitStack() as stack:

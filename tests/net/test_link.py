@@ -1,7 +1,10 @@
 """The link between a node and the leader, over real sockets."""
 
 import asyncio
+import gc
+import weakref
 from contextlib import AsyncExitStack, asynccontextmanager, suppress
+from socket import SHUT_RDWR
 
 import msgspec
 import pytest
@@ -335,3 +338,17 @@ async def test_a_link_comes_back_though_a_probe_took_its_cancellation_for_a_time
         await until(lambda: leader.peers)
         link._disconnect()
         await until(lambda: link.connection == 2)
+
+
+async def test_a_link_that_its_node_has_dropped_is_freed_without_a_search_for_cycles(site):
+    """A leader searches once an hour, and each link has its TLS buffers."""
+    gc.disable()
+    try:
+        async with fake_leader(site) as leader, http.session(site, "worker") as session:
+            socket = await session.ws_connect(site.url(site.coordinator("c1")) + wire.PATH)
+            await socket.receive()
+            (theirs,) = [weakref.ref(c.outbox._socket) for c in leader.hub._connections.values()]
+            socket.get_extra_info("socket").shutdown(SHUT_RDWR)
+            await until(lambda: theirs() is None, 10)
+    finally:
+        gc.enable()

@@ -5,15 +5,22 @@ import ctypes
 import socket
 import struct
 import threading
+from collections import Counter
+from types import SimpleNamespace
 
 import pytest
 
+from carousel.consensus import marks
+from carousel.consensus.frames import Head
+from carousel.consensus.peers import Peers
+from carousel.consensus.rules import Roster
 from carousel.errors import NotFound, Unavailable
+from carousel.net import line
 from carousel.protocol import storage as m
 from carousel.protocol.worker import Input
-from carousel.storage import channel, port_demux, probe, server
+from carousel.storage import channel, pipe, port_demux, probe, server, wire
 from tests.storage.rig import rig_of
-from tests.support.sites import make_site, paused_node, until
+from tests.support.sites import make_site, paused_node, running, until
 
 ABSENT = Input(1, 1, "s1", 1)
 SO_ATTACH_FILTER, BPF_RETURN = 26, 6
@@ -129,3 +136,68 @@ async def test_a_connection_whose_packets_are_lost_is_replaced(rig, dials, ticks
         await lost
     await answered(rig)
     assert len(dials) == 2
+
+
+async def test_a_crowd_of_streams_starts_a_few_in_each_turn_and_those_who_left_cost_nothing(site):
+    turn, starts = 0, Counter()
+
+    async def carry(stream: pipe.Pipe) -> bool:
+        starts[turn] += 1
+        return False
+
+    usher, pairs = port_demux._Usher(site, site.storage("s1"), carry), []
+    with socket.create_server(("127.0.0.1", 0)) as door:
+        for number in range(200):
+            caller = socket.create_connection(door.getsockname())
+            caller.sendall(wire.STREAM_MARK)
+            pairs.append((caller, door.accept()[0]))
+            if number % 4 == 0:
+                caller.close()
+    crowd = asyncio.gather(*(usher.take_stream(theirs) for _, theirs in pairs))
+    while not crowd.done():
+        turn += 1
+        await asyncio.sleep(0)
+    for pair in pairs:
+        for end in pair:
+            end.close()
+    assert all(crowd.result()) and starts.total() == 150 and max(starts.values()) <= 32
+
+
+async def test_a_stream_waits_for_its_handshake_as_long_as_for_its_bytes(rig, dials, monkeypatch):
+    wait = port_demux._bytes_within
+
+    async def late(*arguments):
+        await asyncio.sleep(10 * pipe.CONNECT_S)
+        await wait(*arguments)
+
+    monkeypatch.setattr(pipe, "CONNECT_S", 0.1)
+    monkeypatch.setattr(port_demux, "_bytes_within", late)
+    with pytest.raises(NotFound):
+        await rig.worker.fetch(Input(1, 1, "s1", line.PIECE_BYTES))
+    assert len(dials) == 1
+
+
+async def test_a_witness_that_always_needs_longer_than_it_is_first_given_still_marks(
+    rig, monkeypatch
+):
+    ask, patience = Peers.ask, []
+
+    async def crowded(peers, name, question, timeout_s=2):
+        patience.append(timeout_s)
+        if timeout_s <= 2:
+            clock[0] += timeout_s
+            raise Unavailable("timed out")
+        clock[0] += 2.5
+        return await ask(peers, name, question, timeout_s)
+
+    clock = [0.0]
+    monkeypatch.setattr(marks, "time", SimpleNamespace(monotonic=lambda: clock[0]), raising=False)
+    async with Peers(rig.site) as peers:
+        peers.roster = Roster(["c1"], ["s1"])
+        monkeypatch.setattr(Peers, "ask", crowded)
+        kept = marks.Marks(peers, Head(1, 1, 1, b"", ""), lambda: asyncio.sleep(0))
+        async with running(kept.keep("s1")):
+            for sequence in range(2, 5):
+                kept.move(Head(1, 1, sequence, b"", ""))
+                await until(lambda: kept.enough.is_set() or patience.count(2) > 1)
+    assert patience.count(2) == 1

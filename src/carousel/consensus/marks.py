@@ -2,17 +2,22 @@
 
 import asyncio
 import logging
+import time
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 
+from carousel.backoff import Backoff
 from carousel.consensus.frames import Head
 from carousel.consensus.peers import Peers
-from carousel.consensus.witness import Ask
+from carousel.consensus.witness import Ask, Testimony
 from carousel.errors import CarouselError
 
 log = logging.getLogger(__name__)
 
 RETRY_S = 0.1
+# A call that is given up takes its connection with it, and the next needs longer still. So the
+# patience with a witness is a multiple of what its last call took, answered or not.
+PATIENCE = Backoff(2, 8, factor=3)
 REFRESH_S = 1  # so that a witness that restarts counts again, even while nothing is appended
 
 
@@ -30,6 +35,7 @@ class Marks:
         self._peers, self._head, self._confirm = peers, head, confirm
         self._marked: set[str] = set()  # the witnesses that have `_head`
         self._wakes = {name: asyncio.Event() for name in peers.roster.witnesses}
+        self._took_s = dict.fromkeys(self._wakes, 0.0)
         self.enough = asyncio.Event()
         self._count()
 
@@ -53,7 +59,7 @@ class Marks:
             wake.clear()
             head = self._head
             try:
-                said = await self._peers.ask(name, Ask(mark=head, incarnation=incarnation))
+                said = await self._ask(name, Ask(mark=head, incarnation=incarnation))
                 if said.sealed > head.generation:
                     raise Sealed(f"the witness {name} is sealed for generation {said.sealed}")
                 if said.incarnation != incarnation:
@@ -74,6 +80,13 @@ class Marks:
                 with suppress(TimeoutError):
                     async with asyncio.timeout(REFRESH_S):
                         await wake.wait()
+
+    async def _ask(self, name: str, ask: Ask) -> Testimony:
+        began = time.monotonic()
+        try:
+            return await self._peers.ask(name, ask, PATIENCE.following(self._took_s[name]))
+        finally:
+            self._took_s[name] = time.monotonic() - began
 
     def _count(self) -> None:
         if len(self._marked) >= self._peers.roster.marks_needed:

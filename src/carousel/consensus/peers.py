@@ -25,6 +25,7 @@ log = logging.getLogger(__name__)
 T = TypeVar("T")
 
 ANSWER_TIMEOUT_S = 1.0
+NO_LIMITS = aiohttp.ClientTimeout()  # beside a call's own
 TOUCH_S, RETOUCH_S = 5, 1
 STANDING_PATH = ROUTES_PREFIX + "standing"
 
@@ -139,10 +140,13 @@ class Peers:
         return answers
 
     async def call(self, url: str, body: object, answer: type[T], timeout_s: float | None) -> T:
+        limits = self.session.timeout if timeout_s is None else NO_LIMITS
         try:
             async with (
                 fair_clock.timeout(timeout_s),
-                self.session.post(url, data=msgspec.msgpack.encode(body)) as response,
+                self.session.post(
+                    url, data=msgspec.msgpack.encode(body), timeout=limits
+                ) as response,
             ):
                 await http.check(response)
                 return msgspec.msgpack.decode(await response.read(), type=answer)

@@ -60,6 +60,12 @@ async def readable(connection: socket.socket) -> None:
         loop.remove_reader(connection)
 
 
+def has_hung_up(connection: socket.socket) -> bool:
+    hang_up = select.poll()
+    hang_up.register(connection, select.POLLRDHUP)
+    return bool(hang_up.poll(0))
+
+
 class _AcceptQueue:
     def __init__(self, door: socket.socket, admit: Admit) -> None:
         self._door, self._admit = door, admit
@@ -87,9 +93,7 @@ class _AcceptQueue:
                     self.waiting.popleft().close()
 
     def _show_in(self, connection: socket.socket) -> bool:
-        hang_up = select.poll()
-        hang_up.register(connection, select.POLLRDHUP)
-        if hang_up.poll(0):
+        if has_hung_up(connection):
             connection.close()
             return False
         guest = asyncio.create_task(self._host(connection))

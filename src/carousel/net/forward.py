@@ -27,7 +27,7 @@ async def forward(
     """`leader` is its URL, and `headers` are added to the request."""
     url = URL(leader + request.rel_url.raw_path_qs.removeprefix(wire.THROUGH), encoded=True)
     headers = {n: request.headers[n] for n in _REQUEST_HEADERS if n in request.headers} | headers
-    near = web.WebSocketResponse(max_msg_size=wire.MAX_FRAME_BYTES, compress=False)
+    near = http.WebSocket(max_msg_size=wire.MAX_FRAME_BYTES, compress=False)
     try:
         if near.can_prepare(request):
             return await _link(session, request, near, url, headers)

@@ -58,6 +58,17 @@ class RateLimit:
         self._left -= 1
 
 
+class WebSocket(web.WebSocketResponse):
+    """It is freed when it ends, with its TLS buffers, and not by a later search for cycles."""
+
+    async def write_eof(self, data: bytes = b"") -> None:
+        try:
+            await super().write_eof()
+        finally:
+            if error := self.exception():  # its frames refer to this object
+                error.__traceback__ = error.__context__ = error.__cause__ = None
+
+
 def session(
     site: Site, role: Credential, connect_s: float = CONNECT_TIMEOUT_S
 ) -> aiohttp.ClientSession:

@@ -84,7 +84,7 @@ class Hub:
             raise Unavailable("this coordinator no longer leads")
         if len(self._connections) >= MAX_PEERS:
             raise Unavailable(f"the leader has its limit of {MAX_PEERS} connections")
-        socket = web.WebSocketResponse(max_msg_size=wire.MAX_FRAME_BYTES, compress=False)
+        socket = http.WebSocket(max_msg_size=wire.MAX_FRAME_BYTES, compress=False)
         if not socket.can_prepare(request) or request.transport is None:
             return web.Response(body=self._welcome(), content_type="application/json")
         self._ticker = self._ticker or asyncio.create_task(self._tick())

@@ -172,7 +172,9 @@ class Line:
         proxy: str | None = None,
         preface: bytes = b"",
     ) -> Self:
-        """`preface` goes ahead of the handshake, in the clear."""
+        """`preface` goes ahead of the handshake, in the clear. `timeout_s` is for the machine to
+        answer. The handshake has as long as a transfer, since a busy server makes them in turn.
+        """
         with contextlib.ExitStack() as on_failure:
             connection = on_failure.enter_context(proxies.connect(host, port, timeout_s, proxy))
             connection.sendall(preface)
@@ -180,9 +182,7 @@ class Line:
             if line._tls:
                 _insist_on(host, line._tls)
                 line._tls.set_connect_state()
-                line.settimeout(timeout_s)
                 line._patiently(line._tls.do_handshake)
-                line.settimeout(TIMEOUT_S)
             on_failure.pop_all()
         return line
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import resource
 import socket
 from collections.abc import Awaitable, Callable
 
@@ -15,7 +16,9 @@ from carousel.storage.pipe import Pipe
 
 FIRST_BYTE_S = 10.0
 IDLE_S = 20.0  # clients keep a connection for less
-MAX_STREAMS = 2_000  # one more is hung up on, and its client tries again
+MAX_STREAMS = 12_000  # connections; one more is hung up on, and its client tries again
+DESCRIPTORS_A_STREAM = 3  # it has two, and others need some
+STARTS_A_TURN = 16
 
 Carry = Callable[[Pipe], Awaitable[bool]]  # one transfer; true if another may follow
 
@@ -35,6 +38,9 @@ class _Usher:
     def __init__(self, site: Site, listener: Listener, carry: Carry) -> None:
         self._carry = carry
         self._streams = 0
+        descriptors, _ = resource.getrlimit(resource.RLIMIT_NOFILE)
+        self._most_streams = min(MAX_STREAMS, descriptors // DESCRIPTORS_A_STREAM)
+        self._starts = asyncio.Semaphore(STARTS_A_TURN)
         self._tls = None
         if security.server_ssl(site, listener.name):  # which names what is wrong with the files
             identity = security.node_files(site, listener.name)
@@ -44,19 +50,30 @@ class _Usher:
         await _bytes_within(FIRST_BYTE_S, connection)
         if connection.recv(1, socket.MSG_PEEK) != wire.STREAM_MARK:
             return False
-        if self._streams < MAX_STREAMS:
+        if self._streams < self._most_streams:
             connection.recv(1)
-            await self._stream(connection)
+            self._streams += 1
+            try:
+                if await self._await_turn(connection):
+                    await self._stream(connection)
+            finally:
+                self._streams -= 1
         return True
 
     async def _stream(self, connection: socket.socket) -> None:
         line = Line.accept(connection.dup(), self._tls)
-        self._streams += 1
-        try:
-            with contextlib.closing(Pipe(line, "the client")) as pipe:
-                # Idle connections must leave room for others.
-                while await self._carry(pipe) and self._streams < MAX_STREAMS / 2:
-                    await _bytes_within(IDLE_S, connection)
-                    connection.setblocking(True)  # uvloop unblocks what it watches
-        finally:
-            self._streams -= 1
+        with contextlib.closing(Pipe(line, "the client")) as pipe:
+            # Idle connections must leave room for others.
+            while await self._carry(pipe) and self._streams < self._most_streams / 2:
+                await _bytes_within(IDLE_S, connection)
+                if not await self._await_turn(connection):
+                    return
+                connection.setblocking(True)  # uvloop unblocks what it watches
+
+    async def _await_turn(self, connection: socket.socket) -> bool:
+        """Only a few streams start in a turn of the loop, so that a crowd of them keeps no other
+        caller waiting. The rest cost nothing meanwhile. False if the client has left.
+        """
+        await self._starts.acquire()
+        asyncio.get_running_loop().call_soon(self._starts.release)
+        return not accept_queue.has_hung_up(connection)
