@@ -3,11 +3,12 @@
 import asyncio
 import os
 import signal
+import sys
 
 import pytest
 
 from carousel.errors import NotFound
-from carousel.worker import processes
+from carousel.worker import processes, spares
 from carousel.worker.job import NoResult
 from tests.support.payloads import alive
 from tests.support.sites import until
@@ -84,6 +85,40 @@ async def test_a_keeper_is_used_again_and_gathers_no_descriptors(bench, lasting)
     assert os.listdir(f"/proc/{keeper}/fd") == descriptors
     assert (await bench.fail("false")).log_tail == ""
     assert await keeper_of(bench) != keeper
+
+
+@pytest.mark.parametrize(
+    ("change", "show"),
+    [
+        ("renice -n 19 -p $PPID", "nice"),
+        ("prlimit --pid $PPID --nofile=99", "ulimit -n"),
+        (f"taskset -pc {min(os.sched_getaffinity(0))} $PPID", "grep Cpus_ /proc/self/status"),
+        ("chrt --idle -p 0 $PPID", "chrt -p $$ | cut -d: -f2"),
+        ("ionice -c 3 -p $PPID", "ionice"),
+        ("echo 1 > /proc/$PPID/coredump_filter", "cat /proc/self/coredump_filter"),
+    ],
+)
+async def test_what_a_command_does_to_its_parent_is_not_inherited(bench, lasting, change, show):
+    before = await bench.run("sh", "-c", show, ">", "x")
+    await keeper_of(bench, f"({change}) >&2")
+    assert await bench.run("sh", "-c", show, ">", "x") == before
+
+
+@pytest.mark.parametrize(
+    "change",
+    ["os.setxattr(path, 'user.mark', b'x')", pytest.param("os.chown(path, 7, 7)", marks=as_root)],
+)
+async def test_a_spent_input_that_was_marked_is_not_written_over(bench, monkeypatch, change):
+    monkeypatch.setattr(spares, "LEAST_BYTES", 1)
+    monkeypatch.setattr(spares, "KEEP_S", 600)
+
+    def python(code):
+        script = f"import os, sys; path = sys.argv[1]; print({code})"
+        return bench.run(sys.executable, "-c", script, "{input}", ">", "x")
+
+    before = await python(show := "os.listxattr(path), os.stat(path)[4:6]")
+    await python(change)
+    assert await python(show) == before
 
 
 async def test_an_idle_keeper_leaves(bench, monkeypatch):

@@ -30,13 +30,14 @@ class Calls(NamedTuple):
     wait4: int
     waitid: int
     exit_group: int
+    ioprio_get: int
     pidfd_send_signal: int = 424
 
 
 CALLS = {
-    "x86_64": Calls(0xC000_003E, 317, 62, 157, 128, 289, 0, 59, 61, 247, 231),
-    "aarch64": Calls(0xC000_00B7, 277, 129, 167, 137, 74, 63, 221, 260, 95, 94),
-    "ppc64le": Calls(0xC000_0015, 358, 37, 171, 176, 313, 3, 11, 114, 272, 234),
+    "x86_64": Calls(0xC000_003E, 317, 62, 157, 128, 289, 0, 59, 61, 247, 231, 252),
+    "aarch64": Calls(0xC000_00B7, 277, 129, 167, 137, 74, 63, 221, 260, 95, 94, 31),
+    "ppc64le": Calls(0xC000_0015, 358, 37, 171, 176, 313, 3, 11, 114, 272, 234, 274),
 }.get(os.uname().machine, Calls(*[-1] * len(Calls._fields)))
 
 _libc = ctypes.CDLL(None, use_errno=True)

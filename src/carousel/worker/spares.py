@@ -4,6 +4,8 @@ Most of what a file costs the kernel is getting its pages and giving them back, 
 """
 
 import asyncio
+import contextlib
+import os
 import shutil
 import stat
 from collections.abc import Callable
@@ -16,12 +18,13 @@ ROOM_FACTOR = 4  # a spare is kept only if the disk has so many times its size f
 
 def set_aside(spent: Path, like: Path, spare: Path) -> int:
     """It blocks. Returns the size, or 0 if the file is of no use: a command may have linked it into
-    its output, or put anything in its place. `like` is another file that the worker made.
+    its output, marked it, or put anything in its place. `like` is another file that the worker
+    made.
     """
     try:
-        info, usual = spent.lstat(), like.lstat()
+        info = spent.lstat()
         ours = stat.S_ISREG(info.st_mode) and info.st_nlink == 1 and spent.resolve() == spent
-        if not ours or info.st_size < LEAST_BYTES or info.st_mode != usual.st_mode:
+        if not ours or info.st_size < LEAST_BYTES or _marks(spent) != _marks(like):
             return 0
         if shutil.disk_usage(spent).free < ROOM_FACTOR * info.st_size:
             return 0
@@ -30,6 +33,14 @@ def set_aside(spent: Path, like: Path, spare: Path) -> int:
     except OSError:
         return 0
     return info.st_size
+
+
+def _marks(path: Path) -> list[object]:
+    """What stays with a file that is written over. Some file systems have no attributes."""
+    marks: list[object] = [(info := path.lstat()).st_mode, info.st_uid, info.st_gid]
+    with contextlib.suppress(OSError):
+        marks += ((name, os.getxattr(path, name)) for name in sorted(os.listxattr(path)))
+    return marks
 
 
 class Spares:

@@ -22,7 +22,7 @@ import time
 from collections.abc import Iterator
 from typing import Any, NoReturn
 
-from carousel.worker import tracer, wait_watcher
+from carousel.worker import heritage, tracer, wait_watcher
 from carousel.worker.log import Log
 
 LOG_TAIL_BYTES = 4_096
@@ -325,8 +325,8 @@ def _identities(paths: list[str]) -> dict[str, tuple[int, int] | None]:
 
 
 def _answers(channel: socket.socket) -> Iterator[dict[str, Any]]:
-    """A keeper takes another order only while it is as good as new: no mount has changed, and
-    what is to be hidden is what it has hidden.
+    """A keeper takes another order only while it is as good as new: no mount has changed, nor
+    any setting that a command would inherit, and what is to be hidden is what it has hidden.
     """
     woken = _adopt_orphans()
     if not (order := _next_order(channel)):
@@ -337,7 +337,7 @@ def _answers(channel: socket.socket) -> Iterator[dict[str, Any]]:
     except OSError as error:
         yield {"errno": CANNOT_HIDE, "tail": str(error)}
         return
-    hidden, changes = _identities(order["hidden"]), select.poll()
+    as_new, changes = (_identities(order["hidden"]), heritage.settings()), select.poll()
     changes.register(mounts := os.open("/proc/self/mounts", os.O_RDONLY), select.POLLPRI)
     while True:
         answer = _watch(order, channel, woken)
@@ -346,7 +346,7 @@ def _answers(channel: socket.socket) -> Iterator[dict[str, Any]]:
         yield answer
         if not (order := _next_order(channel)):
             return
-        if changes.poll(0) or _identities(order["hidden"]) != hidden:
+        if changes.poll(0) or (_identities(order["hidden"]), heritage.settings()) != as_new:
             yield {"declined": True, "tail": ""}
             return
         with contextlib.suppress(BlockingIOError):  # signals from before this command's time
