@@ -19,10 +19,11 @@ from carousel.net import fair_clock
 from carousel.protocol.storage import is_most
 
 ECHO_PATH, RIVAL_PATH = ROUTES_PREFIX + "echo", ROUTES_PREFIX + "rival"
-ECHO = bytes(2**16)
+ECHO = bytes(2**18)
 LATE_WRITE_S = 0.15  # a write to the log that takes longer starts a trial
-SLOW_ECHO_S, QUICK_ECHO_S = 0.5, 0.15
-ECHOES = 3  # in a row must be slow
+PATROL_S = 3  # so does any other after so long: small writes slip through a link that is too slow
+SLOW_ECHO_S, QUICK_ECHO_S = 0.6, 0.15
+ECHOES = 3  # in a row must be slow, and a rival's quick
 WRITES, WRITE_GAP_S, SLOW_WRITES_S = 5, 0.05, 1.75  # a disk is slow if they take longer in all
 RIVAL_TIMEOUT_S = 3
 PAUSE_S = 1  # after a trial that has found nothing
@@ -36,13 +37,13 @@ class Fitness:
         self._thread = ThreadPoolExecutor(1, "probe")
         self._others = [other for other in peers.roster.coordinators if other != name]
         self._name = name
-        self._late = asyncio.Event()
+        self._late, self._tried_at = asyncio.Event(), time.monotonic()
 
     def routes(self) -> list[web.RouteDef]:
         return [procedure(ECHO_PATH, bytes, _echo), procedure(RIVAL_PATH, str, self._is_quick)]
 
     def wrote(self, seconds: float) -> None:
-        if seconds > LATE_WRITE_S:
+        if seconds > LATE_WRITE_S or time.monotonic() > self._tried_at + PATROL_S:
             self._late.set()
 
     async def until_outdone(self) -> str:
@@ -50,6 +51,7 @@ class Fitness:
         while True:
             self._late.clear()
             await self._late.wait()
+            self._tried_at = time.monotonic()
             if await self._is_slow():
                 verdicts, _ = await poll(self._others, self._ask)
                 if rivals := [name for name, is_quick in verdicts.items() if is_quick]:
@@ -77,8 +79,10 @@ class Fitness:
 
     async def _is_quick(self, leader: str) -> bool:
         others = [name for name in self._others if name != leader]
-        reaches = is_most(await self._echoes(others, QUICK_ECHO_S), len(others))
-        return reaches and await self._writes(1, QUICK_ECHO_S)
+        for _ in range(ECHOES):
+            if not is_most(await self._echoes(others, QUICK_ECHO_S), len(others)):
+                return False
+        return await self._writes(1, QUICK_ECHO_S)
 
     async def _writes(self, count: int, timeout_s: float) -> bool:
         """Whether its disk answers in time. One that is full or broken is found elsewhere."""
@@ -107,11 +111,7 @@ async def _echo(data: bytes) -> bytes:
 
 async def _is_busy() -> bool:
     """A loop that waits for its disk is not."""
-
-    def spent_s() -> float:
-        return time.process_time() + time.monotonic() - fair_clock.now()
-
-    began = spent_s()
+    began = fair_clock.spent_s()
     for _ in range(TURNS):
         await asyncio.sleep(0)
-    return spent_s() - began > TURNS * BUSY_LOOP_S
+    return fair_clock.spent_s() - began > TURNS * BUSY_LOOP_S

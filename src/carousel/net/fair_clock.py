@@ -40,6 +40,11 @@ def _queued_s() -> float:
     return _last.queued_s
 
 
+def spent_s() -> float:
+    """For how long the process has used a processor, and this thread has waited for one."""
+    return time.process_time() + time.monotonic() - now()
+
+
 class Ticks:
     """For a timer whose ticks measure a peer's silence: which of them count."""
 

@@ -196,6 +196,10 @@ class Line:
         for option in (socket.SO_RCVTIMEO, socket.SO_SNDTIMEO):
             self._socket.setsockopt(socket.SOL_SOCKET, option, tick)
 
+    @property
+    def connection(self) -> socket.socket:
+        return self._socket
+
     def fileno(self) -> int:
         return self._socket.fileno()
 

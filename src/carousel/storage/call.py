@@ -79,6 +79,11 @@ class Call:
             self.pipe.announce_piece(0)
         return self._reply()
 
+    def lap(self, size_bytes: int) -> None:
+        self.ask(wire.Lap(size_bytes))
+        self.pipe.send_filler(size_bytes)
+        self.pipe.receive_file(size_bytes, len)
+
     def _send_files(self, paths: Sequence[Path], left_bytes: int) -> bool:
         """False if they are more than was declared."""
         for path in paths:

@@ -53,6 +53,7 @@ from carousel.storage.channel import DIAL_S, Channel
 from carousel.storage.lookout import Lookout
 from carousel.storage.patience import Patience
 from carousel.storage.pull import SourceBroke
+from carousel.storage.race import Races
 from carousel.storage.wire import SMALL_BYTES
 
 __all__ = ["SMALL_BYTES", "Source", "SourceBroke", "StorageClient", "Stored"]
@@ -102,7 +103,8 @@ class StorageClient:
         self._shunned_until: dict[str, float] = {}
         self._storing: dict[int, tuple[float, list[str], list[asyncio.Future[wire.Reply]]]] = {}
         self._patience = Patience()
-        self.lookout = Lookout(lambda node: self._channel(node).probe())
+        races = Races(self._is_busy, self._lap)
+        self.lookout = Lookout(lambda node: self._channel(node).probe(), races.loses)
         self._quiet_until = 0.0
         # Each is called with an output and its size, again and again while it waits for room.
         self.on_cramped: list[Callable[[OutputKey, int], None]] = []
@@ -350,6 +352,13 @@ class StorageClient:
         reply = self._channel(node).ask(request)
         self.lookout.watch(node, reply.done)
         return reply
+
+    async def _is_busy(self, node: str) -> bool:
+        return (await self._channel(node).ask(wire.IsBusy())).busy
+
+    async def _lap(self, node: str, size_bytes: int) -> None:
+        async with self._caller.call(node, self._url(node)) as call:
+            await call.run(partial(call.lap, size_bytes))
 
     @contextlib.contextmanager
     def _watched(self, node: str) -> Iterator[None]:

@@ -2,18 +2,21 @@
 
 A late call proves nothing, since it may only be large. So it starts probes, which are all alike,
 and a node is faulted once several in a row fail or take far longer than other nodes' do.
-A caller's own disk is probed and judged alike.
+A caller's own disk is probed and judged alike. A probe is too small to show every slow node, so a
+late call also starts races, and a node is faulted too once it has lost several in a row.
 """
 
 import asyncio
+import contextlib
 import math
 import random
 import statistics
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import dataclass, field
 
 from msgspec.structs import replace
 
+from carousel.backoff import Backoff
 from carousel.errors import CarouselError
 from carousel.net import fair_clock
 from carousel.protocol.storage import OUTPUT_COPIES, Complaints, Directory, is_most
@@ -28,7 +31,11 @@ FAULTED_GAP_TICKS, SOUND_GAP_TICKS = 2, 6  # between probes; while in doubt, one
 PATROL_TICKS = 2
 CUT_OFF_TICKS = 6  # with no answer from most nodes for so long, a patrol owns up to that
 OWN_DISK = ""  # in place of a node's name
-CONTROLS = 2  # other nodes that are probed beside one that has missed
+CONTROLS = 2  # other nodes that are probed beside one that has missed, or run beside one
+LOSSES_TO_FAULT, WINS_TO_CLEAR = 3, 2  # of races
+RACE_GAP_TICKS = Backoff(16, 128)  # it grows while a node is late again and again, and runs well
+
+Race = Callable[[str, Sequence[str]], Awaitable[bool | None]]  # as `Races.loses`
 
 
 @dataclass(slots=True)
@@ -43,17 +50,26 @@ class _Node:
     misses: int = 0  # in a row
     passes: int = 0
     faulted: bool = False
+    race: asyncio.Task[None] | None = None
+    race_at: float = 0  # the earliest tick for the next
+    race_gap_ticks: float = 0
+    upsets: int = 0  # races in a row that have gone against `outrun`
+    outrun: bool = False
+
+    def stop(self) -> None:
+        for task in [*self.probes, *filter(None, [self.race])]:
+            task.cancel()
 
 
 class Lookout:
     """It works only while it has `watchers`. They are called when `complaints` changes."""
 
-    def __init__(self, probe: Callable[[str], Awaitable[None]]) -> None:
+    def __init__(self, probe: Callable[[str], Awaitable[None]], race: Race) -> None:
         self.watchers: list[Callable[[], None]] = []
         self.complaints = Complaints([])
         self.patrols = False  # it probes the nodes in turn, so that a fault of an idle one is seen
         self.probe_own_disk: Callable[[], Awaitable[None]] | None = None
-        self._probe, self._own_disk = probe, _Node()
+        self._probe, self._race, self._own_disk = probe, race, _Node()
         self._directory = Directory([])
         self._nodes: dict[str, _Node] = {}
         self._ticks, self._fair = 0, fair_clock.Ticks(TICK_S)
@@ -63,14 +79,12 @@ class Lookout:
         if self._timer:
             self._timer.cancel()
         for node in (*self._nodes.values(), self._own_disk):
-            for probe in node.probes:
-                probe.cancel()
+            node.stop()
 
     def hear(self, directory: Directory) -> None:
         self._directory = directory
         for name in self._nodes.keys() - {address.name for address in directory.nodes}:
-            for probe in self._nodes.pop(name).probes:
-                probe.cancel()
+            self._nodes.pop(name).stop()
         for address in directory.nodes:
             self._nodes.setdefault(address.name, _Node())
         self._keep_ticking()
@@ -126,16 +140,21 @@ class Lookout:
     def _faulted(self) -> list[str]:
         """A complaint of most is held against no node, and a standby may be ready to do better."""
         nodes, before = self._nodes.items(), self._ticks - CUT_OFF_TICKS
+        faulted = [name for name, node in nodes if node.faulted or node.outrun]
         if self.patrols:
-            late = [name for name, node in nodes if node.faulted or node.unanswered_since <= before]
+            late = [n for n, node in nodes if n in faulted or node.unanswered_since <= before]
             if is_most(len(late), len(nodes)):
                 return late
-        return [name for name, node in nodes if node.faulted]
+        return faulted
 
     def _review(self, name: str, node: _Node, doubted: bool) -> None:
         if node.call_is_done and node.call_is_done():
             node.call_is_done = None
         late = node.call_is_done and self._ticks - node.call_began >= LATE_CALL_TICKS
+        probed_since = min(node.probes.values(), default=self._ticks)
+        lags = late or self._ticks - probed_since >= LATE_CALL_TICKS or (doubted and self.patrols)
+        if (lags or node.upsets or node.outrun) and node is not self._own_disk:
+            self._start_race(name, node)
         if node.probes:
             self._judge_probes(name, node)
         if node.faulted:
@@ -195,3 +214,26 @@ class Lookout:
             others = [other for other in self._nodes if other != name]
             for other in random.sample(others, min(CONTROLS, len(others))):
                 self.worry(other)
+
+    def _start_race(self, name: str, node: _Node) -> None:
+        if node.race or self._ticks < node.race_at:
+            return
+        sound = (a.name for a in self.view().nodes if a.accepting and not a.doubted)
+        if others := [other for other in sound if other != name]:
+            controls = random.sample(others, min(CONTROLS, len(others)))
+            node.race = asyncio.create_task(self._run_race(name, node, controls))
+        else:
+            node.outrun, node.upsets = False, 0
+
+    async def _run_race(self, name: str, node: _Node, controls: list[str]) -> None:
+        gap_ticks, again = RACE_GAP_TICKS.first_s, self._ticks < node.race_at + node.race_gap_ticks
+        with contextlib.suppress(CarouselError):  # failures are for the probes to judge
+            lost = await self._race(name, controls)
+            node.upsets = node.upsets + 1 if bool(lost) != node.outrun else 0
+            if node.upsets >= (WINS_TO_CLEAR if node.outrun else LOSSES_TO_FAULT):
+                node.outrun, node.upsets = not node.outrun, 0
+            elif node.upsets:
+                gap_ticks = 0
+            elif lost is False and again:
+                gap_ticks = RACE_GAP_TICKS.following(node.race_gap_ticks)
+        node.race, node.race_at, node.race_gap_ticks = None, self._ticks + gap_ticks, gap_ticks

@@ -28,6 +28,7 @@ LINGER_S, LINGER_STEPS = 0.5, 25
 MAX_THREADS = 4_096
 
 _LENGTH = struct.Struct("<q")
+_FILLER = memoryview(bytes(1 << 18))
 # Not the loop's own few threads, which calls to one silent node could all take up.
 _threads = ThreadPoolExecutor(MAX_THREADS, "pipe")
 
@@ -108,6 +109,10 @@ class Pipe:
         """An upload is pieces, each after its length, and an empty one is its end."""
         self.announce_piece(len(data))
         self._send(data)
+
+    def send_filler(self, size_bytes: int) -> None:
+        for left_bytes in range(size_bytes, 0, -len(_FILLER)):
+            self._send(_FILLER[:left_bytes])
 
     def announce_piece(self, size_bytes: int) -> None:
         self._send(_LENGTH.pack(size_bytes))

@@ -23,6 +23,7 @@ from carousel.net.line import RECORD_BYTES, Broken, Line, Tls, piece
 from carousel.protocol.base import NO_CHECKSUM
 from carousel.storage import wire
 from carousel.storage.buffer import Buffer
+from carousel.storage.meter import Meter
 from carousel.storage.pipe import Pipe
 
 CONNECT_S = 30.0
@@ -61,8 +62,8 @@ class _Place(NamedTuple):
 
 
 class Puller:
-    def __init__(self, buffer: Buffer) -> None:
-        self._buffer = buffer
+    def __init__(self, buffer: Buffer, meter: Meter) -> None:
+        self._buffer, self._meter = buffer, meter
         self._trusts: dict[bytes, Tls] = {}
         self._idle: dict[_Place, list[tuple[float, Pipe]]] = {}
         self._sweeping: asyncio.TimerHandle | None = None
@@ -89,8 +90,9 @@ class Puller:
             raise NotFound("the storage node has not been told whom to trust")
         place, pipe, answer = await self._open(order, self._trusts[order.trust])
 
-        def pour(sink: streams.Sink) -> int:
-            return _pour(pipe.line, answer, order, sink)
+        async def pour(sink: streams.Sink) -> int:
+            with self._meter.counting(pipe.line.connection):
+                return await pipe.run(lambda: _pour(pipe.line, answer, order, sink))
 
         try:
             if answer.length not in (None, order.size):
@@ -98,9 +100,7 @@ class Puller:
             adler32 = order.adler32
             if adler32 == NO_CHECKSUM:
                 adler32 = adler32_in(answer.headers.get_all("Digest", []))
-            await self._buffer.receive(
-                order.copy, order.file, order.size, adler32, lambda s: pipe.run(lambda: pour(s))
-            )
+            await self._buffer.receive(order.copy, order.file, order.size, adler32, pour)
         except BaseException:
             pipe.close()
             raise

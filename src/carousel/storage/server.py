@@ -21,6 +21,7 @@ from carousel.errors import (
     CarouselError,
     Forbidden,
     NotFound,
+    TooFast,
     Unavailable,
     VersionMismatch,
 )
@@ -29,6 +30,7 @@ from carousel.protocol.storage import OutputKey
 from carousel.storage import disk, probe, wire
 from carousel.storage.buffer import Buffer
 from carousel.storage.channel import Outbox
+from carousel.storage.meter import Meter
 from carousel.storage.output_index import Output
 from carousel.storage.outputs import Outputs
 from carousel.storage.pipe import Pipe
@@ -42,6 +44,7 @@ OPENING_S = 10.0
 SIGN_OF_LIFE_S = 5.0
 MAX_LOOKUPS = 256  # of outputs, at once on one connection
 MAX_DOWNLOADS = 128  # at once; more wait their turn
+RACES_PER_S = 3  # with workers; the rest are told that the node is busy
 DRAIN_POLL_S = 0.02
 MAX_ID = 2**63 - 1
 
@@ -51,7 +54,7 @@ _MAY_ASK: dict[Role, tuple[type, ...]] = {
     "worker": (wire.GetCopy, wire.CheckCopy, wire.PutOutput, wire.GetOutput, wire.CheckOutput),
     "operator": (wire.GetOutput, wire.CheckOutput),
 }
-_ALL_MAY_ASK = (wire.Probe, wire.Ping)
+_ALL_MAY_ASK = (wire.Probe, wire.IsBusy, wire.Lap, wire.Ping)
 _WITNESS_ROLES: tuple[Role, ...] = ("node",)
 
 
@@ -71,7 +74,8 @@ class Server:
     ) -> None:
         self._roles, self._readers = security.roles_by_digest(site), readers
         self._buffer, self._outputs, self._probes = buffer, outputs, probes
-        self._puller = Puller(buffer)
+        self._meter, self._races = Meter(), http.RateLimit("races", RACES_PER_S)
+        self._puller = Puller(buffer, self._meter)
         self._receipt = wire.Reply(incarnation=incarnation)
         self._stopping = False
         self._streams = 0
@@ -114,15 +118,12 @@ class Server:
             raise BadInput(f"{wire.BATCH_PATH} is a WebSocket")
         outbox = Outbox()
         self._transports.add(transport)
+        connection = transport.get_extra_info("socket")
         pump = asyncio.create_task(outbox.pump(socket))
         try:
             await socket.prepare(request)
-            async for frame in socket:
-                if frame.type is not aiohttp.WSMsgType.BINARY:
-                    break
-                if request[http.IDENTITY].person:  # a revocation ends open connections too
-                    self._readers.identify(request.headers["Authorization"].removeprefix("Bearer "))
-                await self._batch(wire.decode_requests(frame.data), request[http.ROLE], outbox)
+            with self._meter.counting(connection):
+                await self._read(socket, request, outbox)
         except (msgspec.DecodeError, ConnectionError, Forbidden, Unavailable):
             transport.close()
         finally:
@@ -130,6 +131,16 @@ class Server:
             self._transports.discard(transport)
         # aiohttp logs a traceback for a socket whose caller gave up during the handshake.
         return socket if socket.prepared else web.Response(status=Unavailable.http_status)
+
+    async def _read(
+        self, socket: web.WebSocketResponse, request: web.Request, outbox: Outbox
+    ) -> None:
+        async for frame in socket:
+            if frame.type is not aiohttp.WSMsgType.BINARY:
+                break
+            if request[http.IDENTITY].person:  # a revocation ends open connections too
+                self._readers.identify(request.headers["Authorization"].removeprefix("Bearer "))
+            await self._batch(wire.decode_requests(frame.data), request[http.ROLE], outbox)
 
     async def _batch(
         self, requests: list[tuple[int, wire.Request]], role: Role, outbox: Outbox
@@ -140,6 +151,9 @@ class Server:
                 self._vet(request, role)
                 if isinstance(request, wire.GetOutput):
                     lookups.append((number, request))
+                elif isinstance(request, wire.IsBusy):
+                    measured = partial(self._measured, number, role, outbox)
+                    self._meter.is_busy().add_done_callback(measured)
                 else:
                     self._answer(number, request, outbox)
             except CarouselError as error:
@@ -180,6 +194,15 @@ class Server:
     def _probed(self, number: int, outbox: Outbox, error: CarouselError | None) -> None:
         outbox.add(number, _refusal(error) if error else wire.Reply(self._probes.answer()))
 
+    def _measured(self, number: int, role: Role, outbox: Outbox, found: asyncio.Task[bool]) -> None:
+        busy = found.cancelled() or found.result()
+        try:
+            if not busy and role != "node":  # the tape service's word counts alone
+                self._races.take()
+        except TooFast:
+            busy = True
+        outbox.add(number, wire.Reply(busy=busy))
+
     def _stored(self, number: int, outbox: Outbox, error: CarouselError | None) -> None:
         outbox.add(number, _refusal(error) if error else self._receipt)
 
@@ -195,7 +218,11 @@ class Server:
                 return False
             self._streams += 1
             try:
-                await self._stream(pipe, request)
+                if isinstance(request, wire.Lap):  # which is no work of the node's
+                    await self._lap(pipe, request.size)
+                else:
+                    with self._meter.counting(pipe.line.connection):
+                        await self._stream(pipe, request)
                 return True
             except CarouselError as error:
                 await _reply(pipe, _refusal(error))
@@ -243,6 +270,18 @@ class Server:
                     await self._download(pipe, request)
                 finally:
                     self._downloads.release()
+
+    async def _lap(self, pipe: Pipe, size_bytes: int) -> None:
+        def run() -> None:
+            pipe.send(self._receipt)
+            pipe.receive_file(size_bytes, len)
+            pipe.send_filler(size_bytes)
+
+        written: asyncio.Queue[CarouselError | None] = asyncio.Queue()
+        self._probes.after_a_write(written.put_nowait)
+        if error := await _busy(pipe, written.get()):
+            raise error
+        await pipe.run(run)
 
     async def _pull(self, order: wire.PullCopy) -> wire.Reply:
         try:

@@ -16,6 +16,7 @@ SMALL_BYTES = 64 * 1024  # up to this, a copy or an output travels inside a batc
 FRAME_BYTES = 1024 * 1024  # a batch is sent once it holds this much
 MAX_FRAME_BYTES = 4 * FRAME_BYTES
 ITEM_BYTES = 256  # what a request or a reply weighs in a batch, beside its data
+MAX_LAP_BYTES = 8 << 20
 
 BATCH_PATH = "/v1/transfers"
 STREAM_MARK = b"\0"  # neither HTTP nor TLS begins with it
@@ -100,12 +101,22 @@ class Probe(_Request):
     data: bytes
 
 
+class IsBusy(_Request):
+    """See meter.py. The reply's `busy` says."""
+
+
+class Lap(_Request):
+    """See race.py. After the reply, so many bytes go to the node, and as many come back."""
+
+    size: Annotated[int, msgspec.Meta(ge=0, le=MAX_LAP_BYTES)]
+
+
 class Ping(_Request):
     """Answered as soon as it is read, and so after all earlier requests have been."""
 
 
-Request = PutCopy | Trust | GetCopy | PutOutput | GetOutput | Probe | Ping
-StreamRequest = PullCopy | GetCopy | PutOutput | GetOutput | CheckCopy | CheckOutput
+Request = PutCopy | Trust | GetCopy | PutOutput | GetOutput | Probe | IsBusy | Ping
+StreamRequest = PullCopy | GetCopy | PutOutput | GetOutput | CheckCopy | CheckOutput | Lap
 
 
 class Opening(msgspec.Struct, array_like=True):
