@@ -35,7 +35,6 @@ class Cost:
     reread_elsewhere: int  # of those, with neither copy on a node that was struck
     condemned: list[str]  # storage nodes that were not struck, and were given up
     epochs: int
-    idle: bool  # each victim is a follower that was cut off from callers, who need only the leader
 
     @property
     def name(self) -> str:
@@ -60,7 +59,7 @@ class Cost:
             return
         if slowed:
             yield f"{self.pace:.0%} of the usual pace"
-        quiet = self.idle or all(map(_quiet, self.faults))
+        quiet = all(map(_quiet, self.faults))
         if self.seconds > ALARM_S < self.alarm_s and (slowed or not quiet):
             yield "no alarm named it in time"
 
@@ -79,16 +78,6 @@ def _quiet(fault: Fault) -> bool:
     unused = fault.fault == "storage" and fault.how in HARMLESS
     unused |= fault.fault == "tape" and fault.how == "hang"  # the simulated library writes nothing
     return unused or fault.how.startswith("slow-") or fault.how == "failovers"
-
-
-def _is_idle_follower(h: History, fault: Fault) -> bool:
-    said = [
-        r
-        for r in h.between("member", fault.start - BEFORE_S, fault.start)
-        if r["node"] == fault.node
-    ]
-    callers = fault.how.partition("-")[2] in ("worker", "tape", "clients")
-    return callers and bool(said) and said[-1]["role"] == "follower"
 
 
 def costs(h: History) -> list[Cost]:
@@ -132,7 +121,6 @@ def _cost(h: History, faults: list[Fault], usual: float) -> Cost:
         sum(map(struck.isdisjoint, again)),
         sorted({node for row in statuses for node in row["given_up"]} - struck),
         len({row["epoch"] for row in statuses}),
-        all(_is_idle_follower(h, fault) for fault in faults),
     )
 
 

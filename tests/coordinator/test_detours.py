@@ -75,6 +75,43 @@ async def test_a_worker_links_through_a_follower_is_named_and_goes_home(carousel
         assert not await is_named()
 
 
+@pytest.fixture
+def follower(carousel, unreachable) -> str:
+    """It is the one that this process cannot reach."""
+    leader = leader_of(carousel)
+    node = next(node for node in carousel.site.cluster.coordinator if node.name != leader)
+    unreachable.clear()
+    unreachable.add(carousel.site.url(node))
+    return node.name
+
+
+def test_a_client_names_a_follower_that_it_cannot_reach(carousel, unreachable, follower):
+    with Client(carousel.site) as client:
+        alarms = [a for a in client.status().alarm_details if "by this client" in a.message]
+    assert [(a.kind, a.subject) for a in alarms] == [("node_out_of_reach", follower)]
+    unreachable.clear()
+    with Client(carousel.site) as client:
+        assert not any("this client" in alarm for alarm in client.status().alarms)
+
+
+async def test_the_leader_names_a_follower_that_a_worker_cannot_reach(
+    carousel, unreachable, follower
+):
+    async def named() -> list[str]:
+        alarms = (await asyncio.to_thread(carousel.json, "status"))["alarm_details"]
+        return [alarm["subject"] for alarm in alarms if "cut-host" in alarm["message"]]
+
+    hello = WorkerHello("cut", "cut-host", "default", 0, Resources(), [])
+    link = LeaderLink(carousel.site, "worker", lambda: hello, lambda _: None)
+    async with running(link.run()), asyncio.timeout(60):
+        while await named() != [follower]:
+            pass
+        unreachable.clear()
+        while await named():
+            pass
+        assert link.connection == 1
+
+
 async def test_a_detour_gives_no_token_more_rights(carousel):
     site, leader = carousel.site, leader_of(carousel)
     follower = next(node for node in site.cluster.coordinator if node.name != leader)

@@ -327,7 +327,7 @@ async def test_a_bug_in_the_node_is_not_taken_for_a_broken_connection(site):
 async def test_a_link_comes_back_though_a_probe_took_its_cancellation_for_a_timeout(
     site, monkeypatch
 ):
-    async def keep_warm(search, besides):
+    async def keep_warm(*_):
         with suppress(asyncio.CancelledError):
             await asyncio.Future()
         await asyncio.Future()

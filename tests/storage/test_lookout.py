@@ -17,7 +17,8 @@ class Rig:
 
     def __init__(self, doubted=()):
         self.ticks, self.took, self.probed, self.changes = 0, dict.fromkeys(NAMES, 0), [], []
-        self.lookout = lookout = Lookout(self.probe)
+        self.loses, self.raced = dict.fromkeys(NAMES, False), []
+        self.lookout = lookout = Lookout(self.probe, self.race)
         lookout.watchers.append(lambda: self.changes.append((self.ticks, lookout.complaints.nodes)))
         lookout.hear(Directory([Address(n, n, 1, True, True, False, n in doubted) for n in NAMES]))
 
@@ -28,6 +29,10 @@ class Rig:
         due = self.ticks + self.took[name]
         while self.ticks < due:
             await asyncio.sleep(0)
+
+    async def race(self, name, others):
+        self.raced.append((name, others))
+        return self.loses[name]
 
     async def run(self, ticks):
         for _ in range(ticks):
@@ -116,3 +121,40 @@ async def test_a_patrol_that_most_nodes_do_not_answer_says_so_soon_and_avoids_no
     await rig.run(module.CUT_OFF_TICKS + 2)
     assert rig.lookout.complaints.nodes == list(NAMES) and not rig.silent()
     rig.lookout.close()
+
+
+async def test_a_late_node_that_passes_its_probes_is_faulted_for_as_long_as_it_loses_races():
+    rig = Rig()
+    rig.loses["s2"] = True
+    rig.lookout.watch("s2", lambda: rig.ticks > 3)
+    await rig.run(200)
+    assert [nodes for _, nodes in rig.changes] == [rig.silent()] == [["s2"]]
+    assert all(name == "s2" and name not in others for name, others in rig.raced)
+    rig.loses["s2"] = False
+    await rig.run(module.RACE_GAP_TICKS.first_s + 4)
+    assert not rig.silent()
+
+
+@pytest.mark.parametrize("outcomes", [[None], [False], [True, True, False], [True, None]])
+async def test_a_late_node_that_is_busy_or_loses_only_now_and_then_stays_in_use(outcomes):
+    rig = Rig()
+    rig.lookout.watch("s2", lambda: False)
+    for _ in range(400):
+        rig.loses["s2"] = outcomes[len(rig.raced) % len(outcomes)]
+        await rig.run(1)
+    assert rig.raced and not rig.changes
+
+
+async def test_a_node_that_is_always_late_and_runs_well_is_raced_ever_less():
+    rig = Rig()
+    rig.lookout.watch("s2", lambda: False)
+    await rig.run(10 * module.RACE_GAP_TICKS.last_s)
+    assert len(rig.raced) < 15
+
+
+@pytest.mark.parametrize("patrols", [False, True])
+async def test_only_a_patrol_races_a_node_on_the_word_of_others(patrols):
+    rig = Rig(doubted=["s2"])
+    rig.lookout.patrols, rig.loses["s2"] = patrols, True
+    await rig.run(10)
+    assert rig.silent() == ["s2"] * patrols

@@ -15,6 +15,7 @@ import msgspec
 
 from carousel import files, waits
 from carousel.client import answers, reasons, tokens
+from carousel.client.reach import Reach
 from carousel.client.transport import Transport
 from carousel.client.waiting import Wait, named
 from carousel.config import Site
@@ -65,6 +66,7 @@ class AsyncClient:
         held = [each for each in _CREDENTIALS if security.token_path(self.site, each).exists()]
         self._role: security.Credential = held[0] if held else "viewer"
         self._transport = Transport(self.site, self._role, patience_s)
+        self._reach = Reach(self._transport.answers)
 
     async def __aenter__(self) -> Self:
         return self
@@ -76,7 +78,8 @@ class AsyncClient:
         await self._transport.close()
 
     async def status(self) -> Status:
-        return await self._get("/v1/status", Status)
+        asking = self._get("/v1/status", Status)
+        return await self._reach.added_to(asking, self._transport.others())
 
     async def page_url(self) -> str:
         """Of the live page. It holds a token after a #, which browsers never send."""

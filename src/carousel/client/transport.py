@@ -104,6 +104,14 @@ class Transport:
         data = await self.request(method, url, aiohttp.ClientResponse.read, **options)
         return _decode(url, data, kind)
 
+    def others(self) -> list[str]:
+        """The coordinators, but for the one that is known to lead."""
+        return [name for name, url in self._members.items() if url != self._leader]
+
+    async def answers(self, name: str) -> bool:
+        said = (await self._member(self._members[name])).said
+        return not isinstance(getattr(said, "__cause__", None), http.UNREACHABLE)
+
     async def _member(self, url: str) -> _Answer:
         async def read(response: aiohttp.ClientResponse) -> _Answer:
             found = _decode(url, await response.read(), CoordinatorStatus)

@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import math
+import time
 from typing import NoReturn
 from weakref import WeakKeyDictionary
 
@@ -15,6 +16,7 @@ from carousel.coordinator import access, detours
 from carousel.coordinator.leader import Leader
 from carousel.core.catalog import account
 from carousel.core.interface import Job
+from carousel.core.views import peers
 from carousel.errors import CarouselError
 from carousel.net import fair_clock, http
 from carousel.protocol.alarms import Alarm
@@ -33,6 +35,7 @@ class Watch:
     def __init__(self, site: Site, name: str, session: aiohttp.ClientSession) -> None:
         self._site, self._name, self._session = site, name, session
         self._others: dict[str, CoordinatorStatus] = {}
+        self._following_since: dict[str, float] = {}  # on the monotonic clock
         self._counting = asyncio.Lock()
         self._forecasting: asyncio.Task[None] | None = None
         # Empty until it is worked out. It must not keep a deposed leader's catalog alive.
@@ -95,6 +98,9 @@ class Watch:
                 for row in self._others.values()
                 if row.handicap and row.role == "follower"
             )
+        for name, since in self._following_since.items():
+            if time.monotonic() > since + context.durations.peer_alarm_s:  # and so have its callers
+                status.add_alarms(peers.of_follower(context, name))
         return status
 
     async def poll_others(self) -> None:
@@ -102,6 +108,11 @@ class Watch:
             others = [node for node in self._site.cluster.coordinator if node.name != self._name]
             found = await asyncio.gather(*map(self._member, others))
             self._others = {row.name: row for row in found}
+            self._following_since = {
+                row.name: self._following_since.get(row.name, time.monotonic())
+                for row in found
+                if row.role == "follower"
+            }
             await asyncio.sleep(POLL_S)
 
     async def record_history(self, leader: Leader) -> None:

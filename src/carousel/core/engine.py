@@ -70,6 +70,7 @@ class Engine(Generic[S]):
             relay.Detour: self.scheduler.receive,
             storage.StorageHello: self._storage_hello,
             storage.Complaints: self._complaints,
+            storage.OutOfReach: lambda peer, it: context.presences.miss(peer, it.coordinators),
             storage.Staged: self.scheduler.receive,
             storage.Removed: self.scheduler.receive,
             storage.Restarting: lambda peer, _: context.presences.await_restart(peer),

@@ -16,8 +16,9 @@ from carousel.backoff import Backoff
 from carousel.config import Role, Site
 from carousel.errors import CarouselError, Corrupt, Forbidden
 from carousel.net import fair_clock, http, wire
-from carousel.net.search import Search, jittered, read_welcome
+from carousel.net.search import WARM_PAUSE_S, WATCH_PAUSE_S, Search, jittered, read_welcome
 from carousel.protocol.base import Message
+from carousel.protocol.storage import OutOfReach
 
 log = logging.getLogger(__name__)
 
@@ -153,7 +154,10 @@ class LeaderLink:
         try:
             outbox.put(self._hello(), first=True)
             watch = self._watch(outbox, search, url)
-            parts = (outbox.run(), self._read(socket), watch, search.keep_warm(url))
+            warm = search.keep_warm(
+                url, WARM_PAUSE_S if self._relayed else WATCH_PAUSE_S, self._miss
+            )
+            parts = (outbox.run(), self._read(socket), watch, warm, search.way_home(url))
             tasks = [asyncio.create_task(part) for part in parts]
             done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
             successor = max((task.result() for task in done), key=bool)
@@ -167,6 +171,10 @@ class LeaderLink:
             # A close that finds the reader still waiting could time out with the socket open.
             await asyncio.gather(*tasks, return_exceptions=True)
             await _close(socket, 0 if successor else CLOSE_TIMEOUT_S)  # the old leader is silent
+
+    def _miss(self, coordinators: list[str]) -> None:
+        if self.may_detour:  # the coordinators watch each other
+            self.send(OutOfReach(coordinators))
 
     def _disconnect(self) -> None:
         if self._outbox:

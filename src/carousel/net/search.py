@@ -4,12 +4,13 @@ import asyncio
 import logging
 import random
 import time
+from collections.abc import Callable
 from typing import NamedTuple
 
 import aiohttp
 import msgspec
 
-from carousel import protocol
+from carousel import protocol, waits
 from carousel.config import Site
 from carousel.errors import CarouselError, Forbidden, Unavailable, VersionMismatch
 from carousel.net import http, wire
@@ -22,6 +23,8 @@ QUICK_PAUSE_S = 0.3
 QUICK_PROBES = 30
 SLOW_PAUSE_S = 1.0
 WARM_PAUSE_S = http.KEEP_ALIVE_S / 3
+WATCH_PAUSE_S = 3.0  # in its place where nodes are few, so that a cut is soon known
+MISSES = 2  # of those probes in a row, and a coordinator is out of reach
 MAX_ADDRESSES = 16
 # For so long a follower must hear a leader that does not answer here, before it is the way there.
 DETOUR_AFTER_S = 1.0
@@ -55,6 +58,7 @@ class _Answer(NamedTuple):
     error: CarouselError | None  # None from a leader
     hint: str | None = None  # the leader's URL
     hears: int = -1  # the epoch of the leader that this follower hears
+    reached: bool = True
 
 
 class Search:
@@ -88,7 +92,7 @@ class Search:
                 began = time.monotonic()
                 # Not the first: there may be a leader, and giving up a probe closes its connection.
                 wait = probes > 0 and heard_since is None
-                error, hint, hears = await self._probe(url, direct_epoch, wait)
+                error, hint, hears, _ = await self._probe(url, direct_epoch, wait)
                 if found.done():
                     return
                 if error is None:
@@ -116,22 +120,38 @@ class Search:
             for poller in pollers.values():
                 poller.cancel()
 
-    async def keep_warm(self, besides: str) -> str:
+    async def keep_warm(
+        self, besides: str, pause_s: float, tell: Callable[[list[str]], None]
+    ) -> None:
         """Keep a connection open to each follower. Otherwise the next leader would spend its
-        first seconds on every node's TLS handshake.
-
-        If `besides`, the URL in use, is a detour, return the leader's own once that works again.
+        first seconds on every node's TLS handshake. `tell` hears which ones do not answer.
         """
-        while besides.endswith(wire.THROUGH):
+        missed: set[str] = set()
+
+        async def watch(name: str, url: str) -> None:
+            misses, due_at = 0, time.monotonic() + random.uniform(0, pause_s)
+            while True:
+                await asyncio.sleep(max(due_at - time.monotonic(), 0))
+                began = time.monotonic()
+                misses = 0 if (await self._probe(url, 0)).reached else misses + 1
+                due_at = began + jittered(WATCH_PAUSE_S if misses else pause_s)
+                if (misses >= MISSES) != (name in missed):
+                    missed.symmetric_difference_update([name])
+                    tell(sorted(missed))
+
+        members = zip(self._site.cluster.coordinator, self._urls, strict=True)
+        await waits.together(watch(node.name, url) for node, url in members if url != besides)
+        await asyncio.Future()  # there is no other
+
+    async def way_home(self, url: str) -> str:
+        """If the URL in use is a detour, return the leader's own once that works again."""
+        if not url.endswith(wire.THROUGH):
+            await asyncio.Future()
+        while True:
             await asyncio.sleep(jittered(HOMING_PAUSE_S))
-            leader = (await self._probe(besides.removesuffix(wire.THROUGH), 0)).hint
+            leader = (await self._probe(url.removesuffix(wire.THROUGH), 0)).hint
             if leader and await self._answers_steadily(leader):
                 return leader
-        while True:
-            for url in self._urls:
-                await asyncio.sleep(jittered(WARM_PAUSE_S / len(self._urls)))
-                if url != besides:
-                    await self._probe(url, 0)
 
     async def _answers_steadily(self, url: str) -> bool:
         for _ in range(HOMING_PROBES):
@@ -151,7 +171,7 @@ class Search:
         except CarouselError as error:
             return _Answer(error, hint, hears)
         except http.UNREACHABLE as error:
-            return _Answer(http.explain(url, error))
+            return _Answer(http.explain(url, error), reached=False)
         return _Answer(None)
 
     def _note(self, url: str, error: CarouselError) -> None:

@@ -40,14 +40,15 @@ TICK_S = 0.25
 
 # For each hello: the token it needs, and what may follow it.
 SPEAKERS: dict[type[Message], tuple[Role, tuple[type[Message], ...]]] = {
-    worker.WorkerHello: ("worker", (worker.Report, storage.Complaints)),
+    worker.WorkerHello: ("worker", (worker.Report, storage.Complaints, storage.OutOfReach)),
     relay.RelayHello: ("node", (relay.FromWorkers,)),
-    tape.TapeHello: ("node", (tape.TapeReport, storage.Complaints)),
+    tape.TapeHello: ("node", (tape.TapeReport, storage.Complaints, storage.OutOfReach)),
     storage.StorageHello: (
         "node",
         (
             storage.BarrierPassed,
             storage.CopyListing,
+            storage.OutOfReach,
             storage.OutputListing,
             storage.OutputsChecked,
             storage.OutputsCopied,

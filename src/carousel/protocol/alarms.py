@@ -61,3 +61,8 @@ class Alarm(msgspec.Struct, frozen=True):
     def text(self) -> str:
         helps = " or ".join(f"`{command}`" for command in self.commands)
         return f"{self.message}. Try {helps}" if helps else self.message
+
+
+def unreached(follower: str, callers: str) -> Alarm:
+    message = f"coordinator {follower} follows the leader, and cannot be reached by {callers}"
+    return Alarm("node_out_of_reach", follower, message)

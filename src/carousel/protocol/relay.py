@@ -3,7 +3,7 @@
 import msgspec
 
 from carousel.protocol.base import Message
-from carousel.protocol.storage import Complaints
+from carousel.protocol.storage import Complaints, OutOfReach
 from carousel.protocol.worker import Report, WorkerHello
 
 
@@ -20,7 +20,7 @@ class Detour(Message):
 
 
 # By the follower's number for a worker. An empty list of messages: the worker has gone.
-Batches = list[tuple[int, list[WorkerHello | Report | Complaints]]]
+Batches = list[tuple[int, list[WorkerHello | Report | Complaints | OutOfReach]]]
 
 
 class FromWorkers(Message):

@@ -56,6 +56,12 @@ class Complaints(Message):
     own_disk: bool = False  # hangs
 
 
+class OutOfReach(Message):
+    """From any node's link: all the other coordinators that it cannot reach now."""
+
+    coordinators: list[str]
+
+
 class StorageHello(Message):
     name: str
     url: str

@@ -50,6 +50,7 @@ class Presence:
     silent: bool = False  # it keeps its connection, and does not answer the leader
     unheard_since: float = math.inf  # with no connection, or silent
     complaints: frozenset[str] = frozenset()  # its own, of storage nodes
+    misses: frozenset[str] = frozenset()  # the coordinators that it cannot reach
     disk_hangs: bool = False  # by its own word
     complaining_since: float = math.inf
     cut_off: bool = False  # it complains of most of them, or of its own disk
@@ -147,6 +148,7 @@ class Presences:
     def gone(self, peer: Peer, now: float) -> None:
         if presence := self.at.get(peer):
             self.complain(peer, (), now)
+            self.miss(peer, ())
             presence.peer, presence.unheard_since = None, min(presence.unheard_since, now)
             del self.at[peer]
             self.reconsider(presence.kind)
@@ -176,6 +178,9 @@ class Presences:
                 del self._complainers[caller]
             self.reconsider(Kind.STORAGE)
             self.reconsider(caller.kind)
+
+    def miss(self, peer: Peer, coordinators: Collection[str]) -> None:
+        self.at[peer].misses = frozenset(coordinators)
 
     def reconsider(self, kind: Kind) -> None:
         self.due_at[kind] = -math.inf

@@ -6,7 +6,7 @@ from collections.abc import Iterable, Iterator
 from carousel.core.context import Context
 from carousel.core.peers.node import LiveNode
 from carousel.core.peers.presence import UP, Kind, Presence
-from carousel.protocol.alarms import Alarm
+from carousel.protocol.alarms import Alarm, unreached
 from carousel.protocol.status import TapeServiceStatus
 from carousel.protocol.tape import TAPE
 from carousel.units import count, duration
@@ -64,6 +64,11 @@ def alarms(context: Context, workers: Iterable[Presence]) -> Iterator[Alarm]:
         yield Alarm("node_out_of_reach", "leader", message, HELPS)
 
 
+def of_follower(context: Context, name: str) -> Iterator[Alarm]:
+    if callers := [each for each in context.presences.at.values() if name in each.misses]:
+        yield unreached(name, _named(callers))
+
+
 def _of_tape(context: Context, services: list[Presence], before: float) -> Iterator[Alarm]:
     """A lone service with no connection has `tape_down`."""
     relief = next((each for each in services if each.answers and not each.standby), None)
@@ -110,9 +115,14 @@ def _of_node(context: Context, node: LiveNode, before: float) -> Alarm | None:
 
 def _named(callers: Iterable[Presence]) -> str:
     callers = list(callers)
-    hosts = sorted({each.host for each in callers if each.kind is Kind.WORKER})
-    names = ", ".join(hosts[:MAX_NAMED]) + ", ..." * (len(hosts) > MAX_NAMED)
-    parts = [f"the workers on {count(len(hosts), 'host')} ({names})"] * bool(hosts)
+    parts = []
+    for kind, words, unit in (
+        (Kind.WORKER, "the workers on ", "host"),
+        (Kind.STORAGE, "", "storage node"),
+    ):
+        if hosts := sorted({each.host for each in callers if each.kind is kind}):
+            names = ", ".join(hosts[:MAX_NAMED]) + ", ..." * (len(hosts) > MAX_NAMED)
+            parts.append(f"{words}{count(len(hosts), unit)} ({names})")
     services = [each.name for each in callers if each.kind is Kind.TAPE]
     parts += ["the tape service" + f" {name}" * (name != TAPE) for name in services]
     return " and ".join(parts)
