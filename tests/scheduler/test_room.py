@@ -1,5 +1,6 @@
 """The buffer's split and the files' sizes change under campaigns that only just fit."""
 
+from dataclasses import replace
 from random import Random
 
 import pyarrow as pa
@@ -84,6 +85,34 @@ def test_a_campaign_that_resumes_after_a_node_was_added_gets_a_split_that_it_fit
     site.wait(1_000)
     assert shares(site) == [1.333] * 3
     site.tell("fours", "resume")
+    site.finish()
+
+
+@pytest.mark.parametrize("fail_over", [False, True])
+def test_a_campaign_that_resumes_gets_its_old_split_back_if_it_fits_no_other(fail_over):
+    site = Site(tidy(30), shares=(1.1, 1.1, 1.1))
+    site.submit("threes", groups(range(30), 3))
+    site.tell("threes", "suspend")
+    add_node(site, "s4", 1.9)
+    add_node(site, "s5", 1.9)
+    site.wait(1_000)
+    assert shares(site)[0] < 1
+    if fail_over:
+        site.fail_over()
+    site.tell("threes", "resume")
+    site.finish()
+
+
+def test_new_nodes_get_the_rest_of_the_cap_once_all_that_had_a_share_are_written_off():
+    site = Site(tidy(40), shares=(4, 0, 0))
+    settings = site.engine.context.settings
+    site.engine.context.settings = replace(settings, cap_bytes=12 * FILE_BYTES)
+    site.cap_bytes = 12 * FILE_BYTES
+    site.submit("pairs", groups(range(40), 2))
+    site.until(lambda: site.status("pairs").committed)
+    site.nodes.storage["s1"].kill(site.now)
+    site.wait(100)
+    add_node(site, "s4", 4)
     site.finish()
 
 

@@ -74,6 +74,7 @@ class Facts(msgspec.Struct):
     grown_blob: str | None = None  # its task list, if that is longer than the declared one
     waiting_blob: str | None = None  # a longer list still, whose further tasks wait to be let in
     swept: bool = False  # its deferred tasks have had their later sweep
+    split: dict[str, int] = {}  # of the cap, before any of its tasks gave up their claims
 
 
 class Campaign:

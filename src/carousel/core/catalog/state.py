@@ -297,6 +297,7 @@ class Catalog:
     def _phase_changed(self, record: r.PhaseChanged) -> Unclaimed | None:
         campaign = self.campaigns[record.campaign]
         facts, was_active = campaign.facts, campaign.active
+        self._remember_split(campaign)
         facts.phase = record.phase
         _decided(campaign, record, record.phase.name.lower())
         if campaign.active == was_active:
@@ -386,6 +387,7 @@ class Catalog:
         )
         if state == COMMITTED or not all(allowed):
             raise ValueError(f"tasks of {campaign.name} cannot become {state.name}")
+        self._remember_split(campaign)
         for old, count in enumerate(np.bincount(before).tolist()):
             campaign.facts.counts[old] -= count
         campaign.facts.counts[state] += len(tasks)
@@ -556,6 +558,14 @@ class Catalog:
 
     def _split_chosen(self, record: r.SplitChosen) -> None:
         self.site.split = record.shares
+
+    def _remember_split(self, campaign: Campaign) -> None:
+        """The split moves without regard to tasks that have no claims, and they may come back."""
+        facts = campaign.facts
+        if not facts.split or (
+            campaign.active and not any(facts.counts[LAST_CLAIMING + 1 : COMMITTED])
+        ):
+            facts.split = self.site.split
 
     def _later_sweep(self, record: r.LaterSweep) -> None:
         self.campaigns[record.campaign].facts.swept = record.spent

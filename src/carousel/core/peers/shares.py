@@ -1,7 +1,7 @@
 """How the cap is split among the storage nodes."""
 
 from carousel.core.catalog import records as r
-from carousel.core.catalog.state import Catalog
+from carousel.core.catalog.state import COMMITTED, Catalog
 from carousel.core.interface import Settings
 
 Shares = dict[str, int]  # by node
@@ -10,10 +10,12 @@ MOVED_BY = r.NodeJoined | r.WrittenOff | r.NodeDraining | r.FilesAdded | r.Files
 
 
 def targets(settings: Settings, catalog: Catalog, *, with_draining: bool = False) -> Shares:
-    """Each node's share once all are here: as last recorded, if the nodes can still hold that."""
+    """Each node's share once all are here: as last recorded, if the nodes can still hold that,
+    and are not all written off.
+    """
     kept, most = catalog.site.split, _most(settings, catalog, with_draining=with_draining)
-    held = all(share_bytes <= most.get(name, 0) for name, share_bytes in kept.items())
-    if kept and held and sum(kept.values()) <= settings.cap_bytes:
+    gone = {node.name for node in catalog.site.nodes if node.standing != "good"}
+    if _possible(settings, kept, most) and (with_draining or not gone.issuperset(kept)):
         return dict.fromkeys(most, 0) | kept
     return ideal(settings, catalog, with_draining=with_draining)
 
@@ -21,7 +23,11 @@ def targets(settings: Settings, catalog: Catalog, *, with_draining: bool = False
 def options(settings: Settings, catalog: Catalog, used: Shares) -> tuple[list[Shares], int]:
     """The splits that work may choose from, the best for traffic first, and which is in force."""
     tightest = [_tightest(settings, catalog, held) for held in ({}, used)]
-    splits = ideal(settings, catalog), targets(settings, catalog), *tightest
+    most = _most(settings, catalog, with_draining=False)
+    unfinished = (c.facts for c in catalog.campaigns if any(c.facts.counts[:COMMITTED]))
+    earlier = (facts.split for facts in unfinished if facts.phase != r.Phase.CANCELLED)
+    splits = [ideal(settings, catalog), targets(settings, catalog), *tightest]
+    splits += [split for split in earlier if _possible(settings, split, most)]
     found = [{name: share for name, share in split.items() if share} for split in splits]
     distinct = [split for number, split in enumerate(found) if split not in found[:number]]
     return distinct, distinct.index(found[1])
@@ -43,6 +49,11 @@ def ideal(settings: Settings, catalog: Catalog, *, with_draining: bool = False) 
         return even
     share_bytes = min(2 * largest_bytes, room_bytes)
     return _in_proportion(most, settings.cap_bytes - share_bytes) | {roomiest: share_bytes}
+
+
+def _possible(settings: Settings, split: Shares, most: Shares) -> bool:
+    held = all(share_bytes <= most.get(name, 0) for name, share_bytes in split.items())
+    return bool(split) and held and sum(split.values()) <= settings.cap_bytes
 
 
 def _tightest(settings: Settings, catalog: Catalog, used: Shares) -> Shares:
