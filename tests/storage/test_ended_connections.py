@@ -74,3 +74,24 @@ async def test_a_node_that_wakes_to_a_delete_on_a_closed_connection_keeps_the_co
     await until(lambda: rig.peer("s1") not in (old, None))
     await rig.listing("s1")
     assert len(rig.buffer_files()) == 1 and not rig.removed()
+
+
+async def test_a_closed_connection_is_not_taken_for_the_one_that_gets_its_descriptor(
+    rig, monkeypatch
+):
+    """A node that wakes reads the deletes and the close at once, and accepts those who wait."""
+    links, is_open = [], LeaderLink.is_open
+    monkeypatch.setattr(LeaderLink, "is_open", lambda *a: links.append(a[0]) or is_open(*a))
+    await rig.tape.deliver(read_of(1, b"x"), b"x")
+    rig.send(m.Delete([1]))
+    await until(lambda: 1 in rig.removed())
+    link = links[0]
+    descriptor = link._outbox._socket.get_extra_info("socket").fileno()
+    assert link.is_open(link.connection)
+    own, (caller, callee) = os.dup(descriptor), socket.socketpair()
+    with caller, callee:
+        os.dup2(callee.fileno(), descriptor)
+        mistaken = link.is_open(link.connection)
+        os.dup2(own, descriptor, inheritable=False)
+        os.close(own)
+    assert not mistaken

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import os
 import select
 import time
 from collections.abc import Callable
@@ -57,7 +58,7 @@ class LeaderLink:
         self._relayed, self._stay_s = False, STAY.first_s
         self.heartbeat_ticks = self.lease_ticks / HEARTBEATS_PER_LEASE
         self.may_detour = True  # through a follower, if the leader is out of reach
-        self._descriptor = -1  # of the connection's socket
+        self._socket_id: tuple[int, int | None] = -1, None  # its descriptor and its inode
         self.epoch = 0
         self.connection = 0  # rises just before each call of `hello`
 
@@ -73,11 +74,16 @@ class LeaderLink:
 
     def is_open(self, connection: int) -> bool:
         """Any thread may ask. The kernel knows that the other end has closed before the loop has
-        read as far, which matters to a process that has just woken.
+        read as far, which matters to a process that has just woken. The loop may also have closed
+        the socket before it tells this link, and given its descriptor to another.
         """
+        descriptor, inode = self._socket_id
+        if inode is None:
+            return False
         closed = select.poll()
-        closed.register(max(self._descriptor, 0), select.POLLRDHUP)
-        return not closed.poll(0) and self.connected and connection == self.connection
+        closed.register(descriptor, select.POLLRDHUP)
+        alive = not closed.poll(0) and _inode(descriptor) == inode
+        return alive and self.connected and connection == self.connection
 
     @property
     def hears(self) -> bool:
@@ -146,7 +152,8 @@ class LeaderLink:
         """Until the connection ends. Returns the URL of a better way, if that is why."""
         log.info("connected", extra={"url": url, "epoch": self.epoch})
         self.connection += 1
-        self._descriptor = raw.fileno() if (raw := socket.get_extra_info("socket")) else -1
+        descriptor = raw.fileno() if (raw := socket.get_extra_info("socket")) else -1
+        self._socket_id = descriptor, _inode(descriptor)
         self._outbox = outbox = wire.Outbox(socket)
         self._silent_ticks, self._heard_at = 0, time.monotonic()
         tasks: list[asyncio.Task[str | None]] = []
@@ -229,6 +236,13 @@ async def _close(socket: Socket, timeout_s: float = CLOSE_TIMEOUT_S) -> None:
     with suppress(TimeoutError):
         async with asyncio.timeout(timeout_s):
             await socket.close()
+
+
+def _inode(descriptor: int) -> int | None:
+    try:
+        return os.fstat(descriptor).st_ino
+    except OSError:
+        return None
 
 
 def _read_epoch(path: Path | None) -> int:
