@@ -519,3 +519,44 @@ twelve. Last came a restore, which lost 2,127 entries and said so.
 | load | 36 faults noted; 10,492 commits; 41 productions, each with a redo, 2,476 valid outputs and 3,066 delivered files |
 | longest without a commit: two coordinators struck; a storage node or a worker alone | 2.9 s; 0.9 s |
 | peak buffer; slowest removal; slowest answer | 11,935,516 bytes of 12,000,000; 6.7 s; 8.0 s |
+
+## Promise 1 after the write-off of deletes
+
+A model that had written none of it reviewed the 51 commits from `392a67a` to `9e7e571`, which include
+[the write-off of deletes](written-off-deletes.md). The argument holds with no clock: a new claim is answered only after a barrier or a durable write-off,
+and nothing counts on a written-off copy until its node lists it again. But claimed files did leave the disks, in more ways than that entry allowed.
+
+| finding | shown by | fix |
+| --- | --- | --- |
+| A node that woke from a pause read its deletes and the close together. The loop closed the socket, a waiting caller got its descriptor, and the check before each unlink polled that one | `partial` with seed 8803 broke `claims` 13 times, in a plain pause of 7 s. A directed pause lost 1, 0 and 2 of 98 copies | The check compares the socket's inode. None of 98 in six tries |
+| A node and its leader were paused together, so nobody closed anything | A directed pause lost 67 and 97 of 97 copies after `submit` was answered | An unlink waits for a second of further heartbeats after 3 s of silence. None in four tries |
+| A node that was cut off went on through its backlog of unlinks for the 15 s of its link's lease | a test | An unlink waits while the leader is silent |
+| A deposed leader sent a delete at once if its step made no record, as when a silent node is heard again. It could do so after its successor had promised that file | a test. The trials' judge excused every delete of an earlier epoch | A delete waits for an append that began after it. The judge has lost that excuse |
+
+Our first guess for the first row was that the leader's close had not left. `ss` showed the socket in `CLOSE-WAIT`, and a print showed a new
+inode under its number.
+
+### The three runs on separate machines
+
+Their breaks of `claims` had been [put down to clocks and a lost record](presence.md#measuring-pace). We doctored two sound records from one machine, with
+9,561 and 11,622 copies. Both keep `claims` even with no slack at all.
+
+| change to the record | deletes called early |
+| --- | --- |
+| the leader's clock 0.1 s ahead | 0; 0 |
+| 0.15 s ahead | 2,188; 226 |
+| one storage node's record left out, each in turn | 0 to 1; 0 to 4 |
+
+So skew explains the two runs with thousands. A lost record can explain the third, but its ten copies went "as their nodes came back", which is also what
+the first finding above looks like. Those records are gone, so we cannot say which it was.
+
+### The runs
+
+`partial` on one machine, at a load of 35 to 145 on 32 cores, so the times say little. Each kept all checks but those named.
+
+| seed | code | commits | broken |
+| --- | --- | --- | --- |
+| 8801 | `9e7e571` | 18,418 | `in_time` 4 times: two under overload, 7 s with no read beside a worker's slow disk, and a `status` of 5.8 s from a slow leader |
+| 8802 | `9e7e571` | 20,253 | `in_time` 6 times: under overload; 6.6 s with no commit from a muted leader; 18 files read again after a node and the leader were killed |
+| 8803 | `9e7e571` | 21,962 | **`claims` 13 times**; `in_time` for one file read again |
+| 8804, with 12 chosen pauses and cuts of a node, most with the leader | the last two fixes | 17,566 | `in_time` twice |

@@ -27,7 +27,9 @@ A record alone would have made the unlink of a claimed file *more* common than t
 socket. They would be excused, and cost no read that a prompt delete would not, but a watcher of the disks would see them. So the leader also closes the
 connection, and the node asks the kernel (`POLLRDHUP`) before each unlink whether the delete's connection is still open. That needs no clock, and
 replaces the stamps on deletes, the estimate of the clocks' offset, the node's lease, and the reconnect after each lapse. The outside checker was given no excuse
-for these copies, and we have seen it find none. What the record is left to cover is a node that stops after that check, or one that is paused along with its leader.
+for these copies, and [it found some](independent-check.md#promise-1-after-the-write-off-of-deletes). The check could poll the wrong socket, and no close reaches
+a node that is cut off, or whose leader is paused. So an unlink also waits while the leader is silent, and for a second after a long silence. That uses the node's clock,
+but only to save copies. What the record is left to cover is a node that stops after these checks, or a link that delays deletes for seconds with no gap.
 
 ## How it was checked
 

@@ -19,6 +19,16 @@ async def rig(tmp_path):
         yield rig
 
 
+async def watched_link(rig, monkeypatch):
+    """The node's link, and a list that grows whenever an unlink asks it. Uses up copy 9."""
+    asked, is_open = [], LeaderLink.is_open
+    monkeypatch.setattr(LeaderLink, "is_open", lambda *a: asked.append(a[0]) or is_open(*a))
+    await rig.tape.deliver(read_of(9, b"x"), b"x")
+    rig.send(m.Delete([9]))
+    await until(rig.removed)
+    return asked.pop(), asked
+
+
 @both_sizes
 async def test_a_copy_stays_if_the_connection_ends_while_the_disk_hangs(rig, monkeypatch, data):
     await rig.tape.deliver(read_of(1, data), data)
@@ -80,12 +90,7 @@ async def test_a_closed_connection_is_not_taken_for_the_one_that_gets_its_descri
     rig, monkeypatch
 ):
     """A node that wakes reads the deletes and the close at once, and accepts those who wait."""
-    links, is_open = [], LeaderLink.is_open
-    monkeypatch.setattr(LeaderLink, "is_open", lambda *a: links.append(a[0]) or is_open(*a))
-    await rig.tape.deliver(read_of(1, b"x"), b"x")
-    rig.send(m.Delete([1]))
-    await until(lambda: 1 in rig.removed())
-    link = links[0]
+    link, _ = await watched_link(rig, monkeypatch)
     descriptor = link._outbox._socket.get_extra_info("socket").fileno()
     assert link.is_open(link.connection)
     own, (caller, callee) = os.dup(descriptor), socket.socketpair()
@@ -95,3 +100,22 @@ async def test_a_closed_connection_is_not_taken_for_the_one_that_gets_its_descri
         os.dup2(own, descriptor, inheritable=False)
         os.close(own)
     assert not mistaken
+
+
+@pytest.mark.parametrize("leads_on", [True, False], ids=["leads on", "was replaced"])
+async def test_a_delete_that_ends_a_long_silence_waits_to_hear_more(rig, monkeypatch, leads_on):
+    """The node was paused, and its leader may have been too: then nobody has closed anything."""
+    link, asked = await watched_link(rig, monkeypatch)
+    await rig.tape.deliver(read_of(1, b"x"), b"x")
+    old = rig.peer("s1")
+    with monkeypatch.context() as paused:
+        paused.setattr(rig.leader.hub._connections[old].outbox, "tick", lambda _: None)
+        link._heard_at -= 60
+        rig.send(m.Delete([1]))
+        await until(lambda: len(asked) > 2 or 1 in rig.removed())
+        assert len(rig.buffer_files()) == 1
+        if not leads_on:
+            rig.leader.hub.drop(old)
+            await until(lambda: rig.peer("s1") not in (old, None))
+    await rig.barrier()
+    assert len(rig.buffer_files()) == (not leads_on)

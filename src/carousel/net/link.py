@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 import os
 import select
 import time
@@ -25,6 +26,7 @@ log = logging.getLogger(__name__)
 
 Socket = aiohttp.ClientWebSocketResponse[bool]
 
+LONG_SILENCE_S = 3  # in which the leader may have been replaced, or have given this node up
 SUSPECT_TICKS = 4  # of silence, after which the other coordinators are probed
 HEARTBEATS_PER_LEASE = 5
 OPEN_TIMEOUT_S = 3
@@ -55,6 +57,7 @@ class LeaderLink:
         self.lease_ticks = site.cluster.timers.link_lease_s / wire.TICK_S
         self._outbox: wire.Outbox | None = None
         self._silent_ticks, self._heard_at = 0, 0.0
+        self._resumed_at = -math.inf  # when the last long silence ended
         self._relayed, self._stay_s = False, STAY.first_s
         self.heartbeat_ticks = self.lease_ticks / HEARTBEATS_PER_LEASE
         self.may_detour = True  # through a follower, if the leader is out of reach
@@ -89,6 +92,11 @@ class LeaderLink:
     def hears(self) -> bool:
         """Whether the leader's heartbeats are coming. A starved process must not vouch for them."""
         return self.connected and time.monotonic() - self._heard_at < SUSPECT_TICKS * wire.TICK_S
+
+    @property
+    def hears_steadily(self) -> bool:
+        """What ends a long silence may be old, and have waited in the socket or on the way."""
+        return self.hears and self._heard_at > self._resumed_at + SUSPECT_TICKS * wire.TICK_S
 
     async def flush(self) -> None:
         """Return once the socket has all that was sent, or the connection is gone."""
@@ -198,7 +206,9 @@ class LeaderLink:
                 log.error("the leader refused a message", extra={"cause": str(refusal)})
             if frame.type is not WSMsgType.BINARY:
                 return
-            self._silent_ticks, self._heard_at = 0, time.monotonic()
+            if (now := time.monotonic()) > self._heard_at + LONG_SILENCE_S:
+                self._resumed_at = now
+            self._silent_ticks, self._heard_at = 0, now
             for message in _DECODER.decode(frame.data):
                 if not self.connected:
                     return

@@ -179,9 +179,9 @@ class StorageNode:
                 self._answer(lambda: self._exporter.deliver(message, wanted))
 
     def _order_holds(self, connection: int) -> bool:
-        """On an unlink's thread. No close reaches a node that is cut off, so silence is a wait."""
+        """On an unlink's thread. A cut link or a paused leader brings no close, so it waits."""
         while self._link.is_open(connection):
-            if self._link.hears:
+            if self._link.hears_steadily:
                 return True
             time.sleep(SILENCE_POLL_S)
         return False
