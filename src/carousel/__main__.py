@@ -1,11 +1,20 @@
 """Where the `carousel` command starts, and `python -m carousel`."""
 
+import atexit
+import gc
 import os
 import signal
 import sys
 
+ALLOCATIONS_PER_COLLECTION = 20_000
+
 
 def main() -> None:
+    # Searching the modules for garbage, as they load and again at the exit, is a fifth of what
+    # a short command costs. The garbage of those that move files may hold large buffers.
+    if sys.argv[1:2] not in (["storage"], ["worker"]):
+        gc.set_threshold(ALLOCATIONS_PER_COLLECTION)
+    atexit.register(gc.freeze)
     if sys.argv[1:2] == ["worker"]:
         # A pilot may be drained or stopped during the imports, when it has nothing to hand back.
         for number in (signal.SIGUSR1, signal.SIGTERM):

@@ -11,7 +11,7 @@ from carousel.client import answers
 from carousel.errors import NotFound, Unavailable
 from carousel.protocol.status import CampaignStatus, Status
 
-POLLS = Backoff(0.1, 1.0, factor=1.05)
+POLLS = Backoff(0.1, 1.0, factor=1.02)
 
 
 @dataclass
