@@ -49,7 +49,7 @@ class MemoryStorage:
         self.fetches[source.copy] += 1
         path.write_bytes(self.copies[source.copy])
 
-    async def store_files(self, key, folder: Path, names, earlier=()) -> Stored:
+    async def store_files(self, key, folder: Path, names, earlier=(), known=None) -> Stored:
         files = self.outputs[key.attempt] = {name: (folder / name).read_bytes() for name in names}
         whole = b"".join(files.values())
         listing = [OutputFile(name, len(data)) for name, data in files.items()]

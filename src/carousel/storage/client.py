@@ -56,7 +56,7 @@ from carousel.storage.pull import SourceBroke
 from carousel.storage.race import Races
 from carousel.storage.wire import SMALL_BYTES
 
-__all__ = ["SMALL_BYTES", "Source", "SourceBroke", "StorageClient", "Stored"]
+__all__ = ["SMALL_BYTES", "Source", "SourceBroke", "StorageClient", "Stored", "Survey", "survey"]
 
 log = logging.getLogger(__name__)
 
@@ -78,6 +78,14 @@ class Source(NamedTuple):
     url: str
     headers: dict[str, str]
     trust: wire.Trust
+
+
+class Survey(NamedTuple):
+    """An output, as it lies in its folder."""
+
+    sha256: bytes
+    files: list[OutputFile]
+    data: bytes  # all of it, if it is small
 
 
 class Stored(msgspec.Struct):
@@ -232,11 +240,16 @@ class StorageClient:
         return Stored(len(data), sha256, [OutputFile(name, len(data))], receipts)
 
     async def store_files(
-        self, key: OutputKey, folder: Path, names: Sequence[str], earlier: Sequence[Receipt] = ()
+        self,
+        key: OutputKey,
+        folder: Path,
+        names: Sequence[str],
+        earlier: Sequence[Receipt] = (),
+        known: Survey | None = None,
     ) -> Stored:
         """As `store`, for files under `folder`. Raises Corrupt if they change meanwhile."""
         offload = self._pool.run if self._pool else waits.in_thread
-        sha256, files, data = await offload(partial(_survey, folder, names))
+        sha256, files, data = known or await offload(partial(survey, folder, names))
         size = sum(file.size for file in files)
         body = data if size <= SMALL_BYTES else [folder / name for name in names]
         return Stored(size, sha256, files, await self._store(key, size, sha256, body, earlier))
@@ -517,8 +530,8 @@ def _ranges(source: Input) -> list[wire.GetCopy]:
     ]
 
 
-def _survey(folder: Path, names: Sequence[str]) -> tuple[bytes, list[OutputFile], bytes]:
-    """An output's checksum, its files, and its bytes if it is small."""
+def survey(folder: Path, names: Sequence[str]) -> Survey:
+    """It blocks."""
     whole = hashlib.sha256()
     files, kept, total_bytes = [], [], 0
     for name in names:
@@ -532,7 +545,7 @@ def _survey(folder: Path, names: Sequence[str]) -> tuple[bytes, list[OutputFile]
             if total_bytes <= SMALL_BYTES:
                 kept.append(piece)
         files.append(OutputFile(name, total_bytes - before_bytes, own.digest() if own else b""))
-    return whole.digest(), files, b"".join(kept)
+    return Survey(whole.digest(), files, b"".join(kept))
 
 
 def _download_to_each(get: wire.GetOutput, sinks: Sequence[streams.Sink], call: Call) -> wire.Reply:

@@ -12,11 +12,11 @@ from carousel.errors import BadInput
 from carousel.net.process_pool import ProcessPool
 from carousel.protocol.template import Invocation, Template, Values
 from carousel.protocol.worker import Input, log_name
-from carousel.storage.client import StorageClient
+from carousel.storage.client import StorageClient, Survey
 from carousel.waits import in_thread
 from carousel.worker.cache import Cache
 from carousel.worker.endings import judge
-from carousel.worker.folder import Expected, clear_up, lay_out, spare_of
+from carousel.worker.folder import Expected, clear_up, lay_out, remove_all, spare_of
 from carousel.worker.inputs import fetch_each
 from carousel.worker.job import INPUT_PATIENCE_S, Job, NoResult, Output
 from carousel.worker.live_log import LiveLog
@@ -24,7 +24,6 @@ from carousel.worker.machine import using_scratch
 from carousel.worker.processes import Order, Processes
 from carousel.worker.sharing import SharedFetches
 from carousel.worker.spares import Spares
-from carousel.worker.warden import remove_tree
 
 # HTCondor sets these to the whole pilot's cores. Others fall back on the first, or on all cores.
 THREAD_COUNTS = (
@@ -55,6 +54,7 @@ class CommandRunner:
         self._processes = Processes(self._root, cluster_id)
         self._spares = Spares(self._discard)
         self._fetches = SharedFetches(self._copy)
+        self._discarded: list[Path] = []
         self._removals: set[asyncio.Future[None]] = set()
 
     async def prepare(self, secrets: Path | None) -> None:
@@ -75,20 +75,28 @@ class CommandRunner:
     async def run(self, job: Job, storage: StorageClient) -> Output:
         folder, stored = self._folder(job), None
         try:
-            names = await self._produce(job, storage)
+            output = await self._produce(job, storage)
+            names = [file.name for file in output.files]
             store = partial(storage.store_files, job.key, folder / "out", names)
-            stored = await store()
+            stored = await store(known=output)
         except BadInput as error:
             raise NoResult("failed", "bad command", str(error)) from error
         finally:
             if stored is None:
-                await self._remove(folder)
+                await self._remove([folder])
         return Output(stored, store, partial(self._discard, folder))
 
     def _discard(self, folder: Path) -> None:
-        removal = asyncio.create_task(self._remove(folder))
-        self._removals.add(removal)
-        removal.add_done_callback(self._removals.discard)
+        """Verdicts come in batches, and the folders of one go in one call."""
+        if not self._discarded:
+            removal = asyncio.create_task(self._remove_discarded())
+            self._removals.add(removal)
+            removal.add_done_callback(self._removals.discard)
+        self._discarded.append(folder)
+
+    async def _remove_discarded(self) -> None:
+        folders, self._discarded = self._discarded, []
+        await self._remove(folders)
 
     @contextlib.contextmanager
     def _discarding_on_failure(self, folder: Path | None) -> Iterator[None]:
@@ -99,11 +107,11 @@ class CommandRunner:
                 self._discard(folder)
             raise
 
-    async def _remove(self, folder: Path) -> None:
+    async def _remove(self, folders: list[Path]) -> None:
         try:
-            await self._offload(partial(remove_tree, folder))
+            await self._offload(partial(remove_all, folders))
         except OSError:  # the pool has lost a process, or cannot start one
-            await in_thread(partial(remove_tree, folder))
+            await in_thread(partial(remove_all, folders))
 
     async def close(self) -> None:
         self._spares.close()
@@ -113,7 +121,7 @@ class CommandRunner:
     def _folder(self, job: Job) -> Path:
         return self._root / str(job.attempt.attempt)
 
-    async def _produce(self, job: Job, storage: StorageClient) -> list[str]:
+    async def _produce(self, job: Job, storage: StorageClient) -> Survey:
         folder, inputs = self._folder(job), job.attempt.inputs
         template = Template(job.payload.command, job.payload.required_outputs)
         values = Values(
@@ -144,10 +152,10 @@ class CommandRunner:
         expected = Expected(call.required, kept, may_have_no_file=allowed, may_have_no_byte=fair)
         clear = partial(clear_up, folder, values, expected, answer.tail)
         with self._discarding_on_failure(spare_of(folder)):
-            names, spare_bytes = await self._offload(clear)
+            output, spare_bytes = await self._offload(clear)
         if spare_bytes:
             self._spares.add(spare_of(folder), spare_bytes)
-        return names
+        return output
 
     async def _fetch(self, wanted: Input, path: Path, storage: StorageClient) -> None:
         fetch = partial(storage.fetch_to, wanted, path, INPUT_PATIENCE_S)

@@ -7,6 +7,7 @@ import msgspec
 
 from carousel.protocol.template import Values
 from carousel.protocol.worker import Input
+from carousel.storage.client import Survey, survey
 from carousel.worker.collect import collect, empty_output
 from carousel.worker.spares import set_aside
 from carousel.worker.warden import remove_tree
@@ -42,11 +43,9 @@ class Expected(msgspec.Struct):
     may_have_no_byte: bool
 
 
-def clear_up(
-    folder: Path, values: Values, expected: Expected, log_tail: str
-) -> tuple[list[str], int]:
-    """Leaves only the output. Returns its files' names in order, and the size of the file that is
-    now in `spare_of(folder)`, if there is one. Raises NoResult.
+def clear_up(folder: Path, values: Values, expected: Expected, log_tail: str) -> tuple[Survey, int]:
+    """Leaves only the output. Returns its files in order, and the size of the file that is now
+    in `spare_of(folder)`, if there is one. Raises NoResult.
     """
     sizes = collect(values.output, expected.required, log_tail)
     for name in expected.logs:
@@ -55,10 +54,16 @@ def clear_up(
     if not (any(sizes.values()) or allowed):
         logs = (values.output / name for name in expected.logs)
         raise empty_output(folder, {*values.inputs, values.inputs_file, *logs}, log_tail)
+    output = survey(values.output, expected.logs + sorted(sizes))
     spare_bytes = set_aside(values.inputs[0], values.inputs_file, spare_of(folder) / SPARE)
     remove_tree(folder / "in")
     remove_tree(folder / "work")
-    return expected.logs + sorted(sizes), spare_bytes
+    return output, spare_bytes
+
+
+def remove_all(folders: list[Path]) -> None:
+    for folder in folders:
+        remove_tree(folder)
 
 
 def spare_of(folder: Path) -> Path:
