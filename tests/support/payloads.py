@@ -31,7 +31,7 @@ class MemoryStorage:
     def __init__(self) -> None:
         self.copies: dict[int, bytes] = {}
         self.on_cramped: list = []
-        self.lookout = Lookout(lambda node: asyncio.sleep(0))
+        self.lookout = Lookout(lambda node: asyncio.sleep(0), lambda *_: asyncio.sleep(0, False))
         self.fetches: Counter[int] = Counter()
         self.outputs: dict[int, dict[str, bytes]] = {}
 
