@@ -8,6 +8,7 @@ late call also starts races, and a node is faulted too once it has lost several 
 
 import asyncio
 import contextlib
+import logging
 import math
 import random
 import statistics
@@ -20,6 +21,8 @@ from carousel.backoff import Backoff
 from carousel.errors import CarouselError
 from carousel.net import fair_clock
 from carousel.protocol.storage import OUTPUT_COPIES, Complaints, Directory, is_most
+
+log = logging.getLogger(__name__)
 
 # Time is counted in ticks, so that a caller which is itself paused or swamped blames nobody.
 TICK_S = 0.25
@@ -232,6 +235,8 @@ class Lookout:
             node.upsets = node.upsets + 1 if bool(lost) != node.outrun else 0
             if node.upsets >= (WINS_TO_CLEAR if node.outrun else LOSSES_TO_FAULT):
                 node.outrun, node.upsets = not node.outrun, 0
+                said = "is far slower than others" if node.outrun else "keeps up again"
+                log.info(f"a storage node {said}", extra={"storage": name})
             elif node.upsets:
                 gap_ticks = 0
             elif lost is False and again:
