@@ -200,6 +200,23 @@ async def test_a_leader_whose_disk_fills_says_so_and_returns_with_the_room(
 
 
 @needs_etcd
+async def test_a_leader_whose_link_is_slow_hands_over_though_no_write_is_late(
+    tmp_path, monkeypatch
+) -> None:
+    monkeypatch.setattr("carousel.consensus.fitness.LATE_WRITE_S", 1_000)
+    async with started(tmp_path) as cluster:
+        old = await cluster.leader()
+        fitness, term = old.log._fitness, old.term
+
+        async def none_in_time(names: list[str], timeout_s: float) -> int:
+            return 0
+
+        monkeypatch.setattr(fitness, "_echoes", none_in_time)
+        await cluster.until(lambda: fitness.wrote(0) or term.over)
+        await cluster.until(lambda: "given up the lead" in old.log.handicap())
+
+
+@needs_etcd
 async def test_a_leader_whose_disk_is_slow_hands_over_and_says_why(tmp_path, monkeypatch) -> None:
     async with started(tmp_path) as cluster:
         old = await cluster.leader()
