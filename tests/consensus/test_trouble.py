@@ -208,10 +208,14 @@ async def test_a_leader_whose_link_is_slow_hands_over_though_no_write_is_late(
         old = await cluster.leader()
         fitness, term = old.log._fitness, old.term
 
-        async def none_in_time(names: list[str], timeout_s: float) -> int:
-            return 0
+        trials = set()
 
-        monkeypatch.setattr(fitness, "_echoes", none_in_time)
+        async def only_a_burst_in_time(names: list[str], timeout_s: float) -> int:
+            first = fitness._tried_at not in trials
+            trials.add(fitness._tried_at)
+            return int(first)
+
+        monkeypatch.setattr(fitness, "_echoes", only_a_burst_in_time)
         await cluster.until(lambda: fitness.wrote(0) or term.over)
         await cluster.until(lambda: "given up the lead" in old.log.handicap())
 

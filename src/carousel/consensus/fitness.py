@@ -5,6 +5,7 @@ and is sure once one of them finds the rest quick. Its disk is timed along with 
 """
 
 import asyncio
+import logging
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -18,14 +19,17 @@ from carousel.consensus.peers import Peers, poll
 from carousel.net import fair_clock
 from carousel.protocol.storage import is_most
 
+log = logging.getLogger(__name__)
+
 ECHO_PATH, RIVAL_PATH = ROUTES_PREFIX + "echo", ROUTES_PREFIX + "rival"
 ECHO = bytes(2**18)
 LATE_WRITE_S = 0.15  # a write to the log that takes longer starts a trial
 PATROL_S = 3  # so does any other after so long: small writes slip through a link that is too slow
-SLOW_ECHO_S, QUICK_ECHO_S = 0.6, 0.15
+SLOW_ECHO_S = 0.6
 ECHOES = 3  # in a row must be slow, and a rival's quick
 WRITES, WRITE_GAP_S, SLOW_WRITES_S = 5, 0.05, 1.75  # a disk is slow if they take longer in all
-RIVAL_TIMEOUT_S = 3
+RIVAL_SHARE = 1 / 2  # of those times, within which a rival must do the same
+RIVAL_TIMEOUT_S = 5
 PAUSE_S = 1  # after a trial that has found nothing
 BUSY_LOOP_S = 0.01  # if a turn of the loop takes longer, the process is busy, and not its network
 TURNS = 5
@@ -52,20 +56,33 @@ class Fitness:
             self._late.clear()
             await self._late.wait()
             self._tried_at = time.monotonic()
-            if await self._is_slow():
-                verdicts, _ = await poll(self._others, self._ask)
-                if rivals := [name for name, is_quick in verdicts.items() if is_quick]:
-                    return min(rivals)
+            if await self._is_slow() and (rival := await self._find_rival()):
+                return rival
             await asyncio.sleep(PAUSE_S)
+
+    async def _find_rival(self) -> str | None:
+        """The first that is quick, since over a slow link another's answer may take seconds."""
+        asks = {asyncio.create_task(poll([name], self._ask)) for name in self._others}
+        try:
+            for ask in asyncio.as_completed(asks):
+                verdicts, failures = await ask
+                if any(verdicts.values()):
+                    return min(verdicts)
+                log.info("slow, and no better leader", extra={"found": str(verdicts or failures)})
+        finally:
+            for ask in asks:
+                ask.cancel()
+        return None
 
     async def _is_slow(self) -> bool:
         found = await asyncio.gather(self._network_is_slow(), self._disk_is_slow())
         return any(found) and not await _is_busy()
 
     async def _network_is_slow(self) -> bool:
-        for _ in range(ECHOES):
-            quick = await self._echoes(self._others, SLOW_ECHO_S)
-            if not is_most(len(self._others) - quick, len(self._others)) or await _is_busy():
+        """A link that is limited lets a burst through, so at first one slow echo is enough."""
+        for number in range(ECHOES):
+            slow = len(self._others) - await self._echoes(self._others, SLOW_ECHO_S)
+            if not (is_most(slow, len(self._others)) if number else slow) or await _is_busy():
                 return False
         return True
 
@@ -80,9 +97,9 @@ class Fitness:
     async def _is_quick(self, leader: str) -> bool:
         others = [name for name in self._others if name != leader]
         for _ in range(ECHOES):
-            if not is_most(await self._echoes(others, QUICK_ECHO_S), len(others)):
+            if not is_most(await self._echoes(others, RIVAL_SHARE * SLOW_ECHO_S), len(others)):
                 return False
-        return await self._writes(1, QUICK_ECHO_S)
+        return await self._writes(WRITES, RIVAL_SHARE * SLOW_WRITES_S)
 
     async def _writes(self, count: int, timeout_s: float) -> bool:
         """Whether its disk answers in time. One that is full or broken is found elsewhere."""

@@ -13,7 +13,7 @@ import msgspec
 from carousel import protocol, waits
 from carousel.config import Site
 from carousel.errors import CarouselError, Forbidden, Unavailable, VersionMismatch
-from carousel.net import http, wire
+from carousel.net import fair_clock, http, wire
 
 log = logging.getLogger(__name__)
 
@@ -58,7 +58,6 @@ class _Answer(NamedTuple):
     error: CarouselError | None  # None from a leader
     hint: str | None = None  # the leader's URL
     hears: int = -1  # the epoch of the leader that this follower hears
-    reached: bool = True
 
 
 class Search:
@@ -92,7 +91,7 @@ class Search:
                 began = time.monotonic()
                 # Not the first: there may be a leader, and giving up a probe closes its connection.
                 wait = probes > 0 and heard_since is None
-                error, hint, hears, _ = await self._probe(url, direct_epoch, wait)
+                error, hint, hears = await self._probe(url, direct_epoch, wait)
                 if found.done():
                     return
                 if error is None:
@@ -133,7 +132,7 @@ class Search:
             while True:
                 await asyncio.sleep(max(due_at - time.monotonic(), 0))
                 began = time.monotonic()
-                misses = 0 if (await self._probe(url, 0)).reached else misses + 1
+                misses = 0 if await self._reaches(url) else misses + 1
                 due_at = began + jittered(WATCH_PAUSE_S if misses else pause_s)
                 if (misses >= MISSES) != (name in missed):
                     missed.symmetric_difference_update([name])
@@ -153,6 +152,18 @@ class Search:
             if leader and await self._answers_steadily(leader):
                 return leader
 
+    async def _reaches(self, url: str) -> bool:
+        """Any answer will do."""
+        try:
+            async with (
+                fair_clock.timeout(PROBE_TIMEOUT.total),
+                self._session.get(url + wire.PATH) as response,
+            ):
+                await response.read()
+        except http.UNREACHABLE:
+            return False
+        return True
+
     async def _answers_steadily(self, url: str) -> bool:
         for _ in range(HOMING_PROBES):
             if (await self._probe(url, 0)).error:
@@ -171,7 +182,7 @@ class Search:
         except CarouselError as error:
             return _Answer(error, hint, hears)
         except http.UNREACHABLE as error:
-            return _Answer(http.explain(url, error), reached=False)
+            return _Answer(http.explain(url, error))
         return _Answer(None)
 
     def _note(self, url: str, error: CarouselError) -> None:
