@@ -48,8 +48,17 @@ Seed 36654121 showed that one of the "fixed" orders was not. The order as on tap
 away from a campaign that had no other. A correction, a read from a second copy or a new cartridge could have too. It now goes
 by the entries as first listed. The price is that a repack which brings a task's files together does not help that order.
 
-What is left: if every node of the recorded split is down, no plan is made, so a node with no share gets none until one of them is
-back or declared destroyed. And the split does not wait for a suspended campaign, which may then fit none of the four.
+Two more traps were found by reading, and then built as tests. The split moves under a suspended campaign, which could then fit none of the four: three shares
+of 1.1 files hold three, and after two nodes of 1.9 have joined, no split on offer does.
+
+| option | verdict |
+| --- | --- |
+| The split waits for suspended and deferred tasks, as for queued ones | Not built. A new node would stand empty for a campaign that may never return |
+| Offer the even split of the first *k* nodes, for each *k* | Not built. That is up to 100 proofs for each plan in trouble |
+| Each campaign remembers the split from before it gave up claims, and that is on offer: chosen | One more proof at most for each such campaign, and only if no earlier split suits all |
+
+And with every node of the recorded split down, no plan was made, so new nodes got no share even of a cap that had room. That split now
+counts for nothing while all its nodes are written off. If they hold the whole cap, promise 3 leaves the others none until one is back or declared destroyed.
 
 Letting campaigns with single inputs in first changed the order of seniority among campaigns submitted together, and cost
 `joined` 0.7 days at 60,000 files (67.8 against 67.1). They keep their order again.
