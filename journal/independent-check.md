@@ -560,3 +560,25 @@ the first finding above looks like. Those records are gone, so we cannot say whi
 | 8802 | `9e7e571` | 20,253 | `in_time` 6 times: under overload; 6.6 s with no commit from a muted leader; 18 files read again after a node and the leader were killed |
 | 8803 | `9e7e571` | 21,962 | **`claims` 13 times**; `in_time` for one file read again |
 | 8804, with 12 chosen pauses and cuts of a node, most with the leader | the last two fixes | 17,566 | `in_time` twice |
+| 8803 again | all four | 18,009 | `goes_on`, with 12 s, and `in_time` 8 times. A `status` took 28 s while a worker was muted; the cause was not found |
+| 8805, with 18 chosen pauses of a node, six with the leader | all four | 25,507 | `in_time` 4 times, all in one pause, with a `status` of 22 s; likewise |
+
+With the deposed leader's fix and the stricter judge, 550 trials on fresh seeds passed.
+
+### Tests that had been changed
+
+| change | verdict |
+| --- | --- |
+| The failover trial forbade campaigns to step aside | Its reason is true, but it lost that case. It now runs both ways, and excuses only campaigns that may step aside |
+| Any alarm that mentioned a storage node counted as naming it | It must be the subject again |
+| A forecast of 10.7 h became a range | It is exact again, at 10.6 h |
+| The trials' rules on second reads, refusals, collected winners and `cancel`; the checker's pace, idle followers and renames; the tests of the removed lease | Stricter than before, or eased for a sound reason |
+
+The stricter tests found nothing. But three tests of the C modules had been skipped everywhere, since a mistyped path in `pyproject.toml` kept the optional
+prefetching module from being compiled. A test now compares that list with the files.
+
+### As a newcomer
+
+`make demo` in a fresh clone, and the README's steps from a wheel and from a git URL on 1,260 real files, all worked. A cluster of `25bf687` that was stopped a quarter
+of the way through kept its winners, and finished under this release. So did its backup, restored onto empty coordinators. Each time all 4,279 outputs
+matched their inputs. In 158 respellings of an inventory, a task table, a list, a campaign and `cluster.toml`, none was misread.

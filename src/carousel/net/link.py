@@ -27,6 +27,7 @@ log = logging.getLogger(__name__)
 Socket = aiohttp.ClientWebSocketResponse[bool]
 
 LONG_SILENCE_S = 3  # in which the leader may have been replaced, or have given this node up
+STEADY_S = 1  # after one; a leader that wakes learns sooner that it was replaced
 SUSPECT_TICKS = 4  # of silence, after which the other coordinators are probed
 HEARTBEATS_PER_LEASE = 5
 OPEN_TIMEOUT_S = 3
@@ -96,7 +97,7 @@ class LeaderLink:
     @property
     def hears_steadily(self) -> bool:
         """What ends a long silence may be old, and have waited in the socket or on the way."""
-        return self.hears and self._heard_at > self._resumed_at + SUSPECT_TICKS * wire.TICK_S
+        return self.hears and self._heard_at > self._resumed_at + STEADY_S
 
     async def flush(self) -> None:
         """Return once the socket has all that was sent, or the connection is gone."""
