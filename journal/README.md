@@ -38,6 +38,7 @@ the project began. Commit `84f9ff9` is the first whole version, and `25bf687` is
 | [start-gate](start-gate.md) | why etcd is never restarted on its old disk; witnesses |
 | [link](link.md) | how nodes leave a silent leader |
 | [presence](presence.md) | judging a peer by its work, and carrying on without it |
+| [slow-nodes](slow-nodes.md) | telling a slow node from a busy one; a slow leader; a follower that callers cannot reach |
 | [written-off-deletes](written-off-deletes.md) | promise 1 beside a node that does not answer, with no clock; restarts in turn |
 | [standby](standby.md) | a second tape service, starved coordinators, peers that flap, and hung disks |
 | [absent-nodes](absent-nodes.md) | one absent node, one paused worker. **Replaced**, for storage nodes, by [presence](presence.md) |

@@ -83,6 +83,8 @@ for as long as a site has too few nodes. The 1,500 seeds that were run after tha
   before the other goes.
 - A returning node's copies of winners stay as spares. They cost space until the node is drained or the
   outputs are dropped, and they are adopted if both holders fail.
+- Spares are found by listing the nodes. That used to wait until the campaign owed nothing, which one lost output put off for good (seed 38001925).
+  It now also comes an hour after the last drop. Listing after every drop would read 60 million outputs all day.
 
 ## Delivery
 

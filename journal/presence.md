@@ -126,10 +126,8 @@ In a third run one storage machine was lost before its record was fetched. Ten c
 
 ## What still fails
 
-Four faults that were listed here have [their own entry](standby.md). These remain.
+Four faults that were listed here have [their own entry](standby.md), and so has [a node that is slow but passes its probes](slow-nodes.md). These remain.
 
-- **A node that is slow, but passes its probes.** At 2 Mbit/s a probe takes 0.6 s of its 0.75. Of three such faults of 30 s, one was dropped and cost 21%, one cost nothing, and one held the drives up, and gave 72%. A leader
-  at that rate once stayed, with a `status` of 6.7 s and no alarm. Judging the real transfers' rates against other nodes' would find both. Not built.
 - **A node and the leader lost together for 7 s, where a mount takes under 11 s.** The new leader does not know what the node holds, so it must either stop reading or read some of that again. It waits for a mount, at least 1.5 s, and then reads: 1 and
   42 files in two runs. The tape service could remember its deliveries, but knows no deletes, so most of what it named would be long gone. Logging each placement, or telling tape of each delete, would tax every
   read of a busy leader, for a case that real tape does not have. None was built.
