@@ -53,6 +53,7 @@ the project began. Commit `84f9ff9` is the first whole version, and `25bf687` is
 | [full-size](full-size.md) | a coordinator with 20 million files |
 | [finding-names](finding-names.md) | finding 20 million names among 20 million |
 | [abandoned-requests](abandoned-requests.md) | dropping bulk requests whose callers have left |
+| [overloaded-nodes](overloaded-nodes.md) | a storage node that is late must not get more to do |
 | [separate-machines](separate-machines.md) | a thousand workers on separate machines |
 
 ## Storage and transfers

@@ -431,5 +431,4 @@ Helix in full, side by side on one 8-core VM, took 1,233 CPU-seconds with `25bf6
 20 slots and 12 storage nodes of 2 cores, `bench/fleet` made 68,597 commits in its first minute, at whose end the leader
 was killed. Each node's loop was full from the start, and its memory grew by 15 MB a second until the kernel killed it at
 7.9 GB. The next leader took 6 s to come, and later ones waited for witnesses that did not answer. Two nodes, restarted under that load, spent 61% and 79% of their time in TLS handshakes, with
-about 5,900 connections open. Our guess is that each slot dials for itself, times out and dials again, and that closed
-connections are freed late. `25bf687` was not run on those machines, so we do not know whether this is new.
+about 5,900 connections open. [overloaded-nodes.md](overloaded-nodes.md) has the causes and the cure.
