@@ -1,9 +1,11 @@
 """A node that passes its probes is told from the others by races, unless it is busy."""
 
 import asyncio
+import socket
 import time
 
 import pytest
+import uvloop
 
 from carousel.errors import BadInput
 from carousel.net import fair_clock
@@ -117,3 +119,20 @@ async def test_a_crowd_of_workers_gets_few_races_and_the_tape_service_all(rig):
 async def test_a_lap_has_a_limit(rig):
     with pytest.raises(BadInput):
         await rig.worker._request("s1", wire.Lap(wire.MAX_LAP_BYTES + 1))
+
+
+def test_a_connection_that_has_closed_does_not_break_the_meter(monkeypatch):
+    """On the nodes' own kind of loop, whose closed sockets raise other errors than Python's."""
+    monkeypatch.setattr(fair_clock, "spent_s", lambda: 0)
+
+    async def measure() -> None:
+        gauge = meter.Meter()
+        with socket.create_server(("127.0.0.1", 0)) as door:
+            _, writer = await asyncio.open_connection(*door.getsockname())
+            with gauge.counting(writer.get_extra_info("socket")):
+                writer.close()
+                await writer.wait_closed()
+                assert not await gauge.is_busy()
+        assert not await gauge.is_busy()
+
+    uvloop.run(measure())

@@ -61,5 +61,5 @@ def _bytes_of(connection: socket.socket) -> int:
     try:
         facts = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
         return sum(_TCP_INFO.unpack(facts))
-    except (OSError, struct.error):
+    except (OSError, ValueError, struct.error):  # the second is how uvloop says so
         return 0
