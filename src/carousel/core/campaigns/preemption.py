@@ -105,12 +105,16 @@ class Preemption:
         if queue.campaign.facts.phase != Phase.ASIDE:
             return
         due = self._context.now >= self._back_at.get(queue.id, 0) or not any(
-            other.open_tasks or other.campaign.facts.phase == Phase.QUEUED
+            self._needs_tape(other) or other.campaign.facts.phase == Phase.QUEUED
             for other in self._queues.on_tape
             if other.live or other.campaign.facts.phase == Phase.QUEUED
         )
         able = bool(queue.slots) and not queue.campaign.facts.paused
         self._replanner.set_returning(queue, due and able)
+
+    def _needs_tape(self, queue: TaskQueue) -> bool:
+        account = self._admission.budgets.accounts.get(queue.id)
+        return bool(queue.open_tasks and (account is None or account.unread))
 
     def _consider_later_sweep(self, queue: TaskQueue) -> None:
         """The sweep is over once the campaigns that were in it have run all that they can."""

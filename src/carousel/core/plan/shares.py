@@ -19,9 +19,10 @@ MAX_RANK = 64  # steps of priority that are told apart, so that weights stay fin
 # than all of it, since run times are only estimates.
 CRITICAL_SHARE = 2 / 3
 CRITICAL_SIZE = 1 / 32  # of all the work: a critical campaign weighs as much as one this short
-# A pool sets the pace once it needs this many times what the drives do. Its longest tasks then go
-# first, since short ones can fill the slots while the last long ones end.
-POOL_BOUND_FACTOR = 1.2
+# A pool sets the pace once it needs this many times what the drives do. Its shortest campaign then
+# goes first, but for tasks so long that the pool has work for only so many more of them in a row:
+# short ones can fill the slots while the last of those end.
+POOL_BOUND_FACTOR, TAIL_RUNS = 1.2, 16
 DEADLINE_MARGIN = 2  # a campaign goes first while its deadline is within so many times its work
 # A favoured campaign gets visits that read only its own files, which costs the others a second
 # mount of those cartridges. The shorter it is, the more it gains. So its share of the work, times
@@ -88,6 +89,15 @@ class Supply:
     empty: bool = False  # nothing of it is on disk, and no drive feeds it
 
 
+@dataclass(frozen=True, slots=True)
+class _Crowd:
+    """The campaigns that compete for some pools."""
+
+    slot_s: float  # this and the next are of those that have no other pool
+    least_run_s: float
+    least_appetite: float
+
+
 def shares(loads: Sequence[Load], drives: int, drive_s: float) -> list[Share]:
     """`drive_s` is what one drive would need for all of them together."""
     levels, due = sorted({load.priority for load in loads}), _due(loads, drives)
@@ -98,8 +108,8 @@ def shares(loads: Sequence[Load], drives: int, drive_s: float) -> list[Share]:
     crowds = {pools: _crowd(pools, by_pools) for pools in by_pools}
     found = []
     for number, (load, appetite) in enumerate(zip(loads, appetites, strict=True)):
-        slot_s, shortest_s = crowds[load.pools]
-        pool_s = slot_s / max(load.usual_slots, 1)
+        crowd = crowds[load.pools]
+        pool_s = crowd.slot_s / max(load.usual_slots, 1)
         needs_s = max(pool_s, load.buffer_s) + load.run_s
         critical = appetite < drives and needs_s > CRITICAL_SHARE * drive_s / drives
         rank = levels.index(load.priority)
@@ -111,9 +121,7 @@ def shares(loads: Sequence[Load], drives: int, drive_s: float) -> list[Share]:
             rank, size_s = len(levels) + len(due) - due.index(number), 0
             slot_weight = _weight(len(levels) - 1) * _haste(load)
         if load.slot_s:
-            # Slots that keep many drives busy are well spent, unless the drives have time to spare.
-            pool_bound = pool_s > POOL_BOUND_FACTOR * drive_s / drives
-            worth = load.run_s / shortest_s if pool_bound else appetite / drives
+            worth = _slot_worth(load, crowd, drives, drive_s / drives)
             slot_weight *= min(max(worth, 1), PRIORITY_FACTOR)
         drive_weight = _weight(rank) / max(size_s, least_s) ** 2
         found.append(Share(drive_weight, slot_weight, appetite, rank > 0, critical, load.favoured))
@@ -191,14 +199,24 @@ def _weight(rank: int) -> float:
     return PRIORITY_FACTOR ** min(rank, MAX_RANK)
 
 
-def _crowd(
-    pools: frozenset[str], by_pools: dict[frozenset[str], list[Load]]
-) -> tuple[float, float]:
-    """The work of the campaigns that have only these pools, and their shortest run time."""
-    timed = [
-        load for its, loads in by_pools.items() if its <= pools for load in loads if load.run_s
-    ]
-    return sum([load.slot_s for load in timed]), min([load.run_s for load in timed], default=1)
+def _crowd(pools: frozenset[str], by_pools: dict[frozenset[str], list[Load]]) -> _Crowd:
+    inside = [x for its, loads in by_pools.items() if its <= pools for x in loads if x.run_s]
+    rivals = [x for its, loads in by_pools.items() if its & pools for x in loads]
+    return _Crowd(
+        slot_s=sum([load.slot_s for load in inside]),
+        least_run_s=min([load.run_s for load in inside], default=1),
+        least_appetite=min(filter(None, map(_appetite, rivals)), default=math.inf),
+    )
+
+
+def _slot_worth(load: Load, crowd: _Crowd, drives: int, tape_s: float) -> float:
+    """What a slot gains with this campaign, against the others on its pools."""
+    pool_s = crowd.slot_s / max(load.usual_slots, 1)
+    if pool_s <= POOL_BOUND_FACTOR * tape_s:  # slots that keep many drives busy are well spent
+        return _appetite(load) / min(drives, crowd.least_appetite)
+    if pool_s < TAIL_RUNS * load.run_s:
+        return load.run_s / crowd.least_run_s
+    return crowd.slot_s / load.slot_s
 
 
 def _haste(load: Load) -> float:

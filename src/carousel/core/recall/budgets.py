@@ -226,17 +226,18 @@ class Budgets:
 
     def _overdrawn(self) -> set[int]:
         """Those whose long tasks are taking the last of the common room, while a campaign with
-        far shorter ones could keep most drives busy with it.
+        far shorter ones could keep most drives busy with it. Each may still run as much as it
+        must to end with the drives.
         """
         outlook, buffer = self._outlook, self._buffer
         timed = [
-            (load.run_s, account)
+            (load, account)
             for campaign, account in self.accounts.items()
             if (load := outlook.loads.get(campaign)) and load.run_s and load.slots
         ]
         brisk_s = [
-            run_s
-            for run_s, account in timed
+            load.run_s
+            for load, account in timed
             if account.unread > buffer.room_bytes
             and 2 * outlook.shares[account.queue.id].appetite >= outlook.drives
         ]
@@ -244,8 +245,11 @@ class Budgets:
         loan_bytes = BORROW_FACTOR * max(buffer.free_bytes - self.owed_bytes - self._kept_bytes, 0)
         return {
             account.queue.id
-            for run_s, account in timed
-            if run_s > long_s and account.unread and account.charge > account.reserve + loan_bytes
+            for load, account in timed
+            if load.run_s > long_s
+            and account.unread
+            and account.charge > account.reserve + loan_bytes
+            and account.queue.running_bytes * outlook.tape_s > buffer.room_bytes * load.buffer_s
         }
 
     def _need_bytes(self, queue: TaskQueue, rate: float) -> float:

@@ -12,7 +12,7 @@ from carousel.core.tasks.attempts import TaskQueue
 from carousel.core.tasks.queues import TaskQueues
 from carousel.protocol.tape import Timing
 
-SLOW_FACTOR = 3  # times its best run time for each byte: a slower campaign is sick
+SLOW_FACTOR = 3  # times its usual run time for each byte: a slower campaign is sick
 LEAST_UPTIME = 1 / 4  # a pool that has mostly been down is still counted on for this much
 
 
@@ -21,7 +21,8 @@ class _History:
     since: float
     seen_at: float
     slot_s: float = 0  # that it has had to run on
-    best_s_per_byte: float = math.inf
+    usual_s_per_byte: float = math.inf
+    usual_tasks: int = 0  # that had committed when that was taken
 
 
 class Outlook:
@@ -34,6 +35,7 @@ class Outlook:
         self.drives = 1
         self.cramp = 0.0  # the part of late times in which a full buffer kept a drive idle
         self._longest_s = self._favours_s = 0.0
+        self.tape_s = 0.0  # what the drives need for all that is unread
 
     def survey(self, progress: Progress, timing: Timing) -> Survey:
         survey = Survey(progress, timing, self._longest_s, self._favours_s)
@@ -56,7 +58,9 @@ class Outlook:
             if queue and queue.open_tasks:
                 tape = drive_s[column], survey.dilution[column], survey.favoured[column] and able
                 self.loads[queue.id] = self._load(queue, unread_bytes, room_bytes, *tape)
-        found = shares(list(self.loads.values()), drives, survey.all_s(float(left.sum())))
+        all_s = survey.all_s(float(left.sum()))
+        self.tape_s = all_s / drives
+        found = shares(list(self.loads.values()), drives, all_s)
         self.shares = dict(zip(self.loads, found, strict=True))
         self._queues.share_slots({c: share.slot_weight for c, share in self.shares.items()})
 
@@ -101,12 +105,15 @@ class Outlook:
         history = self._histories.setdefault(queue.id, _History(now, now))
         history.slot_s += slots * (now - history.seen_at)
         history.seen_at = now
-        # The first tasks to end are the quick ones, so their pace sets no standard.
-        if facts.committed_input_bytes and facts.counts[TaskState.COMMITTED] >= len(queue.runs):
-            s_per_byte = facts.committed_seconds / facts.committed_input_bytes
-            history.best_s_per_byte = min(history.best_s_per_byte, s_per_byte)
-        if queue.times.s_per_byte > SLOW_FACTOR * history.best_s_per_byte:
+        committed = facts.counts[TaskState.COMMITTED]
+        if queue.times.s_per_byte > SLOW_FACTOR * history.usual_s_per_byte:
             self.slow.add(queue.id)
         else:
             self.slow.discard(queue.id)
+            # The first tasks to end are the quick ones, and may come from one odd stretch of tape.
+            # So the standard is taken afresh whenever twice as many have ended.
+            enough = committed >= max(len(queue.runs), 2 * history.usual_tasks)
+            if enough and facts.committed_input_bytes:
+                history.usual_s_per_byte = facts.committed_seconds / facts.committed_input_bytes
+                history.usual_tasks = committed
         return history.slot_s / (now - history.since) if now > history.since else slots

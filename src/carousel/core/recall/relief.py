@@ -11,10 +11,10 @@ from carousel.core.plan.progress import UNREAD, Progress
 
 @dataclass(frozen=True, slots=True)
 class Relief:
-    """Tasks that stakes wait for, the best first."""
+    """Tasks that stakes wait for, and that free more than they leave for others. The best first."""
 
     tasks: Ints
-    gains: Flags  # it frees well more than it leaves for other tasks, so a chain does not count
+    gains: Flags  # it frees well more, so a chain does not count
     read_bytes: Floats  # its part of what all of them lack
     lacking_bytes: Floats  # what it lacks if it is started alone
 
@@ -39,5 +39,6 @@ def rank_relief(
     left = read - by_task(unread * part)
     mounts = by_task(unread / np.maximum(np.bincount(on, unread * among), 1)[on])
     order = np.argsort((read + toll_bytes * mounts) / (freed + 1), kind="stable")
+    order = order[(freed > left)[order]]
     gains, lacking = freed > 2 * left, by_task(unread * size)
     return Relief(tasks[order], gains[order], read[order], lacking[order])
