@@ -13,6 +13,7 @@ from carousel.core.tasks.queues import TaskQueues
 from carousel.protocol.tape import Timing
 
 SLOW_FACTOR = 3  # times its usual run time for each byte: a slower campaign is sick
+SLOW_GROWTH = 16  # times the tasks that set its usual pace: after those, a slower pace is usual
 LEAST_UPTIME = 1 / 4  # a pool that has mostly been down is still counted on for this much
 
 
@@ -106,14 +107,15 @@ class Outlook:
         history.slot_s += slots * (now - history.seen_at)
         history.seen_at = now
         committed = facts.counts[TaskState.COMMITTED]
-        if queue.times.s_per_byte > SLOW_FACTOR * history.usual_s_per_byte:
+        slow = queue.times.s_per_byte > SLOW_FACTOR * history.usual_s_per_byte
+        # The first tasks to end are the quick ones, and may come from one odd stretch of tape.
+        # So the standard is taken afresh as their number grows.
+        due = max(len(queue.runs), (SLOW_GROWTH if slow else 2) * history.usual_tasks)
+        if committed >= due and facts.committed_input_bytes:
+            history.usual_s_per_byte = facts.committed_seconds / facts.committed_input_bytes
+            history.usual_tasks = committed
+        if slow:
             self.slow.add(queue.id)
         else:
             self.slow.discard(queue.id)
-            # The first tasks to end are the quick ones, and may come from one odd stretch of tape.
-            # So the standard is taken afresh whenever twice as many have ended.
-            enough = committed >= max(len(queue.runs), 2 * history.usual_tasks)
-            if enough and facts.committed_input_bytes:
-                history.usual_s_per_byte = facts.committed_seconds / facts.committed_input_bytes
-                history.usual_tasks = committed
         return history.slot_s / (now - history.since) if now > history.since else slots
