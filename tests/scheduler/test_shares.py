@@ -157,3 +157,28 @@ def test_a_visit_that_outlasts_its_campaign_keeps_its_reads_on_order():
     scheduler.admission.route_of(visit).campaign = site.catalog.campaign("short").id
     site.wait(2_000)
     assert len(visit.pending) > 50
+
+
+def test_a_short_campaign_on_a_full_pool_ends_early_and_the_long_one_advances_meanwhile():
+    site = Site(tidy(1_200), (60, 60, 60), pools={"grid": (3, 4)})
+    site.offer("long", each(range(1_000)), seconds=600)
+    site.submit("short", each(range(1_000, 1_200)), seconds=100)
+    site.finish("short")
+    assert site.ends["short"] < 2 * 200 * 100 / 12 and site.status("long").committed
+
+
+def test_a_quick_first_task_does_not_mark_a_campaign_as_slow():
+    site = Site(tidy(600), drives=1)
+    site.submit("all", each(range(600)), seconds=[2] * 3 + [30] * 597)
+    site.wait(3_000)
+    assert not site.engine.scheduler.admission.outlook.slow
+
+
+def test_a_campaign_that_stands_aside_returns_once_the_others_need_no_more_tape():
+    events = [Event(kind="campaign_broken", campaign="bad", from_s=0, to_s=2_500)]
+    site = Site(tidy(400), events=events)
+    site.offer("bad", each(range(400)), may_step_aside=True)
+    site.submit("good", each(range(400)), seconds=[20] * 399 + [20_000])
+    site.until(lambda: site.status("good").committed == 399)
+    site.wait(200)
+    assert site.status("bad").committed

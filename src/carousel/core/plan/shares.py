@@ -19,10 +19,12 @@ MAX_RANK = 64  # steps of priority that are told apart, so that weights stay fin
 # than all of it, since run times are only estimates.
 CRITICAL_SHARE = 2 / 3
 CRITICAL_SIZE = 1 / 32  # of all the work: a critical campaign weighs as much as one this short
-# A pool sets the pace once it needs this many times what the drives do. Its shortest campaign then
-# goes first, but for tasks so long that the pool has work for only so many more of them in a row:
-# short ones can fill the slots while the last of those end.
-POOL_BOUND_FACTOR, TAIL_RUNS = 1.2, 16
+# A pool sets the pace once it needs this many times what the drives do, counting a last task that
+# takes so many times the mean.
+POOL_BOUND_FACTOR, STRAGGLE_RUNS = 1.2, 4
+# The end is near once a pool's longest tasks could run only so many more times in a row. Those
+# then go first, since short ones can fill the slots while the last of them end.
+TAIL_RUNS = 16
 DEADLINE_MARGIN = 2  # a campaign goes first while its deadline is within so many times its work
 # A favoured campaign gets visits that read only its own files, which costs the others a second
 # mount of those cartridges. The shorter it is, the more it gains. So its share of the work, times
@@ -58,6 +60,7 @@ class Load:
 class Share:
     drive_weight: float
     slot_weight: float
+    rank_weight: float  # of that, the part that comes from its priority or its deadline
     appetite: float  # the drives that its slots can keep up with
     urgent: bool  # it outranks another campaign, by priority or by deadline
     critical: bool
@@ -93,8 +96,10 @@ class Supply:
 class _Crowd:
     """The campaigns that compete for some pools."""
 
-    slot_s: float  # this and the next are of those that have no other pool
+    slot_s: float  # all but the last are of those that have no other pool
+    most_slot_s: float
     least_run_s: float
+    most_run_s: float
     least_appetite: float
 
 
@@ -116,15 +121,15 @@ def shares(loads: Sequence[Load], drives: int, drive_s: float) -> list[Share]:
         size_s = load.drive_s if rank or load.favoured else load.sweep_s
         if critical:
             size_s = min(load.drive_s, CRITICAL_SIZE * drive_s)
-        slot_weight = _weight(rank)
+        rank_weight = _weight(rank)
         if number in due:
             rank, size_s = len(levels) + len(due) - due.index(number), 0
-            slot_weight = _weight(len(levels) - 1) * _haste(load)
-        if load.slot_s:
-            worth = _slot_worth(load, crowd, drives, drive_s / drives)
-            slot_weight *= min(max(worth, 1), PRIORITY_FACTOR)
+            rank_weight = _weight(len(levels) - 1) * _haste(load)
+        worth = _slot_worth(load, crowd, drives, drive_s / drives) if load.slot_s else 1
+        slot_weight = rank_weight * min(max(worth, 1), PRIORITY_FACTOR)
         drive_weight = _weight(rank) / max(size_s, least_s) ** 2
-        found.append(Share(drive_weight, slot_weight, appetite, rank > 0, critical, load.favoured))
+        weights = drive_weight, slot_weight, rank_weight
+        found.append(Share(*weights, appetite, rank > 0, critical, load.favoured))
     return found
 
 
@@ -204,7 +209,9 @@ def _crowd(pools: frozenset[str], by_pools: dict[frozenset[str], list[Load]]) ->
     rivals = [x for its, loads in by_pools.items() if its & pools for x in loads]
     return _Crowd(
         slot_s=sum([load.slot_s for load in inside]),
+        most_slot_s=max([load.slot_s for load in inside], default=0),
         least_run_s=min([load.run_s for load in inside], default=1),
+        most_run_s=max([load.run_s for load in inside if load.unread_share], default=0),
         least_appetite=min(filter(None, map(_appetite, rivals)), default=math.inf),
     )
 
@@ -212,11 +219,11 @@ def _crowd(pools: frozenset[str], by_pools: dict[frozenset[str], list[Load]]) ->
 def _slot_worth(load: Load, crowd: _Crowd, drives: int, tape_s: float) -> float:
     """What a slot gains with this campaign, against the others on its pools."""
     pool_s = crowd.slot_s / max(load.usual_slots, 1)
-    if pool_s <= POOL_BOUND_FACTOR * tape_s:  # slots that keep many drives busy are well spent
-        return _appetite(load) / min(drives, crowd.least_appetite)
-    if pool_s < TAIL_RUNS * load.run_s:
+    if pool_s + STRAGGLE_RUNS * crowd.most_run_s <= POOL_BOUND_FACTOR * tape_s:
+        return _appetite(load) / min(drives, crowd.least_appetite)  # they keep more drives busy
+    if pool_s < TAIL_RUNS * crowd.most_run_s:
         return load.run_s / crowd.least_run_s
-    return crowd.slot_s / load.slot_s
+    return crowd.most_slot_s / load.slot_s / 2  # the short end first, and near equals share alike
 
 
 def _haste(load: Load) -> float:

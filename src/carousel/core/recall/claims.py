@@ -28,7 +28,7 @@ class Claims:
     def __init__(
         self, course: Course, parts: tuple[Buffer, Outlook, Budgets], inflow: Floats
     ) -> None:
-        self._course, self._progress, self._inflow = course, course.progress, inflow
+        self._progress, self._inflow = course.progress, inflow
         self._buffer, self._outlook, self._budgets = parts
         budgets, shares, column = self._budgets, self._outlook.shares, course.progress.column
         # A critical campaign is meant to have enough, and more files for it help no drive.

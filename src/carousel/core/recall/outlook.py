@@ -63,7 +63,8 @@ class Outlook:
         self.tape_s = all_s / drives
         found = shares(list(self.loads.values()), drives, all_s)
         self.shares = dict(zip(self.loads, found, strict=True))
-        self._queues.share_slots({c: share.slot_weight for c, share in self.shares.items()})
+        for campaign, share in self.shares.items():
+            self._queues.share_slots(campaign, share.slot_weight, share.rank_weight)
 
     def _load(
         self,

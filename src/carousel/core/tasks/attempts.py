@@ -56,7 +56,7 @@ class TaskQueue(Backlog):
         self.assigned = 0  # attempts of the others
         self.slots = 0  # on the workers that can take its tasks, those briefly away included
         self.hosts = 0
-        self.slot_weight = 1.0
+        self.slot_weight = self.rank_weight = 1.0
         self.last_served = 0  # rises with the ids of attempts
         self.breaker = Breaker()
         self.times = RunTimes(spec.estimate_s)

@@ -295,8 +295,8 @@ def _late(runs: list[Run], times: RunTimes, now: float) -> list[tuple[Run, float
 
 
 def _urgency(queue: TaskQueue) -> tuple[float, int]:
-    """Equals take turns, since there may be more of them than slots."""
-    return (len(queue.runs) + 1) / queue.slot_weight, queue.last_served
+    """Those of one rank take turns at a first slot, since they may outnumber the slots."""
+    return len(queue.runs) / queue.slot_weight + 1 / queue.rank_weight, queue.last_served
 
 
 def _payload(queue: TaskQueue) -> Payload:

@@ -56,9 +56,9 @@ class TaskQueues:
         for queue in self._indexed:
             queue.distinct = readers.distinct[queue.id]
 
-    def share_slots(self, weights: dict[int, float]) -> None:
-        for campaign, weight in weights.items():
-            self.all[campaign].slot_weight = weight
+    def share_slots(self, campaign: int, slot_weight: float, rank_weight: float) -> None:
+        queue = self.all[campaign]
+        queue.slot_weight, queue.rank_weight = slot_weight, rank_weight
 
     def start(self, queue: TaskQueue) -> None:
         queue.live, self.running[queue.id] = True, queue
