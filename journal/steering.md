@@ -124,6 +124,8 @@ More early reading is worse, not better: at a factor of 64, `scattered` took 79.
 
 ## What it cost
 
+These were the costs at 9059934. [fresh-sites.md](fresh-sites.md) traces several of them.
+
 - **Linked tasks on a calm site.** `scattered` takes 72.1 where the planner took 71.2. `joined` is level on two fresh seeds of three, and
   takes 68.7 on the third, with twice the mounts. Steering has a cliff there that the planner did not have.
 - **CPU.** Helix in full simulates in 1,374 CPU-seconds against 1,136, run side by side once, and ends on day 67.48 against 67.23.
