@@ -43,8 +43,8 @@ All of this ran on one 32-core machine with a load average of 30 to 120 from oth
 
 | fault | alarm, s: before | after | pace: before | after |
 | --- | --- | --- | --- | --- |
-| a storage node at 2 Mbit/s | 8, 9, none | 8, 8, 9, 10, 12, 14 | 104 to 110% | 55, 74, 84, 97, 112, 142% |
-| its disk stalling | 7, 10 | 7, 8, 10, 10 | 90, 100% | 59, 95, 106, 109% |
+| a storage node at 2 Mbit/s | 8, 9, none | 8, 8, 9, 10, 11, 12, 14 | 104 to 110% | 55, 74, 84, 97, 98, 112, 142% |
+| its disk stalling | 7, 10 | 7, 8, 8, 10, 10 | 90, 100% | 59, 94, 95, 106, 109% |
 | the leader at 2 Mbit/s | 16, 19 | 11, 12, 13, 17 | 82, 104% | 99 to 113% |
 | a follower cut off from tape, workers, storage or clients | none | 3 to 9 | 86% | 74 to 115% |
 
