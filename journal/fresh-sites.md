@@ -52,6 +52,9 @@ doubled, and even for a slow campaign once they have grown sixteenfold.
 That also was the cliff in `joined`. We had blamed early reads and the stakes' limit, and tuned both. On seed 8202 `reco` was flagged from its first
 hours, so all that it held counted as sick, every cartridge looked tight, and the sweep broke into fronts: 68.91 days and 22,744 mounts. It now takes 67.38 and 9,476.
 
+A second cliff showed on the next fresh seed, 9401: 68.23 days. Files read early took 40% of the buffer, the sweep's own debts no longer fitted beside them, and were paid by
+errands for a week. At half the price for early reads it takes 67.32, two other seeds move by under 0.1 day, and `scattered` goes from 71.78 to 71.74. The cliff is further off, and not gone.
+
 **Two things that the tests caught.** Weighing by work left is unstable among equals: whoever is ahead gets more. So it starts only at a factor of two. And with more campaigns
 than slots, any weight starved the lightest, so each campaign of a rank now gets its first slot in turn.
 

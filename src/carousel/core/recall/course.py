@@ -29,7 +29,7 @@ BATCH_SHARE = 1 / 8  # of the buffer: what may be owed meanwhile
 SLACK_SHARE = 0.1  # of the buffer: reading early leaves this much for the sweep itself
 # A file is read early if its bytes times its wait are below a price that falls as the stakes near
 # their limit. A larger factor fills the limit, and leaves no room for the sweep's own stakes.
-EARLY_FACTOR = 8
+EARLY_FACTOR = 4
 
 
 class Course:
