@@ -108,8 +108,16 @@ def test_faults_break_no_promise(play, faults):
     assert summary.elections
 
 
-def test_a_rollback_brings_back_deleted_files_that_no_task_can_read(play):
-    summary, verdict = play(["20:kill:s1:0", "90:rollback:s1:0"], coordinators=1)
+@pytest.mark.parametrize(
+    "faults",
+    [
+        pytest.param(["20:kill:s1:0", "90:rollback:s1:0"], id="late"),
+        pytest.param(["20:kill:s1:0", "20:rollback:s1:0"], id="due before the node has deleted"),
+        pytest.param(["0:kill:s1:0", "90:rollback:s1:0"], id="killed before it has a file"),
+    ],
+)
+def test_a_rollback_brings_back_deleted_files_that_no_task_can_read(play, faults):
+    summary, verdict = play(faults, coordinators=1)
     assert summary.violations == verdict["violations"] == {}
     assert summary.files_resurrected
 

@@ -38,6 +38,7 @@ _DISK: dict[Kind, int] = {"wipe": 2, "rollback": 2}
 # A trace gives each read one removal, so it cannot show a task that reads a file back from the
 # dead. A `rollback` brings back only files that no task can read, and this one is never drawn.
 _SCRIPTED_ONLY: dict[Kind, int] = {"resurrect": 0}
+_OLD_DISK: Final = ("rollback", "resurrect")
 _TROUBLES: Final = ("eviction", "lost_stage_reply", "busy", "lost_release_reply")
 # For each kind of target: its weight, and those of the faults that it can suffer.
 _MENU: dict[str, tuple[int, dict[Kind, int]]] = {
@@ -51,7 +52,7 @@ _MENU: dict[str, tuple[int, dict[Kind, int]]] = {
 
 class Faults:
     """Random faults stay within what the promises assume: between repairs, the disks of a minority
-    of coordinators and of one storage node are lost at most. Scripted ones are taken as given.
+    of coordinators and of one storage node are lost at most. Scripted ones may go past that.
     """
 
     def __init__(self, stage: Stage, cluster: LocalCluster, options: Options) -> None:
@@ -70,6 +71,7 @@ class Faults:
         self._unrepaired: dict[str, float] = {}  # lost disks, with the time of their nodes' return
         self._next_at = 0.0
         self._claims_since: dict[str, float] = {}  # by campaign: a time when its claims stood
+        self._finished: set[str] = set()  # campaigns
         self.files_resurrected = 0
         self.done: Counter[str] = Counter()
         for fault in self._script:
@@ -78,6 +80,10 @@ class Faults:
     @property
     def healed(self) -> bool:
         return not self._undos
+
+    @property
+    def pending(self) -> bool:
+        return bool(self._script)
 
     def close(self) -> None:
         self._events.close()
@@ -97,9 +103,13 @@ class Faults:
         for campaign in status.campaigns:
             if campaign.committed:
                 self._claims_since.setdefault(campaign.name, time.time())
+            if campaign.committed == campaign.tasks > 0:
+                self._finished.add(campaign.name)
         while self._script and self._script[0].percent <= percent:
             fault = self._script[0]
             if fault.kind != "undo" and _resolve(fault.target, status) in self._hit:
+                break
+            if self.healed and self._would_bring_nothing_back(fault, percent):
                 break
             self._inflict(self._script.pop(0), status)
         if self._random and 0 < percent < LAST_PERCENT and time.monotonic() >= self._next_at:
@@ -112,6 +122,17 @@ class Faults:
     @property
     def _hit(self) -> set[str]:
         return {name for _, _, name, _ in self._undos}
+
+    def _would_bring_nothing_back(self, fault: Fault, percent: float) -> bool:
+        """Whether a storage node's rollback, or the stop that saves its disk, comes too soon."""
+        name, old = fault.target, self._old_disk(fault.target)
+        if name not in self._groups["storage"]:
+            return False
+        if fault.kind in _OLD_DISK:
+            return bool(_staged(old)) and not self._returning(name, fault.kind)
+        is_wanted = any(f.target == name and f.kind in _OLD_DISK for f in self._script)
+        saves = is_wanted and fault.kind in ("kill", "restart") and not old.exists()
+        return saves and percent < 100 and not _staged(self._stage.site.data(name))
 
     def _check(self, fault: Fault) -> None:
         groups = {name: group for group, names in self._groups.items() for name in names}
@@ -179,7 +200,7 @@ class Faults:
         if kind in _DISK | _SCRIPTED_ONLY:
             self._unrepaired[name] = time.time()
             if kind != "wipe":
-                self._sift_old_disk(name, keep_all=kind == "resurrect")
+                self._sift_old_disk(name, kind)
             self._cluster.wipe(name)
             if kind != "wipe" and old.exists():
                 old.rename(disk)
@@ -187,37 +208,39 @@ class Faults:
             shutil.copytree(disk, old)
         self._later(seconds, name, lambda: self._cluster.start(name))
 
-    def _sift_old_disk(self, name: str, *, keep_all: bool) -> None:
+    def _sift_old_disk(self, name: str, kind: Kind) -> None:
         """Of the staged files that have been deleted since, leave only those that may return."""
-        buffer, old = self._stage.site.data(name) / "buffer", self._old_disk(name)
-        dead = [path for path in old.glob("buffer/*") if not (buffer / path.name).exists()]
-        spent = self._spent(name) if dead else set()
-        for path in dead:
-            if keep_all or int(path.name.partition("-")[0]) in spent:
-                self.files_resurrected += 1
-            else:
+        buffer, returning = self._stage.site.data(name) / "buffer", self._returning(name, kind)
+        self.files_resurrected += len(returning)
+        for path in set(self._old_disk(name).glob("buffer/*")) - returning:
+            if not (buffer / path.name).exists():
                 path.unlink()
 
-    def _spent(self, node: str) -> set[int]:
-        """The node's copies that were released while every campaign that reads them had claims."""
-        spent_after = np.zeros(len(self._stage.inventory))  # by file
+    def _returning(self, node: str, kind: Kind) -> set[Path]:
+        """The old disk's deleted files that no task can read: each campaign that reads one has
+        finished, or had claims when it was released."""
+        kept = set(map(_ids, _staged(self._stage.site.data(node))))
+        deleted = {path for path in _staged(self._old_disk(node)) if _ids(path) not in kept}
+        if kind == "resurrect" or not deleted:
+            return deleted
+        spent_after = np.full(len(self._stage.inventory), -math.inf)  # by file
         for part in self._stage.parts:
-            since = self._claims_since.get(part.spec.name, math.inf)
-            files = part.files.values.to_numpy()
-            np.maximum.at(spent_after, files, math.inf if part.spec.may_step_aside else since)
+            if part.spec.name not in self._finished:
+                since = self._claims_since.get(part.spec.name, math.inf)
+                files = part.files.values.to_numpy()
+                np.maximum.at(spent_after, files, math.inf if part.spec.may_step_aside else since)
         rows = eventlog.read(self._stage.folders.journal, f"storage-{node}.")
-        removals = (row[1:6] for row in rows if row[0] == "removed")
+        released_at = {r[2]: r[1] for r in rows if r[0] == "removed" and r[5] == "released"}
         return {
-            copy
-            for at, copy, file, _, reason in removals
-            if reason == "released" and at > spent_after[file]
+            path
+            for path in deleted
+            for copy, file in [_ids(path)]
+            if released_at.get(copy, 0) > spent_after[file]
         }
 
     @property
     def _rolls_back(self) -> bool:
-        return bool(self._random) or any(
-            fault.kind in ("rollback", "resurrect") for fault in self._script
-        )
+        return bool(self._random) or any(fault.kind in _OLD_DISK for fault in self._script)
 
     def _old_disk(self, name: str) -> Path:
         """The node's disk as it was at an earlier kill or restart."""
@@ -240,6 +263,16 @@ class Faults:
 
     def _later(self, seconds: float, name: str, undo: Callable[[], object]) -> None:
         heapq.heappush(self._undos, (time.monotonic() + seconds, next(self._serial), name, undo))
+
+
+def _staged(disk: Path) -> list[Path]:
+    return [path for path in disk.glob("buffer/*") if path.suffix != ".part"]
+
+
+def _ids(staged: Path) -> tuple[int, int]:
+    """The copy and the file."""
+    copy, file, _ = staged.name.split("-", 2)
+    return int(copy), int(file)
 
 
 def _resolve(target: str, status: Status) -> str:

@@ -133,7 +133,7 @@ class Play:
         longest_s = max(part.longest_s for part in self._stage.parts) * max(slowest, 1)
         patience_s = self._options.patience_s + longest_s / self.origin.time_scale
         progress, moved_at, faulty_at = None, time.monotonic(), 0.0
-        while self._asked_at <= faulty_at or any(self._unfinished()):
+        while self._asked_at <= faulty_at or faults.pending or any(self._unfinished()):
             self._pause()
             faults.step(self.status, self.percent)
             show(self)
