@@ -4,7 +4,7 @@
 
 With files of 200 MB and TLS, `bench/realjob.py` made 0.19 GB/s at `25bf687`, on 4 of 32 cores, at 21
 CPU-seconds a GB. Helix needs 7 GB/s. The aim was 3.5 GB/s on one machine, at 7 CPU-seconds a GB.
-**It was missed: the job now makes 1.9 to 2.0 GB/s, at 10.5 to 10.9.**
+**It was missed: the job now makes 2.15 to 3.44 GB/s, at 6.4 to 8.4. The medians are 2.8 and 7.3.**
 
 ## The roofline
 
@@ -82,18 +82,55 @@ to write over a file. So a worker writes an input over the spent one nearest in 
 on a busy machine, that took it from 2.35 and 2.47 CPU-seconds a GB to 2.10 and 1.74. The buffer does
 not do so, since a deleted copy must be gone.
 
+## Fourth: the lock of the page lists, and the wait for one large file
+
+At `2ad2e00` the job made 1.92 to 2.01 GB/s at 10.5 to 10.9. In a profile on 32 cores, a sixth of the busy time
+was in the kernel's spin locks. `b9ca269` made five changes at once. In turns, twice each, they took the job from
+1.96 and 2.02 GB/s at 10.3 to 2.88 and 2.97 at 7.0.
+
+Later each was switched off alone, for one run on one seed. With all on, three runs made 3.01, 3.41 and 3.41, at 7.25, 6.55
+and 6.48. So **only the ranges' gain is outside the spread**, and the other rows are hints.
+
+| without | GB/s | CPU-seconds a GB |
+| --- | --- | --- |
+| large pages on tmpfs, in the buffer and the scratch (the cartridges kept theirs) | 3.13 | 7.27 |
+| one fetch for the attempts that want an input at the same time | 3.23 | 6.90 |
+| a large input in up to four ranges | 2.85 | 6.57 |
+| AES-128 in place of AES-256 | 3.33 | 6.58 |
+| no pacing, and small socket buffers, on loopback | 3.15 | 7.05 |
+
+The cartridges' large pages and the loopback settings help only a cluster on one machine. Large pages have a bad case: on a busy VM
+that gives free memory back to its host, half of the job's CPU went in touching new ones.
+
+## Small files
+
+| change | gain, with files of 0.5 MB |
+| --- | --- |
+| a keeper is used again after a command that succeeded | commands and keepers went from 43 to 30 CPU-seconds a GB, and the job from 0.103 to 0.109 GB/s (one run each, of 0.5 GB, with `b9ca269`) |
+| two calls fewer to the pool for each task | the pool went from 11.3 to 11.8 CPU-seconds a GB to 10.1 to 11.1. The rate did not rise: 0.127 to 0.133 before, and 0.119 to 0.131 after, with other work on the storage nodes in between |
+| the collector leaves a command's imports alone | `carousel limit` took 0.40 to 0.46 s, and 0.48 to 0.58 before |
+
+We took the worker's loop, which is 70% busy, for the limit. The second row says that it is not the only one.
+
+A keeper that is used again could hand one task's state to the next: `renice`, `prlimit`, `taskset`, `chrt` or `ionice` on a command's parent
+all did. It now compares those settings before each command, and leaves if one has changed. A spent input likewise kept its owner and its extended attributes.
+
 ## The whole job
 
-`bench/realjob.py --tls`, old and new in turns, on a quiet 32-core VM. To save time the sizes were set
-up side by side, and then timed one at a time. The old revision got less data, which understates it
-(0.19 with 24 GB), and one of its three runs failed in the set-up.
+`bench/realjob.py --tls`, old and new in turns, on a fresh seed for each round. To save time the cartridges were written side by side,
+and the jobs then run one at a time. The old revisions got less data, which understates them (0.19 with 24 GB). A dash is a run whose
+small draw gave one campaign no file, so that it could not be submitted.
 
-| files, MB | `25bf687`, GB/s | `2ad2e00` | CPU-seconds a GB, before | after |
-| --- | --- | --- | --- | --- |
-| 1000 | not run | 1.20, 1.57, 1.54 | | 13.5, 12.9, 8.6 |
-| 200 | 0.142, 0.156 | 2.01, 1.96, 1.92 | 21 to 22 | 10.9, 10.6, 10.5 |
-| 10 | 0.095, 0.098 | 0.87, 0.85, 0.88 | 36 to 38 | 16.5 to 17.2 |
-| 0.5 | 0.015, 0.015 | 0.091, 0.114, 0.110 | 251 to 259 | 120 to 135 |
+| files, MB | GB, old and new | `25bf687`, GB/s | `ffb560c` | CPU-seconds a GB, before | after |
+| --- | --- | --- | --- | --- | --- |
+| 1000 | 6, 16 | 0.183, -, - | 1.71, 1.97, 1.73 | 19 | 6.8 to 7.2 |
+| 200 | 4, 24 | 0.175, -, 0.165 | 2.67, 2.76, 2.66 | 22 to 23 | 8.0 to 8.1 |
+| 10 | 1.5, 5 | 0.109, 0.097, 0.115 | 0.83, 1.00, 0.90 | 35 to 42 | 13.8 to 16.0 |
+| 0.5 | 0.25, 1 | 0.017, 0.016, 0.018 | 0.111, 0.124, 0.115 | 228 to 263 | 93 to 103 |
+
+`84f9ff9` made 0.176, - and 0.190 with files of 200 MB. On another VM, `cdac4b1` made 3.44, 2.79 and 2.15 on fresh seeds, at 6.4, 7.3
+and 8.4, while the VM's cores waited 1, 25 and 93 s in all for the host's. There it committed 20,005 to 20,092 tasks a second, with a p99 wait of 430 to 610 ms.
+In turns with it, `25bf687` committed 20,578, 18,879 and 19,168, with 586 to 1,445 ms.
 
 ## Separate machines
 
@@ -117,13 +154,11 @@ machines would tell, and was not made. Copies are placed with no regard to a nod
 
 ## What is left
 
-- **The kernel's pages.** In a profile of the job on 12 cores, writing, reading and freeing tmpfs pages
-  took about 40%, TCP 20%, AES 6% and the interpreter's loop 3%. The largest single item was the lock of
-  the kernel's page lists. The same job cost 7.5 to 9 CPU-seconds a GB on 12 cores and 10.6 on 32, which
-  fits contention for that lock; it was not profiled on 32. On ext4, with its large folios, a cached read
-  cost 0.04 and not 0.2, so tmpfs may be the worst case.
-- **Nineteen files** of 1000 MB cannot fill 32 cores: one stream makes about 1 GB/s, and a file is
-  staged, fetched and stored in turn.
-- **Small files** pay 18 ms a task for starting the command and its keeper, against 1.8 in the worker and
-  4.6 in its pool. Keepers that are used again are the next step.
+- **Idle cores at both ends.** The job keeps 28 to 30 cores busy for about 5 s of its 7. It takes 0.6 s to start, and the last 1 to 1.5 s
+  go to a few of the largest files. The scheduler means to read those first, but here one is half of a node's share, and smaller ones
+  seem to take the room as it comes free. Holding room for it was not tried: at a real site a file is a tiny part of a share.
+- **The cipher** is a quarter of the busy time on a processor without AVX-512, where OpenSSL uses no vector AES. Copies are another quarter.
+- **Fifteen files** of 1000 MB cannot fill 32 cores: a file is staged in one stream, and then fetched and stored in turn.
+- **Small files** leave 19 cores idle. Each costs the storage nodes 15 ms, with about nine passages between the loop and a thread,
+  and forking a keeper's interpreter for a command makes some 650 page faults.
 - Fetching the next input during a task was not built: the slots here never wait for a command.
