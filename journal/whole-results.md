@@ -61,6 +61,9 @@ did not read it. So were they under `--no-hide-secrets`.
 | Count forks against exits, with a seccomp listener | It sees that a process was killed but not by what, so `yes \| head` would fail. Kept as the net under the next |
 | **Hold each `wait` with a seccomp listener until the zombie has been read** | Chosen |
 
+A `wait` that only polls was let through to the kernel, which looked later than the keeper had, and could reap a child that had died in between. The attempt
+still failed, but with no signal named: 2 of 250 tries of `stage & wait` on a loaded machine. The keeper now answers such a poll itself when nothing has ended: 0 of 1,000.
+
 Two things went wrong on the way. The kernel reaps the oldest zombie, which can be a writer that died after the look: so a
 running sibling gets a tick of the processor first. And a signal interrupts a call that waits for the listener. In `dash`,
 `kill $a $b` then lost its second `kill` to the first one's `SIGCHLD`, and a test of 150 such pairs hung. Now the keeper

@@ -62,9 +62,11 @@ def _signalled(thread: int) -> bool:
 
 
 class _Wait:
-    def __init__(self, thread: int, process: int, child: int, options: int) -> None:
+    def __init__(self, thread: int, process: int, child: int, call: int, options: int) -> None:
         self.thread, self.process, self.child = thread, process, child
         self.blocks, self.for_stops = not options & os.WNOHANG, options & os.WUNTRACED
+        self.only_polls = call == CALLS.wait4 and options == os.WNOHANG  # so it may return 0
+        self.in_vain = False  # it has children, and none had ended at the last look
         self.settled_by = math.inf
         self.ticks: dict[int, int] = {}  # of the children that were running
 
@@ -101,7 +103,8 @@ class WaitWatcher:
             if self._may_reap(wait):
                 del self._held[notification]
                 self._see_ends()
-                self._answer(notification)
+                # The kernel would look later, and might reap a child that has ended unseen since.
+                self._answer(notification, 0 if wait.only_polls and wait.in_vain else GO_ON)
 
     def _see_ends(self) -> None:
         for pidfd, _ in self._events.poll(0):
@@ -186,7 +189,7 @@ class WaitWatcher:
             children = self._tracer.named(thread, number) if by_id else set()
         if len(children) != 1 or options & ~(HELD_OPTIONS | os.WNOHANG):
             return None
-        return _Wait(thread, process, children.pop(), options)
+        return _Wait(thread, process, children.pop(), call, options)
 
     def _may_reap(self, wait: _Wait) -> bool:
         candidates = self._family if wait.child == ANY_CHILD else [wait.child]
@@ -197,8 +200,8 @@ class WaitWatcher:
         }
         living = children.keys() & self._living.values()
         stopped = wait.for_stops and any(stat[STATE] == b"T" for stat in children.values())
-        blocks = wait.blocks and children and living == children.keys() and not stopped
-        if blocks and not _signalled(wait.thread):
+        wait.in_vain = bool(children) and living == children.keys() and not stopped
+        if wait.blocks and wait.in_vain and not _signalled(wait.thread):
             return False
         # The kernel may reap another child than the one that was seen to end. The likely one is a
         # writer that its reader's end has just woken. So each that runs gets a turn first.
