@@ -58,13 +58,21 @@ errands for a week. At half the price for early reads it takes 67.32, two other 
 **Two things that the tests caught.** Weighing by work left is unstable among equals: whoever is ahead gets more. So it starts only at a factor of two. And with more campaigns
 than slots, any weight starved the lightest, so each campaign of a rank now gets its first slot in turn.
 
+## Third pass: sites 2200 to 2399
+
+These had 18 misses, the worst 1.14, and one disaster. On site 2382, a calm one, stakes rose from 49% to 95% of the buffer in three days, and the guard then let through one
+task at a time, for what would have been over a year. We guessed at the switch to the guard's order, and at eager starts, and changing either did nothing. Counting the bytes
+booked by each caller showed that it was relief. It credits a task with a part of each file that it shares, and with many readers no file ever became free.
+
+So relief is now judged by its result, and given up once stakes have grown by a sixteenth of the buffer. Site 2382 then takes 27.97 days, against a rival's 24.41, or 28.23 if relief may resume
+at once. 1167 and 1175 keep their gains. Site 2032 falls to 1.02, so its cause had been this too. One such site in 400 says that others may be waiting.
+
 ## What is left
 
-[performance.md](../docs/performance.md#random-sites) has sites 2200 to 2399, on which nothing was tuned. Of the causes that we traced, these remain.
+[performance.md](../docs/performance.md#random-sites) has those sites again, with that one change. Of the causes that we traced, these remain.
 
 - **A newcomer behind a full buffer** (2043, 2196). While an older campaign always has a task due, nobody may start a new one. [Overtaking](steering.md#overtaking-built-landed-and-taken-out) cured that and clogged
   the buffer. Moving the older campaign's front to the shared files should do better, but in a tight buffer the guard's order decides where that front is. Not built.
-- **Stakes beside a stall** (2032). The sick held 39% and stakes 47%, which left room for two drives of six.
 - **Chance** (2001, 2186). One task of five times the mean starts late, and nothing tells it from the others beforehand.
 
 The policy has more constants than before, not fewer. Each new rule mended one kind, and two of them made a new kind. A design that prices room, slots and mounts in one currency might replace several.

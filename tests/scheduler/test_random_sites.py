@@ -14,6 +14,7 @@ COMPARE = Path(__file__).parents[2] / "bench" / "compare.py"
     ("seed", "most"),
     [
         pytest.param(1167, 1.06, id="tasks that free stakes go first"),
+        pytest.param(2032, 1.08, id="unless they turn out to add stakes"),
         pytest.param(1067, 1.04, id="one debt calls for no chain of errands"),
         pytest.param(1044, 1.10, id="long tasks leave the common room to short ones"),
         pytest.param(1111, 1.45, id="a full pool runs its long tasks first"),
