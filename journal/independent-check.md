@@ -582,3 +582,43 @@ prefetching module from being compiled. A test now compares that list with the f
 `make demo` in a fresh clone, and the README's steps from a wheel and from a git URL on 1,260 real files, all worked. A cluster of `25bf687` that was stopped a quarter
 of the way through kept its winners, and finished under this release. So did its backup, restored onto empty coordinators. Each time all 4,279 outputs
 matched their inputs. In 158 respellings of an inventory, a task table, a list, a campaign and `cluster.toml`, none was misread.
+
+## The repeat after the last fixes
+
+Connections to storage nodes, probes, races, the unlink's guard, the workers' keepers and the split of the cap had all changed since
+cuts and packet loss were last played. A model that had written none of the code listed the promises again, and ran the lab on one shared 32-core VM.
+Each of the five promises has a check, and so has each row of [the table of failures](../docs/promises.md#when-machines-fail).
+The design's speeds and the scheduler's quality have none, and are left to the benchmarks.
+
+| part and seed | code | load at start; end | faults | commits | broken, of 30 checks |
+| --- | --- | --- | --- | --- | --- |
+| `partial` 9101 | `cdac4b1` | 61; 71 | 5% packet loss; nine cuts, whole or one way, of storage nodes, the leader, a worker and tape | 17,829 | `resumes` and `in_time`: 5.6 s with no commit, and a `status` of 5.7 s |
+| `everything` 9102 | `858a510` | 69; 53 | five coordinators, dCache, 29 productions with delivery and redo; wipes, roll-backs, power cuts, a restore | 13,352 | `resumes`: 8.3 s |
+| `troubles` 9103 | `20875e8` | 52; 55 | StoRM; no retries; full disks; corrupt files; two disks wiped | 10,408 | none |
+| `partial` 9104 | `20875e8` | 45; 55, and 33 at least | the six below | 10,895 | `in_time`: 13 files read again after a fault of 7 s |
+
+No safety rule was broken, and no node logged an error or a traceback.
+
+Both silences came with the leader cut off from all storage nodes. It hands over after 2.6 s by the clock that stops while it waits for a
+processor. Its calls to the witnesses, which are usually given 2 s by that clock, timed out after 3.9 and 6.5 s. In the second case the cut of 7 s ended first.
+So we put them down to starvation. The last run, on a calmer machine, played that fault twice and kept the limit.
+
+| fault in 9104 | no commit, s | no read while needed, s | pace | `status`, s | `submit`, s | alarm, s | read again |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| the leader cut off from storage, 12 s | 2.9 | 4.0 | | 2.5 | 0.8 | 3.8 | 0 |
+| the same, 10 s | 3.7 | 4.4 | | 3.5 | | 5.0 | 0 |
+| 5% packet loss, 22 s | 0.2 | 4.8 | 96% | 1.3 | 1.2 | | 0 |
+| a storage node and the leader paused, 7 s | 2.8 | 4.7 | | 2.7 | | none | **13** |
+| a storage node at 2 Mbit/s, 25 s | 0.2 | 0.8 | 99% | 0.6 | 0.9 | 9.2 | 63 |
+| a storage node cut off from the workers, 22 s | 0.5 | 0.3 | 99% | 0.6 | 0.7 | 8.4 | 1 |
+
+The 13 were all the paused node's, which is [a known miss](presence.md#what-still-fails). The other parts were not repeated, and nothing ran on separate machines.
+
+### A rollback that brought nothing back
+
+The rehearsal test of a storage node's rollback failed once under load, because no deleted file had come back. We guessed that the node had been empty, or that a
+campaign's first commit was seen late. A third cause could be reproduced: with a restart of 3 s, the other nodes took the run to 90% while this one still had all
+its 41 files. The harness now waits for the states that it needs: a staged file before it saves the disk, and a deleted one before it rolls back. A file may also return once
+all campaigns that read it have finished. Two new cases of the test failed before that.
+
+The four newest tests in `tests/scheduler/test_shares.py` all fail on the code before `6ab74a3`, each on its own assertion.
