@@ -100,3 +100,7 @@ counted as about to run. Only a campaign with open tasks does now.
 
 Seed 38200898 of `--steps` waited for ever for three reads that no longer existed. The search for lost reads came due while the tape service
 was away, and gave up. The service's next hello left them alone, since their node was away by then. The search now goes on until none is left.
+
+Seed 50008398 broke "recalled twice", and the judge was right. A node died with a whole copy that it had yet to report, the read gave way to
+an old copy that another node brought back, and when that one was lost the file was read again, 6 s into the absence. Only a copy known to be
+whole could count again; now a read that gave way does too, until its node is back or down, even if that wait turns out to be for nothing.

@@ -159,6 +159,35 @@ def test_a_file_is_not_read_again_while_a_spare_is_on_a_node_that_is_briefly_awa
     assert site.reads[0] == 2
 
 
+@pytest.mark.parametrize("then", ["back with it", "back without it", "never back"])
+def test_a_read_that_gave_way_is_awaited_if_the_other_copy_is_lost(then, monkeypatch):
+    site = four_nodes(1, grace_s=60)
+    site.submit("one", [[0]], seconds=50_000)
+    site.until(lambda: site.runs)
+    first = holder(site, 0)
+    first.kill(site.now)
+    site.until(lambda: any(n.arriving for n in site.nodes.storage.values()))
+    (second,) = (n for n in site.nodes.storage.values() if n.arriving)
+    with monkeypatch.context() as patch:
+        patch.setattr(second, "flush", lambda: None)  # it dies before it can tell of the copy
+        site.until(lambda: second.staged)
+        second.kill(site.now)
+    bring_back(site, first)
+    site.wait(1)
+    first.lose(copies_of(0, first), site.now)
+    site.wait(5)
+    assert not any(visit.reads for visit in site.nodes.tape.drives.visits())
+    if then == "back without it":
+        second.lose(copies_of(0, second), site.now)
+    if then != "never back":
+        bring_back(site, second)
+    site.wait(1_000)
+    assert site.reads[0] == (2 if then == "back with it" else 3)
+    if then == "never back":
+        second.lose(copies_of(0, second), site.now)  # so that the disks can end empty
+    site.finish()
+
+
 def test_a_delete_that_was_lost_is_not_sent_again_once_its_file_is_claimed_anew():
     site = four_nodes(10)
     node = lose_a_delete(site)

@@ -109,3 +109,7 @@ def test_a_waiting_campaign_comes_in_when_the_buffer_has_emptied_and_does_not_fl
 
 def test_a_lost_output_does_not_keep_the_spares_of_dropped_ones():
     assert reach([38001925])["deliveries"]
+
+
+def test_a_read_that_gave_way_to_a_copy_since_lost_is_awaited_while_its_node_is_briefly_away():
+    assert reach([50008398])["commits"]

@@ -31,7 +31,7 @@ ORDERED, STAGED, DELETING, GONE = State
 MOVES = {
     ORDERED: (STAGED, DELETING, GONE),
     STAGED: (DELETING, GONE),
-    DELETING: (STAGED, GONE),  # the verdict may be to keep it after all
+    DELETING: (ORDERED, STAGED, GONE),  # it may be kept, or waited for, after all
     GONE: (),
 }
 
@@ -46,12 +46,13 @@ class Verdict(IntEnum):
 
 
 class Copy:
-    __slots__ = ("file", "id", "since", "size", "staged_at", "state", "store", "whole")
+    __slots__ = ("file", "gave_way", "id", "since", "size", "staged_at", "state", "store", "whole")
 
     def __init__(self, number: int, file: int, size: int, store: "Store", now: float) -> None:
         self.id, self.file, self.size, self.store = number, file, size, store
         self.state = ORDERED
         self.whole = False  # as its node last told
+        self.gave_way = False  # to another copy while it was ordered, so it may have come unheard
         self.since = now  # when it was ordered, found or marked for deletion
         self.staged_at: float | None = None  # unknown for a copy that was found whole
 
@@ -201,7 +202,7 @@ class Buffer:
         copy.whole, valid = whole, self._is_valid(copy)
         valid &= not store.node.given_up
         if valid and whole and store.node.up and file in self.by_file and not self._serves(file):
-            self.give_up(self.by_file[file])  # it is only ordered, or its node is away
+            self._displace(self.by_file[file])
         if valid and file not in self.by_file:
             self.by_file[file], self._counted_at[file] = copy, True
         else:
@@ -390,8 +391,12 @@ class Buffer:
             node = store.node
             if store.marked and not node.given_up and (self.lost or not node.up):
                 for copy in list(store.marked.values()):
-                    if copy.file not in self.by_file and self._verdict(copy) is Verdict.KEEP:
+                    if copy.file in self.by_file:
+                        continue
+                    if self._verdict(copy) is Verdict.KEEP:
                         kept.append(self._reprieve(copy))
+                    elif copy.gave_way and not node.up:
+                        self._await(copy)
         return [copy for copy in kept if copy.store.node.up]
 
     def write_off_deletes(self, store: Store) -> None:
@@ -461,12 +466,28 @@ class Buffer:
         """A node is back. What it may keep counts at once, so that no read is ordered for it."""
         self._deletes_due = True
         staged = self.staged(store, whole)
-        marked = list(store.marked.values()) if store.node.up else []
+        if not store.node.up:
+            return staged
+        for copy in [c for c in store.copies.values() if c.gave_way and c.state is ORDERED]:
+            self.give_up(copy)  # it has not come, and no visit looks after it
+        marked = list(store.marked.values())
         return staged + [self._reprieve(c) for c in marked if self._verdict(c) is Verdict.KEEP]
+
+    def _displace(self, copy: Copy) -> None:
+        """It is only ordered, or its node is away, and a whole copy takes its place."""
+        ordered = copy.state is ORDERED
+        self.give_up(copy)
+        copy.gave_way = ordered
+
+    def _await(self, copy: Copy) -> None:
+        """Count again on a read that gave way, until its node is back or down."""
+        if self._is_valid(copy) and self._files.claims_at[copy.file]:
+            self._move(copy, ORDERED)
+            self.by_file[copy.file], self._counted_at[copy.file] = copy, True
 
     def _reprieve(self, copy: Copy) -> Copy:
         if rival := self.by_file.get(copy.file):
-            self.give_up(rival)  # it is only ordered, or its node is away
+            self._displace(rival)
         self._move(copy, STAGED)
         self.by_file[copy.file], self.servable_at[copy.file] = copy, copy.store.node.up
         self._counted_at[copy.file] = True
@@ -477,6 +498,7 @@ class Buffer:
         was, copy.state = copy.state, to
         if to not in MOVES[was]:
             raise ValueError(f"copy {copy.id} is {was.name}, and cannot become {to.name}")
+        copy.gave_way &= to is ORDERED
         if was is DELETING:
             del self.deleting[copy.id]
             if copy.store.marked:
