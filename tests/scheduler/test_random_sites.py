@@ -10,6 +10,7 @@ import pytest
 COMPARE = Path(__file__).parents[2] / "bench" / "compare.py"
 
 
+@pytest.mark.timeout(900)
 @pytest.mark.parametrize(
     ("seed", "most"),
     [
