@@ -63,8 +63,8 @@ class Course:
         self.spare_stakes_bytes = math.inf  # below their limit
         self._draining: frozenset[int] = frozenset()  # to look at again when their queues run dry
         self._counted_bytes, self._settled = progress.booked_bytes, (-1, -1)
-        self._lowest_bytes = math.inf  # of the stakes, since they passed their limit
-        self._backfired = False  # they have grown since, whatever relief was reckoned to free
+        self._lowest_bytes = math.inf  # of the stakes, since they passed their limit or grew
+        self._backfired = False  # they grew under relief, whatever it was reckoned to free
         self._stakes_bytes = self._least_stakes_bytes = self._early_price = 0.0
         if starts and self.starter:
             self._weigh_stakes(self.starter)
@@ -261,11 +261,12 @@ class Course:
 
     def _judge_relief(self, starter: Starter) -> None:
         """It counts on parts of files, and only whole ones go. So it can add stakes without end,
-        and is then given up until they are back under their limit.
+        and so can doing without it. Whichever lets them grow gives way to the other.
         """
         if self.spare_stakes_bytes >= 0:
             self._lowest_bytes, self._backfired = math.inf, False
             return
         self._lowest_bytes = min(self._lowest_bytes, self._stakes_bytes)
         if self._stakes_bytes > self._lowest_bytes + self._batch_bytes / 2:
-            self._backfired, starter.relief = True, []
+            self._backfired, starter.relief = not self._backfired, []
+            self._lowest_bytes = self._stakes_bytes
