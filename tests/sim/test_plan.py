@@ -97,7 +97,9 @@ def test_the_forecast_is_near_the_simulation(tmp_path, name):
             super().review(spec, tasks, then)
 
     simulated_s = world.simulate(site, Asked).summary.campaigns[-1].end_s - 4_000
-    assert answers[0].finish_s == pytest.approx(simulated_s, rel=0.05)
+    # The urgent one takes under a day, and a single late task moves its end by a twentieth.
+    within = 0.10 if name == "urgent" else 0.05
+    assert answers[0].finish_s == pytest.approx(simulated_s, rel=within)
 
 
 def test_a_running_cluster_is_asked_only_for_what_is_left():
