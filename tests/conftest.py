@@ -1,6 +1,7 @@
 """Fixtures for every folder of tests."""
 
 import os
+import signal
 import sys
 from collections.abc import Iterator
 from pathlib import Path
@@ -15,6 +16,10 @@ from tests.support.sites import make_site
 os.environ["PATH"] += os.pathsep + str(Path(sys.executable).parent)
 # Or each of the many processes that import NumPy starts a spinning thread for each core.
 os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
+# Under `&` or nohup these are ignored, and a shell that inherits that cannot trap them.
+for _number in signal.SIGHUP, signal.SIGINT, signal.SIGQUIT:
+    if signal.getsignal(_number) == signal.SIG_IGN:
+        signal.signal(_number, signal.SIG_DFL)
 
 
 @pytest.fixture

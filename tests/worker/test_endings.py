@@ -111,10 +111,8 @@ async def test_a_child_that_fails_after_the_command_fails_the_attempt(bench, end
 
 @pytest.mark.parametrize("name", ["TERM", "INT", "HUP", "USR1", "USR2", "QUIT", "XCPU"])
 async def test_a_command_that_exits_with_0_on_a_signal_is_handed_back(bench, name):
-    if signal.getsignal(number := signal.Signals[f"SIG{name}"]) == signal.SIG_IGN:
-        signal.signal(number, signal.SIG_DFL)  # as under `&` or nohup: sh could not trap it
     run = bench.fail("sh", "-c", f"trap 'exit 0' {name}; {WAITS}", ">", "x")
-    assert (await signalled(bench, run, number)).outcome == "returned"
+    assert (await signalled(bench, run, signal.Signals[f"SIG{name}"])).outcome == "returned"
 
 
 async def test_so_is_one_that_takes_the_signal_with_sigwait(bench):
