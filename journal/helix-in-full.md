@@ -47,3 +47,8 @@ we cannot say which it was.
 A scale of 3,000 was 1% late. Its seed has a long tail, which could hide a delay, but the two campaigns
 without that tail were under 1.5% late too. At 4,000, which asks for about 20,000 commits a second, all
 three were 8 to 13% late. We did not profile it.
+
+## With steering
+
+A fourth run, of `6ab74a3` on seed 9301, took 67.89 days (0.983), with no violation. The simulator gives 67.4 for that site. Reads went on through the three kills: no report showed fewer
+than 20 drives reading. 1,378 copies were lost with the node, and read again. The machine's load was 50 to 120 throughout, with the rehearsal at a higher priority, so we cannot say how much of the half day is the code.
