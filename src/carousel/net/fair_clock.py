@@ -42,7 +42,7 @@ def _queued_s() -> float:
 
 def spent_s() -> float:
     """For how long the process has used a processor, and this thread has waited for one."""
-    return time.process_time() + time.monotonic() - now()
+    return time.process_time() + _queued_s()
 
 
 class Ticks:
