@@ -1,6 +1,6 @@
 """The contract between the core and whatever runs it: a coordinator, or the simulator."""
 
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import Any
 
@@ -10,7 +10,7 @@ from carousel.core.catalog.records import Record
 from carousel.core.durations import Durations
 from carousel.errors import CarouselError
 from carousel.protocol.base import Message
-from carousel.protocol.commands import Outcome
+from carousel.protocol.commands import Destination, Outcome
 from carousel.protocol.tape import TAPE
 from carousel.protocol.worker import OutputFile
 
@@ -61,6 +61,8 @@ class Lookup:
     tasks: NDArray[Any]  # ascending
     then: Callable[[list[Commit] | str], None]
     superseded: bool = True  # find their earlier outputs too
+    # Leave out each earlier file whose path and content a standing output of one of these has.
+    sharers: Sequence[tuple[int, Destination]] = ()
 
 
 @dataclass(slots=True)

@@ -218,6 +218,7 @@ class Version(Row):
     attempt: int
     revision: int
     files: list[OutputFile]  # each with its checksum
+    holders: list[str] = []  # if it is superseded: any of them may still be writing it
 
 
 class Parcel(Row):
@@ -236,6 +237,7 @@ class DeliverOutputs(Message):
     parcels: list[Parcel]
     first: bool  # nothing has been delivered yet, so a missing folder is made, and is no outage
     replace_superseded: bool = False  # a file that still has the superseded content goes
+    mark: str = ""  # a folder must have it; with none, the answer tells the folder's own
 
 
 class Refusal(Row):
@@ -254,6 +256,8 @@ class OutputsDelivered(Message):
     absent: list[int] = []  # this node has no good copy
     refused: list[Refusal] = []
     outage: str = ""  # the destination failed, and the rest were not tried
+    failed: list[int] = []  # those that met the outage
+    mark: str = ""  # of a folder
 
 
 class Readers(Message):

@@ -75,6 +75,7 @@ class Facts(msgspec.Struct):
     waiting_blob: str | None = None  # a longer list still, whose further tasks wait to be let in
     swept: bool = False  # its deferred tasks have had their later sweep
     split: dict[str, int] = {}  # of the cap, before any of its tasks gave up their claims
+    folder_mark: str = ""  # of its latest destination, if that is a folder that it has delivered to
 
 
 class Campaign:

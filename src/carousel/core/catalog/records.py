@@ -332,6 +332,13 @@ class DestinationChanged(Record):
     destination: Destination | None
 
 
+class FolderMarked(Record):
+    """The campaign's destination is the folder that has this mark, and no other at its path."""
+
+    campaign: int
+    mark: str
+
+
 class DeliveriesUndone(Record):
     """The destination lacks these outputs: it is a new one, or a redo's have replaced them."""
 
@@ -460,7 +467,7 @@ AnyRecord = (
     FilesAdded | FilesMoved | Declared | PhaseChanged | Settled | Paused | Amended | TasksChanged
     | Committed | Failed | NodeJoined | ShareChanged | WrittenOff | NodeDraining | OutputsMoved
     | OutputsFlagged | Limited | CartridgeHeld | HostDrained | Noted | RestoredFromBackup | Blamed
-    | FilesCorrected | DestinationChanged | DeliveriesUndone
+    | FilesCorrected | DestinationChanged | DeliveriesUndone | FolderMarked
     | TasksListed | TasksAdded | Closed | RevisionWithdrawn | OutputsDeleted
     | TasksFormed | TasksRepeated | Growing | StepRedone | Reconfigured
     | TokenIssued | TokenRevoked | OwnerChanged | Signed | HookSet | HookRemoved | NoticesQueued

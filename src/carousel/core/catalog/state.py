@@ -28,6 +28,7 @@ from carousel.core.catalog.records import TaskFlag, TaskState
 from carousel.errors import NotFound
 from carousel.locality import prefetch
 from carousel.protocol.commands import SUPPLIER_SUFFIX, SUPPLY
+from carousel.protocol.location import place_of
 from carousel.protocol.worker import Result
 
 MAX_FAILURE_GROUPS = 100  # of each kind, for each campaign; the rest go under OTHERS
@@ -119,6 +120,7 @@ class Catalog:
             r.OutputsFlagged: self._outputs_flagged,
             r.DestinationChanged: self._destination_changed,
             r.DeliveriesUndone: self._deliveries_undone,
+            r.FolderMarked: self._folder_marked,
             r.Limited: self._limited,
             r.CartridgeHeld: self._cartridge_held,
             r.HostDrained: self._host_drained,
@@ -529,10 +531,13 @@ class Catalog:
 
     def _destination_changed(self, record: r.DestinationChanged) -> None:
         campaign, new = self.campaigns[record.campaign], record.destination
-        if new and [new.url] != [old.url for old in campaign.destinations[-1:]]:
-            campaign.facts.destination_untried = True
+        if new and [place_of(new.url)] != [place_of(old.url) for old in campaign.destinations[-1:]]:
+            campaign.facts.destination_untried, campaign.facts.folder_mark = True, ""
         campaign.facts.later_destinations.append(new)
         _decided(campaign, record, f"destination set to {new}" if new else "destination removed")
+
+    def _folder_marked(self, record: r.FolderMarked) -> None:
+        self.campaigns[record.campaign].facts.folder_mark = record.mark
 
     def _deliveries_undone(self, record: r.DeliveriesUndone) -> None:
         campaign, tasks = self.campaigns[record.campaign], r.unpack(record.tasks)
