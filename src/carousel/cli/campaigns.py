@@ -203,7 +203,8 @@ def _delete(
         return agreed
     if fetched and fetched.failed > fetched.dropped:
         return Outcome(changed=False, message="Nothing was deleted, since the fetch is not whole.")
-    return client.delete_outputs(campaign, superseded, through=agreed.through)
+    at_most = agreed.tasks if superseded else None  # a redo may have superseded more meanwhile
+    return client.delete_outputs(campaign, superseded, through=agreed.through, at_most=at_most)
 
 
 def _fetch(

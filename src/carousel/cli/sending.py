@@ -29,6 +29,8 @@ def send(cluster: Path, command: AnyCommand, as_json: bool, ask: bool = False) -
             common.confirm(
                 f"If you go ahead: {effect.message.removeprefix('dry run: ')}.", yes=False
             )
+            if isinstance(command, commands.ChangeTasks):  # more may have been held meanwhile
+                command = msgspec.structs.replace(command, at_most=effect.tasks)
         outcome = client.command(command)
         leaving = isinstance(command, commands.ChangeNode) and command.verb != "undrain"
         if leaving and getattr(command, "node", None) in client.site.cluster.witnesses:

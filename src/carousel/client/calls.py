@@ -3,7 +3,7 @@
 import asyncio
 import logging
 import tempfile
-from collections.abc import AsyncIterator, Callable, Coroutine, Sequence
+from collections.abc import AsyncIterator, Callable, Coroutine, Iterator, Sequence
 from contextlib import asynccontextmanager, suppress
 from functools import partial
 from pathlib import Path
@@ -16,7 +16,7 @@ import msgspec
 from carousel import files, waits
 from carousel.client import answers, reasons, tokens
 from carousel.client.reach import Reach
-from carousel.client.transport import Transport
+from carousel.client.transport import Transport, copies
 from carousel.client.waiting import Wait, named
 from carousel.config import Site
 from carousel.errors import (
@@ -38,7 +38,7 @@ from carousel.protocol.commands import (
     Outcome,
     PersonRole,
 )
-from carousel.protocol.people import Decision, HookStatus, Person, TaskLog
+from carousel.protocol.people import CALL_HEADER, Decision, HookStatus, Person, TaskLog
 from carousel.protocol.status import CampaignStatus, CartridgeMap, Sample, Status
 
 if TYPE_CHECKING:
@@ -119,15 +119,17 @@ class AsyncClient:
         superseded: bool = False,
         dry_run: bool = False,
         through: int | None = None,
+        at_most: int | None = None,
     ) -> Outcome:
         """Remove outputs from the storage nodes for good: all, or only the `superseded` ones.
 
         To delete no more than was fetched, make a dry run before the fetch, and pass its `through`.
+        It is refused if it would take more than `at_most`.
         """
         ask = partial(DeleteOutputs, campaign=campaign, superseded=superseded)
         if through is None and not dry_run:
             through = (await self.command(ask(dry_run=True))).through
-        return await self.command(ask(dry_run=dry_run, through=through))
+        return await self.command(ask(dry_run=dry_run, through=through, at_most=at_most))
 
     async def task_log(self, campaign: str, task: str) -> TaskLog:
         """The end of a running or failed task's log, or the log that a committed one has kept."""
@@ -379,11 +381,13 @@ class AsyncClient:
         return await waits.first(call, explain())
 
     async def _post(self, path: str, kind: type[T], body: object) -> T:
-        return await self._transport.with_leader(lambda url: self._post_to(url + path, kind, body))
+        call, transport = copies(), self._transport
+        return await transport.with_leader(lambda url: self._post_to(url + path, kind, body, call))
 
-    async def _post_to(self, url: str, kind: type[T], body: object) -> T:
+    async def _post_to(self, url: str, kind: type[T], body: object, call: Iterator[str]) -> T:
         data = aiohttp.BytesPayload(msgspec.json.encode(body), content_type="application/json")
-        return await self._transport.json("POST", url, kind, data=data, headers=reasons.headers())
+        headers = reasons.headers() | {CALL_HEADER: next(call)}
+        return await self._transport.json("POST", url, kind, data=data, headers=headers)
 
     async def _send(self, url: str, path: Path) -> str:
         with path.open("rb") as file:
@@ -395,10 +399,12 @@ class AsyncClient:
         self, table: "pa.Table", path: str, kind: type[T], body: Callable[[str], Any]
     ) -> T:
         """An upload stays with one leader, so a failover repeats both steps."""
+        call = copies()
         async with _as_parquet(table) as parquet:
 
             async def attempt(url: str) -> T:
-                return await self._post_to(url + path, kind, body(await self._send(url, parquet)))
+                upload = await self._send(url, parquet)
+                return await self._post_to(url + path, kind, body(upload), call)
 
             return await self._transport.with_leader(attempt)
 

@@ -1,10 +1,12 @@
 """Gets a request to whichever coordinator leads. Every request of the API is safe to repeat."""
 
 import asyncio
+import itertools
 import logging
 import math
+import secrets
 import time
-from collections.abc import Awaitable, Callable, Collection
+from collections.abc import Awaitable, Callable, Collection, Iterator
 from typing import Any, NamedTuple, TypeVar
 
 import aiohttp
@@ -45,6 +47,12 @@ class _Down(Unavailable):
 
 class _NoLeader(Unavailable):
     answering: Collection[str] = ()  # the URLs of those that say themselves that they do not lead
+
+
+def copies() -> Iterator[str]:
+    """The header for each try of one call. By it the leader knows a copy that arrives late."""
+    call = secrets.token_hex(12)
+    return (f"{call}.{number}" for number in itertools.count(1))
 
 
 class Transport:

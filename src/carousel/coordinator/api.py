@@ -2,6 +2,7 @@
 
 import time
 from collections.abc import Awaitable, Callable, Collection, Coroutine
+from functools import partial
 from pathlib import Path
 from typing import Any, Protocol
 
@@ -15,6 +16,7 @@ from carousel.consensus.interface import BACKUP_PATH, Log
 from carousel.coordinator import (
     access,
     audit,
+    calls,
     changes,
     detours,
     holdings,
@@ -26,10 +28,9 @@ from carousel.coordinator import (
 )
 from carousel.coordinator.callers import Caller
 from carousel.coordinator.context import LeaderContext
-from carousel.coordinator.leader import SIGNATURE
 from carousel.coordinator.watch import Watch
 from carousel.core.catalog.campaign import Campaign
-from carousel.errors import BadInput, Unavailable
+from carousel.errors import BadInput, CarouselError, Unavailable
 from carousel.net import http, hub, wire
 from carousel.net.forward import forward
 from carousel.net.relay import Relay
@@ -100,25 +101,25 @@ class Api:
         reads: dict[str, Handler] = {
             "/v1/status": self._status,
             "/v1/history": self._history,
-            "/v1/cartridges": _cartridges,
+            "/v1/cartridges": _confirmed(_cartridges),
             "/v1/inventory": _droppable(_holdings),
             "/v1/story": _droppable(_story),
             "/v1/campaigns/{name}": _detail,
-            "/v1/campaigns/{name}/failures": _droppable(_failures),
-            "/v1/campaigns/{name}/skipped": _skipped,
+            "/v1/campaigns/{name}/failures": _droppable(_confirmed(_failures)),
+            "/v1/campaigns/{name}/skipped": _confirmed(_skipped),
             "/v1/campaigns/{name}/manifest": _droppable(_manifest),
             "/v1/campaigns/{name}/outdated": _outdated,
             "/v1/campaigns/{name}/log": _droppable(_log),
-            "/v1/people": _people,
-            "/v1/decisions": _decisions,
-            "/v1/hooks": _hooks,
+            "/v1/people": _confirmed(_people),
+            "/v1/decisions": _confirmed(_decisions),
+            "/v1/hooks": _confirmed(_hooks),
             "/v1/uploads/{id}": _download,
         }
         writes: dict[str, Handler] = {
             "/v1/uploads": _upload,
             "/v1/inventory": _inventory,
             "/v1/campaigns": _submit,
-            "/v1/plan": _droppable(_plan),
+            "/v1/plan": _droppable(_confirmed(_plan)),
             "/v1/commands": _command,
             "/v1/audit": _droppable(_audit),
         }
@@ -145,12 +146,15 @@ class Api:
                 self._host.watch.client_detoured_at = time.monotonic()
             if request.method == "POST":
                 self._changes.take()
-                SIGNATURE.set(access.signature(request, request.path.removeprefix("/v1/")))
             try:
                 answer = await handler(leading, request)
             except OSError as error:  # a full or failing disk, which soon costs it the lead too
                 cause = error.strerror or error
                 raise Unavailable(f"{me.name} cannot use its data folder: {cause}") from error
+            except CarouselError as refusal:
+                if not isinstance(refusal, Unavailable):  # it is final, so it must not be stale
+                    await leading.leader.confirm()
+                raise
             return answer if isinstance(answer, web.StreamResponse) else _json(answer)
 
         return handle
@@ -212,6 +216,17 @@ class Api:
 def _droppable(handler: Handler) -> Handler:
     """For bulk work that changes nothing."""
     return lambda leading, request: Caller(request).awaits(handler(leading, request))
+
+
+def _confirmed(handler: Handler) -> Handler:
+    """For a read of the catalog, which may be ahead of the log, or that of a deposed leader."""
+
+    async def handle(leading: LeaderContext, request: web.Request) -> object:
+        answer = await handler(leading, request)
+        await leading.leader.confirm()
+        return answer
+
+    return handle
 
 
 class _SentOnce(web.FileResponse):
@@ -314,21 +329,15 @@ async def _log(leading: LeaderContext, request: web.Request) -> object:
 
 
 async def _people(leading: LeaderContext, request: web.Request) -> object:
-    people = leading.engine.tokens.people()
-    await leading.leader.confirm()
-    return people
+    return leading.engine.tokens.people()
 
 
 async def _decisions(leading: LeaderContext, request: web.Request) -> object:
-    decisions = access.decisions(leading.catalog, request.query.get("campaign"))
-    await leading.leader.confirm()
-    return decisions
+    return access.decisions(leading.catalog, request.query.get("campaign"))
 
 
 async def _hooks(leading: LeaderContext, request: web.Request) -> object:
-    hooks = notifier.statuses(leading.leader)
-    await leading.leader.confirm()
-    return hooks
+    return notifier.statuses(leading.leader)
 
 
 async def _download(leading: LeaderContext, request: web.Request) -> object:
@@ -343,15 +352,16 @@ async def _upload(leading: LeaderContext, request: web.Request) -> object:
 
 async def _inventory(leading: LeaderContext, request: web.Request) -> object:
     change = await _body(request, InventoryRequest)
-    SIGNATURE.set(access.signature(request, f"inventory {change.verb}"))
-    return await inventory.change(leading, change, Caller(request))
+    await calls.begin(leading, request, access.signature(request, f"inventory {change.verb}"))
+    repeat = await calls.answer_repeat(leading, None)
+    return repeat or await inventory.change(leading, change, Caller(request))
 
 
 async def _submit(leading: LeaderContext, request: web.Request) -> object:
     submission = await _body(request, Submission)
     name = submission.spec.name
-    access.check_submission(request, leading.catalog, submission.spec)
-    SIGNATURE.set(access.signature(request, f"submit {name}", name))
+    check = partial(access.check_submission, request, leading.catalog, submission.spec)
+    await calls.begin(leading, request, access.signature(request, f"submit {name}", name), check)
     return await changes.submit(leading, submission, Caller(request))
 
 
@@ -361,11 +371,12 @@ async def _plan(leading: LeaderContext, request: web.Request) -> object:
 
 async def _command(leading: LeaderContext, request: web.Request) -> object:
     command = await _body(request, AnyCommand)
-    access.check_command(request, leading.catalog, command)
+    check = partial(access.check_command, request, leading.catalog, command)
+    await calls.begin(leading, request, access.command_signature(request, command), check)
     if isinstance(command, SetHook):
         notifier.check(command)
-    SIGNATURE.set(access.command_signature(request, command))
-    return await changes.command(leading, command, Caller(request))
+    repeat = await calls.answer_repeat(leading, command)
+    return repeat or await changes.command(leading, command, Caller(request))
 
 
 async def _audit(leading: LeaderContext, request: web.Request) -> object:

@@ -24,7 +24,11 @@ class Caller:
         """Cancel `work` if the caller hangs up. So it must be safe to stop at any point."""
         return await waits.first(self._hang_up(), work)
 
+    def require_present(self) -> None:
+        if not (transport := self._request.transport) or transport.is_closing():
+            raise Unavailable("the caller has left")
+
     async def _hang_up(self) -> NoReturn:
-        while (transport := self._request.transport) and not transport.is_closing():
+        while True:
+            self.require_present()
             await asyncio.sleep(LOOK_S)
-        raise Unavailable("the caller has left")

@@ -149,6 +149,7 @@ class Leader:
         self, call: Callable[[float, int, *Arguments], None], *arguments: *Arguments
     ) -> Outcome:
         """Make a request of the core, and wait for its durable answer."""
+        self.engine.signer.admit(SIGNATURE.get())
         request = next(self._requests)
         reply: asyncio.Future[Outcome] = self._loop.create_future()
         self._replies[request] = reply

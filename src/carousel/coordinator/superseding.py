@@ -14,8 +14,10 @@ from carousel.coordinator import preparation, tables
 from carousel.coordinator.callers import Caller
 from carousel.coordinator.context import LeaderContext
 from carousel.coordinator.ledger import Pages
+from carousel.core.campaigns.controls import require_at_most
 from carousel.core.campaigns.redo import Named, Part
 from carousel.core.catalog.campaign import Campaign
+from carousel.core.catalog.records import DeleteEnded
 from carousel.core.outputs import deletion
 from carousel.errors import BadInput
 from carousel.inputs import lookup
@@ -29,6 +31,9 @@ async def redo(leading: LeaderContext, command: Redo, caller: Caller) -> Outcome
         if command.tasks is not None:
             named = await caller.awaits(_find(leading, parent, command.tasks))
         if repeat := redos.repeat(command, named):
+            if command.name in leading.catalog.campaign_ids and not command.dry_run:
+                answer = leading.engine.answer_when_claims_bind
+                return await leading.leader.ask(answer, command.name, repeat)
             await leading.leader.confirm()
             return repeat
         withdrawal = await leading.leader.ask(leading.engine.withdraw, command)
@@ -111,13 +116,28 @@ async def delete(leading: LeaderContext, command: DeleteOutputs, caller: Caller)
             "outputs that have committed since"
         )
     await leading.leader.confirm()
-    if command.through is None:
-        command = replace(command, through=leading.leader.replica.sequence)
+    leader, latest = leading.leader, leading.leader.replica.sequence
+    through = latest if command.through is None else command.through
+    command, key = replace(command, through=through), (campaign.id, command.superseded, through)
+    if key in leading.catalog.site.people.deletes:
+        message = "nothing to change: this delete has been carried out. Another needs a new dry run"
+        return Outcome(changed=False, message=message, through=through)
     members = deletion.scope(campaign)
     pages, ids = leading.ledger.pages(members), [member.id for member in members]
-    outputs = await caller.awaits(
-        leading.offload.run(pages.rows, _outputs, pages, ids, command.through)
-    )
+    outputs = await caller.awaits(leading.offload.run(pages.rows, _outputs, pages, ids, through))
+    if command.at_most is not None:
+        effect = await _delete(leading, replace(command, dry_run=True), outputs)
+        require_at_most(command.at_most, effect.tasks, "output")
+    outcome = await _delete(leading, command, outputs)
+    if not command.dry_run and through <= latest:  # one that lies ahead stands for "all, now"
+        leader.feed(lambda now: leading.engine.context.record(DeleteEnded(now, *key)))
+        await leader.confirm()
+    return outcome
+
+
+async def _delete(
+    leading: LeaderContext, command: DeleteOutputs, outputs: list[deletion.Outputs]
+) -> Outcome:
     parts = [
         await leading.leader.ask(leading.engine.delete_outputs, command, [part])
         for part in deletion.in_parts(outputs)

@@ -2,6 +2,7 @@
 
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager
+from functools import partial
 from typing import Any, Generic, Self, TypeVar
 
 from carousel.core.campaigns.controls import Controls, Tasks
@@ -194,6 +195,15 @@ class Engine(Generic[S]):
         preface = "nothing to change: " if not records else "dry run: " * dry_run
         outcome = Outcome(changed=bool(records), message=preface + what)
         self.context.ready.replies.append((request, outcome))
+
+    def answer_when_claims_bind(
+        self, now: float, request: int, name: str, outcome: Outcome
+    ) -> None:
+        """For the repeat of a request that gave the campaign claims. It waits as the first did."""
+        with self._answering(now, request):
+            campaign = self.context.catalog.campaign(name)
+            settle = partial(self._intake.answer_when_settled, request, campaign, outcome)
+            self._intake.when_claims_bind(campaign, settle)
 
     def withdraw(self, now: float, request: int, redo: Redo) -> None:
         """The first step of a redo."""

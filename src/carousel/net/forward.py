@@ -11,10 +11,10 @@ from aiohttp import WSMsgType, web
 from yarl import URL
 
 from carousel.net import http, wire
-from carousel.protocol.people import REASON_HEADER
+from carousel.protocol.people import CALL_HEADER, REASON_HEADER
 from carousel.waits import first
 
-_REQUEST_HEADERS = ("Authorization", REASON_HEADER, "Content-Type", "Content-Length")
+_REQUEST_HEADERS = ("Authorization", REASON_HEADER, CALL_HEADER, "Content-Type", "Content-Length")
 _RESPONSE_HEADERS = ("Content-Type", "Content-Length", wire.LEADER_HEADER)
 _NO_TIMEOUT = aiohttp.ClientTimeout(sock_connect=http.CONNECT_TIMEOUT_S)
 

@@ -142,6 +142,10 @@ def _from_status(status: int, message: str) -> CarouselError:
     return kinds.get(status, CarouselError)(message)
 
 
+def token_of(request: web.Request) -> str:
+    return request.headers.get("Authorization", "").removeprefix("Bearer ")
+
+
 def application(
     site: Site,
     roles_for: Callable[[web.Request], Collection[Access]],
@@ -158,7 +162,7 @@ def application(
         allowed = roles_for(request)
         if allowed is PUBLIC:
             return
-        offered = request.headers.get("Authorization", "").removeprefix("Bearer ")
+        offered = token_of(request)
         if role := known.get(security.digest(offered)):
             identity = Identity(role)
         elif person and offered.startswith(security.PERSONAL_PREFIX):

@@ -126,6 +126,7 @@ class ChangeTasks(Command, frozen=True, kw_only=True):
     campaign: str
     verb: Literal["retry", "abandon", "defer"]
     tasks: list[str] | None = None  # none: the held ones (for `retry`, the deferred ones too)
+    at_most: Count | None = None  # refuse it if it would take more tasks than its dry run did
 
 
 class Amend(Command, frozen=True, kw_only=True):
@@ -180,6 +181,7 @@ class DeleteOutputs(Command, frozen=True, kw_only=True):
     superseded: bool = False  # only those
     # Only those that had committed by this entry of the log. A dry run gives the latest.
     through: Count | None = None
+    at_most: Count | None = None  # refuse it if it would take more outputs than its dry run did
 
 
 PersonRole = Literal["reader", "owner", "operator"]

@@ -8,6 +8,7 @@ from carousel.protocol.status import CampaignState, View
 
 MAX_REASON_CHARACTERS = 500
 REASON_HEADER = "Carousel-Reason"  # percent-encoded UTF-8
+CALL_HEADER = "Carousel-Call"  # an id that a call's copies share, a dot, and this copy's number
 
 
 class Person(View, kw_only=True):

@@ -58,6 +58,8 @@ class Controls:
     def command(self, request: int, command: c.Command, tasks: Tasks | None) -> None:
         context = self._context
         change = self._change(command, tasks)
+        if isinstance(command, c.ChangeTasks):
+            require_at_most(command.at_most, change.tasks, "task")
         outcome = self._outcome(change, command.dry_run)
         if isinstance(command, c.ChangeCampaign | c.ChangeTasks) or (
             isinstance(command, c.Amend) and not (command.destination or command.settings)
@@ -294,6 +296,14 @@ class Controls:
             left_bytes = sum(other.most_bytes for other in others)
             self._scheduler.review_buffer_limit(min(left_bytes, context.settings.cap_bytes))
         return _Change(what, [r.NodeDraining(context.now, facts.id, draining)])
+
+
+def require_at_most(agreed: int | None, found: int, noun: str) -> None:
+    if agreed is not None and found > agreed:
+        raise Conflict(
+            f"by now this would take {count(found, noun)}, and not {agreed:,}. Nothing was "
+            "changed: ask again"
+        )
 
 
 def _redos_under_way(campaign: Campaign) -> str:

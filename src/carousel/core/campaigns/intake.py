@@ -57,6 +57,7 @@ class Intake:
                     return
                 if refusal:
                     raise refusal
+                self.signer.admit(signature)  # the review may have taken long
                 self._check(record, tasks)
                 for _ in first() if first else ():
                     yield

@@ -5,9 +5,11 @@ import msgspec
 from carousel.core.catalog import records as r
 from carousel.protocol.commands import PersonRole
 
-MAX_DECISIONS = 20_000
+MAX_DECISIONS = 20_000  # and as many repeated calls, and deletes
 
-PeopleRecord = r.TokenIssued | r.TokenRevoked | r.OwnerChanged | r.Signed
+PeopleRecord = (
+    r.TokenIssued | r.TokenRevoked | r.OwnerChanged | r.Signed | r.CallRepeated | r.DeleteEnded
+)
 
 
 class Token(msgspec.Struct):
@@ -22,6 +24,8 @@ class People(msgspec.Struct):
     tokens: dict[str, Token] = {}
     owners: dict[int, str] = {}  # by campaign; a redo is its root's owner's
     decisions: list[r.Signed] = []
+    repeats: dict[str, int] = {}  # by call: the number of its latest copy
+    deletes: list[tuple[int, bool, int]] = []  # the fields of each `DeleteEnded`
 
     def valid(self) -> dict[str, Token]:
         return {key: token for key, token in self.tokens.items() if token.revoked_at is None}
@@ -39,6 +43,13 @@ class People(msgspec.Struct):
             case r.Signed():
                 self.decisions.append(record)
                 del self.decisions[:-MAX_DECISIONS]
+            case r.CallRepeated():
+                self.repeats[record.call] = record.copy
+                if len(self.repeats) > MAX_DECISIONS:
+                    del self.repeats[next(iter(self.repeats))]
+            case r.DeleteEnded():
+                self.deletes.append((record.campaign, record.superseded, record.through))
+                del self.deletes[:-MAX_DECISIONS]
 
     def restored(self) -> None:
         """Any token may have been revoked in the part of the log that a backup lacks."""

@@ -440,6 +440,22 @@ class Signed(Record):
     reason: str
     campaign: str | None
     continued: bool  # a later step of a request that is on record already
+    call: str = ""  # the id that the request's copies share, if it had one
+
+
+class CallRepeated(Record):
+    """A caller has sent a call again. Its copies before this one can no longer change anything."""
+
+    call: str
+    copy: int
+
+
+class DeleteEnded(Record):
+    """A `DeleteOutputs` has been carried out to its end, so its repeats take nothing."""
+
+    campaign: int
+    superseded: bool
+    through: int
 
 
 class HookSet(Record):
@@ -471,7 +487,7 @@ AnyRecord = (
     | TasksListed | TasksAdded | Closed | RevisionWithdrawn | OutputsDeleted
     | TasksFormed | TasksRepeated | Growing | StepRedone | Reconfigured
     | TokenIssued | TokenRevoked | OwnerChanged | Signed | HookSet | HookRemoved | NoticesQueued
-    | NoticeSent
+    | NoticeSent | CallRepeated | DeleteEnded
     | Absent | DeletesWrittenOff | TapeRelieved
     | CopiesListed | SplitChosen | OrdersProven | LaterSweep | OutputsVouched
 )  # fmt: skip

@@ -1,0 +1,74 @@
+"""A change acts at most once, never after its answer, and only by a right that still holds."""
+
+import re
+from collections.abc import Callable
+
+from aiohttp import web
+
+from carousel.coordinator.callers import Caller
+from carousel.coordinator.context import LeaderContext
+from carousel.coordinator.leader import SIGNATURE
+from carousel.core.campaigns.signer import Signature
+from carousel.errors import BadInput, Forbidden
+from carousel.net import http, security
+from carousel.protocol import commands as c
+from carousel.protocol.people import CALL_HEADER
+
+_CALL = re.compile(r"([\w-]{16,64})\.([1-9]\d{0,8})", re.ASCII)
+
+
+async def begin(
+    leading: LeaderContext,
+    request: web.Request,
+    signature: Signature,
+    check: Callable[[], None] = lambda: None,
+) -> None:
+    """For a request that may change the catalog. `check` raises unless its caller may make it, and
+    is called again just before the change.
+    """
+
+    def require_right() -> None:
+        tokens = leading.catalog.site.people.tokens
+        token = tokens.get(security.digest(http.token_of(request)))
+        if token and token.revoked_at is not None:
+            raise Forbidden(f"the token of {token.name} has been revoked")
+        check()
+
+    if (header := request.headers.get(CALL_HEADER)) is not None:
+        if not (named := _CALL.fullmatch(header)):
+            raise BadInput(
+                f"{CALL_HEADER} is an id of 16 to 64 letters, digits and dashes, a dot, and the "
+                "number of this try, from 1"
+            )
+        signature.call, signature.copy_number = named[1], int(named[2])
+    signature.require_right = require_right
+    SIGNATURE.set(signature)
+    leading.leader.feed(lambda _: leading.engine.signer.note_repeat(signature))
+    # A request that was held up on its way has the end of its connection right behind it.
+    await leading.leader.confirm()
+    Caller(request).require_present()
+    leading.engine.signer.admit(signature)
+
+
+async def answer_repeat(leading: LeaderContext, command: c.Command | None) -> c.Outcome | None:
+    """The answer, if an earlier copy of the call has made its change: `command`, or else one of the
+    inventory. Making it again would undo whatever has come since.
+    """
+    signature, leader = SIGNATURE.get(), leading.leader
+    if not signature or (later := leading.engine.signer.since_carried_out(signature)) is None:
+        return None
+    outcome = c.Outcome(
+        changed=True, message=f"`{signature.what}` was carried out, and its first answer was lost"
+    )
+    match command:
+        # These take several steps, of which the first copy may have made only some.
+        case c.Redo() | c.DeleteOutputs() | c.ChangeCampaign(verb="close"):
+            return None
+        case c.ChangeTasks(verb="retry", campaign=name):
+            if not any(decision.campaign == name for decision in later):
+                return None
+            return await leader.ask(leading.engine.answer_when_claims_bind, name, outcome)
+        case c.ChangeCampaign(verb="resume", campaign=name):
+            return await leader.ask(leading.engine.answer_when_claims_bind, name, outcome)
+    await leader.confirm()
+    return outcome

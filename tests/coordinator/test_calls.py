@@ -1,0 +1,227 @@
+"""Copies of a call that arrive late or twice, and rights and facts that change on its way."""
+
+import asyncio
+from contextlib import asynccontextmanager
+
+import aiohttp
+import msgspec
+import pytest
+
+from carousel.cli import campaigns, common, sending
+from carousel.client import AsyncClient, Client
+from carousel.consensus.interface import Lost
+from carousel.consensus.term import BaseTerm
+from carousel.coordinator import checkpoints
+from carousel.coordinator.leader import Leader
+from carousel.core.catalog.records import TaskState
+from carousel.core.scheduler import Scheduler
+from carousel.errors import Conflict, Unavailable
+from carousel.net import security
+from carousel.protocol import commands as c
+from tests.coordinator.test_callers import campaign
+from tests.coordinator.test_leading import playing
+from tests.support.sites import until
+
+PAUSE = c.ChangeCampaign(campaign="reco", verb="pause")
+RESUME = c.ChangeCampaign(campaign="reco", verb="resume")
+
+
+@asynccontextmanager
+async def small(folder):
+    """`done` has five outputs, and no later task ever ends, such as those of `reco`."""
+    async with playing(folder) as (rig, client), rig.coordinator():
+        await prepare(rig, client)
+        yield rig, client
+
+
+async def prepare(rig, client: AsyncClient) -> None:
+    submit, client.submit = client.submit, lambda _: asyncio.sleep(0)
+    await rig.submit(client)
+    client.submit = submit
+    await client.submit(campaign(rig.folder, "done"))
+    await client.wait(["done"])
+    rig.team.task_s = 10_000
+    await client.submit(campaign(rig.folder, "reco"))
+
+
+async def post(rig, data: bytes, headers: dict[str, str]) -> int:
+    token = {"Authorization": f"Bearer {security.token(rig.site, 'operator')}"}
+    url = f"{rig.site.url(rig.site.coordinator('c1'))}/v1/commands"
+    async with (
+        aiohttp.ClientSession() as session,
+        session.post(url, data=data, headers=token | headers) as reply,
+    ):
+        return reply.status
+
+
+def lose_next(monkeypatch, client: AsyncClient, meanwhile=None) -> list[tuple[bytes, dict]]:
+    """Hold back the client's next POST. Or, with `meanwhile`, lose its answer and then do that."""
+    held, send = [], client._transport.json
+
+    async def lossy(method, url, kind, **options):
+        if method != "POST" or held:
+            return await send(method, url, kind, **options)
+        held.append((await options["data"].as_bytes(), options["headers"]))
+        if meanwhile:
+            await send(method, url, kind, **options)
+            await meanwhile()
+        raise Unavailable("no answer")
+
+    monkeypatch.setattr(client._transport, "json", lossy)
+    return held
+
+
+@pytest.mark.parametrize("tail_entries", [1, 10_000], ids=["checkpoint", "log"])
+@pytest.mark.parametrize("no_op", [False, True])
+async def test_a_late_copy_does_not_undo_a_later_call(tmp_path, monkeypatch, no_op, tail_entries):
+    monkeypatch.setattr(checkpoints, "MAX_TAIL_ENTRIES", tail_entries)
+    async with playing(tmp_path) as (rig, client):
+        async with rig.coordinator():
+            await prepare(rig, client)
+            if no_op:
+                await client.command(PAUSE)
+            held = lose_next(monkeypatch, client)
+            assert (await client.command(PAUSE)).changed != no_op
+            await client.command(RESUME)
+        async with rig.coordinator():
+            assert await post(rig, *held[0]) == Conflict.http_status
+            assert (await client.campaign("reco")).state != "paused"
+
+
+async def test_a_late_copy_of_a_refused_call_does_nothing(tmp_path, monkeypatch):
+    async with small(tmp_path) as (rig, client):
+        held = lose_next(monkeypatch, client)
+        with pytest.raises(Exception, match="no campaign named"):
+            await client.command(c.Amend(campaign="new", priority=7))
+        await client.submit(campaign(tmp_path, "new"))
+        await post(rig, *held[0])
+        assert (await client.campaign("new")).priority == 0
+
+
+@pytest.mark.parametrize("first, second", [(PAUSE, RESUME), (RESUME, PAUSE)])
+async def test_a_call_whose_answer_is_lost_acts_once(tmp_path, monkeypatch, first, second):
+    async with small(tmp_path) as (_, client):
+        await client.command(second)
+        lose_next(monkeypatch, client, lambda: client.command(second))
+        assert (await client.command(first)).changed
+        assert ((await client.campaign("reco")).state == "paused") == (second is PAUSE)
+
+
+def head(token: str, body: bytes) -> bytes:
+    lines = ["POST /v1/commands HTTP/1.1", "Host: x", f"Authorization: Bearer {token}"]
+    return "\r\n".join([*lines, f"Content-Length: {len(body)}", "", ""]).encode()
+
+
+async def test_a_plain_call_that_was_given_up_on_its_way_is_dropped(tmp_path):
+    async with small(tmp_path) as (rig, client):
+        body = msgspec.json.encode(PAUSE)
+        reader, writer = await asyncio.open_connection("127.0.0.1", rig.site.coordinator("c1").port)
+        writer.write(head(security.token(rig.site, "operator"), body) + body)
+        writer.write_eof()
+        await reader.read()
+        writer.close()
+        await client.status()
+        assert (await client.campaign("reco")).state != "paused"
+        assert await post(rig, body, {}) == 200
+        assert (await client.campaign("reco")).state == "paused"
+
+
+async def test_a_token_is_judged_again_once_the_body_has_come(tmp_path):
+    async with small(tmp_path) as (rig, client):
+        token, body = f"{security.PERSONAL_PREFIX}0123", msgspec.json.encode(PAUSE)
+        await client.command(c.IssueToken(name="a", role="operator", sha256=security.digest(token)))
+        reader, writer = await asyncio.open_connection("127.0.0.1", rig.site.coordinator("c1").port)
+        writer.write(head(token, body))
+        await client.status()
+        await client.command(c.RevokeToken(name="a"))
+        writer.write(body)
+        assert b" 403 " in await reader.readline()
+        writer.close()
+        assert (await client.campaign("reco")).state != "paused"
+
+
+async def test_a_submission_under_review_is_dropped_with_its_token(tmp_path, monkeypatch):
+    async with small(tmp_path) as (_, client):
+        await client.issue_token("alice", "owner", tmp_path / "alice")
+        reviews = []
+        monkeypatch.setattr(Scheduler, "review", lambda _, spec, tasks, then: reviews.append(then))
+        async with AsyncClient(tmp_path / "alice") as hers:
+            submitting = asyncio.create_task(hers.submit(campaign(tmp_path, "hers")))
+            await until(lambda: reviews)
+            await client.command(c.RevokeToken(name="alice"))
+            reviews[0](None)
+            await client.command(PAUSE)  # for a step
+            with pytest.raises(Exception, match="revoked"):
+                await submitting
+        assert "hers" not in [each.name for each in (await client.status()).campaigns]
+
+
+@pytest.mark.parametrize(
+    "path", ["campaigns/late/manifest", "story?file=/late", "cartridges", "campaigns/reco/failures"]
+)
+async def test_a_deposed_leader_gives_no_final_answer(tmp_path, monkeypatch, path):
+    async def fenced(term, entry):
+        monkeypatch.undo()
+        raise Lost("another leads")
+
+    async with small(tmp_path) as (rig, client):
+        await client.command(PAUSE)
+        monkeypatch.setattr(BaseTerm, "append", fenced)
+        url = f"{rig.site.url(rig.site.coordinator('c1'))}/v1/{path}"
+        with pytest.raises(Unavailable):
+            await client._transport.request("GET", url, aiohttp.ClientResponse.read)
+
+
+async def test_a_repeated_redo_says_that_it_has_no_claims(tmp_path, monkeypatch):
+    async with small(tmp_path) as (_, client):
+        monkeypatch.setattr(Scheduler, "advance", lambda _: None)  # it lets no campaign in
+        monkeypatch.setattr(Scheduler, "crowded_out", lambda *_: True)
+        redo = c.Redo(campaign="done", name="again", tasks=["0"])
+        for changed in True, False:
+            outcome = await client.command(redo)
+            assert outcome.changed == changed and "queued, with no claims" in outcome.message
+
+
+async def test_a_repeated_delete_takes_nothing_more(tmp_path):
+    async with small(tmp_path) as (_, client):
+        await client.command(c.Redo(campaign="done", name="one", tasks=["0"]))
+        through = (await client.delete_outputs("done", superseded=True, dry_run=True)).through
+        assert (await client.delete_outputs("done", superseded=True, through=through)).tasks == 1
+        await client.command(c.Redo(campaign="done", name="two", tasks=["1", "2"]))
+        assert not (await client.delete_outputs("done", superseded=True, through=through)).changed
+        assert (await client.delete_outputs("done", superseded=True)).tasks == 2
+
+
+async def test_a_delete_takes_no_more_than_its_question_counted(tmp_path):
+    def delete(agreed):
+        with Client(rig.site) as blocking:
+            campaigns._delete(blocking, "done", True, agreed, None)
+
+    async with small(tmp_path) as (rig, client):
+        await client.command(c.Redo(campaign="done", name="one", tasks=["0"]))
+        agreed = await client.delete_outputs("done", superseded=True, dry_run=True)
+        await client.command(c.Redo(campaign="done", name="two", tasks=["1", "2"]))
+        with pytest.raises(Conflict, match="3 outputs, and not 1"):
+            await asyncio.to_thread(delete, agreed)
+        assert (await client.delete_outputs("done", superseded=True, dry_run=True)).tasks == 3
+
+
+async def test_abandon_takes_no_more_than_its_question_counted(tmp_path, monkeypatch):
+    def hold(task: int):
+        leaders[-1].feed(
+            lambda _: leaders[-1].engine.context.set_tasks(1, [task], TaskState.HELD, "test")
+        )
+
+    def confirm(question, yes):
+        assert "1 task of reco" in question
+        loop.call_soon_threadsafe(hold, 1)
+
+    leaders, run, loop = [], Leader.run, asyncio.get_running_loop()
+    monkeypatch.setattr(Leader, "run", lambda self: leaders.append(self) or run(self))
+    monkeypatch.setattr(common, "confirm", confirm)
+    async with small(tmp_path) as (rig, client):
+        hold(0)
+        abandon = c.ChangeTasks(campaign="reco", verb="abandon")
+        with pytest.raises(Conflict, match="2 tasks, and not 1"):
+            await asyncio.to_thread(sending.send, rig.site.folder, abandon, False, ask=True)
+        assert (await client.campaign("reco")).held == 2
