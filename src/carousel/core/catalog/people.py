@@ -44,7 +44,7 @@ class People(msgspec.Struct):
                 self.decisions.append(record)
                 del self.decisions[:-MAX_DECISIONS]
             case r.CallRepeated():
-                self.repeats[record.call] = record.copy
+                self.repeats[record.call] = record.copy_number
                 if len(self.repeats) > MAX_DECISIONS:
                     del self.repeats[next(iter(self.repeats))]
             case r.DeleteEnded():

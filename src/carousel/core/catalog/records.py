@@ -447,7 +447,7 @@ class CallRepeated(Record):
     """A caller has sent a call again. Its copies before this one can no longer change anything."""
 
     call: str
-    copy: int
+    copy_number: int
 
 
 class DeleteEnded(Record):
