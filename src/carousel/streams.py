@@ -21,6 +21,7 @@ TINY_BYTES = 64 * 1024  # not worth a thread, or a chunk
 
 Sink = Callable[[bytes | memoryview], object]  # it runs in a thread, and may not keep a view
 Source = Callable[[Sink], Awaitable[int]]  # passes all its bytes to a sink, and says how many
+Placer = Callable[[Path, Path], object]  # gives a finished draft its name, or leaves it
 
 
 class Adler32:
@@ -171,11 +172,26 @@ def sha256_of(path: Path) -> bytes:
         return hashlib.file_digest(file, "sha256").digest()
 
 
+def read_back(path: Path) -> tuple[bytes, str]:
+    """A file's SHA-256 and its `stamp`. It is read from the disk, since the kernel's cache keeps
+    pages that the disk has refused.
+    """
+    with path.open("rb") as file:
+        os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+        return hashlib.file_digest(file, "sha256").digest(), stamp(file.fileno())
+
+
+def stamp(file: Path | int) -> str:
+    """It differs once another file has taken this one's place. A rename leaves it."""
+    found = os.stat(file)
+    return f"{found.st_ino} {found.st_size} {found.st_mtime_ns}"
+
+
 class Splitter:
     """A sink that writes a stream as files (path, size). They appear only at `publish`."""
 
-    def __init__(self, files: Sequence[tuple[Path, int]]) -> None:
-        self._files, self._drafts = files, list[Path]()
+    def __init__(self, files: Sequence[tuple[Path, int]], place: Placer) -> None:
+        self._files, self._place, self._drafts = files, place, list[Path]()
         self._file: FileIO | None = None
         self._left_bytes = 0  # of the file that is open
 
@@ -195,8 +211,7 @@ class Splitter:
         if self._left_bytes:
             raise Corrupt("an output is shorter than its files")
         for draft, (path, _) in zip(self._drafts, self._files, strict=True):
-            draft.replace(path)
-        self._drafts.clear()
+            self._place(draft, path)
 
     def close(self) -> None:
         if self._file:

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import hashlib
 import json
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Awaitable, Callable
 
 from aiohttp import web
 from cryptography.hazmat.primitives.asymmetric import rsa
@@ -26,6 +26,9 @@ class Bucket:
         self.uploads: list[dict[int, bytes]] = []
         self.aborted: list[int] = []
         self.google = False
+        self.unreadable: set[str] = set()  # keys
+        self.bad_keys: set[str] = set()
+        self.before: Callable[[str, str], Awaitable[object]] | None = None  # given method and key
 
     def google_environment(self) -> dict[str, str]:
         """With a key given, and this server as its issuer, no library asks anyone else."""
@@ -61,7 +64,12 @@ class Bucket:
         key, query, body = request.match_info["key"], request.query, await request.read()
         headers = {"ETag": hashlib.sha1(body).hexdigest()}
         stranger = self.google and request.headers.get("Authorization") != "Bearer made-up"
-        if stranger or request.method in self.forbidden:
+        if self.before:
+            await self.before(request.method, key)
+        if key in self.bad_keys:
+            return web.Response(status=400, text="<Error><Code>KeyTooLongError</Code></Error>")
+        closed = key in self.unreadable and request.method in ("GET", "HEAD")
+        if stranger or closed or request.method in self.forbidden:
             return web.Response(status=403, text="<Error><Code>AccessDenied</Code></Error>")
         if "uploads" in query:
             self.uploads.append({})
@@ -72,13 +80,18 @@ class Bucket:
         elif request.method == "POST":
             if not (number := int(query["uploadId"])):
                 await self.slow_upload.wait()
+            if self.google and "x-goog-if-generation-match" in request.headers:
+                return web.Response(status=400)
+            if not self._allows(request, key):
+                return web.Response(status=412)
             self.objects[key] = b"".join(part for _, part in sorted(self.uploads[number].items()))
-            return web.Response(text="<Result><ETag>1</ETag></Result>")
+            tag = self._tags(key)["ETag"]
+            return web.Response(text=f"<Result><ETag>{tag}</ETag></Result>")
         elif request.method == "PUT":
-            condition = "x-goog-if-generation-match" if self.google else "If-None-Match"
-            if key in self.objects and condition in request.headers:
+            if not self._allows(request, key):
                 return web.Response(status=412)
             self.objects[key] = body[::-1] if self.garbles and len(body) > 100 else body
+            headers = self._tags(key)
         elif request.method == "DELETE" and "uploadId" in query:
             self.aborted.append(int(query["uploadId"]))
         elif request.method == "DELETE":
@@ -86,11 +99,25 @@ class Bucket:
         elif key not in self.objects:
             return web.Response(status=404 if self.lists else 403)
         else:
-            return self._get(request, self.objects[key])
+            return self._get(request, key)
         return web.Response(headers=headers)
 
-    def _get(self, request: web.Request, data: bytes) -> web.Response:
-        headers = {"ETag": "1", "Last-Modified": "Mon, 04 Jan 2027 00:00:00 GMT"}
+    def _tags(self, key: str) -> dict[str, str]:
+        digest = hashlib.sha1(self.objects[key]).hexdigest()
+        generation = {"x-goog-generation": str(int(digest[:12], 16))} if self.google else {}
+        return {"ETag": f'"{digest}"'} | generation
+
+    def _allows(self, request: web.Request, key: str) -> bool:
+        asked, tags = request.headers, self._tags(key) if key in self.objects else {}
+        if self.google:
+            generation = tags.get("x-goog-generation", "0")
+            return asked.get("x-goog-if-generation-match", generation) == generation
+        tag = tags.get("ETag")
+        return not (tag and "If-None-Match" in asked) and asked.get("If-Match", tag) == tag
+
+    def _get(self, request: web.Request, key: str) -> web.Response:
+        data = self.objects[key]
+        headers = self._tags(key) | {"Last-Modified": "Mon, 04 Jan 2027 00:00:00 GMT"}
         if "Range" not in request.headers:
             return web.Response(body=data, headers=headers | {"Content-Length": str(len(data))})
         span = request.http_range

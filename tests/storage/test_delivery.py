@@ -87,7 +87,7 @@ def test_a_file_in_the_way_is_kept_and_named_until_it_is_moved(carousel):
 
     shutil.move(folder / "f003.dat", carousel.folder / "notes")
     wait(lambda: client.campaign("copy").delivered == 10 and not alarms(carousel))
-    delivered = {path.name: path.read_bytes() for path in folder.iterdir()}
+    delivered = {path.name: path.read_bytes() for path in folder.rglob("*") if path.is_file()}
     assert delivered == dict(list(carousel.contents.items())[:10])
 
 

@@ -17,7 +17,7 @@ from carousel.protocol.commands import Destination
 from carousel.protocol.worker import OutputFile
 from carousel.storage.export.bucket import PART_BYTES, _same
 from carousel.storage.export.drafts import Drafts
-from carousel.storage.export.folder import Folder
+from carousel.storage.export.folder import MARKS, Folder
 from carousel.storage.export.place import Draft
 from tests.storage.bucket import Bucket
 from tests.storage.rig import rig_of, spoil_output
@@ -183,7 +183,7 @@ async def test_a_draft_goes_whichever_node_left_it(rig, tmp_path):
     Drafts(rig.site.data("s1") / "deliveries").note(str(root), Draft("never again", 7, "s1"))
     await rig.start("s1")
     await deliver(rig, root, await parcel(rig, 1, {"x": SMALL}))
-    await until(lambda: [path.name for path in root.iterdir()] == ["x"])
+    await until(lambda: sorted(path.name for path in root.iterdir()) == [MARKS, "x"])
 
 
 async def test_what_does_not_read_back_is_not_delivered(rig, bucket):

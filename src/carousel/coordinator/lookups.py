@@ -2,36 +2,26 @@
 files of the outputs that they supersede.
 """
 
+from collections import defaultdict
 from collections.abc import Sequence
-from dataclasses import dataclass
-from pathlib import Path
+from dataclasses import replace
 
 import numpy as np
 import polars as pl
-from numpy.typing import NDArray
 
-from carousel.coordinator import tables
 from carousel.coordinator.ledger import Pages
 from carousel.coordinator.offload import Offload
 from carousel.coordinator.replica import Replica
-from carousel.core.catalog.campaign import Step
+from carousel.coordinator.sharers import Maker, spare_shared
+from carousel.core.catalog.campaign import Campaign, Step
 from carousel.core.catalog.state import COMMITTED
 from carousel.core.catalog.steps import NONE
 from carousel.core.interface import Commit, Lookup
 from carousel.core.outputs.needs import Tasks
 from carousel.errors import Unavailable
 from carousel.inputs import lookup
-from carousel.protocol import destination
+from carousel.protocol.commands import Destination
 from carousel.protocol.worker import OutputFile
-
-
-@dataclass(frozen=True, slots=True)
-class _Member:
-    """A campaign, or one of its redos."""
-
-    id: int
-    tasks: Path
-    standing: NDArray[np.bool_] | None  # by task; only if outputs may share a path
 
 
 async def commits(replica: Replica, offload: Offload, wanted: Lookup) -> list[Commit] | str:
@@ -42,23 +32,26 @@ async def commits(replica: Replica, offload: Offload, wanted: Lookup) -> list[Co
     earlier = (
         _earlier_rows(campaign.step, wanted.tasks) if campaign.step and wanted.superseded else []
     )
-    templates = {old.path for member in family for old in member.destinations}
-    sharing = (len(family) > 1 or bool(earlier)) and any(map(destination.may_clash, templates))
-    members = [
-        _Member(
-            member.id,
-            replica.blobs.path(member.blob),
-            member.state == COMMITTED if sharing else None,
-        )
-        for member in family
+    members = [_maker(replica, member, member.destinations) for member in family]
+    shared: defaultdict[Campaign, list[Destination]] = defaultdict(list)
+    for number, there in wanted.sharers:
+        shared[replica.catalog.campaigns[number]].append(there)
+    sharers = [
+        replace(_maker(replica, other, theirs), standing=other.state == COMMITTED)
+        for other, theirs in shared.items()
     ]
-    pages = replica.ledger.pages(family)
+    pages = replica.ledger.pages({*family, *shared})
     try:
         return await offload.run(
-            pages.rows, read, pages, campaign.id, wanted.tasks, members, earlier
+            pages.rows, read, pages, campaign.id, wanted.tasks, members, earlier, sharers
         )
     except (Unavailable, OSError) as error:
         return f"the leader cannot read its ledger: {error}"
+
+
+def _maker(replica: Replica, campaign: Campaign, destinations: list[Destination]) -> Maker:
+    tasks = campaign.step.key.values if campaign.step else replica.blobs.path(campaign.blob)
+    return Maker(campaign.id, campaign.name, tasks, destinations)
 
 
 def _earlier_rows(step: Step, tasks: Tasks) -> list[tuple[int, int]]:
@@ -76,17 +69,18 @@ def read(
     pages: Pages,
     campaign: int,
     tasks: Tasks,
-    members: list[_Member],
-    in_place: Sequence[tuple[int, int]] = (),
+    members: list[Maker],
+    in_place: Sequence[tuple[int, int]],
+    sharers: Sequence[Maker],
 ) -> list[Commit]:
     ledger = pages.commits()
     found = _commits(ledger, campaign, tasks)
     earlier = [member for member in members if member.id < campaign]
     if earlier:
         own = next(member for member in members if member.id == campaign)
-        names = pl.Series(tables.read(own.tasks)["task"].take(tasks))
+        names = own.task_names().gather(tasks)
         for member in earlier:
-            rows = lookup.rows_of(names, pl.Series(tables.read(member.tasks)["task"]))
+            rows = lookup.rows_of(names, member.task_names())
             old = _commits(ledger, member.id, rows[rows != lookup.ABSENT])
             for task, row in zip(tasks.tolist(), rows.tolist(), strict=True):
                 if task in found and row in old:
@@ -94,8 +88,8 @@ def read(
     replaced = _commits(ledger, campaign, np.array([row for _, row in in_place]))
     for task, row in in_place:
         found[task].superseded.append(replaced[row])
-    if earlier or in_place:
-        _spare_shared(ledger, members, found)
+    if sharers and (stale := [old for commit in found.values() for old in commit.superseded]):
+        spare_shared(ledger, stale, members, sharers)
     return list(found.values())
 
 
@@ -112,20 +106,3 @@ def _commits(ledger: pl.LazyFrame, campaign: int, tasks: Tasks) -> dict[int, Com
         )
         for task_id, attempt, revision, files, sha256 in columns.iter_rows()
     }
-
-
-def _spare_shared(ledger: pl.LazyFrame, members: list[_Member], found: dict[int, Commit]) -> None:
-    """Two outputs with the same file at the same path were both delivered by one copy of it. While
-    either stands, that copy is not the other's to replace.
-    """
-    stale = [old for commit in found.values() for old in commit.superseded]
-    sums = pl.Series([file.sha256 for old in stale for file in old.files], dtype=pl.Binary)
-    shared: set[tuple[str, bytes]] = set()
-    for member in members:
-        if member.standing is not None:
-            files = ledger.filter(campaign=member.id).select("task_id", "files").explode("files")
-            alike = files.unnest("files").filter(pl.col("sha256").is_in(sums.implode())).collect()
-            standing = alike.filter(pl.Series(member.standing[alike["task_id"].to_numpy()]))
-            shared.update(standing.select("name", "sha256").unique().iter_rows())
-    for old in stale:
-        old.files = [file for file in old.files if (file.name, file.sha256) not in shared]

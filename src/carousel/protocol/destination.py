@@ -6,11 +6,12 @@ from urllib.parse import quote, unquote, urlsplit
 
 from carousel.errors import BadInput, Conflict
 from carousel.protocol.commands import Destination
+from carousel.protocol.location import is_folder
 
 SCHEMES = ("s3", "gs", "az")
 PLACEHOLDERS = ("campaign", "task", "file", "attempt", "revision")
 
-_PLACEHOLDER = re.compile(r"\{([^{}]*)\}")
+PLACEHOLDER = re.compile(r"\{([^{}]*)\}")
 _UNSAFE = re.compile(r"[\x00-\x1f\x7f]")
 _NOT_NAMES = ("", ".", "..")
 
@@ -19,7 +20,7 @@ def folder_of(url: str) -> Path | None:
     """None for an object store."""
     if url.startswith("file://"):
         return Path(unquote(url.removeprefix("file://")))
-    return None if "://" in url else Path(url)
+    return Path(url) if is_folder(url) else None
 
 
 def check(destination: Destination) -> None:
@@ -41,7 +42,7 @@ def check_url(url: str) -> None:
 def check_template(template: str) -> None:
     if _UNSAFE.search(template):
         raise BadInput("the destination's path has a control character in it")
-    names = _PLACEHOLDER.findall(template)
+    names = PLACEHOLDER.findall(template)
     if unknown := [name for name in names if name not in PLACEHOLDERS]:
         known = ", ".join(f"{{{name}}}" for name in PLACEHOLDERS)
         raise BadInput(f"the destination's path has {{{unknown[0]}}}; it may use {known}")
@@ -53,7 +54,7 @@ def check_template(template: str) -> None:
 
 def may_clash(template: str) -> bool:
     """Whether outputs of two attempts may be given one path."""
-    names = set(_PLACEHOLDER.findall(template))
+    names = set(PLACEHOLDER.findall(template))
     return "attempt" not in names and not {"campaign", "task"} <= names
 
 
@@ -64,7 +65,9 @@ def _check_bucket(url: str) -> None:
         raise BadInput(f"the destination is not a URL: {error}") from None
     if "@" in parts.netloc or parts.query:
         raise BadInput("the destination holds a secret: put it in the storage nodes' environment")
-    if parts.scheme not in SCHEMES or not parts.netloc:
+    if "#" in url or "?" in url:
+        raise BadInput(f"the destination {url!r} would end at its # or ?: write them %23 and %3F")
+    if url.partition("://")[0] not in SCHEMES or not parts.netloc:
         kinds = ", ".join(f"{scheme}://BUCKET/PREFIX" for scheme in SCHEMES)
         hint = ". An S3 server's address goes in the storage nodes' AWS_ENDPOINT_URL"
         hint *= parts.scheme in ("http", "https")
@@ -73,7 +76,10 @@ def _check_bucket(url: str) -> None:
 
 def render(template: str, **values: object) -> str:
     """A slash in a name makes a folder. A part that could lead elsewhere is percent-encoded."""
-    path = _PLACEHOLDER.sub(lambda match: str(values[match[1]]), template)
+    return tidy(PLACEHOLDER.sub(lambda match: str(values[match[1]]), template))
+
+
+def tidy(path: str) -> str:
     path = _UNSAFE.sub(lambda match: quote(match[0]), path)
     parts = [part for part in path.split("/") if part]
     return "/".join(part.replace(".", "%2E") if part in _NOT_NAMES else part for part in parts)

@@ -10,6 +10,7 @@ import hashlib
 import itertools
 import logging
 import mmap
+import os
 import random
 import time
 import zlib
@@ -69,6 +70,7 @@ COPIES = 2
 LEAST_RANGE_BYTES, MOST_RANGES = 64 << 20, 4
 RETRY = Backoff(0.02, 1)
 WARN_EVERY_S = 60.0
+READ_LAST_FACTOR = 20  # a node that wasted a reader's time comes last for this many times as long
 SHUN_S = 2.0  # a node that failed to store an output is the last choice for this long
 
 
@@ -109,6 +111,7 @@ class StorageClient:
         self._nodes: dict[str, Address] = {}
         self._writable: list[str] = []
         self._shunned_until: dict[str, float] = {}
+        self._read_last_until: dict[str, float] = {}
         self._storing: dict[int, tuple[float, list[str], list[asyncio.Future[wire.Reply]]]] = {}
         self._patience = Patience()
         races = Races(self._is_busy, self._lap)
@@ -276,7 +279,12 @@ class StorageClient:
             await self._doubt_output(key, node, reply.sha256)
 
     async def save_output(
-        self, key: OutputKey, nodes: Sequence[str], sha256: bytes, files: Sequence[tuple[Path, int]]
+        self,
+        key: OutputKey,
+        nodes: Sequence[str],
+        sha256: bytes,
+        files: Sequence[tuple[Path, int]],
+        place: streams.Placer = os.replace,
     ) -> None:
         """Split an output into `files` (path, size), from the first of `nodes` with a good copy.
 
@@ -284,13 +292,18 @@ class StorageClient:
         """
         if not nodes:
             raise NotFound(f"the output of attempt {key.attempt} has no copy left")
-        await self._from_any(nodes, partial(self._save_output, key, sha256, files))
+        await self._from_any(nodes, partial(self._save_output, key, sha256, files, place))
 
     async def _save_output(
-        self, key: OutputKey, sha256: bytes, files: Sequence[tuple[Path, int]], node: str
+        self,
+        key: OutputKey,
+        sha256: bytes,
+        files: Sequence[tuple[Path, int]],
+        place: streams.Placer,
+        node: str,
     ) -> None:
         digest = hashlib.sha256()
-        with contextlib.closing(streams.Splitter(files)) as splitter:
+        with contextlib.closing(streams.Splitter(files, place)) as splitter:
             get, sinks = wire.GetOutput(key), (digest.update, splitter)
             if sum(size for _, size in files) <= SMALL_BYTES:
                 head = await self._ask(node, get)
@@ -312,11 +325,22 @@ class StorageClient:
         return self._ask(node, wire.GetOutput(key))
 
     async def _from_any(self, nodes: Sequence[str], read: Callable[[str], Awaitable[None]]) -> None:
-        """Silent nodes are tried last. Raises the last one's error."""
-        *others, last = sorted(nodes, key=lambda n: n in self._nodes and self._nodes[n].silent)
+        """Nodes that are silent, or have lately not answered, come last. Raises the last error."""
+        now = time.monotonic()
+
+        def doubt(node: str) -> tuple[bool, float]:
+            silent = node in self._nodes and self._nodes[node].silent
+            return silent, max(now, self._read_last_until.get(node, 0))
+
+        *others, last = sorted(nodes, key=doubt)
         for node in others:
-            with contextlib.suppress(Unavailable, NotFound, Corrupt):
+            try:
                 return await read(node)
+            except Unavailable:
+                rest_s = READ_LAST_FACTOR * (time.monotonic() - now)
+                self._read_last_until[node] = time.monotonic() + rest_s
+            except (NotFound, Corrupt):
+                pass
         await read(last)
 
     async def _fetch_part(self, part: OutputPart, size: int, sink: streams.Sink, node: str) -> None:

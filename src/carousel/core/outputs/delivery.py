@@ -9,7 +9,8 @@ import shlex
 from carousel.core.catalog import records as r
 from carousel.core.catalog.campaign import Campaign
 from carousel.core.context import Context
-from carousel.core.outputs.needs import Needs
+from carousel.core.outputs.needs import Need, Needs
+from carousel.core.outputs.replacing import Turns
 from carousel.core.outputs.route import Route
 from carousel.core.peers.node import LiveNode
 from carousel.protocol.alarms import Alarm
@@ -25,6 +26,7 @@ class Deliveries:
         # With those of earlier destinations, while a node may still be at work for them.
         self._former: list[Route] = []
         self._stirred: dict[Route, None] = {}
+        self._turns = Turns()
         for campaign in context.catalog.campaigns:
             self._open(campaign)
 
@@ -35,7 +37,13 @@ class Deliveries:
             self._former.append(former)
         if destination := campaign.destination:
             self._routes[campaign.id] = Route(
-                self._context, self._needs, campaign, destination, self._stir, self._overtaking
+                self._context,
+                self._needs,
+                campaign,
+                destination,
+                self._stir,
+                self._overtaking,
+                self._turns,
             )
 
     def _stir(self, route: Route) -> None:
@@ -96,19 +104,22 @@ class Deliveries:
         return [alarm for route in self._routes.values() for alarm in _alarms(route)]
 
     def describe(self, status: CampaignStatus) -> None:
-        """A campaign is not done while its destination lacks an output that could be sent."""
+        """A campaign is not done while its destination lacks an output that is not lost."""
         route = self._routes.get(self._context.catalog.campaign_ids[status.name])
         if route is None:
             return
         status.undelivered, alarms = route.owed, _alarms(route)
-        gone, refused_and_gone = route.without_a_copy()
-        sendable = route.owed - gone
+        gone, refused_and_gone = route.without_a_copy(Need.LOST)
+        stranded, refused_and_stranded = route.without_a_copy(Need.STRANDED)
+        sendable = route.owed - gone + (gone and route.unsought())
         trouble = "; ".join(alarm.message for alarm in alarms)
         cures = list(dict.fromkeys(command for alarm in alarms for command in alarm.commands))
         if status.state == "done" and sendable:
-            held = route.refused - refused_and_gone >= sendable
+            held = route.refused - refused_and_gone - refused_and_stranded >= sendable
             status.state, status.finished_at = "held" if held else "delivering", None
             left = f"{count(sendable, 'output')} still to deliver to {route.destination.url}"
+            if stranded:
+                left += f", {stranded:,} of them only on storage nodes that are written off"
             status.why = Why(
                 limit="delivery" if alarms else "none",
                 message=trouble or left + route.waits_for(),
@@ -123,7 +134,7 @@ class Deliveries:
 def _alarms(route: Route) -> list[Alarm]:
     name, url = route.campaign.name, route.destination.url
     amend, alarms = f"carousel amend {shlex.quote(name)}", []
-    refused = route.refused and route.refused - route.without_a_copy()[1]
+    refused = route.refused and route.refused - route.without_a_copy(Need.STRANDED, Need.LOST)[1]
     if refused and route.refusal:
         task, refusal = route.refusal
         message = (

@@ -5,7 +5,7 @@ found no place in it, or was refused, is found again by a sweep over the campaig
 """
 
 from collections import defaultdict
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, field
 from functools import partial
 from itertools import islice
@@ -15,14 +15,16 @@ from numpy.typing import NDArray
 
 from carousel.core.catalog import records as r
 from carousel.core.catalog.bulk import extended
-from carousel.core.catalog.campaign import NO_NODE, Campaign
+from carousel.core.catalog.campaign import NO_NODE, Campaign, Facts
 from carousel.core.catalog.state import COMMITTED
 from carousel.core.catalog.steps import NONE
 from carousel.core.context import Context
 from carousel.core.interface import Commit, Lookup
+from carousel.core.outputs import replacing
 from carousel.core.outputs.needs import PAGE_TASKS, Need, Needs, Tasks, pages
 from carousel.core.peers.node import LiveNode
 from carousel.protocol.commands import Destination
+from carousel.protocol.location import is_folder, place_of, reach
 from carousel.protocol.storage import (
     DeliverOutputs,
     OutputKey,
@@ -37,6 +39,8 @@ from carousel.units import duration
 WINDOW_OUTPUTS = 20_000
 MAX_ORDER_OUTPUTS = 200
 MAX_ORDER_BYTES = 64 << 20  # an order ends with the output that passes this
+MAX_LISTED_BYTES = 1 << 20  # likewise, of the order's own lists of files
+LISTED_BYTES_PER_FILE = 50  # beside its name
 ORDERS_PER_NODE = 4  # a core hashes about 1 GB/s, so large outputs have to go side by side
 SLOWEST_BYTES_PER_S = 1e6  # adds to an order's time limit
 
@@ -48,6 +52,7 @@ class _Order:
     commits: list[Commit]
     sent_at: float
     overdue_at: float
+    sought: set[int]  # attempts that no node has
     overdue: bool = False  # its outputs have been offered to the other holders
 
 
@@ -78,19 +83,25 @@ class Route:
         destination: Destination,
         stir: Callable[["Route"], None],
         overtaking: Callable[["Route"], bool],
+        turns: replacing.Turns,
     ) -> None:
         self.campaign, self.destination = campaign, destination
         self.refusal: tuple[str, Refusal] | None = None  # the latest, with its task's name
         self._context, self._needs = context, needs
         self._stir, self._overtaking = partial(stir, self), partial(overtaking, self)
+        self._turns, self._reach = turns, reach(destination, campaign.name)
+        self._place = place_of(destination.url)
         self._is_redo = campaign.facts.declared.parent is not None
         self._senders: defaultdict[int, _Sender] = defaultdict(_Sender)  # by node id
         self._in_hand: set[int] = set()  # tasks: unread, being read, queued or ordered
         self._unread: list[int] = []  # their files have to be looked up in the ledger
         self._reading = self._closed = False
         self._opened = False  # a node has reached the destination, and has made its folder
+        self._seen_mark = ""  # of that folder; it is recorded with the first delivery
         self._ledger_trouble = ""
         self._refusals = np.zeros(campaign.tasks.count, np.bool_)
+        self._lost: set[int] = set()  # tasks whose output is only to be looked for there
+        self._not_there: set[int] = set()  # those that have been, in vain
         self._counts: list[int] | None = None  # owed and refused; None until counted again
         self._cursor: int | None = None  # the next task of the sweep that is under way
         self._sweep_at: float | None = None
@@ -135,15 +146,27 @@ class Route:
         sent = [order.sent_at for order in self._orders()]
         if sent:
             return f"; the oldest order went out {duration(self._context.now - min(sent))} ago"
+        if self._unread and (other := self._turns.blocker(self._reach)):
+            return f"; {other} is replacing superseded files there"
         away = ", ".join(node.facts.name for node in self._context.nodes if node.away)
         return f"; storage nodes that are away: {away}" * bool(away)
 
-    def without_a_copy(self) -> tuple[int, int]:
+    def without_a_copy(self, *gone: Need) -> tuple[int, int]:
         """Of those owed, and of those refused. The keeper has an alarm for them."""
-        campaign, gone = self.campaign, (Need.STRANDED, Need.LOST)
+        campaign = self.campaign
         found = (self._needs.needy(campaign, page, *gone) for page in pages(campaign))
         due = [tasks[owed(campaign, tasks)] for tasks in found if len(tasks)]
         return sum(map(len, due)), sum(int(self._refused[tasks].sum()) for tasks in due)
+
+    def unsought(self) -> int:
+        return sum(len(self._to_seek(page)) for page in pages(self.campaign))
+
+    def _to_seek(self, page: slice) -> Tasks:
+        """Lost outputs from before a restore, which may have been delivered and dropped since."""
+        campaign, tasks = self.campaign, self._needs.needy(self.campaign, page, Need.LOST)
+        restored = campaign.attempt[tasks] < self._context.catalog.site.restored_floor
+        tasks = tasks[restored & owed(campaign, tasks)]
+        return tasks[~np.isin(tasks, list(self._not_there))] if len(tasks) else tasks
 
     def committed(self, result: Result) -> None:
         if self._counts:
@@ -154,7 +177,8 @@ class Route:
         self._in_hand.add(result.task)
         step = self.campaign.step
         repeated = step and step.previous.values[result.task] != NONE
-        if self._is_redo or repeated:  # what it supersedes is in the ledger
+        # What it supersedes is in the ledger.
+        if self._is_redo or repeated or self._turns.blocker(self._reach):
             self._unread.append(result.task)
         else:
             files = [OutputFile(f.name, f.size, f.sha256 or result.sha256) for f in result.files]
@@ -169,6 +193,7 @@ class Route:
         """
         state, flags = self.campaign.state[tasks], self.campaign.flags[tasks]
         if isinstance(record, r.OutputsMoved):
+            self._lost.difference_update(tasks.tolist() if self._lost else ())  # a spare is found
             self.sweep_soon()
         elif isinstance(record, r.TasksChanged):
             if record.state == r.TaskState.SUPERSEDED:
@@ -187,13 +212,15 @@ class Route:
     def retry(self) -> int:
         if refused := self.refused:
             self._refused[:], self._counts, self._vain_sweeps = False, None, 0
-            self._opened = False  # the whole folder may have been moved out of the way
+            # The whole folder may have been moved out of the way.
+            self._opened, self._seen_mark = False, ""
             self._sweep_in(0)
         return refused
 
     def close(self) -> None:
         """The campaign has another destination, or none. Answers no longer count."""
         self._closed = True
+        self._stir()
 
     def gone(self, node: LiveNode) -> None:
         if sender := self._senders.pop(node.facts.id, None):
@@ -210,21 +237,26 @@ class Route:
         order = sender.orders.pop(answer.token)
         self._context.timers.cancel(self._overdue, node.facts.id, answer.token)
         if self._closed:
+            self._stir()
             return
+        self._seen_mark = self._seen_mark or answer.mark
         left = {commit.attempt: commit for commit in order.commits}
         delivered = [left.pop(attempt) for attempt in answer.delivered]
         absent = [left.pop(attempt) for attempt in answer.absent]
         refused = [(left.pop(refusal.attempt), refusal) for refusal in answer.refused]
         if not order.overdue:
             self._in_hand.difference_update(c.task for c in order.commits if c.attempt not in left)
-        self._record(delivered)
+        self._record(delivered, answer.mark)
+        self._lost.difference_update(commit.task for commit in (*delivered, *absent))
         self._note_refusals(refused)
+        self._not_there.update(commit.task for commit in absent if commit.attempt in order.sought)
         if absent:
             self._needs.strike(self.campaign, _tasks(absent), node.facts.id)
             self.sweep_soon()
         returned = [] if order.overdue else list(left.values())
         if answer.outage:
-            self._pause(sender, answer.outage, returned)
+            failed = set(answer.failed)  # they go last, in case the trouble is theirs alone
+            self._pause(sender, answer.outage, sorted(returned, key=lambda c: c.attempt in failed))
         else:
             if sender.outage:
                 self.sweep_soon()  # for the outputs that it had no place for
@@ -233,15 +265,17 @@ class Route:
         self._stir()
 
     def advance(self) -> None:
+        if self._turns.has(self._stir) and not self._has_read_ones:
+            self._turns.give_back(self._stir)
+            return
         if self._closed:
             return
         self._sweep()
         if self._unread and not self._reading:
-            tasks, self._unread, self._reading = self._unread, [], True
-            lookup = Lookup(self.campaign.id, np.sort(tasks), partial(self._read, tasks))
-            self._context.ready.lookups.append(lookup)
-        replacing = self._is_redo or (self.campaign.step and self.destination.replace_superseded)
-        if replacing and self._in_hand and self._overtaking():
+            self._look_up()
+        step = self.campaign.step
+        superseding = self._is_redo or (step and step.count > step.keys)
+        if superseding and self._in_hand and self._overtaking():
             self._context.timers.set(
                 self._context.now + self._context.durations.delivery_refusal.first_s,
                 self._stir_for,
@@ -249,6 +283,23 @@ class Route:
             )
             return
         self._give_orders()
+
+    @property
+    def _has_read_ones(self) -> bool:
+        """Whether a node may yet act on what the ledger has said."""
+        queued = any(sender.queue for sender in self._senders.values())
+        return self.busy or (not self._closed and (self._reading or queued))
+
+    def _look_up(self) -> None:
+        if self._turns.blocker(self._reach):
+            self._turns.wait(self._stir)
+            return
+        campaign, tasks = self.campaign, self._unread
+        self._unread, self._reading = [], True
+        if sharers := replacing.sharers(self._context.catalog, campaign, self.destination):
+            self._turns.take(self._stir, campaign, self.destination)
+        lookup = Lookup(campaign.id, np.sort(tasks), partial(self._read, tasks), sharers=sharers)
+        self._context.ready.lookups.append(lookup)
 
     def _give_orders(self) -> None:
         """In rounds, so that the nodes share the work. One with an outage has one try at a time."""
@@ -269,8 +320,25 @@ class Route:
 
     @property
     def _is_first(self) -> bool:
-        facts = self.campaign.facts
-        return not self._opened and (facts.destination_untried or not facts.delivered)
+        """The next order carries nothing: it makes the folder, or learns its mark."""
+        return not self._opened and not self._mark and (self._is_new or is_folder(self._place))
+
+    @property
+    def _is_new(self) -> bool:
+        return not any(it.delivered and not it.destination_untried for it in self._kin())
+
+    @property
+    def _mark(self) -> str:
+        return next((it.folder_mark for it in self._kin() if it.folder_mark), self._seen_mark)
+
+    def _kin(self) -> Iterator[Facts]:
+        """Of the campaign, and of all others of its family that deliver to the same place."""
+        for member in self.campaign.root.family:
+            if self._those_here(member.destinations[-1:]):
+                yield member.facts
+
+    def _those_here(self, destinations: list[Destination]) -> list[Destination]:
+        return [there for there in destinations if place_of(there.url) == self._place]
 
     def _counted(self) -> list[int]:
         if self._counts is None:
@@ -314,6 +382,9 @@ class Route:
         found = np.flatnonzero(owed(campaign, page)) + page.start
         willing = [node.facts.id for node in context.nodes if self._takes_more(node.facts.id)]
         found = found[np.isin(campaign.holders[found], willing).any(axis=1)]
+        if willing and len(lost := self._to_seek(page)):
+            self._lost.update(lost.tolist())
+            found = np.union1d(found, lost)
         new = [task for task in found[:room].tolist() if task not in self._in_hand]
         self._in_hand.update(new)
         self._unread += new
@@ -344,7 +415,11 @@ class Route:
     def _queue(self, commit: Commit, without: int = NO_NODE) -> None:
         """If no holder will take it, a sweep finds it when one comes back or recovers."""
         task = commit.task
-        holders = self.campaign.holder_at[2 * task : 2 * task + 2] if self._is_owed(task) else ()
+        holders: Sequence[int] = (
+            self.campaign.holder_at[2 * task : 2 * task + 2] if self._is_owed(task) else ()
+        )
+        if holders and task in self._lost:
+            holders = [node.facts.id for node in self._context.nodes]
         takers = [node for node in holders if node != without and self._takes_more(node)]
         for node in takers:
             self._senders[node].queue[task] = commit
@@ -363,13 +438,14 @@ class Route:
                 del sender.queue[task]
 
     def _order(self, node: LiveNode, sender: _Sender) -> None:
-        context, taken, size_bytes = self._context, [], 0
+        context, taken, size_bytes, listed_bytes = self._context, [], 0, 0
         first = self._is_first  # it carries nothing, since all other orders wait for it
         for commit in islice(sender.queue.values(), 0 if first else MAX_ORDER_OUTPUTS):
-            if size_bytes >= MAX_ORDER_BYTES:
+            if size_bytes >= MAX_ORDER_BYTES or listed_bytes >= MAX_LISTED_BYTES:
                 break
             taken.append(commit)
             size_bytes += sum(file.size for file in commit.files)
+            listed_bytes += sum(map(_listed_bytes, (commit, *commit.superseded)))
         self._unqueue(taken)
         commits = [commit for commit in taken if self._is_owed(commit.task)]
         if len(commits) < len(taken):
@@ -381,13 +457,15 @@ class Route:
             context.now + context.durations.delivery_order_s + size_bytes / SLOWEST_BYTES_PER_S
         )
         token = context.new_id()
-        sender.orders[token] = _Order(commits, context.now, overdue_at)
+        sought = {commit.attempt for commit in commits if commit.task in self._lost}
+        sender.orders[token] = _Order(commits, context.now, overdue_at, sought)
         names = (
             self.campaign.tasks.names.take([commit.task for commit in commits]) if commits else []
         )
         parcels = [self._parcel(commit, name) for commit, name in zip(commits, names, strict=True)]
         url, replace = self.destination.url, self.destination.replace_superseded
-        context.send(node.peer, DeliverOutputs(token, url, parcels, first, replace))
+        new = first and self._is_new
+        context.send(node.peer, DeliverOutputs(token, url, parcels, new, replace, self._mark))
         context.timers.set(overdue_at, self._overdue, node.facts.id, token)
 
     def _overdue(self, node: int, token: int) -> None:
@@ -403,33 +481,41 @@ class Route:
         sender.outage, sender.resume_at = outage, self._context.now + pauses.after(sender.outages)
         sender.outages += 1
         self._context.timers.set(sender.resume_at, self._stir_for, sender)
-        self._queue_again([*returned, *sender.queue.values()])
+        self._queue_again([*sender.queue.values(), *returned])
         self._sweep_in(pauses.last_s)  # other nodes may empty its queue before it recovers
 
     def _parcel(self, commit: Commit, name: str) -> Parcel:
-        catalog, url = self._context.catalog, self.destination.url
         superseded = [
-            _version(earlier, old, template)
+            _version(earlier, old, template, self._holders(earlier, old.task))
             for old in commit.superseded
-            for earlier in [catalog.campaigns[old.campaign]]
-            for template in dict.fromkeys(d.path for d in earlier.destinations if d.url == url)
+            for earlier in [self._context.catalog.campaigns[old.campaign]]
+            for template in dict.fromkeys(d.path for d in self._those_here(earlier.destinations))
         ]
-        holders = self.campaign.holder_at[2 * commit.task : 2 * commit.task + 2]
         return Parcel(
             OutputKey(commit.campaign, commit.task, commit.attempt),
             name,
-            _version(self.campaign, commit, self.destination.path),
+            _version(self.campaign, commit, self.destination.path, []),
             superseded,
-            [catalog.site.nodes[node].name for node in holders if node != NO_NODE],
+            [] if commit.task in self._lost else self._holders(self.campaign, commit.task),
         )
 
-    def _record(self, commits: list[Commit]) -> None:
+    def _holders(self, campaign: Campaign, task: int) -> list[str]:
+        holders, nodes = (
+            campaign.holder_at[2 * task : 2 * task + 2],
+            self._context.catalog.site.nodes,
+        )
+        return [nodes[node].name for node in holders if node != NO_NODE]
+
+    def _record(self, commits: list[Commit], mark: str) -> None:
         if not commits:
             return
         context, tasks = self._context, _tasks(commits)
+        if mark and not self.campaign.facts.folder_mark:
+            context.record(r.FolderMarked(context.now, self.campaign.id, mark))
         self._no_longer_owed(tasks[owed(self.campaign, tasks)])
         root = self.campaign.root
-        awaited = root.readers or root.spec.intermediate  # then the steps' turnover drops them
+        # A step has yet to read them, and its turnover drops them.
+        awaited = root.readers or root.spec.intermediate or root.supplies
         flags = SETTLED if self.destination.drop and not awaited else r.TaskFlag.DELIVERED
         context.record(r.OutputsFlagged(context.now, self.campaign.id, r.pack(tasks), flags))
         replaced: defaultdict[int, list[int]] = defaultdict(list)  # tasks, by campaign
@@ -437,8 +523,7 @@ class Route:
             for old in commit.superseded:
                 replaced[old.campaign].append(old.task)
         for campaign, its in replaced.items():
-            earlier = context.catalog.campaigns[campaign].destinations
-            if earlier and earlier[-1].url == self.destination.url:
+            if self._those_here(context.catalog.campaigns[campaign].destinations[-1:]):
                 context.record(r.DeliveriesUndone(context.now, campaign, r.pack(its)))
 
     def _note_refusals(self, refused: list[tuple[Commit, Refusal]]) -> None:
@@ -454,5 +539,9 @@ def _tasks(commits: list[Commit]) -> Tasks:
     return np.array([commit.task for commit in commits])
 
 
-def _version(campaign: Campaign, commit: Commit, template: str) -> Version:
-    return Version(template, campaign.name, commit.attempt, commit.revision, commit.files)
+def _listed_bytes(commit: Commit) -> int:
+    return sum(len(file.name) + LISTED_BYTES_PER_FILE for file in commit.files)
+
+
+def _version(campaign: Campaign, commit: Commit, template: str, holders: list[str]) -> Version:
+    return Version(template, campaign.name, commit.attempt, commit.revision, commit.files, holders)

@@ -10,7 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from functools import partial
 from io import FileIO
-from pathlib import Path
+from pathlib import Path, PurePosixPath
 from typing import NoReturn
 
 from carousel.errors import CarouselError, Conflict, Corrupt, NotFound, Unavailable
@@ -44,6 +44,7 @@ class _SupersededInTheWay(Conflict):
 class _Job:
     order: DeliverOutputs
     place: Place
+    mark: str
     wanted: Callable[[], bool]
 
     def check_wanted(self) -> None:
@@ -81,16 +82,17 @@ class Exporter:
                 except Conflict as error:
                     superseded = isinstance(error, _SupersededInTheWay)
                     answer.refused.append(Refusal(attempt, str(error), superseded))
-                except (CarouselError, OSError) as error:
-                    answer.outage = str(error)
+                except Exception as error:  # the stores' libraries raise all kinds
+                    answer.outage = _cause(error)
+                    answer.failed.append(attempt)
 
         try:
             loop = asyncio.get_running_loop()
-            place = await loop.run_in_executor(threads, self._open, order.url, order.first)
-            job = _Job(order, place, lambda: wanted() and not self._stopping.is_set())
+            place, answer.mark = await loop.run_in_executor(threads, self._open_marked, order)
+            job = _Job(order, place, answer.mark, lambda: wanted() and not self._stopping.is_set())
             await asyncio.gather(*(work(job) for _ in range(PARCELS_AT_ONCE)))
-        except (CarouselError, OSError) as error:
-            answer.outage = str(error)
+        except Exception as error:
+            answer.outage = _cause(error)
         finally:
             threads.shutdown(wait=False)
         if answer.outage:
@@ -109,8 +111,8 @@ class Exporter:
                 try:
                     with self._working_on(name):
                         await asyncio.get_running_loop().run_in_executor(threads, self._tidy, name)
-                except (CarouselError, OSError) as error:
-                    log.debug("cannot clear away a draft yet", extra={"cause": str(error)})
+                except Exception as error:
+                    log.debug("cannot clear away a draft yet", extra={"cause": _cause(error)})
                     down.add(url)
                 finally:
                     threads.shutdown(wait=False)
@@ -129,13 +131,21 @@ class Exporter:
         while name in self._under_way:  # for an earlier order
             await self._under_way[name].wait()
         with self._working_on(name):
-            output = await self._outputs.get(parcel.key)
             loop = asyncio.get_running_loop()
+            if not parcel.holders:
+                return await loop.run_in_executor(threads, _seek, job, parcel)
+            output = await self._outputs.get(parcel.key)
             try:
                 await loop.run_in_executor(threads, self._send, job, parcel, output, name)
             except Corrupt as error:
                 await self._outputs.verify(parcel.key)  # which removes a bad copy, and raises
                 raise Unavailable(str(error)) from None
+
+    def _open_marked(self, order: DeliverOutputs) -> tuple[Place, str]:
+        place = self._open(order.url, order.first)
+        mark = order.mark or (place.mark() if isinstance(place, Folder) else "")
+        place.check(mark)
+        return place, mark
 
     def _open(self, url: str, first: bool) -> Place:
         if folder := destination.folder_of(url):
@@ -153,19 +163,17 @@ class Exporter:
         """A file that is right stays even if a later one is refused: another output with the same
         name and content may have been delivered on the strength of it.
         """
+        job.place.check(job.mark)
         self._tidy(name, job.place)
         files = _placed(parcel.version, parcel.task)
+        ours = _refuse_twins(files)
         stale = {
             (path, file.sha256)
             for version in parcel.superseded
             for path, file in _placed(version, parcel.task)
         }
-        if job.order.replace_superseded:
-            ours = {path for path, _ in files}
-            for path, sha256 in stale:
-                if path not in ours and job.place.sha256(path) == sha256:
-                    job.check_wanted()
-                    job.place.remove(path)
+        going = {old for old in stale if old[0] not in ours and job.order.replace_superseded}
+        going -= _make_way(job, going, ours)
         start = 0
         for path, file in files:
             write = Write(
@@ -175,11 +183,14 @@ class Exporter:
                 partial(self._pieces, job, output, start, start + file.size),
                 partial(self._drafts.note, job.order.url),
                 parcel.holders,
-                frozenset(version.attempt for version in parcel.superseded),
+                {version.attempt: version.holders for version in parcel.superseded},
                 destination.may_clash(parcel.version.template),
+                job.check_wanted,
             )
             _send_file(job, write, stale)
             start += file.size
+        _remove(job, going)
+        job.place.check(job.mark)
         self._drafts.forget(name)
 
     def _pieces(
@@ -202,16 +213,65 @@ class Exporter:
             raise Corrupt(f"the output of attempt {output.attempt}: {error.strerror}") from None
 
 
+def _seek(job: _Job, parcel: Parcel) -> None:
+    """No node has this output, but it may have been delivered without the catalog knowing."""
+    found = all(_has(job.place, p, file.sha256) for p, file in _placed(parcel.version, parcel.task))
+    job.place.check(job.mark)
+    if not found:
+        raise NotFound(f"the destination lacks the output of attempt {parcel.key.attempt}")
+
+
 def _send_file(job: _Job, write: Write, stale: set[tuple[str, bytes]]) -> None:
     place, path = job.place, write.draft.path
     destination.check_path(path)
-    if place.add(write, replace=False) or (found := place.sha256(path)) == write.sha256:
+    if place.add(write, None) or ((found := place.find(path)) and found.sha256 == write.sha256):
         return
-    if (path, found) not in stale:
+    if not found or (path, found.sha256) not in stale:
         raise Conflict(f"{path} is there already, with other content")
     if not job.order.replace_superseded:
         raise _SupersededInTheWay(f"{path} is there already, from the output it supersedes")
-    place.add(write, replace=True)
+    if not (place.add(write, found) or _has(place, path, write.sha256)):
+        raise Unavailable(f"{path} changed while it was being replaced")
+
+
+def _has(place: Place, path: str, sha256: bytes) -> bool:
+    found = place.find(path)
+    return found is not None and found.sha256 == sha256
+
+
+def _refuse_twins(files: list[tuple[str, OutputFile]]) -> set[str]:
+    """Their paths."""
+    firsts: dict[str, OutputFile] = {}
+    for path, file in files:
+        if (first := firsts.setdefault(path, file)).sha256 != file.sha256:
+            raise Conflict(f"its files {first.name} and {file.name} would both be {path}")
+    return set(firsts)
+
+
+def _make_way(job: _Job, going: set[tuple[str, bytes]], ours: set[str]) -> set[tuple[str, bytes]]:
+    """Old files go last, but for these: where a new one needs a folder, or the other way round."""
+    folders = {folder for path in ours for folder in _folders(path)} if going else set()
+    first = {old for old in going if old[0] in folders or not ours.isdisjoint(_folders(old[0]))}
+    _remove(job, first)
+    for path in ours.intersection(folder for old, _ in first for folder in _folders(old)):
+        job.place.clear_for(path)
+    return first
+
+
+def _folders(path: str) -> Iterator[str]:
+    return map(str, PurePosixPath(path).parents)
+
+
+def _remove(job: _Job, stale: set[tuple[str, bytes]]) -> None:
+    for path, sha256 in stale:
+        if _has(job.place, path, sha256):
+            job.check_wanted()
+            job.place.remove(path)
+
+
+def _cause(error: Exception) -> str:
+    foreseen = isinstance(error, CarouselError | OSError)
+    return (str(error) if foreseen else "") or repr(error)
 
 
 def _placed(version: Version, task: str) -> list[tuple[str, OutputFile]]:

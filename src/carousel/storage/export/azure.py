@@ -3,13 +3,17 @@
 import contextlib
 from collections.abc import Iterator
 from datetime import timedelta
+from typing import TYPE_CHECKING
 
-from obstore.exceptions import AlreadyExistsError, BaseError
+from obstore.exceptions import AlreadyExistsError, BaseError, PreconditionError
 from obstore.store import from_url
 
 from carousel.errors import Unavailable
-from carousel.storage.export.bucket import PART_BYTES
+from carousel.storage.export.bucket import ANY, PART_BYTES
 from carousel.storage.export.place import Write
+
+if TYPE_CHECKING:
+    from obstore import PutMode
 
 
 class Azure:
@@ -21,23 +25,35 @@ class Azure:
                 url, retry_config={"max_retries": 2, "retry_timeout": timedelta(seconds=10)}
             )
 
-    def exists(self, path: str) -> bool:
-        return self._size(path) is not None
+    def tag(self, path: str) -> str | None:
+        with _outages(), contextlib.suppress(FileNotFoundError):
+            return self._store.head(path)["e_tag"] or ""
+        return None
 
     def get(self, path: str) -> Iterator[bytes] | None:
         size = self._size(path)
         return None if size is None else self._ranges(path, size)
 
-    def put(self, path: str, data: bytes, replace: bool) -> bool:
-        with _outages(), contextlib.suppress(AlreadyExistsError):
-            self._store.put(path, data, mode="overwrite" if replace else "create")
-            return True
-        return False
+    def put(self, path: str, data: bytes, over: str | None) -> str | None:
+        mode: PutMode = (
+            "create" if over is None else "overwrite" if over == ANY else {"e_tag": over}
+        )
+        with _outages(), contextlib.suppress(AlreadyExistsError, PreconditionError):
+            return self._store.put(path, data, mode=mode)["e_tag"] or ""
+        return None
 
-    def upload(self, write: Write, part_bytes: int) -> None:
+    def upload(self, write: Write, part_bytes: int, over: str | None) -> str | None:
+        """The library can give no condition without holding the whole file in memory."""
+        path = write.draft.path
+
+        def pieces() -> Iterator[bytes]:
+            yield from write.pieces(part_bytes)
+            if self.tag(path) != over:
+                raise Unavailable(f"{path} was written by another during its upload")
+
         with _outages():
-            pieces = write.pieces(part_bytes)
-            self._store.put(write.draft.path, pieces, chunk_size=part_bytes, max_concurrency=2)
+            sent = self._store.put(path, pieces(), chunk_size=part_bytes, max_concurrency=2)
+        return sent["e_tag"] or ""
 
     def abort(self, path: str, upload_id: str) -> None:
         """Azure has no such call. It drops blocks that were never committed after a week."""

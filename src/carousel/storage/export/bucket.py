@@ -8,26 +8,31 @@ from typing import Protocol
 
 from carousel.errors import Conflict, Corrupt, Unavailable
 from carousel.lane import Lane
-from carousel.storage.export.place import Draft, Write
+from carousel.storage.export.place import Draft, Found, Write
 
 PART_BYTES = 8 << 20  # of a multipart upload, or more if it would take too many
 MAX_PARTS = 9_000
 COMPARED_BYTES = 1 << 20
+ANY = "*"  # in place of a tag: whatever is there, or nothing
+RESERVE_TRIES = 3
 _PROBE = b"a storage node is checking that it can deliver here"
 
 
 class Store(Protocol):
     """One vendor's calls. They block, and raise Unavailable with the store's own cause."""
 
-    def exists(self, path: str) -> bool: ...
+    def tag(self, path: str) -> str | None:
+        """Of the object, if there is one. It changes when the object is written anew."""
 
     def get(self, path: str) -> Iterator[bytes] | None: ...
 
-    def put(self, path: str, data: bytes, replace: bool) -> bool:
-        """False if the object was there, and was not to be replaced."""
+    def put(self, path: str, data: bytes, over: str | None) -> str | None:
+        """Write if the object has the tag `over`, which None and ANY may be. The answer is the new
+        tag, or None if the store refuses for that.
+        """
 
-    def upload(self, write: Write, part_bytes: int) -> None:
-        """In parts. It replaces whatever it finds."""
+    def upload(self, write: Write, part_bytes: int, over: str | None) -> str | None:
+        """Likewise, in parts. Not every store heeds the condition here."""
 
     def abort(self, path: str, upload_id: str) -> None: ...
 
@@ -42,63 +47,88 @@ class Bucket:
 
     def __init__(self, store: Store, node: str) -> None:
         self._store, probe = store, f".carousel-{node}.probe"
-        store.put(probe, _PROBE, replace=True)
+        store.put(probe, _PROBE, ANY)
         try:
             if self._read(probe) != _PROBE:
                 raise Unavailable("a test object did not read back as it was written")
-            self._keeps_first = not store.put(probe, _PROBE, replace=False)
+            self._keeps_first = store.put(probe, _PROBE, None) is None
         finally:
             store.delete(probe)
 
-    def add(self, write: Write, replace: bool) -> bool:
-        """Where two outputs may meet, the name is reserved first: an upload in parts cannot be
-        told to yield. After an outage the reservation stays, since that upload may yet land.
+    def check(self, mark: str) -> None:
+        """A bucket that is away gives errors."""
+
+    def add(self, write: Write, replace: Found | None) -> bool:
+        """Where two outputs may meet, the name is reserved first: not every store can tell an
+        upload in parts to yield. After an outage the reservation stays, since that may yet land.
         """
         write.note(write.draft)
-        if write.contested:
-            self._reserve(write)
-        added = (replace or not self._store.exists(write.draft.path)) and self._put(write, replace)
+        if write.contested and not self._reserve(write):
+            return False
+        over = replace.tag if replace else None
+        added = self._store.tag(write.draft.path) == over and self._put(write, over)
         if write.size > PART_BYTES:
             self._store.abort_all(write.draft.path)
         if write.contested:
             self._store.delete(_reservation(write.draft))
         return added
 
-    def _reserve(self, write: Write) -> None:
+    def _reserve(self, write: Write) -> bool:
+        """False if another output has the name, and the object is there."""
         draft, name = write.draft, _reservation(write.draft)
+        content = write.sha256.hex().encode()
+        mark = b"%s %s" % (_mark(draft), content)
         if not self._keeps_first:
             raise Unavailable(
                 "the store ignores If-None-Match, so two outputs with one path could overwrite "
                 "each other: put {attempt} and {file} in the destination's path"
             )
-        if self._store.put(name, _mark(draft), replace=False):
-            return
-        holder = self._read(name)
-        if holder is None:
-            raise Unavailable(f"another node was writing to {draft.path}")
-        if holder.partition(b" ")[0] not in [b"%d" % n for n in (draft.attempt, *write.superseded)]:
+        for _ in range(RESERVE_TRIES):
+            if self._store.put(name, mark, None) is not None:
+                return True
+            if holder := self._read(name):
+                break
+        else:
+            raise Unavailable(f"other nodes were writing to {draft.path}")
+        ours = [b"%d" % attempt for attempt in (draft.attempt, *write.superseded)]
+        if holder.partition(b" ")[0] in ours or holder.endswith(content):
+            return self._store.put(name, mark, ANY) is not None
+        if self._store.tag(draft.path) is None:
             raise Conflict(f"another output is being written to {draft.path}, says {name}")
-        self._store.put(name, _mark(draft), replace=True)
+        return False
 
-    def _put(self, write: Write, replace: bool) -> bool:
+    def _put(self, write: Write, over: str | None) -> bool:
         path, checked = (
             write.draft.path,
             dataclasses.replace(write, pieces=partial(_checked, write)),
         )
         if write.size > PART_BYTES:
-            self._store.upload(checked, max(PART_BYTES, -(-write.size // MAX_PARTS)))
-        elif not self._store.put(path, b"".join(checked.pieces(PART_BYTES)), replace):
+            tag = self._store.upload(checked, max(PART_BYTES, -(-write.size // MAX_PARTS)), over)
+        else:
+            tag = self._store.put(path, b"".join(checked.pieces(PART_BYTES)), over)
+        if tag is None:
             return False
         # What was sent has been hashed, so a comparison does as well as a second hash.
-        same = _same(write.pieces(COMPARED_BYTES), self._store.get(path))
-        if not same and self.sha256(path) != write.sha256:
+        if _same(write.pieces(COMPARED_BYTES), self._store.get(path)):
+            return True
+        if (found := self.find(path)) and found.sha256 == write.sha256:
+            return True
+        if found and found.tag == tag:  # it is what this node wrote, and no later output's file
+            write.check_wanted()
             self._store.delete(path)
-            raise Unavailable(f"{path} did not read back as it was written")
-        return True
+        raise Unavailable(f"{path} did not read back as it was written")
 
-    def sha256(self, path: str) -> bytes | None:
-        pieces = self._store.get(path)
-        return None if pieces is None else _sha256(pieces)
+    def find(self, path: str) -> Found | None:
+        tag = self._store.tag(path)
+        if tag is None or (pieces := self._store.get(path)) is None:
+            return None
+        found = Found(_sha256(pieces), tag)
+        if self._store.tag(path) != tag:
+            raise Unavailable(f"{path} changed while it was being read")
+        return found
+
+    def clear_for(self, path: str) -> None:
+        """A bucket has no folders."""
 
     def remove(self, path: str) -> None:
         self._store.delete(path)
@@ -106,7 +136,7 @@ class Bucket:
     def discard(self, draft: Draft) -> None:
         if draft.upload_id:
             self._store.abort(draft.path, draft.upload_id)
-        if self._read(_reservation(draft)) == _mark(draft):
+        if (self._read(_reservation(draft)) or b"").split()[:2] == _mark(draft).split():
             self._store.delete(_reservation(draft))
 
     def _read(self, path: str) -> bytes | None:

@@ -3,6 +3,7 @@
 A note outlives a crash, an outage and a change of destination, and says what to clear away there.
 """
 
+import contextlib
 import hashlib
 from pathlib import Path
 
@@ -32,14 +33,19 @@ class Drafts:
 
     def note(self, url: str, draft: Draft) -> None:
         path = self._folder / self.name(url, draft.attempt)
-        path.write_bytes(msgspec.json.encode(Note(url, draft)))
+        # A full disk must not stop the deliveries that would empty it.
+        with contextlib.suppress(OSError):
+            path.write_bytes(msgspec.json.encode(Note(url, draft)))
 
     def read(self, name: str) -> Note | None:
-        """Notes are not fsynced. What a torn one named is cleared when its file is delivered."""
+        """Notes are not fsynced. What one named that is torn, or cannot be read, is cleared when
+        its file is delivered.
+        """
         try:
             return msgspec.json.decode((self._folder / name).read_bytes(), type=Note)
-        except (FileNotFoundError, msgspec.DecodeError):
+        except (OSError, msgspec.DecodeError):
             return None
 
     def forget(self, name: str) -> None:
-        (self._folder / name).unlink(missing_ok=True)
+        with contextlib.suppress(OSError):
+            (self._folder / name).unlink()

@@ -2,32 +2,66 @@
 right after they are delivered.
 """
 
+import contextlib
 import errno
 import hashlib
 import os
+import secrets
+import shlex
 from io import FileIO
 from pathlib import Path
 
 from carousel import files, streams
 from carousel.errors import Conflict, Corrupt, Unavailable
 from carousel.lane import Lane
-from carousel.storage.export.place import Draft, Write
+from carousel.storage.export.place import Draft, Found, Write
 
+MARKS = ".carousel-folder"
 STRETCH_BYTES = 4 * streams.CHUNK_BYTES
 READ_BYTES = 1 << 20
 # About one path, not about the destination as a whole.
-_PATH_ERRORS = (errno.EEXIST, errno.ENOTDIR, errno.EISDIR, errno.ENAMETOOLONG, errno.EILSEQ)
+_PATH_ERRORS = (
+    errno.EEXIST,
+    errno.ENOTDIR,
+    errno.EISDIR,
+    errno.ENAMETOOLONG,
+    errno.EILSEQ,
+    errno.EFBIG,
+)
 
 
 class Folder:
+    """Its mark tells it from a bare mount point, and from a folder that was made in its absence."""
+
     def __init__(self, root: Path, first: bool) -> None:
         if first:
             files.make_folder(root)
         if not root.is_dir():
             raise Unavailable(f"{root} is no longer there, or this node does not share it")
-        self._root = root
+        self._root, self._first, self._marks = root, first, root / MARKS
 
-    def add(self, write: Write, replace: bool) -> bool:
+    def mark(self) -> str:
+        """It gets one if it has none. A mark is a folder, so moving all files away leaves it."""
+        with contextlib.suppress(FileNotFoundError, ValueError):
+            return min(os.listdir(self._marks))
+        mark = secrets.token_hex(8)
+        with os.scandir(self._root) as entries:
+            if not (self._first or any(entries)):
+                raise self._strange("is empty, though outputs went there", mark)
+        files.make_folder(self._marks / mark)
+        return mark
+
+    def check(self, mark: str) -> None:
+        if not (self._marks / mark).is_dir():
+            raise self._strange("is not the folder that earlier outputs went to", mark)
+
+    def _strange(self, what: str, mark: str) -> Unavailable:
+        return Unavailable(
+            f"{self._root} {what}: is its share mounted? If the folder was replaced on purpose, "
+            f"run `mkdir -p {shlex.quote(str(self._marks / mark))}`"
+        )
+
+    def add(self, write: Write, replace: Found | None) -> bool:
         draft, target = write.draft, self._root / write.draft.path
         try:
             folder = self._root
@@ -37,9 +71,12 @@ class Folder:
                 files.sync(folder.parent)
             if target.is_dir():
                 raise Conflict(f"{target} is a folder")
-            added = (replace or not os.path.lexists(target)) and self._write(write, replace)
-            for node in write.holders:
-                self.discard(Draft(draft.path, draft.attempt, node))
+            stamp = self._write(write, replace) if replace or not os.path.lexists(target) else ""
+            # With its draft gone, a node that was paused can no longer replace the file.
+            for attempt, nodes in {draft.attempt: write.holders, **write.superseded}.items():
+                for node in nodes:
+                    self.discard(Draft(draft.path, attempt, node))
+            added = bool(stamp) and stamp == streams.stamp(target)
             if not added and target.exists():  # a link that leads nowhere is in the way too
                 files.sync(target)
             files.sync(target.parent)
@@ -49,7 +86,8 @@ class Folder:
             raise
         return added
 
-    def _write(self, write: Write, replace: bool) -> bool:
+    def _write(self, write: Write, replace: Found | None) -> str:
+        """The stamp of the file, unless another was in its way."""
         part, target = self._part(write.draft), self._root / write.draft.path
         write.note(write.draft)
         part.unlink(missing_ok=True)
@@ -59,16 +97,19 @@ class Folder:
                 sha256 = _write_and_read_back(file, write)
             if sha256 != write.sha256:
                 raise Corrupt(f"{write.draft.path} did not read back as it was committed")
+            stamp = streams.stamp(part)
+            if replace and replace.tag != streams.stamp(target):
+                return ""
             (os.replace if replace else os.link)(part, target)  # a link never replaces
         except FileExistsError:
-            return False
+            return ""
         finally:
             part.unlink(missing_ok=True)
-        return True
+        return stamp
 
-    def sha256(self, path: str) -> bytes | None:
+    def find(self, path: str) -> Found | None:
         try:
-            return _read_back(self._root / path)
+            return Found(*streams.read_back(self._root / path))
         except OSError as error:
             if error.errno in (errno.ENOENT, *_PATH_ERRORS):
                 return None
@@ -79,8 +120,18 @@ class Folder:
         target.unlink(missing_ok=True)
         files.sync(target.parent)
 
+    def clear_for(self, path: str) -> None:
+        """Remove the folders at a file's path, as far as they are empty."""
+        for folder, _, _ in os.walk(self._root / path, topdown=False):
+            with contextlib.suppress(OSError):
+                os.rmdir(folder)
+
     def discard(self, draft: Draft) -> None:
-        self._part(draft).unlink(missing_ok=True)
+        try:
+            self._part(draft).unlink(missing_ok=True)
+        except OSError as error:
+            if error.errno not in _PATH_ERRORS:  # no draft can be at such a path
+                raise
 
     def _part(self, draft: Draft) -> Path:
         return (self._root / draft.path).with_name(f".carousel-{draft.attempt}-{draft.node}.part")
@@ -107,9 +158,3 @@ def _write_and_read_back(file: FileIO, write: Write) -> bytes:
                 reading.add(written_bytes)
         reading.add(written_bytes)
     return digest.digest()
-
-
-def _read_back(path: Path) -> bytes:
-    with FileIO(path) as file:  # so that it comes from the destination, not from our cache
-        os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
-    return streams.sha256_of(path)

@@ -28,7 +28,11 @@ def store(url: str) -> S3:
     endpoint = os.environ.get("STORAGE_EMULATOR_HOST", ENDPOINT)
     client = connect("auto", endpoint, Config(signature_version=botocore.UNSIGNED))
     client.meta.events.register("before-send.s3", _Authorizer())
-    return S3(url, client)
+    return _Google(url, client)
+
+
+class _Google(S3):
+    TAG_HEADER = "x-goog-generation"
 
 
 class _Authorizer:
@@ -42,8 +46,10 @@ class _Authorizer:
             self._credentials.before_request(
                 self._asker, request.method, request.url, request.headers
             )
-        if request.headers.pop("If-None-Match", None):
-            request.headers["x-goog-if-generation-match"] = "0"
+        absent = request.headers.pop("If-None-Match", None) and "0"
+        generation = request.headers.pop("If-Match", absent)
+        if generation and request.method == "PUT":  # an upload in parts may have no condition
+            request.headers["x-goog-if-generation-match"] = generation
 
 
 def _credentials() -> Any:

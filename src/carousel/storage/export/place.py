@@ -24,22 +24,36 @@ class Write:
     pieces: Callable[[int], Iterator[bytes]]  # of the size asked for; they have not been checked
     note: Callable[[Draft], None]  # keeps the draft where a restarted node will find it
     holders: list[str]  # the nodes that may have left a draft of this file
-    superseded: frozenset[int]  # attempts whose reservation of the name no longer counts
+    superseded: dict[int, list[str]]  # attempts that may no longer write, with their holders
     contested: bool  # another output may be given the same path
+    check_wanted: Callable[[], None]  # raises once the order has lapsed
+
+
+@dataclass(frozen=True, slots=True)
+class Found:
+    """A file as the destination gives it back."""
+
+    sha256: bytes
+    tag: str  # it changes when the file is written anew
 
 
 class Place(Protocol):
     """Its calls block. They raise Unavailable or an OSError while the destination is down."""
 
-    def add(self, write: Write, replace: bool) -> bool:
-        """Write a file whole and durably, and read it back. Without `replace`, one that is there
-        already stays as it is, and the answer is False. Corrupt pieces never come to be the file.
+    def check(self, mark: str) -> None:
+        """Raise unless this is still the place that has the mark."""
+
+    def add(self, write: Write, replace: Found | None) -> bool:
+        """Write a file whole and durably, and read it back. Any file but `replace` that is there
+        stays as it is, and the answer is False. Corrupt pieces never come to be the file.
         """
 
-    def sha256(self, path: str) -> bytes | None:
-        """Of the file as the destination gives it back. None if there is none."""
+    def find(self, path: str) -> Found | None: ...
 
     def remove(self, path: str) -> None: ...
+
+    def clear_for(self, path: str) -> None:
+        """Files below this path have been removed, and it is to be a file itself."""
 
     def discard(self, draft: Draft) -> None:
         """Clear away what a write left that never ended."""

@@ -1,7 +1,6 @@
 """S3, through botocore, which unlike obstore can abort an upload that another process began."""
 
 import contextlib
-import io
 import os
 import threading
 from collections import deque
@@ -17,6 +16,7 @@ from botocore.parsers import ResponseParserError
 from msgspec.structs import replace as changed
 
 from carousel.errors import Conflict, Unavailable
+from carousel.storage.export.bucket import ANY
 from carousel.storage.export.place import Write
 
 PARTS_AT_ONCE = 12  # of all the files on their way to one destination
@@ -24,12 +24,12 @@ READ_BYTES = 1 << 20
 MAX_KEY_BYTES = 1_024
 # Without the right to list a bucket, S3 answers 403 for a key that it lacks.
 _ABSENT = (403, 404)
-_TAKEN = 412
+_BAD_REQUEST, _TAKEN = 400, 412
 # The store has nothing against other names.
 _BAD_NAME = ("KeyTooLongError", "XMinioInvalidObjectName", "XMinioObjectExistsAsDirectory")
 
 _CONFIG = Config(
-    connect_timeout=5,
+    connect_timeout=15,  # it also holds for each block that is sent
     read_timeout=60,
     retries={"mode": "standard", "total_max_attempts": 2},
     max_pool_connections=64,
@@ -56,23 +56,25 @@ def connect(region: str | None, endpoint: str | None, config: Config) -> Any:
 
 
 class S3:
+    TAG_HEADER = "etag"
+
     def __init__(self, url: str, client: Any) -> None:
         parts, self._client = urlsplit(url), client
         self._bucket, self._prefix = parts.netloc, unquote(parts.path).strip("/")
         self._turns = threading.Semaphore(PARTS_AT_ONCE)
 
-    def exists(self, path: str) -> bool:
-        return self._call("head_object", path, _ABSENT) is not None
+    def tag(self, path: str) -> str | None:
+        """The answer to a HEAD has no cause in it. The write that follows will get one."""
+        return self._tag_in(self._call("head_object", path, (*_ABSENT, _BAD_REQUEST)))
 
     def get(self, path: str) -> Iterator[bytes] | None:
         found = self._call("get_object", path, _ABSENT)
         return None if found is None else _pieces(found["Body"])
 
-    def put(self, path: str, data: bytes, replace: bool) -> bool:
-        condition = {} if replace else {"IfNoneMatch": "*"}
-        return self._call("put_object", path, (_TAKEN,), Body=data, **condition) is not None
+    def put(self, path: str, data: bytes, over: str | None) -> str | None:
+        return self._tag_in(self._call("put_object", path, (_TAKEN,), Body=data, **_only(over)))
 
-    def upload(self, write: Write, part_bytes: int) -> None:
+    def upload(self, write: Write, part_bytes: int, over: str | None) -> str | None:
         path = write.draft.path
         upload_id = self._call("create_multipart_upload", path)["UploadId"]
         write.note(changed(write.draft, upload_id=upload_id))
@@ -80,9 +82,7 @@ class S3:
 
         def send(number: int, data: bytes) -> dict[str, Any]:
             try:
-                sent = self._call(
-                    "upload_part", path, **upload, PartNumber=number, Body=_Whole(data)
-                )
+                sent = self._call("upload_part", path, **upload, PartNumber=number, Body=data)
             finally:
                 self._turns.release()
             return {"PartNumber": number, "ETag": sent["ETag"]}
@@ -96,8 +96,13 @@ class S3:
                 while sending and sending[0].done():
                     parts.append(sending.popleft().result())
             parts += [future.result() for future in sending]
-        whole = {"Parts": parts}
-        self._call("complete_multipart_upload", path, **upload, MultipartUpload=whole)
+        write.check_wanted()
+        whole = {"MultipartUpload": {"Parts": parts}, **upload, **_only(over)}
+        free = self.tag(path) == over  # for a store that ignores the condition
+        if free and (done := self._call("complete_multipart_upload", path, (_TAKEN,), **whole)):
+            return self._tag_in(done)
+        self.abort(path, upload_id)
+        return None
 
     def abort(self, path: str, upload_id: str) -> None:
         self._call("abort_multipart_upload", path, (404,), UploadId=upload_id)
@@ -112,6 +117,12 @@ class S3:
 
     def delete(self, path: str) -> None:
         self._call("delete_object", path, (404,))
+
+    def _tag_in(self, answer: Any) -> str | None:
+        if answer is None:
+            return None
+        headers = answer["ResponseMetadata"]["HTTPHeaders"]
+        return str(headers.get(self.TAG_HEADER) or answer.get("ETag", ""))
 
     def _key(self, path: str) -> str:
         key = f"{self._prefix}/{path}" if self._prefix else path
@@ -135,11 +146,10 @@ class S3:
                 raise kind(f"the store answers {cause} of {path}: {told.get('Message')}") from None
 
 
-class _Whole(io.BytesIO):
-    """It goes out in one call. In blocks, each would wait its turn for the interpreter."""
-
-    def read(self, size: int | None = -1, /) -> bytes:
-        return super().read()
+def _only(over: str | None) -> dict[str, str]:
+    if over is None:
+        return {"IfNoneMatch": "*"}
+    return {} if over in (ANY, "") else {"IfMatch": over}
 
 
 def _pieces(body: Any) -> Iterator[bytes]:

@@ -1,0 +1,93 @@
+"""Two outputs with the same file at the same path were both delivered by one copy of it. While
+either stands, that copy is not the other's to replace.
+"""
+
+from collections import defaultdict
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass
+from pathlib import Path
+
+import numpy as np
+import polars as pl
+from numpy.typing import NDArray
+
+from carousel.coordinator import tables
+from carousel.core.catalog.steps import Ints
+from carousel.core.interface import Commit
+from carousel.protocol import destination
+from carousel.protocol.commands import Destination
+from carousel.protocol.location import place_of
+
+# All that rendering a path may add or take away.
+_TIDIED = r"%[0-9A-F]{2}|[/.\x00-\x1f\x7f]"
+
+
+@dataclass(frozen=True, slots=True)
+class Maker:
+    """A campaign or a redo, with what the paths of its outputs are made of."""
+
+    id: int
+    name: str
+    tasks: Path | Ints  # its list, or for a step each row's key
+    destinations: list[Destination]
+    standing: NDArray[np.bool_] | None = None  # by task; only if it may share a file
+
+    def task_names(self) -> pl.Series:
+        names = tables.read(self.tasks)["task"] if isinstance(self.tasks, Path) else self.tasks
+        return pl.Series(names).cast(pl.String)
+
+
+def spare_shared(
+    ledger: pl.LazyFrame, stale: list[Commit], makers: Sequence[Maker], sharers: Sequence[Maker]
+) -> None:
+    """Take each file that a standing output shares out of these superseded ones."""
+    suspects: defaultdict[tuple[str, bytes], list[tuple[int, int, str]]] = defaultdict(list)
+    for maker in makers:
+        its = [old for old in stale if old.campaign == maker.id]
+        names = maker.task_names().gather(np.array([old.task for old in its], np.int64))
+        for old, task in zip(its, names, strict=True):
+            for there in maker.destinations:
+                for file in old.files:
+                    path = destination.render(
+                        there.path,
+                        campaign=maker.name,
+                        task=task,
+                        file=file.name,
+                        attempt=old.attempt,
+                        revision=old.revision,
+                    )
+                    whole = place_of(there.url) + path
+                    suspects[whole, file.sha256].append((old.campaign, old.task, file.name))
+    schema = {"path": pl.String, "sha256": pl.Binary}
+    wanted = pl.DataFrame(list(suspects), schema=schema, orient="row")
+    shared = {
+        file
+        for sharer in sharers
+        for found in _alike(ledger, sharer, wanted)
+        for file in suspects.get(found, ())
+    }
+    for old in stale:
+        old.files = [f for f in old.files if (old.campaign, old.task, f.name) not in shared]
+
+
+def _alike(
+    ledger: pl.LazyFrame, sharer: Maker, wanted: pl.DataFrame
+) -> Iterator[tuple[str, bytes]]:
+    """Paths and checksums of its standing files, among them all that are wanted. Millions may have
+    one checksum, so only those are rendered whose path differs by no more than its tidying.
+    """
+    files = ledger.filter(campaign=sharer.id).select("task_id", "attempt", "revision", "files")
+    same = pl.col("sha256").is_in(wanted["sha256"].implode())
+    rows = files.explode("files").unnest("files").filter(same).rename({"name": "file"}).collect()
+    if sharer.standing is not None:
+        rows = rows.filter(pl.Series(sharer.standing[rows["task_id"].to_numpy()]))
+    names = sharer.task_names().gather(rows["task_id"])
+    rows = rows.with_columns(task=names, campaign=pl.lit(sharer.name))
+    outlines = wanted["path"].str.replace_all(_TIDIED, "").implode()
+    for there in sharer.destinations:
+        place, parts = place_of(there.url), destination.PLACEHOLDER.split(there.path)
+        path = pl.concat_str([pl.col(it) if n % 2 else pl.lit(it) for n, it in enumerate(parts)])
+        outline = (pl.lit(place) + pl.col("path")).str.replace_all(_TIDIED, "")
+        near = rows.select("sha256", path=path).filter(outline.is_in(outlines)).unique()
+        for sha256, raw in near.iter_rows():
+            yield place + destination.tidy(raw), sha256

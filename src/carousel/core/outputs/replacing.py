@@ -1,0 +1,83 @@
+"""Keeps a file that a redo is about to remove from being taken for another output's.
+
+Which old files may go is read from the ledger, and holds only for the outputs that had committed by
+then. So from that lookup until its last order is answered, a route has the turn, and no route whose
+files may meet those takes in anything new.
+"""
+
+from collections.abc import Callable
+
+from carousel.core.catalog.campaign import Campaign
+from carousel.core.catalog.state import Catalog
+from carousel.protocol.commands import Destination
+from carousel.protocol.location import overlap, place_of, reach
+
+Wake = Callable[[], None]
+
+
+def stale_at(campaign: Campaign, now: Destination) -> list[tuple[Campaign, Destination]]:
+    """Where the files may be that this campaign's deliveries remove."""
+    if not now.replace_superseded:
+        return []
+    redone = [campaign] if campaign.step and campaign.step.count > campaign.step.keys else []
+    earlier = [member for member in campaign.root.family if member.id < campaign.id]
+    return [
+        (member, there)
+        for member in earlier + redone
+        for there in member.destinations
+        if place_of(there.url) == place_of(now.url)
+    ]
+
+
+def sharers(
+    catalog: Catalog, campaign: Campaign, now: Destination
+) -> list[tuple[int, Destination]]:
+    """The campaigns, and their destinations past and present, that may have one of those files."""
+    stale = stale_at(campaign, now)
+    return [
+        (other.id, theirs)
+        for other in (catalog.campaigns if stale else ())
+        for theirs in dict.fromkeys(other.destinations)
+        if any(_may_meet(member, there, other, theirs) for member, there in stale)
+    ]
+
+
+def _may_meet(one: Campaign, ours: Destination, other: Campaign, theirs: Destination) -> bool:
+    """Whether two different tasks of these may have one path."""
+    alike = (place_of(ours.url), ours.path) == (place_of(theirs.url), theirs.path)
+    if alike and ("{attempt}" in ours.path or ("{task}" in ours.path and one.root is other.root)):
+        return False
+    return overlap(reach(ours, one.name), reach(theirs, other.name))
+
+
+class Turns:
+    def __init__(self) -> None:
+        self._taken: dict[
+            Wake, tuple[str, list[str]]
+        ] = {}  # by route: its name, and what it covers
+        self._waiting: dict[Wake, None] = {}
+
+    def has(self, route: Wake) -> bool:
+        return route in self._taken
+
+    def take(self, route: Wake, campaign: Campaign, now: Destination) -> None:
+        stale = [reach(there, member.name) for member, there in stale_at(campaign, now)]
+        self._taken[route] = campaign.name, [reach(now, campaign.name), *stale]
+
+    def give_back(self, route: Wake) -> None:
+        """Those that have waited come first."""
+        del self._taken[route]
+        self._waiting.pop(route, None)
+        waiting, self._waiting = self._waiting, {}
+        for wake in (*waiting, route):
+            wake()
+
+    def blocker(self, its_reach: str) -> str:
+        """The name of a campaign whose turn bars new outputs there, if there is one."""
+        for name, covered in self._taken.values():
+            if any(overlap(its_reach, each) for each in covered):
+                return name
+        return ""
+
+    def wait(self, route: Wake) -> None:
+        self._waiting[route] = None

@@ -1,0 +1,155 @@
+"""What the leader must know of a destination: which folder it is, and who else has a file there."""
+
+import asyncio
+import re
+import shutil
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from carousel.client import Client
+from tests.storage.bucket import Bucket
+from tests.storage.test_export import tree
+from tests.support.clusters import Shell, write_files
+from tests.support.sites import eventually
+
+FILES = 3
+RAW = {"datasets": ["raw"]}
+HELD = 3
+
+
+@pytest.fixture(scope="module")
+def carousel(tmp_path_factory):
+    shell = Shell(folder := tmp_path_factory.mktemp("folders"))
+    shell.bucket = Bucket()
+    write_files(folder / "raw", FILES, 1_000)
+    shell.init("--time-scale", 5_000, "--coordinators", 1, "--slots", 4)
+    with pytest.MonkeyPatch.context() as patch:
+        for name, value in shell.bucket.environment.items():
+            patch.setenv(name, value)
+        with shell.cluster() as shell.local, Client(shell.site) as shell.client:
+            shell.client.add_inventory(folder / shell.json("library", "ingest", "raw")["inventory"])
+            yield shell
+
+
+def sh(script: str) -> list[str]:
+    """In the output folder, with the input's name as $1."""
+    return ["sh", "-ec", f'cd "$0"; {script}', "{output}", "{input_name}"]
+
+
+def run(carousel, name: str, script: str, url: object, **destination) -> None:
+    keys = {"destination": {"url": str(url)} | destination}
+    carousel("submit", carousel.campaign(name, sh(script), RAW, **keys), "--wait")
+
+
+def redo(carousel, name: str, script: str, *options: object) -> None:
+    words = options or ("--revision", 1)
+    fix = f"{name}-fix"
+    carousel(
+        "redo", name, "--name", fix, *words, "--replace-superseded", "--yes", "--", *sh(script)
+    )
+
+
+def outage(carousel, name: str) -> str:
+    """Its alarm, or nothing once all is delivered."""
+
+    def look() -> list[str]:
+        alarms = [a for a in carousel.client.status().alarms if f"deliveries of {name}" in a]
+        return alarms or [""] * (carousel.client.campaign(name).state == "done")
+
+    return eventually(look, 60)[0]
+
+
+@pytest.mark.parametrize("bare", [True, False], ids=["mount-point", "below-it"])
+def test_a_share_that_is_unmounted_gets_its_outputs_when_it_is_back(carousel, bare):
+    name, share = f"mounted{bare:d}", carousel.folder / f"share{bare:d}"
+    run(carousel, name, "echo bad > out", share, path="{task}/{file}", drop=True)
+    away = share.rename(carousel.folder / f"away{bare:d}")
+    if bare:
+        share.mkdir()
+    redo(carousel, name, "echo good > out")
+    assert str(share) in outage(carousel, f"{name}-fix")
+    assert list(share.iterdir()) == [] if bare else not share.exists()
+    away.rename(share)
+    carousel("wait", name)
+    assert tree(share) == {f"{task}/out": b"good\n" for task in range(FILES)}
+
+
+def test_a_folder_that_was_replaced_on_purpose_is_taken_once_it_is_marked(carousel):
+    folder = carousel.folder / "replaced on purpose"
+    run(carousel, "anew", "echo bad > out", folder)
+    shutil.rmtree(folder)
+    run(carousel, "newcomer", "echo new > out", folder)  # which makes it again
+    carousel.local.kill("c1")
+    carousel.local.start()
+    carousel.local.wait_ready()
+    redo(carousel, "anew", "echo good > out")
+    cure = re.search("`(mkdir [^`]*)`", outage(carousel, "anew-fix"))
+    subprocess.run(cure[1], shell=True, check=True)
+    carousel("wait", "anew")
+    assert tree(folder / "anew-fix") == {f"{task}/out": b"good\n" for task in range(FILES)}
+
+
+@pytest.mark.parametrize("below", ["", "deep/"], ids=["same-url", "nested"])
+def test_a_redo_spares_a_file_that_another_campaign_has_too(carousel, below):
+    first, second = f"first{len(below)}", f"second{len(below)}"
+    folder = carousel.folder / first
+    run(carousel, first, "echo one > $1", folder, path=below + "{file}", drop=True)
+    run(carousel, second, "echo one > $1", folder / below, path="{file}", drop=True)
+    redo(carousel, first, "echo two > $1")
+    carousel("wait", first, status=HELD)
+    assert set(tree(folder).values()) == {b"one\n"}
+    carousel("amend", first, "--no-destination")
+
+
+def test_a_redo_replaces_a_file_that_other_tasks_have_at_other_paths(carousel):
+    folder = carousel.folder / "alike"
+    run(carousel, "alike", "echo bad > status; touch marker", folder, path="{task}/{file}")
+    redo(carousel, "alike", "echo good > status", "--task", 0)
+    carousel("wait", "alike")
+    assert tree(folder / "0") == {"status": b"good\n"}
+    assert tree(folder / "1") == {"status": b"bad\n", "marker": b""}
+
+
+def test_another_spelling_of_a_destination_is_the_same_place(carousel):
+    folder = carousel.folder / "re spelt"
+    run(carousel, "respelt", "echo bad > out", Path(folder).as_uri() + "/")
+    carousel(
+        "redo", "respelt", "--name", "fix", "--revision", 1, "--yes", "--", *sh("echo 1 > out")
+    )
+    carousel("wait", "respelt")
+    carousel("amend", "fix", "--destination", folder, "--replace-superseded")
+    carousel("wait", "respelt")
+    assert set(tree(folder).values()) == {b"1\n"}
+
+
+async def test_no_output_is_delivered_by_a_file_that_is_being_removed(carousel):
+    bucket, gate = carousel.bucket, carousel.folder / "gate"
+    removing, looked = asyncio.Event(), asyncio.Event()
+
+    async def before(method: str, key: str) -> None:
+        if key == "common" and method == "DELETE":
+            removing.set()
+            await go.wait()
+        elif key == "common" and removing.is_set():
+            looked.set()
+
+    go, bucket.before = asyncio.Event(), before
+    wait = f"until [ -e {gate} ]; do sleep 0.05; done"
+    script = f"echo new > $1; [ $1 = f000.dat ] || ({wait}; echo same > common)"
+    async with bucket.up():
+        old = "echo old > $1; echo same > common"
+        await asyncio.to_thread(
+            run, carousel, "race", old, "s3://results", path="{file}", drop=True
+        )
+        await asyncio.to_thread(redo, carousel, "race", script)
+        await removing.wait()
+        gate.touch()
+        ended = lambda: carousel.client.campaign("race").committed == FILES  # noqa: E731
+        await asyncio.to_thread(eventually, ended, 60)
+        await asyncio.sleep(1)  # in which the others could look at the file that is about to go
+        too_soon = looked.is_set()
+        go.set()
+        await asyncio.to_thread(carousel, "wait", "race")
+    assert not too_soon and bucket.objects["common"] == b"same\n"

@@ -1,0 +1,243 @@
+"""A node's write at a destination carries its own condition, and its trouble stays its own."""
+
+import asyncio
+import errno
+import http.client
+import os
+import threading
+from pathlib import Path
+
+import pytest
+
+from carousel.errors import BadInput
+from carousel.protocol import destination
+from carousel.protocol import storage as m
+from carousel.storage.export import s3
+from carousel.storage.export.drafts import Drafts
+from carousel.storage.export.place import Draft
+from tests.storage import test_export
+from tests.storage.test_export import LARGE, SMALL, deliver, parcel, tree, version
+from tests.support.sites import until
+
+rig, bucket = test_export.rig, test_export.bucket
+URL, APART = "s3://results", "{campaign}/{task}/{file}"
+
+
+async def apart(rig, attempt: int, files: dict[str, bytes], *superseded: m.Version) -> m.Parcel:
+    """As a step's output, whose path is its predecessor's though no name is reserved."""
+    its = await parcel(rig, attempt, files)
+    its.version.template, its.superseded = APART, list(superseded)
+    return its
+
+
+async def replace(rig, url, *parcels: m.Parcel) -> m.OutputsDelivered:
+    return await rig.ask(lambda token: m.DeliverOutputs(token, str(url), list(parcels), True, True))
+
+
+def hold(bucket, method: str, key: str) -> tuple[asyncio.Event, asyncio.Event]:
+    """The first such request that finds the object there waits, on its way into the store."""
+    arrived, go = asyncio.Event(), asyncio.Event()
+
+    async def before(*request: str) -> None:
+        if request == (method, key) and key in bucket.objects and not arrived.is_set():
+            arrived.set()
+            await go.wait()
+
+    bucket.before = before
+    return arrived, go
+
+
+@pytest.mark.parametrize("replacing", [False, True])
+async def test_a_late_upload_does_not_land_on_the_output_that_supersedes_it(rig, bucket, replacing):
+    key, first = "reco/task/x", version(1, {"x": b"first"}, APART)
+    bucket.objects = {key: b"first"} if replacing else {}
+    late = await apart(rig, 2, {"x": LARGE}, first)
+    fix = await apart(rig, 3, {"x": SMALL}, first, late.version)
+    posts = []
+
+    async def count(method: str, _: str) -> None:
+        posts.extend([method] * (method == "POST"))
+
+    bucket.before = count
+    bucket.slow_upload.clear()
+    async with bucket.up():
+        slow = asyncio.create_task(replace(rig, URL, late))
+        await until(lambda: len(posts) == 2)  # its completion has reached the store
+        assert (await replace(rig, URL, fix)).delivered == [3]
+        bucket.slow_upload.set()
+        assert not (await slow).delivered
+    assert bucket.objects == {key: SMALL} and bucket.aborted == [0]
+
+
+async def test_an_upload_under_a_nested_prefix_does_not_overwrite(rig, bucket):
+    outer, inner = await parcel(rig, 1, {"a/x": LARGE}), await parcel(rig, 2, {"x": SMALL})
+    bucket.slow_upload.clear()
+    async with bucket.up():
+        slow = asyncio.create_task(deliver(rig, URL, outer))
+        await until(lambda: bucket.uploads)
+        delivered = (await deliver(rig, f"{URL}/a", inner)).delivered
+        bucket.slow_upload.set()
+        assert (delivered, [r.attempt for r in (await slow).refused]) == ([2], [1])
+    assert bucket.objects == {"a/x": SMALL}
+
+
+async def test_a_late_reading_back_does_not_delete_the_fix(rig, bucket):
+    key, old = "reco/task/x", await apart(rig, 1, {"x": SMALL})
+    fix = await apart(rig, 2, {"x": b"fixed"}, old.version)
+    arrived, go = hold(bucket, "GET", key)
+    async with bucket.up():
+        slow = asyncio.create_task(deliver(rig, URL, old))
+        await arrived.wait()
+        assert (await replace(rig, URL, fix)).delivered == [2]
+        go.set()
+        assert not (await slow).delivered
+    assert bucket.objects == {key: b"fixed"}
+
+
+async def test_a_late_rename_does_not_land_on_the_fix(rig, tmp_path, monkeypatch):
+    root, rename = tmp_path / "out", os.replace
+    arrived, go = threading.Event(), threading.Event()
+
+    def late_rename(source, target):
+        if Path(source).name == ".carousel-2-s1.part":
+            arrived.set()
+            go.wait()
+        rename(source, target)
+
+    monkeypatch.setattr(os, "replace", late_rename)
+    await deliver(rig, root, first := await apart(rig, 1, {"x": b"first"}))
+    late = await apart(rig, 2, {"x": b"second"}, first.version)
+    slow = asyncio.create_task(replace(rig, root, late))
+    try:
+        await until(arrived.is_set)
+        second = version(2, {"x": b"second"}, APART)
+        second.holders = ["s1", "s2"]
+        fix = await apart(rig, 3, {"x": b"third"}, first.version, second)
+        assert (await replace(rig, root, fix)).delivered == [3]
+    finally:
+        go.set()
+    assert not (await slow).delivered and tree(root) == {"reco/task/x": b"third"}
+
+
+async def test_an_object_that_may_not_be_read_is_left_alone(rig, bucket):
+    bucket.objects, bucket.unreadable = {"x": b"theirs"}, {"x"}
+    async with bucket.up():
+        answer = await deliver(rig, URL, await parcel(rig, 1, {"x": LARGE}))
+    assert [r.attempt for r in answer.refused] == [1] and bucket.objects == {"x": b"theirs"}
+
+
+async def test_googles_store_replaces_only_the_superseded_generation(rig, bucket, monkeypatch):
+    for name, value in bucket.google_environment().items():
+        monkeypatch.setenv(name, value)
+    old = {"small": b"1", "large": b"2", "edited": b"3"}
+    new = {"small": SMALL, "large": LARGE, "edited": b"4"}
+    bucket.objects = {f"reco/task/{name}": data for name, data in old.items()}
+    arrived, go = hold(bucket, "PUT", "reco/task/edited")
+    fix = await apart(rig, 2, new, version(1, old, APART))
+    async with bucket.up():
+        slow = asyncio.create_task(replace(rig, "gs://results", fix))
+        await arrived.wait()
+        bucket.objects["reco/task/edited"] = b"mine"
+        go.set()
+        assert not (await slow).delivered
+    assert list(bucket.objects.values()) == [SMALL, LARGE, b"mine"]
+
+
+async def test_two_files_of_one_output_may_not_have_one_path(rig, tmp_path):
+    root, template = tmp_path / "out", "{campaign}/{task}.root"
+    old, fix = await parcel(rig, 1, {"data": b"1"}), await parcel(rig, 2, {"data": b"1", "s": b"2"})
+    old.version.template = fix.version.template = template
+    fix.superseded = [old.version]
+    await deliver(rig, root, old)
+    (refusal,) = (await replace(rig, root, fix)).refused
+    assert "would both be reco/task.root" in refusal.cause
+    assert tree(root) == {"reco/task.root": b"1"}
+
+
+async def test_old_files_go_only_once_the_new_ones_are_there(rig, tmp_path):
+    root, old = tmp_path / "out", await parcel(rig, 1, {"old": b"1"})
+    await deliver(rig, root, old)
+    (root / "new").write_bytes(b"theirs")
+    fix = await parcel(rig, 2, {"new": b"2"})
+    fix.superseded = [old.version]
+    assert (await replace(rig, root, fix)).refused
+    assert tree(root) == {"old": b"1", "new": b"theirs"}
+
+
+async def test_a_file_and_a_folder_may_take_each_others_place(rig, tmp_path):
+    root, old = tmp_path / "out", await parcel(rig, 1, {"a": b"1", "b/c/d": b"2"})
+    await deliver(rig, root, old)
+    fix = await parcel(rig, 2, new := {"a/x": b"3", "b": b"4"})
+    fix.superseded = [old.version]
+    assert (await replace(rig, root, fix)).delivered == [2] and tree(root) == new
+
+
+async def test_the_same_file_from_two_outputs_at_once_is_no_refusal(rig, bucket):
+    one, two = [await parcel(rig, attempt, {"README": LARGE}) for attempt in (1, 2)]
+    bucket.slow_upload.clear()
+    async with bucket.up():
+        slow = asyncio.create_task(deliver(rig, URL, one))
+        await until(lambda: bucket.uploads)
+        answer = await deliver(rig, URL, two)
+        bucket.slow_upload.set()
+        assert ((await slow).delivered, answer.delivered) == ([1], [2])
+    assert bucket.objects == {"README": LARGE}
+
+
+async def test_a_key_that_the_store_rejects_is_refused_alone(rig, bucket):
+    bucket.bad_keys = {"odd"}
+    parcels = await parcel(rig, 1, {"odd": SMALL}), await parcel(rig, 2, {"fine": SMALL})
+    async with bucket.up():
+        answer = await deliver(rig, URL, *parcels)
+    assert (answer.delivered, [r.attempt for r in answer.refused], answer.outage) == ([2], [1], "")
+
+
+async def test_credentials_that_have_run_out_are_an_outage(rig, bucket, monkeypatch):
+    monkeypatch.setenv("AWS_SESSION_TOKEN", "made-up")
+    monkeypatch.setenv("AWS_CREDENTIAL_EXPIRATION", "2020-01-01T00:00:00Z")
+    async with bucket.up():
+        answer = await deliver(rig, URL, await parcel(rig, 1, {"x": SMALL}))
+    assert "expired" in answer.outage and not rig.tasks["s1"].done()
+
+
+async def test_a_part_goes_out_in_blocks_that_each_have_the_time_limit(rig, bucket, monkeypatch):
+    sizes, send = [], http.client.HTTPConnection.send
+    monkeypatch.setattr(
+        http.client.HTTPConnection,
+        "send",
+        lambda it, data: sizes.append(len(data)) or send(it, data),
+    )
+    async with bucket.up():
+        assert (await deliver(rig, URL, await parcel(rig, 1, {"x": LARGE}))).delivered == [1]
+    slowest_bytes_per_s = s3.PARTS_AT_ONCE * max(sizes) / s3._CONFIG.connect_timeout
+    assert sum(sizes) > len(LARGE) and slowest_bytes_per_s < 1e6
+
+
+def test_a_note_that_cannot_be_read_or_written_is_passed_over(tmp_path, monkeypatch):
+    def fail(*_):
+        raise OSError(errno.EIO, "Input/output error")
+
+    drafts = Drafts(tmp_path)
+    drafts.note("/out", Draft("x", 1, "s1"))
+    for call in ("read_bytes", "write_bytes"):
+        monkeypatch.setattr(Path, call, fail)
+    drafts.note("/out", Draft("y", 2, "s1"))
+    assert list(map(drafts.read, drafts.names())) == [None]
+
+
+async def test_an_empty_folder_is_not_taken_for_one_that_has_had_deliveries(rig, tmp_path):
+    """As after an upgrade, when the catalog has no mark yet."""
+    (root := tmp_path / "out").mkdir()
+    its = await parcel(rig, 1, {"x": SMALL})
+    assert "is its share mounted" in (await deliver(rig, root, its, first=False)).outage
+    assert not list(root.iterdir())
+    (root / "earlier").touch()
+    assert (await deliver(rig, root, its, first=False)).delivered == [1]
+
+
+@pytest.mark.parametrize(
+    ("url", "cause"), [("s3://b/pass#2", "%23"), ("s3://b/pass?", "%3F"), ("S3://b/x", "s3://")]
+)
+def test_a_url_that_would_mean_another_place_is_refused(url, cause):
+    with pytest.raises(BadInput, match=cause):
+        destination.check_url(url)
