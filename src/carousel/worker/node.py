@@ -46,6 +46,7 @@ from carousel.protocol.worker import (
 from carousel.storage.client import StorageClient
 from carousel.storage.patience import Patience
 from carousel.worker.job import Job, NoResult, Output, Runner
+from carousel.worker.offers import Offers
 
 # Past this many results without a verdict, nothing more starts, so that scratch stays bounded.
 KEPT_RESULTS_PER_SLOT = 16
@@ -101,6 +102,7 @@ class Worker:
         self._waiting: OrderedDict[int, Job] = OrderedDict()
         self._running: dict[int, _Running] = {}
         self._kept: dict[int, _Kept] = {}
+        self._offers = Offers()
         self._patience = Patience()
         self._silent: set[str] = set()  # storage nodes
         self._untold: list[Ended] = []  # ended while there was no leader
@@ -185,8 +187,11 @@ class Worker:
         ]
         # Named in the hello, so that a failure during a failover still counts.
         attempts += (Held(*astuple(ended)[:5]) for ended in untold)
-        results = [_result(kept) for kept in self._kept.values() if not kept.storing]
-        self._link.send(Report([], results, untold, self.draining))
+        self._offers = Offers()
+        for kept in self._kept.values():
+            if not kept.storing:
+                self._offers.add(_result(kept))
+        self._link.send(Report([], self._offers.take(), untold, self.draining))
         if (complaints := self._storage.lookout.complaints).nodes or complaints.own_disk:
             self._link.send(complaints)
         offer = self.offer
@@ -337,7 +342,7 @@ class Worker:
             self._run_s[job.attempt.campaign] = seconds
             self._report_gap_s = report_gap_s(seconds)
             kept = self._kept[number] = _Kept(job, seconds, task.result())
-            self._next_report().results.append(_result(kept))
+            self._offer(kept)
         self._fill()
 
     def _end(self, attempt: Attempt, seconds: float, why: NoResult) -> None:
@@ -355,10 +360,19 @@ class Worker:
                 self._forget(number)
         for number in verdicts.stale:
             self._events.add("verdict", now, number, "stale")
+            self._offers.answered(number)
             if (kept := self._kept.get(number)) and not kept.storing:
                 kept.storing = self._spawn(self._store_again(kept))
+        self._offer()
+
+    def _offer(self, kept: _Kept | None = None) -> None:
+        if kept:
+            self._offers.add(_result(kept))
+        if results := self._offers.take():
+            self._next_report().results.extend(results)
 
     def _forget(self, number: int) -> None:
+        self._offers.answered(number)
         if kept := self._kept.pop(number, None):
             if kept.storing:
                 kept.storing.cancel()
@@ -377,7 +391,7 @@ class Worker:
         kept.storing = None
         if stored and stored.sha256 == output.stored.sha256:
             output.stored = stored
-            self._next_report().results.append(_result(kept))
+            self._offer(kept)
         else:
             self._forget(kept.job.attempt.attempt)
             self._end(kept.job.attempt, kept.seconds, why)
