@@ -10,6 +10,12 @@ class CarouselError(Exception):
     http_status: ClassVar[int] = 500
 
 
+class Internal(CarouselError):
+    """A bug, or damage, made one piece of work fail. The server's log has the traceback."""
+
+    code, http_status = "internal", 500
+
+
 class BadInput(CarouselError):
     """A file, an option or a request is wrong. Nothing was changed."""
 

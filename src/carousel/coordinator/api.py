@@ -16,8 +16,10 @@ from carousel.consensus.interface import BACKUP_PATH, Log
 from carousel.coordinator import (
     access,
     audit,
+    bounds,
     calls,
     changes,
+    checkpoints,
     detours,
     holdings,
     inquiries,
@@ -248,7 +250,7 @@ def _json(answer: object) -> web.Response:
 async def _body(request: web.Request, kind: Any) -> Any:
     try:
         return msgspec.json.decode(await request.read(), type=kind)
-    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
         raise BadInput(f"the request's body is wrong: {error}") from None
 
 
@@ -346,31 +348,41 @@ async def _download(leading: LeaderContext, request: web.Request) -> object:
 
 async def _upload(leading: LeaderContext, request: web.Request) -> object:
     path = await leading.uploads.receive(request)
-    tables.upload_rows(path)
+    try:
+        tables.upload_rows(path)
+    except CarouselError:
+        path.unlink(missing_ok=True)
+        raise
     return Upload(id=path.name)
 
 
 async def _inventory(leading: LeaderContext, request: web.Request) -> object:
     change = await _body(request, InventoryRequest)
     await calls.begin(leading, request, access.signature(request, f"inventory {change.verb}"))
-    repeat = await calls.answer_repeat(leading, None)
-    return repeat or await inventory.change(leading, change, Caller(request))
+    if repeat := await calls.answer_repeat(leading, None):
+        return repeat
+    if change.verb == "add":
+        checkpoints.require_room(leading.leader.replica)
+    return await inventory.change(leading, change, Caller(request))
 
 
 async def _submit(leading: LeaderContext, request: web.Request) -> object:
-    submission = await _body(request, Submission)
+    bounds.check_submission(submission := await _body(request, Submission))
     name = submission.spec.name
     check = partial(access.check_submission, request, leading.catalog, submission.spec)
     await calls.begin(leading, request, access.signature(request, f"submit {name}", name), check)
+    if name not in leading.catalog.campaign_ids:
+        checkpoints.require_room(leading.leader.replica)
     return await changes.submit(leading, submission, Caller(request))
 
 
 async def _plan(leading: LeaderContext, request: web.Request) -> object:
-    return await changes.plan(leading, await _body(request, Submission))
+    bounds.check_submission(submission := await _body(request, Submission))
+    return await changes.plan(leading, submission)
 
 
 async def _command(leading: LeaderContext, request: web.Request) -> object:
-    command = await _body(request, AnyCommand)
+    bounds.check_command(command := await _body(request, AnyCommand))
     check = partial(access.check_command, request, leading.catalog, command)
     await calls.begin(leading, request, access.command_signature(request, command), check)
     if isinstance(command, SetHook):

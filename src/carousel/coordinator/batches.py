@@ -21,6 +21,7 @@ class Segment(msgspec.Struct, array_like=True):
     failures: str
     rows: int
     replaces: list[int] = []  # earlier segments, by their `through`, whose rows it has too
+    size_bytes: int | None = None  # that its rows took in the log, if that is known
 
 
 class Batch(msgspec.Struct, array_like=True):

@@ -4,7 +4,7 @@ import asyncio
 import logging
 import time
 from collections.abc import Awaitable, Callable
-from contextlib import closing
+from contextlib import AbstractContextManager, closing
 from copy import deepcopy
 from dataclasses import dataclass
 
@@ -17,13 +17,15 @@ from carousel.coordinator.offload import Offload
 from carousel.coordinator.replica import CheckpointBody, CheckpointHead, Replica
 from carousel.core.catalog import snapshot
 from carousel.core.catalog.snapshot import PageKey, Snapshot
-from carousel.errors import Unavailable
+from carousel.errors import TooLarge
 
 log = logging.getLogger(__name__)
 
 MAX_TAIL_BYTES = 32 * 2**20
 MAX_TAIL_ENTRIES = 20_000
 RETRY_S = 5
+# Short of what a checkpoint can name, since redos, corrections and the ledger must go on.
+MAX_BULK_FILES = 55_000
 
 
 @dataclass
@@ -34,6 +36,18 @@ class _Cut:
     span_sequences: dict[int, list[int]]
 
 
+def require_room(replica: Replica) -> None:
+    """For a request that adds bulk files, which every later checkpoint has to name."""
+    catalog = replica.catalog
+    pages = sum(max(len(campaign.used_pages), 1) for campaign in catalog.campaigns)
+    if len(snapshot.blobs_of(catalog)) + pages + 2 * len(replica.ledger.segments) >= MAX_BULK_FILES:
+        raise TooLarge(
+            f"the catalog has its limit of {MAX_BULK_FILES:,} bulk files: one for each change of "
+            "the inventory there has been, and two or three for each campaign. What it has goes "
+            "on to its end, but further work needs a new cluster"
+        )
+
+
 class Checkpoints:
     def __init__(
         self,
@@ -41,8 +55,11 @@ class Checkpoints:
         term: Term,
         offload: Offload,
         seal: Callable[[Segment], Awaitable[None]],
+        alone: Callable[[str], AbstractContextManager[None]],
     ) -> None:
         self._replica, self._term, self._offload, self._seal = replica, term, offload, seal
+        self._alone = alone
+        self._may_merge = True  # false after a merge of segments has failed, for one checkpoint
         self._pages: dict[PageKey, str] = {}
         self._whole = True  # an earlier leader's pages may have been replaced since we read them
         self._cut: _Cut | None = None
@@ -66,12 +83,11 @@ class Checkpoints:
     async def run(self) -> None:
         while await self._durable.wait() and self._cut:
             self._durable.clear()
-            try:
+            with self._alone("the checkpoint"):
                 self._whole = True  # until this one has worked
                 await self._write(self._cut)
                 self._whole = False
-            except (Unavailable, OSError) as error:
-                log.warning("the checkpoint failed", extra={"cause": str(error)})
+            if self._whole:
                 await asyncio.sleep(RETRY_S)
             self._cut = None
 
@@ -110,8 +126,13 @@ class Checkpoints:
 
     async def _segment(self, through: int) -> Segment:
         blobs = self._replica.blobs
-        pages, replaces = self._replica.ledger.next_segment(through)
-        commits, failures = blobs.scratch(), blobs.scratch()
-        rows = await self._offload.run(pages.rows, ledger.write_segment, pages, commits, failures)
-        names = await blobs.publish(commits), await blobs.publish(failures)
-        return Segment(through, *names, rows, replaces)
+        pages, replaces, size_bytes = self._replica.ledger.next_segment(through, self._may_merge)
+        paths, self._may_merge = (blobs.scratch(), blobs.scratch()), not replaces
+        try:
+            rows = await self._offload.run(pages.rows, ledger.write_segment, pages, *paths)
+            commits, failures = [await blobs.publish(path) for path in paths]
+        finally:
+            for path in paths:
+                path.unlink(missing_ok=True)
+        self._may_merge = True
+        return Segment(through, commits, failures, rows, replaces, size_bytes)

@@ -12,7 +12,7 @@ from typing import Any, TypeVar, TypeVarTuple
 
 from carousel.config import Site
 from carousel.consensus.interface import Lost, Term
-from carousel.coordinator import batches, lookups
+from carousel.coordinator import batches, lookups, troubles
 from carousel.coordinator.batches import Batch, Segment
 from carousel.coordinator.checkpoints import Checkpoints
 from carousel.coordinator.ledger import campaigns_in
@@ -24,10 +24,11 @@ from carousel.core.catalog import records as r
 from carousel.core.catalog.state import Catalog
 from carousel.core.durations import Durations
 from carousel.core.engine import Engine
-from carousel.core.interface import Job, Lookup, News, Peer, Ready, Settings
+from carousel.core.interface import Commit, Job, Lookup, News, Peer, Ready, Settings
 from carousel.core.outbox import Outbox
 from carousel.core.scheduler import Scheduler
 from carousel.errors import CarouselError, Unavailable
+from carousel.net.parts import in_parts
 from carousel.net.relay import RelayingHub
 from carousel.protocol.base import Message
 from carousel.protocol.commands import Outcome
@@ -42,6 +43,7 @@ Arguments = TypeVarTuple("Arguments")
 SIGNATURE: ContextVar[Signature | None] = ContextVar("signature", default=None)
 
 JOB_THREADS = 2
+MAX_ASSIGNED_INPUTS = 4_000  # in one message: with the longest names, a third of a frame
 # An append takes some turns of the loop for each reply. With a step in every turn, a busy leader's
 # appends took a second each.
 TURNS_PER_STEP = 8
@@ -80,7 +82,8 @@ class Leader:
         self.hub = RelayingHub(site, term.epoch, self._note, self._note, self._hear)
         self._inbox: deque[Callable[[], None]] = deque()  # each adds to `_news`
         self._news: News = []
-        self._checkpoints = Checkpoints(replica, term, offload, self._seal)
+        self.alone = partial(troubles.alone, self.engine.context)
+        self._checkpoints = Checkpoints(replica, term, offload, self._seal, self.alone)
         self._threads = ThreadPoolExecutor(JOB_THREADS, "core-job")
         self._outbox = Outbox(
             store=self._store,
@@ -261,10 +264,15 @@ class Leader:
         running.add_done_callback(partial(self._job_done, job))
 
     def _start_lookup(self, lookup: Lookup) -> None:
-        running = asyncio.create_task(lookups.commits(self.replica, self._offload, lookup))
+        running = asyncio.create_task(self._look_up(lookup))
         self._lookups.add(running)
         running.add_done_callback(self._lookups.discard)
         running.add_done_callback(partial(self._job_done, lookup))
+
+    async def _look_up(self, lookup: Lookup) -> list[Commit] | str:
+        with self.alone("a search of the ledger"):
+            return await lookups.commits(self.replica, self._offload, lookup)
+        return "the leader cannot read its ledger: see its log"
 
     def _job_done(self, job: Job | Lookup, running: asyncio.Future[Any]) -> None:
         if not running.cancelled():
@@ -287,6 +295,10 @@ class Leader:
         for peer, message in sends:
             if type(message) is Delete:
                 message.sequence = self.replica.sequence
+            elif type(message) is Assign and len(message.attempts) > 1:
+                for attempts in in_parts(message.attempts, _inputs_of, MAX_ASSIGNED_INPUTS):
+                    send(peer, Assign(attempts))
+                continue
             send(peer, message)
 
     async def _append_forever(self) -> None:
@@ -319,6 +331,10 @@ class Leader:
             if pause_s >= MIN_APPEND_PAUSE_S:
                 await asyncio.sleep(pause_s)
             self._log_idle = True
+
+
+def _inputs_of(attempt: Attempt) -> int:
+    return len(attempt.inputs)
 
 
 def _add_names(catalog: Catalog, sends: list[tuple[Peer, Message]]) -> None:

@@ -18,7 +18,8 @@ _TAIL_ROWS_PER_BYTE = 0.2
 _TAIL_ROWS_PER_ROW = 20
 _SKIPPED_ROWS_PER_BYTE = 0.03  # the same, for another campaign's rows in a batch that is read
 # A slow cluster seals dozens of small segments a day, and a checkpoint can name only so many blobs.
-SMALL_SEGMENT_ROWS = 100_000
+SMALL_SEGMENT_ROWS, SMALL_SEGMENT_BYTES = 100_000, 8 * 2**20
+_MERGED_ROWS_PER_BYTE = 0.01
 MAX_SMALL_SEGMENTS = 32
 
 _COMMON = {
@@ -111,16 +112,26 @@ class Ledger:
         )
         return Pages(self._paths(self.segments), tail, int(rows), only)
 
-    def next_segment(self, through: int) -> tuple[Pages, list[int]]:
-        """What it will hold, and the segments that it will replace."""
-        small = [segment for segment in self.segments if segment.rows < SMALL_SEGMENT_ROWS]
-        merged = small if len(small) >= MAX_SMALL_SEGMENTS else []
-        tail = [(x.sequence, x.data) for x in self.tail if x.sequence <= through]
-        rows = sum(segment.rows for segment in merged) + int(self.tail_bytes * _TAIL_ROWS_PER_BYTE)
-        return Pages(self._paths(merged), tail, rows), [segment.through for segment in merged]
+    def next_segment(self, through: int, may_merge: bool) -> tuple[Pages, list[int], int]:
+        """What it will hold, the segments that it will replace, and its `size_bytes`."""
+        small = list(filter(_is_small, self.segments))[:MAX_SMALL_SEGMENTS]
+        merged = small if may_merge and len(small) == MAX_SMALL_SEGMENTS else []
+        merged_bytes = sum(segment.size_bytes or 0 for segment in merged)
+        tail = [(x.sequence, x.data) for x in self.tail if x.sequence <= through and x.campaigns]
+        rows = max(sum(segment.rows for segment in merged), merged_bytes * _MERGED_ROWS_PER_BYTE)
+        rows += self.tail_bytes * _TAIL_ROWS_PER_BYTE
+        pages = Pages(self._paths(merged), tail, int(rows))
+        size_bytes = merged_bytes + sum(len(data) for _, data in tail)
+        return pages, [segment.through for segment in merged], size_bytes
 
     def _paths(self, segments: list[Segment]) -> list[tuple[Path, Path]]:
         return [(self._blobs.path(x.commits), self._blobs.path(x.failures)) for x in segments]
+
+
+def _is_small(segment: Segment) -> bool:
+    """A merge sorts in memory, and a few rows may be large, with files' names or logs."""
+    light = segment.size_bytes is not None and segment.size_bytes < SMALL_SEGMENT_BYTES
+    return light and segment.rows < SMALL_SEGMENT_ROWS
 
 
 def write_segment(pages: Pages, commits_path: Path, failures_path: Path) -> int:

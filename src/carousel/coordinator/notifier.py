@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import logging
 import os
 import shlex
 import shutil
@@ -26,8 +25,6 @@ from carousel.protocol.alarms import Alarm
 from carousel.protocol.commands import SetHook
 from carousel.protocol.people import HookStatus, Notice
 from carousel.protocol.status import Status
-
-log = logging.getLogger(__name__)
 
 REVIEW_EVERY_S = 1
 TIME_LIMIT_S = 60  # for a hook to take one notice
@@ -97,11 +94,8 @@ class Notifier:
         raise Unavailable("the notifier has stopped")
 
     async def _review(self) -> None:
-        try:
+        with self._leader.alone("the search for hooks' news"):
             status = await self._status()
-        except Exception:  # a bug in a view fails one request, and must not end every term in turn
-            log.exception("cannot look for news")
-        else:
             self._leader.feed(lambda _: self._notices.review(status))
 
     def _keep_senders(self, group: asyncio.TaskGroup, session: aiohttp.ClientSession) -> None:

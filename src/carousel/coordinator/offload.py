@@ -1,16 +1,22 @@
 """Bulk work, kept away from the event loop."""
 
 import asyncio
+import logging
 import multiprocessing
 import pickle
 from collections.abc import Callable
-from contextlib import nullcontext
+from contextlib import nullcontext, suppress
 from multiprocessing.connection import Connection
+from pathlib import Path
 from typing import Any, TypeVar, TypeVarTuple
+
+from polars.exceptions import PanicException
 
 from carousel import waits
 from carousel.coordinator import memory
-from carousel.errors import CarouselError, Unavailable
+from carousel.errors import CarouselError, Internal, Unavailable
+
+log = logging.getLogger(__name__)
 
 T = TypeVar("T")
 Arguments = TypeVarTuple("Arguments")
@@ -22,7 +28,10 @@ MAX_PROCESSES = MAX_THREADS = 3
 
 
 class Offload:
-    """Work that is cancelled never starts, or is killed, or, in a thread, is waited for."""
+    """Work that is cancelled never starts, or is killed, or, in a thread, is waited for.
+
+    It changes nothing that is shared, so it fails alone: with a CarouselError or an OSError.
+    """
 
     def __init__(self) -> None:
         self._processes = asyncio.Semaphore(MAX_PROCESSES)
@@ -44,7 +53,7 @@ class Offload:
         """
         if rows <= THREAD_LIMIT_ROWS:
             async with self._threads:
-                return await waits.in_thread(lambda: work(*arguments))
+                return await waits.in_thread(lambda: _alone(work, arguments))
         async with self._processes:
             spawn = multiprocessing.get_context("spawn")
             ours, theirs = spawn.Pipe()
@@ -52,12 +61,22 @@ class Offload:
             process.start()
             theirs.close()
             try:
-                result: T | CarouselError = await asyncio.to_thread(_ask, ours, work, arguments)
+                result: T | Exception = await asyncio.to_thread(_ask, ours, work, arguments)
             finally:
                 process.kill()
-        if isinstance(result, CarouselError):
+        if isinstance(result, Exception):
             raise result
         return result
+
+
+def _alone(work: Callable[..., T], arguments: tuple[Any, ...]) -> T:
+    try:
+        return work(*arguments)
+    except (CarouselError, OSError):
+        raise
+    except (Exception, PanicException) as error:
+        log.exception("bulk work failed")
+        raise Internal(f"the leader's bulk work failed: {type(error).__name__}: {error}") from None
 
 
 def _ask(pipe: Connection, work: Callable[..., Any], arguments: tuple[Any, ...]) -> Any:
@@ -73,9 +92,11 @@ def _ask(pipe: Connection, work: Callable[..., Any], arguments: tuple[Any, ...])
 
 def _serve(pipe: Connection) -> None:
     memory.return_freed_columns()
+    with suppress(OSError):  # if the machine runs out of memory, this goes before the leader
+        Path("/proc/self/oom_score_adj").write_text("1000")
     with open(pipe.fileno(), "rb", closefd=False) as stream:
         work, arguments = pickle.load(stream)
     try:
-        pipe.send(work(*arguments))
-    except CarouselError as error:
+        pipe.send(_alone(work, arguments))
+    except (CarouselError, OSError) as error:
         pipe.send(error)

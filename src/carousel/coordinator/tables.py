@@ -6,13 +6,19 @@ from pathlib import Path
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 import pyarrow.parquet as pq
 
 from carousel.core.catalog import bulk
-from carousel.errors import BadInput, TooLarge
-from carousel.protocol.api import MAX_ROWS
+from carousel.errors import BadInput, NotFound, TooLarge
+from carousel.inputs.values import MAX_FILE_NAME_BYTES
+from carousel.protocol.api import MAX_ROWS, UPLOAD_GONE
 
 UPLOAD_PART_ROWS = 2**20
+MAX_UPLOAD_COLUMNS = 16
+ROW_BYTES = 200  # of an ordinary row of an upload, unpacked
+MAPPED_BYTES = 2**16  # smaller files are read: a process may have only some 65,000 mappings
+MAX_OFFSET = 2**31 - 1  # within one array of plain strings
 
 
 def write(table: pa.Table, path: Path, compression: str | None = None) -> None:
@@ -24,7 +30,8 @@ def write(table: pa.Table, path: Path, compression: str | None = None) -> None:
 
 
 def read(path: Path) -> pa.Table:
-    return pa.ipc.open_file(pa.memory_map(str(path))).read_all()
+    small = path.stat().st_size < MAPPED_BYTES
+    return pa.ipc.open_file(path.read_bytes() if small else pa.memory_map(str(path))).read_all()
 
 
 class MappedTasks(bulk.TaskBatch):
@@ -56,23 +63,33 @@ def inventory(paths: list[Path], schema: pa.Schema) -> pa.Table:
     added = [table for table in tables if "id" not in table.column_names]
     whole = pa.concat_tables(added) if added else schema.empty_table()
     if not moves:
-        return whole
+        return _takable(whole)
     moved = pa.concat_tables(moves, promote_options="default")
     rows = np.arange(len(whole))
     np.maximum.at(rows, moved["id"].to_numpy(), len(whole) + np.arange(len(moved)))
-    latest = pa.concat_tables([whole, moved.select(schema.names)]).take(rows)
+    latest = _takable(pa.concat_tables([whole, moved.select(schema.names)])).take(rows)
     if "retired" not in moved.column_names:
         return latest
     retired = np.r_[np.zeros(len(whole), np.bool_), moved["retired"].fill_null(False)][rows]
     return latest.append_column("retired", pa.array(retired)) if retired.any() else latest
 
 
+def _takable(table: pa.Table) -> pa.Table:
+    """Arrow's `take` first joins a column's chunks."""
+    for place, field in enumerate(table.schema):
+        if field.type == pa.string() and table[place].nbytes > MAX_OFFSET:
+            table = table.set_column(place, field.name, table[place].cast(pa.large_string()))
+    return table
+
+
 @contextmanager
-def _upload(path: Path) -> Iterator[pq.ParquetFile]:
+def _upload(path: Path, dictionaries: list[str] | None = None) -> Iterator[pq.ParquetFile]:
     try:
-        with pq.ParquetFile(path) as file:
+        with pq.ParquetFile(path, read_dictionary=dictionaries) as file:
             yield file
-    except (pa.ArrowException, OSError) as error:
+    except FileNotFoundError:
+        raise NotFound(UPLOAD_GONE) from None
+    except (pa.ArrowException, OSError, UnicodeDecodeError) as error:
         raise BadInput(f"the upload is not a Parquet file that can be read: {error}") from None
 
 
@@ -84,9 +101,59 @@ def upload_rows(path: Path) -> int:
     return rows
 
 
+def upload_weight(path: Path, most_rows: int) -> int:
+    """Its rows, or as many ordinary ones as take the same memory. Past `most_rows` it is rough.
+
+    Parquet stores a repeated name once, so a file's size says little of that.
+    """
+    rows = upload_rows(path)
+    with _upload(path) as file:
+        _require_plain(file.schema_arrow)
+        groups = map(file.metadata.row_group, range(file.metadata.num_row_groups))
+        chunks = [group.column(n) for group in groups for n in range(group.num_columns)]
+        texts = [column.path for column in file.schema if column.physical_type == "BYTE_ARRAY"]
+    weight = max(rows, sum(chunk.total_uncompressed_size for chunk in chunks) // ROW_BYTES)
+    if weight > most_rows or any("DELTA" in name for chunk in chunks for name in chunk.encodings):
+        return max(weight, most_rows + 1)  # the latter cannot be read as dictionaries
+    size_bytes = 0
+    with _upload(path, texts) as file:
+        for batch in file.iter_batches(columns=texts):
+            for name, column in zip(batch.column_names, batch.columns, strict=True):
+                if not pa.types.is_dictionary(column.type):
+                    continue  # decimals
+                lengths = pc.binary_length(column.dictionary).take(column.indices)
+                if (pc.max(lengths).as_py() or 0) > MAX_FILE_NAME_BYTES:
+                    raise BadInput(
+                        f"the upload's column {name!r} has a cell that is longer than "
+                        f"{MAX_FILE_NAME_BYTES:,} bytes"
+                    )
+                size_bytes += pc.sum(lengths).as_py() or 0
+    return max(weight, size_bytes // ROW_BYTES)
+
+
+def _require_plain(schema: pa.Schema) -> None:
+    if len(schema) > MAX_UPLOAD_COLUMNS:
+        raise BadInput(f"an upload may have {MAX_UPLOAD_COLUMNS} columns at most")
+    plain = pa.string(), pa.large_string(), pa.string_view(), pa.float64(), pa.null()
+    for field in schema:
+        kind = field.type.value_type if pa.types.is_dictionary(field.type) else field.type
+        if not (kind in plain or pa.types.is_integer(kind) or pa.types.is_decimal128(kind)):
+            raise BadInput(f"the upload's column {field.name!r} has {kind}, not text or numbers")
+
+
+def _checked(table: pa.Table) -> pa.Table:
+    """Arrow reads text without decoding it, and Polars trusts that it has."""
+    for name, column in zip(table.column_names, table.columns, strict=True):
+        try:
+            column.validate(full=True)
+        except pa.ArrowInvalid as error:
+            raise BadInput(f"the upload's column {name!r} is not valid UTF-8: {error}") from None
+    return table
+
+
 def read_upload(path: Path) -> pa.Table:
     with _upload(path) as file:
-        return file.read()
+        return _checked(file.read())
 
 
 def upload_parts(path: Path) -> Iterator[pa.Table]:
@@ -95,4 +162,4 @@ def upload_parts(path: Path) -> Iterator[pa.Table]:
         if not file.metadata.num_rows:
             yield file.read()
         for batch in file.iter_batches(UPLOAD_PART_ROWS):
-            yield pa.Table.from_batches([batch], file.schema_arrow)
+            yield _checked(pa.Table.from_batches([batch], file.schema_arrow))

@@ -4,7 +4,7 @@ import asyncio
 import logging
 import math
 import time
-from typing import NoReturn
+from typing import NoReturn, TypeVar
 from weakref import WeakKeyDictionary
 
 import aiohttp
@@ -21,6 +21,8 @@ from carousel.errors import CarouselError
 from carousel.net import fair_clock, http
 from carousel.protocol.alarms import Alarm
 from carousel.protocol.status import CoordinatorStatus, Sample, Status
+
+T = TypeVar("T")
 
 MAX_SAMPLES = 600
 POLL_S = 1
@@ -122,23 +124,25 @@ class Watch:
         )
         await asyncio.sleep(POLL_S)  # for the nodes to find this leader
         while True:
-            await self._count_buffer(leader)
-            sample = leader.engine_now().scheduler.sample()
-            sample.read_bytes += read_bytes
-            sample.mounts += mounts
-            self.history.append(sample)
+            with leader.alone("a sample for the charts"):
+                await self._count_buffer(leader)
+                sample = leader.engine_now().scheduler.sample()
+                sample.read_bytes += read_bytes
+                sample.mounts += mounts
+                self.history.append(sample)
             if len(self.history) > MAX_SAMPLES:
                 del self.history[1::2]
-            await asyncio.sleep(max(POLL_S, (sample.at - self.history[0].at) / MAX_SAMPLES))
+            span_s = self.history[-1].at - self.history[0].at if self.history else 0
+            await asyncio.sleep(max(POLL_S, span_s / MAX_SAMPLES))
 
     async def copy_history(self) -> NoReturn:
         """So that the charts outlive the leader."""
         while True:
             await asyncio.sleep(POLL_S)
             leaders = [row.name for row in self._others.values() if row.role == "leader"]
-            data = leaders and await self._get(self._site.coordinator(leaders[0]), "/v1/history")
-            if data:
-                self.history = msgspec.json.decode(data, type=list[Sample])
+            node = self._site.coordinator(leaders[0]) if leaders else None
+            if node and (history := await self._get(node, "/v1/history", list[Sample])) is not None:
+                self.history = history
                 await asyncio.sleep(HISTORY_COPY_S)
 
     async def _forecast(self, leader: Leader) -> None:
@@ -155,20 +159,18 @@ class Watch:
                 job.then(await asyncio.to_thread(job.work))
 
     async def _member(self, node: CoordinatorConfig) -> CoordinatorStatus:
-        data = await self._get(node, "/v1/member")
-        if data is None:
-            return CoordinatorStatus(name=node.name, role="unreachable", sequence=0)
-        return msgspec.json.decode(data, type=CoordinatorStatus)
+        found = await self._get(node, "/v1/member", CoordinatorStatus)
+        return found or CoordinatorStatus(name=node.name, role="unreachable", sequence=0)
 
-    async def _get(self, node: CoordinatorConfig, path: str) -> bytes | None:
+    async def _get(self, node: CoordinatorConfig, path: str, kind: type[T]) -> T | None:
         try:
             async with (
                 fair_clock.timeout(POLL_TIMEOUT_S),
                 self._session.get(self._site.url(node) + path) as reply,
             ):
                 await http.check(reply)
-                return await reply.read()
-        except (*http.UNREACHABLE, CarouselError):
+                return msgspec.json.decode(await reply.read(), type=kind)
+        except (*http.UNREACHABLE, CarouselError, msgspec.DecodeError, UnicodeDecodeError):
             return None
 
 

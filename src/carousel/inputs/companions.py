@@ -7,13 +7,17 @@ import numpy as np
 import polars as pl
 from numpy.typing import NDArray
 
+from carousel.errors import BadInput
 from carousel.inputs import matching
 from carousel.inputs.lookup import ABSENT, Index
+from carousel.inputs.source import shown
+from carousel.inputs.values import MAX_FILE_NAME_BYTES
 
 Ids = NDArray[np.int32]
 Offsets = NDArray[np.int64]
 
 PLACEHOLDER = re.compile(r"\{(input_dir|input_name|input_stem)\}")
+MAX_PARENTS = 50  # each nests an expression, and some hundreds overflow the stack
 _PARENT = r"(^|/)[^/]+/\.\./"
 
 
@@ -27,6 +31,11 @@ def of_each_file(entry: str) -> bool:
 
 
 def name(entry: str, own: pl.Expr) -> pl.Expr:
+    if len(entry) > MAX_FILE_NAME_BYTES or entry.count("../") > MAX_PARENTS:
+        raise BadInput(
+            f"shared: {shown(entry)} has over {MAX_FILE_NAME_BYTES:,} characters, or `../` over "
+            f"{MAX_PARENTS} times"
+        )
     last = own.str.extract(r"([^/]*)$")
     parts = {
         "input_dir": own.str.extract(r"^(.*)/").fill_null("."),

@@ -2,6 +2,7 @@
 
 import asyncio
 import errno
+import logging
 import socket
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Collection
@@ -14,9 +15,11 @@ from aiohttp.typedefs import Handler
 
 from carousel import errors, protocol
 from carousel.config import ROLES, Listener, Role, Site
-from carousel.errors import BadInput, CarouselError, Forbidden, TooFast, VersionMismatch
+from carousel.errors import BadInput, CarouselError, Forbidden, Internal, TooFast, VersionMismatch
 from carousel.net import accept_queue, acks, security
 from carousel.net.security import Access, Credential, Identity
+
+log = logging.getLogger(__name__)
 
 PROTOCOL_HEADER = "Carousel-Protocol"
 MAX_BODY_BYTES = 64 * 2**20  # for a body that is read whole; streams have limits of their own
@@ -99,7 +102,7 @@ def session(
 
 
 def encode_error(error: CarouselError) -> bytes:
-    return msgspec.json.encode(_ErrorBody(error.code, str(error)))
+    return msgspec.json.encode(_ErrorBody(error.code, str(error).encode(errors="replace").decode()))
 
 
 def decode_error(data: bytes | str) -> CarouselError:
@@ -187,14 +190,30 @@ def application(
             admit(request)
             return await handler(request)
         except CarouselError as error:
-            if request.writer.output_size and request.transport:
-                # Part of a good answer has gone out, so only a broken stream tells the truth.
-                request.transport.abort()
-            return error_response(error)
+            return _failed(request, error)
         except (web.HTTPNotFound, web.HTTPRequestEntityTooLarge) as refusal:
             return error_response(_from_status(refusal.status, f"{request.path}: {refusal.text}"))
+        except web.HTTPMethodNotAllowed as refusal:
+            allowed = refusal.headers["Allow"]
+            response = error_response(BadInput(f"{request.path} takes {allowed} only"))
+            response.set_status(refusal.status)
+            response.headers["Allow"] = allowed
+            return response
+        except (web.HTTPException, ConnectionError):
+            raise
+        except Exception as bug:
+            log.exception("a request failed", extra={"path": request.path})
+            cause = f"the server failed with {type(bug).__name__}: see its log"
+            return _failed(request, Internal(cause))
 
     return web.Application(middlewares=[guard], client_max_size=MAX_BODY_BYTES)
+
+
+def _failed(request: web.Request, error: CarouselError) -> web.Response:
+    if request.writer.output_size and request.transport:
+        # Part of a good answer has gone out, so only a broken stream tells the truth.
+        request.transport.abort()
+    return error_response(error)
 
 
 def cannot_listen(name: str, host: str, port: int, error: OSError) -> BadInput:

@@ -41,6 +41,7 @@ AlarmKind = Literal[
     "tape_down",
     "tape_trouble",
     "release_lag",
+    "leader_work_failing",
 ]
 AlarmKey = tuple[AlarmKind, str]
 

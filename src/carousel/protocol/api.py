@@ -11,6 +11,7 @@ from carousel.protocol.storage import OutputKey
 
 MAX_UPLOAD_BYTES = 8 * 2**30
 MAX_ROWS = 100_000_000  # in one upload
+UPLOAD_GONE = "this leader has no such upload: upload the table again"
 
 FailureKind = Literal["input", "cause", "host", "cartridge"]  # input: it could not be read
 # left: the tasks with no valid output. superseded: a row for each such output, and not each task.

@@ -42,6 +42,15 @@ def _numbers(column: pa.ChunkedArray) -> NDArray[Any]:
     return numbers
 
 
+def _decoded(texts: pa.Array) -> list[str]:
+    """A stored table may have names that are not UTF-8."""
+    try:
+        return list(texts.to_pylist())
+    except UnicodeDecodeError:
+        raw = texts.cast(pa.large_binary()).to_pylist()
+        return [name.decode(errors="backslashreplace") for name in raw]
+
+
 class Texts:
     """Names by row, read in place. Arrow's own `take` would first join the chunks into a copy."""
 
@@ -61,19 +70,18 @@ class Texts:
 
     def __getitem__(self, row: int) -> str:
         chunk = bisect_right(self._firsts, row) - 1
-        name: str = self._chunks[chunk][row - self._firsts[chunk]].as_py()
-        return name
+        return _decoded(self._chunks[chunk].slice(row - self._firsts[chunk], 1))[0]
 
     def take(self, rows: list[int]) -> list[str]:
         """Five times quicker than one at a time, since the waits for memory overlap."""
         wanted = np.array(rows, np.int64)
         if len(self._chunks) == 1:
-            return list(self._chunks[0].take(wanted).to_pylist())
+            return _decoded(self._chunks[0].take(wanted))
         names = np.empty(len(rows), object)
         chunks = np.searchsorted(self._firsts, wanted, "right") - 1
         for chunk in np.unique(chunks).tolist():
             its = chunks == chunk
-            names[its] = self._chunks[chunk].take(wanted[its] - self._firsts[chunk]).to_pylist()
+            names[its] = _decoded(self._chunks[chunk].take(wanted[its] - self._firsts[chunk]))
         return list(names)
 
 

@@ -90,6 +90,7 @@ def last_end_s(model: Lengths, known: list[Tasks], sizes: Floats, others: Starts
         return last_s
     size = np.concatenate([*(tasks.size for tasks in known), sizes])
     longest_s = float(model.mean_s(size).max()) * math.exp(4 * model.spread)
+    longest_s = max(longest_s, 1e-9)  # an estimate may be too short to divide
     after_s = np.geomspace(longest_s / 1_000, MAX_ATTEMPTS * longest_s, TIMES_TRIED)[:, None]
     over = np.zeros(TIMES_TRIED)
     for tasks in known:

@@ -145,7 +145,7 @@ class _Replay:
             sweep_s=drive_s * self._survey.dilution[column],
             unread_share=min(unread_s / slot_s, 1) if slot_s > 0 else 1,
             slot_s=slot_s,
-            buffer_s=slot_s * work.task_bytes / self._scene.room_bytes,
+            buffer_s=slot_s * work.task_bytes / max(self._scene.room_bytes, 1),
             run_s=run_s,
             slots=slots,
             usual_slots=slots,

@@ -86,7 +86,7 @@ def _best(
         if found:
             peak_bytes, turn, spare_bytes = min(found, key=lambda order: order[0])
             if peak_bytes <= SMALL_SHARE * total_bytes:
-                spare_bytes -= peak_bytes // max(total_bytes // max(splits[0]) - 1, 1)
+                spare_bytes -= peak_bytes // max(total_bytes // max(*splits[0], 1) - 1, 1)
             due = np.full(len(demand.size), -1, np.int32)
             due[joins.files[joins.wanted]] = joins.earliest(turn)[joins.wanted]
             order, on_disk = np.argsort(turn), joins.files[joins.maybe_on_disk]

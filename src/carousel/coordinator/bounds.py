@@ -1,0 +1,41 @@
+"""Limits on the bodies of requests, checked before anything works on them.
+
+They are not on the types, since those are stored too, and what was once accepted must still open.
+"""
+
+from msgspec.structs import asdict, replace
+
+from carousel.core.steps.patterns import has_wildcard
+from carousel.errors import BadInput
+from carousel.inputs.matching import MAX_WILDCARD_PATTERNS
+from carousel.inputs.values import MAX_FILE_NAME_BYTES
+from carousel.protocol import commands as c
+from carousel.protocol.api import MAX_ROWS, Submission
+from carousel.protocol.people import MAX_REASON_CHARACTERS
+from carousel.protocol.sizes import require_small
+
+
+def check_submission(submission: Submission) -> None:
+    reading = submission.spec.outputs_of
+    for sample in submission.sample, reading and reading.sample:
+        if sample and sample > MAX_ROWS:
+            raise BadInput(f"a sample may have {MAX_ROWS:,} tasks at most")
+    require_small(submission.spec, "a campaign's settings")
+    if reading:
+        if any(len(name) > MAX_FILE_NAME_BYTES for name in (*reading.files, *reading.shared)):
+            raise BadInput(f"a name or pattern may have {MAX_FILE_NAME_BYTES:,} characters at most")
+        if (wild := sum(map(has_wildcard, reading.files))) > MAX_WILDCARD_PATTERNS:
+            raise BadInput(
+                f"`files` has {wild:,} patterns with wildcards, but the limit is "
+                f"{MAX_WILDCARD_PATTERNS}. Whole names do not count"
+            )
+
+
+def check_command(command: c.AnyCommand) -> None:
+    for key, value in asdict(command).items():
+        most = MAX_REASON_CHARACTERS if key == "reason" else MAX_FILE_NAME_BYTES
+        if isinstance(value, str) and len(value) > most:
+            raise BadInput(f"`{key}` may have {most:,} characters at most")
+    if isinstance(command, c.ChangeTasks | c.Redo):  # their names of tasks are not stored
+        command = replace(command, tasks=None)
+    require_small(command, "a command's settings")
