@@ -12,7 +12,7 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from carousel.protocol.base import Row
-from carousel.protocol.commands import CampaignSpec, Destination, PersonRole, SetHook
+from carousel.protocol.commands import CampaignSpec, Destination, PersonRole, Redo, SetHook
 from carousel.protocol.people import Notice
 from carousel.protocol.worker import Exceeded, Result
 
@@ -58,6 +58,7 @@ class Cause(IntEnum):
     OTHER = 0
     OWNER = 1
     LATER_SWEEP = 2
+    DISSOLVED = 3  # ABANDONED for good: a step's tasks whose outputs form new ones
 
 
 class TaskFlag(IntFlag):
@@ -66,6 +67,8 @@ class TaskFlag(IntFlag):
     DROPPED = 4  # no longer kept on the storage nodes: delivered, or else DELETED
     DELETED = 8  # by its owner
     HANDED_ON = 16  # never committed by a cancelled redo, and taken over by a later one
+    DISSOLVED = 32  # by the Cause of that name
+    KEPT = 64  # it was owed to a destination that was removed, so it is no intermediate
 
 
 def pack(ids: ArrayLike) -> bytes:
@@ -175,6 +178,8 @@ class StepRedone(Record):
     name: str
     revision: int | None
     tasks: int
+    digest: bytes = b""  # of which tasks it named
+    command: list[str] | None = None  # that they were to run
 
 
 class Reconfigured(Record):
@@ -218,6 +223,7 @@ class RevisionWithdrawn(Record):
     campaign: int
     revision: int
     floor: int
+    redo: Redo | None = None  # which any leader can finish
 
 
 class TasksChanged(Record):
