@@ -262,10 +262,11 @@ class AsyncClient:
             if isinstance(campaign, Path):
                 raise submission.locate(campaign, refusal) from None
             raise
-        unknown = None
         if unknown_to and submitted.unknown_upload:
-            unknown = await self._table(f"/v1/uploads/{submitted.unknown_upload}")
-        submission.conclude(submitted, unknown, _as_path(unknown_to))
+            listing = self._table(f"/v1/uploads/{submitted.unknown_upload}")
+            submitted.outcome.message += await submission.save_unknown(listing, Path(unknown_to))
+        if not submitted.accepted:
+            raise BadInput(submitted.outcome.message)
         return answers.Acceptance(name=spec.name, submitted=submitted)
 
     async def plan(

@@ -1,16 +1,15 @@
 """The client's own part in submitting a campaign."""
 
 import itertools
-from collections.abc import Collection
+from collections.abc import Awaitable, Collection
 from pathlib import Path
 
 import msgspec
 import pyarrow as pa
 
 from carousel import files
-from carousel.errors import BadInput, CarouselError, Conflict
+from carousel.errors import CarouselError, Conflict
 from carousel.inputs.document import Document
-from carousel.protocol.api import Submitted
 from carousel.protocol.commands import CampaignSpec
 
 SAMPLE_PRIORITY = 1_000
@@ -41,12 +40,16 @@ def locate(campaign: Path, refusal: CarouselError) -> CarouselError:
     return type(refusal)(f"{Document(campaign).place((key,))}: {refusal}")
 
 
-def conclude(submitted: Submitted, unknown: pa.Table | None, unknown_to: Path | None) -> None:
-    """Write the unknown inputs down, and raise if the campaign was refused."""
-    if unknown is not None and unknown_to is not None:
-        with files.replacing(unknown_to) as file:
+async def save_unknown(listing: Awaitable[pa.Table], path: Path) -> str:
+    """Write the unknown inputs down, and say so. The campaign may have been accepted by now, so a
+    failure here is only news.
+    """
+    try:
+        unknown = await listing
+        with files.replacing(path) as file:
             for names in unknown["name"].chunks:
                 file.writelines(f"{name}\n".encode() for name in names.to_pylist())
-        submitted.outcome.message += f". The unknown inputs are listed in {unknown_to}"
-    if not submitted.accepted:
-        raise BadInput(submitted.outcome.message)
+    except (CarouselError, OSError) as error:
+        cause = error.strerror if isinstance(error, OSError) else "the leader no longer has them"
+        return f". The unknown inputs could not be listed in {path} ({cause}): submit it again"
+    return f". The unknown inputs are listed in {path}"
