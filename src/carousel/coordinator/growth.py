@@ -39,6 +39,7 @@ class _Look:
 
     version: int = -1  # of the inventory
     rests_until: float = 0
+    refused_in: object = None  # the room that there was, if its new files did not fit
     left_out: str = ""  # which matching files it could not take in, and why
 
 
@@ -76,7 +77,9 @@ class Growth:
         leading = self._leading
         campaign = leading.catalog.campaign(command.campaign)
         async with leading.inventory_lock:
-            news = await self._look(campaign) if is_open(campaign) and not command.dry_run else ""
+            news = ""
+            if is_open(campaign) and not command.dry_run:
+                news = await self._look(campaign, whole=not command.leave_out)
             left_out = self._looks.get(campaign.id, _Look()).left_out if is_open(campaign) else ""
             if left_out and not command.leave_out:
                 raise Conflict(f"{left_out}. Mend that, or close it with --leave-out")
@@ -84,16 +87,22 @@ class Growth:
         outcome.message = "; ".join(filter(None, [news, outcome.message, left_out]))
         return outcome
 
-    async def _look(self, campaign: Campaign) -> str:
+    async def _look(self, campaign: Campaign, whole: bool = False) -> str:
+        """With `whole`, it takes in nothing if it must leave some files out."""
         leading, look = self._leading, self._looks.setdefault(campaign.id, _Look())
         async with self._lock:
-            version, news = len(leading.catalog.site.inventory), ""
-            if look.version == version:
+            version, room, news = len(leading.catalog.site.inventory), self._room(), ""
+            stands = look.refused_in is None or (look.refused_in == room and not whole)
+            if look.version == version and stands:
                 return news
             leading.engine.context.clear_alarm("files_not_taken_in", campaign.name)
             try:
-                news, look.left_out = await self._extend(campaign)
+                news, look.left_out = await self._extend(campaign, whole)
+                look.refused_in = None
+                if whole and look.left_out:
+                    return news
             except (BadInput, TooLarge) as refusal:
+                look.refused_in = room
                 look.left_out = f"{campaign.name} cannot take in its new files: {refusal}"
                 self._alarm(campaign, look.left_out)
             look.version, rest_s = version, REST_S_PER_TASK * campaign.tasks.count
@@ -101,14 +110,20 @@ class Growth:
                 look.rests_until = leading.leader.now() + rest_s
             return news
 
-    async def _extend(self, campaign: Campaign) -> tuple[str, str]:
+    def _room(self) -> object:
+        """A refusal is worth another review once this has changed."""
+        site = self._leading.catalog.site
+        nodes = [(node.most_bytes, node.standing, node.draining) for node in site.nodes]
+        return site.buffer_limit_bytes, nodes
+
+    async def _extend(self, campaign: Campaign, whole: bool) -> tuple[str, str]:
         leading, patterns = self._leading, campaign.facts.declared.patterns
         source = leading.blobs.path(campaign.facts.waiting_blob or campaign.blob)
         with leading.scratch() as path:
             work = leading.inventory_paths(), patterns, source, path
             awaited = await leading.offload.run_large(len(leading.catalog.files), _append, *work)
             left_out = f"{campaign.name} has files that wait for a shared input: {awaited}"
-            if not path.exists():
+            if not path.exists() or (whole and awaited):
                 return "", left_out * bool(awaited)
             blob, tasks = await leading.publish(path, tables.MappedTasks)
         outcome = await leading.leader.ask(leading.engine.extend, campaign, blob, tasks)
