@@ -6,6 +6,7 @@ import typer
 
 from carousel.cli import common
 from carousel.cli.common import DEFAULT_CLUSTER, ClusterOption, DryRunOption, JsonOption
+from carousel.cli.dashes import TakesCommand
 from carousel.cli.sending import send
 from carousel.protocol import commands
 from carousel.protocol.commands import HookEvent
@@ -74,7 +75,7 @@ def notify_list(cluster: ClusterOption = DEFAULT_CLUSTER, as_json: JsonOption = 
 
 def register(app: typer.Typer) -> None:
     notify = typer.Typer(no_args_is_help=True, help="Be told of alarms and of campaigns' ends.")
-    notify.command("add")(notify_add)
+    notify.command("add", cls=TakesCommand)(notify_add)
     notify.command("list")(notify_list)
     notify.command("remove")(notify_remove)
     notify.command("test")(notify_test)

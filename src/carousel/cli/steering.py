@@ -17,6 +17,7 @@ from carousel.cli.common import (
     UndoOption,
     YesOption,
 )
+from carousel.cli.dashes import TakesCommand
 from carousel.cli.sending import send
 from carousel.errors import BadInput
 from carousel.protocol import commands
@@ -275,4 +276,5 @@ def register(app: typer.Typer) -> None:
     for task_verb, text in TASK_VERBS.items():
         app.command(task_verb, help=text, rich_help_panel=common.STEER)(_task_verb(task_verb))
     for command in (close, amend, redo, limit, hold, drain):
-        app.command(rich_help_panel=common.STEER)(command)
+        kind = TakesCommand if command in (amend, redo) else None
+        app.command(cls=kind, rich_help_panel=common.STEER)(command)
