@@ -5,7 +5,7 @@ import fcntl
 import os
 import secrets
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import BinaryIO
 
@@ -67,7 +67,8 @@ def replacing(path: Path, mode: int = 0o666) -> Iterator[BinaryIO]:
             yield file
         move(draft, path)
     finally:
-        draft.unlink(missing_ok=True)
+        with suppress(OSError):  # it has moved, or the disk's first error tells more
+            draft.unlink()
 
 
 def write_atomic(path: Path, data: bytes, mode: int = 0o666) -> None:

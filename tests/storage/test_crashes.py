@@ -60,7 +60,8 @@ async def test_what_was_acknowledged_survives_and_the_books_match_the_disk(tmp_p
         assert (await rig.barrier()).buffer_bytes == on_disk <= SHARE_BYTES
         for number in listed:
             assert await rig.worker.fetch(input_of(number, content(number))) == content(number)
-        assert not (await rig.ask(lambda token: m.CheckOutputs(token, stored, deep=True))).missing
+        keys = [m.OutputKey(0, number, number) for number in stored]
+        assert not (await rig.ask(lambda token: m.CheckOutputs(token, keys, deep=True))).missing
         staged.update(listed)
 
     async with rig_of(make_site(tmp_path / "cluster", storage=2)) as rig:

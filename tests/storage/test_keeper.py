@@ -32,7 +32,7 @@ from tests.support.sites import make_site, running, until
 TASKS = 40
 WORKER = 0  # a peer that no hub hands out
 GRACE_S = 60
-DURATIONS = Durations(storage_grace_s=GRACE_S)
+DURATIONS = Durations(storage_grace_s=GRACE_S, repair_order_s=10**5)  # the clock here is fast
 TICK_S = 0.2  # of the core's time, for each turn of the shell
 
 
@@ -125,6 +125,16 @@ class Cluster(Nodes):
         nodes = self.catalog.site.nodes
         return sorted(nodes[node].name for node in self.campaign.holders[task] if node >= 0)
 
+    def key(self, task: int) -> m.OutputKey:
+        return m.OutputKey(0, task, int(self.campaign.attempt[task]))
+
+    async def drained(self, *names: str) -> None:
+        await until(
+            lambda: not any(self.outputs.holds_outputs(self.live(n).facts.id) for n in names)
+        )
+        committed = np.flatnonzero(self.campaign.state == r.TaskState.COMMITTED)
+        assert not {name for task in committed for name in self.holders(task)} & set(names)
+
     async def settled(self) -> None:
         """Until every node has been checked and listed."""
         await until(lambda: not self.outputs._reconciler._passes)
@@ -134,7 +144,7 @@ class Cluster(Nodes):
         await self.settled()
         await until(lambda: not self.outputs.degraded(0) and not self.outputs.lost(0))
         for task in tasks:
-            key = m.OutputKey(0, task, int(self.campaign.attempt[task]))
+            key = self.key(task)
             assert len(set(self.holders(task))) == 2
             for name in self.holders(task):
                 chunks = [chunk async for chunk in self.operator.read_output(key, name)]
@@ -326,20 +336,20 @@ async def test_a_corrupt_copy_is_replaced(cluster):
         spoil_output(cluster.site, "s2", int(cluster.campaign.attempt[task]))
     moves = []
     cluster.context.observers.append(lambda record, _: moves.extend(r.unpack(record.tasks)))
-    attempts = cluster.campaign.attempt[:12].tolist()
-    cluster.hub.send(cluster.live("s2").peer, m.CheckOutputs(-1, attempts, deep=True))
+    keys = [cluster.key(task) for task in range(12)]
+    cluster.hub.send(cluster.live("s2").peer, m.CheckOutputs(-1, keys, deep=True))
     await until(lambda: sorted(moves) == [3, 3, 10, 10])  # each struck out, and then replaced
     await cluster.healthy(range(12))
 
 
-async def test_a_drain_moves_every_output_and_empties_the_node(cluster):
+async def test_a_drain_moves_every_output_and_removes_none(cluster):
     await cluster.commit(range(TASKS))
     cluster.command(ChangeNode(node="s1", verb="drain"))
     cluster.command(ChangeNode(node="s2", verb="drain"))
     assert cluster.outputs.holds_outputs(cluster.live("s1").facts.id)
-    await until(lambda: not cluster.on_disk("s1") and not cluster.on_disk("s2"))
+    await cluster.drained("s1", "s2")
     await cluster.healthy(range(TASKS))
-    assert not cluster.outputs.holds_outputs(cluster.live("s1").facts.id)
+    assert all(cluster.on_disk(name) == list(range(TASKS)) for name in cluster.names)
 
 
 async def test_a_drain_keeps_the_last_copy_until_another_is_proved(cluster):
@@ -347,7 +357,7 @@ async def test_a_drain_keeps_the_last_copy_until_another_is_proved(cluster):
     for task in range(11):
         spoil_output(cluster.site, "s2", int(cluster.campaign.attempt[task]))
     cluster.command(ChangeNode(node="s1", verb="drain"))
-    await until(lambda: not cluster.on_disk("s1"))
+    await cluster.drained("s1")
     await cluster.healthy(range(11))
 
 
@@ -369,7 +379,8 @@ async def test_a_draining_node_keeps_its_spares_while_their_holders_are_in_doubt
 
     await until(listed)
     await cluster.start("s2", "s3", "s4")
-    await until(lambda: not cluster.on_disk("s1"))
+    await cluster.healthy(range(5))
+    await cluster.drained("s1")
     await cluster.healthy(range(5))
 
 
@@ -382,7 +393,7 @@ async def test_a_drain_with_nowhere_to_go_removes_nothing_and_says_so(cluster):
     assert "5 outputs wait" in cluster.outputs.alarms()[0].text
     assert cluster.on_disk("s1") == list(range(5))
     await cluster.start("s3")
-    await until(lambda: not cluster.on_disk("s1"))
+    await cluster.drained("s1")
     await cluster.healthy(range(5))
 
 

@@ -8,11 +8,11 @@ import threading
 import msgspec
 import pytest
 
-from carousel.errors import Conflict, Corrupt, Forbidden, NotFound, TooLarge, Unavailable
+from carousel.errors import Conflict, Corrupt, Forbidden, NotFound, TooLarge
 from carousel.protocol import storage as m
 from carousel.protocol.storage import OutputKey
 from carousel.protocol.worker import Input, OutputPart
-from carousel.storage import channel, node, outputs, pipe
+from carousel.storage import channel, outputs, pipe, scrub
 from carousel.storage.output_index import ROW_BYTES, Layout, OutputIndex
 from carousel.storage.wire import SMALL_BYTES
 from carousel.streams import CHUNK_BYTES
@@ -38,6 +38,10 @@ async def read(rig, name: str, key: OutputKey = KEY) -> bytes:
 
 def holders(stored) -> list[str]:
     return sorted(receipt.node for receipt in stored.receipts)
+
+
+def lost(rig) -> set[int]:
+    return {key.attempt for report in rig.leader.of(m.OutputsLost) for key in report.keys}
 
 
 def layout(rig, name: str = "s1") -> Layout:
@@ -77,7 +81,7 @@ async def test_several_files_come_back_as_they_went_in(rig, tmp_path, data):
     with pytest.raises(Corrupt):
         await rig.operator.save_output(KEY, ["s1"], stored.sha256, files)
     assert not [path for path in (tmp_path / "back").rglob("*") if path.is_file()]
-    assert await until(lambda: rig.leader.of(m.OutputsLost)) == [m.OutputsLost([KEY])]
+    assert await until(lambda: lost(rig)) == {KEY.attempt}
 
     await rig.operator.save_output(KEY, ["s1", "s3", "s2"], stored.sha256, files)
     assert [path.read_bytes() for path, _ in files] == list(contents.values())
@@ -180,7 +184,7 @@ async def test_a_full_area_keeps_a_reserve_and_never_passes_its_limit(tmp_path):
 @both_sizes
 async def test_collection_needs_the_whole_key(rig, data):
     await rig.worker.store(KEY, "out", data)
-    check = lambda token: m.CheckOutputs(token, [KEY.attempt], deep=True)  # noqa: E731
+    check = lambda token: m.CheckOutputs(token, [KEY], deep=True)  # noqa: E731
     rig.send(m.CollectOutputs([OutputKey(1, 5, 7), OutputKey(0, 6, 7)]))
     assert (await rig.ask(check)).missing == []
     rig.send(m.CollectOutputs([KEY]))
@@ -197,7 +201,7 @@ async def test_a_node_copies_from_another_and_says_what_it_could_not(rig, data):
     answer = await rig.ask(lambda token: m.CopyOutputs([KEY, bad, unknown], "s1", token), "s3")
     assert answer.stored == [KEY] and unknown in answer.absent
     assert await rig.listing("s3") == [KEY.attempt] and await read(rig, "s3") == data
-    assert await until(lambda: rig.leader.of(m.OutputsLost)) == [m.OutputsLost([bad])]
+    assert await until(lambda: lost(rig)) == {bad.attempt}
 
     await rig.stop("s2")
     answer = await rig.ask(lambda token: m.CopyOutputs([KEY, bad], "s2", token), "s3")
@@ -212,10 +216,11 @@ async def test_the_scrub_finds_rot_and_missing_files(rig, monkeypatch):
     spoil_output(rig.site, "s1", 1)
     spoil_output(rig.site, "s1", 2)
     layout(rig).file(3).unlink()
-    monkeypatch.setattr(outputs, "SCRUB_REST_S", 0.2)
+    monkeypatch.setattr(scrub, "SCRUB_REST_S", 0.2)
     await rig.start("s1")
-    await until(lambda: len(rig.leader.of(m.OutputsLost)) == 3)
-    assert await rig.listing("s1") == [0, 4]
+    await until(lambda: lost(rig) == {1, 2, 3})
+    keys = [OutputKey(0, n, n) for n in range(len(contents))]
+    assert (await rig.ask(lambda token: m.CheckOutputs(token, keys))).missing == [1, 2, 3]
 
 
 async def test_a_crash_on_either_side_of_a_large_outputs_row_is_settled_at_the_start(rig):
@@ -228,15 +233,6 @@ async def test_a_crash_on_either_side_of_a_large_outputs_row_is_settled_at_the_s
     await rig.start("s1")
     assert await read(rig, "s1") == LARGE
     assert await rig.listing("s1") == [KEY.attempt] and not any(pending.iterdir())
-
-
-async def test_a_second_damaged_database_stops_the_node_and_is_left_as_it_is(rig):
-    await rig.stop("s1")
-    (rig.site.data("s1") / "outputs.damaged").mkdir()
-    layout(rig).database.write_bytes(LARGE)
-    with pytest.raises(Unavailable, match="check the disk"):
-        await node.run(rig.site, "s1", rig.site.data("s1"))
-    assert layout(rig).database.read_bytes() == LARGE
 
 
 async def test_a_node_whose_disk_hangs_is_passed_over_though_it_still_answers(rig, monkeypatch):
@@ -300,11 +296,12 @@ async def test_each_file_of_an_output_is_an_input_from_any_good_copy(rig, tmp_pa
         await rig.worker.fetch_to(source, tmp_path / "got")
         assert (tmp_path / "got").read_bytes() == contents[file.name]
         offset += file.size
-    assert await rig.listing(nodes[0]) == []
+    check = lambda token: m.CheckOutputs(token, [KEY])  # noqa: E731
+    assert (await rig.ask(check, nodes[0])).missing == [KEY.attempt]
     part.sha256 = bytes(32)
     with pytest.raises(Corrupt):
         await rig.worker.fetch(source)
-    assert await rig.listing(nodes[1]) == [KEY.attempt]
+    assert (await rig.ask(check, nodes[1])).missing == []
     part.output_sha256 = bytes(32)
     with pytest.raises(NotFound):
         await rig.worker.fetch(source)

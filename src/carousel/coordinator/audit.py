@@ -9,7 +9,7 @@ from carousel.coordinator import node_requests
 from carousel.coordinator.context import LeaderContext
 from carousel.core.interface import Peer
 from carousel.core.outputs import verdicts
-from carousel.core.outputs.needs import among, attempts_of, held_by, kept, keys_of
+from carousel.core.outputs.needs import among, held_by, kept, keys_in, keys_of
 from carousel.core.outputs.reconcile import PAGE_OUTPUTS
 from carousel.core.peers.node import LiveNode
 from carousel.errors import Unavailable
@@ -18,9 +18,11 @@ from carousel.protocol.api import Audit
 
 ANSWER_S = 60
 SECOND_LOOK_S = 1.0  # a copy that is on its way out has this long to go
-# Past either, outputs are only looked for. The nodes' own scrubs read them through.
+# Past either, a node's outputs are only looked for. Its own scrub reads them through.
 DEEP_LIMIT_BYTES = 4 << 30
 DEEP_LIMIT_OUTPUTS = 1_000_000
+ROW_BYTES = 64  # a node counts this beside each output
+SLOWEST_BYTES_PER_S = 10e6
 EXAMPLES = 3
 
 
@@ -29,12 +31,15 @@ async def audit(leading: LeaderContext) -> Audit:
     context, campaigns = leading.engine.context, leading.catalog.campaigns
     found = Audit(problems=[], notes=[], staged_files=0, buffer_bytes=0, outputs=0)
     found.outputs = sum(int(kept(c, slice(None)).sum()) for c in campaigns)
-    total_bytes = sum(c.facts.output_bytes for c in campaigns)
-    deep = total_bytes <= DEEP_LIMIT_BYTES and found.outputs <= DEEP_LIMIT_OUTPUTS
-    if not deep:
-        found.notes.append("there are too many outputs to read through, so each was looked for")
     present = [node for node in context.nodes if node.facts.standing != "destroyed"]
-    peers = await asyncio.gather(*(_node(leading, node, deep, found) for node in present))
+    most_bytes = DEEP_LIMIT_BYTES + ROW_BYTES * found.outputs
+    deep = [n.output_bytes <= most_bytes and found.outputs <= DEEP_LIMIT_OUTPUTS for n in present]
+    if not all(deep):
+        names = ", ".join(n.facts.name for n, read in zip(present, deep, strict=True) if not read)
+        found.notes.append(
+            f"there are too many outputs to read through, so each was looked for on {names}"
+        )
+    peers = await asyncio.gather(*map(partial(_node, leading, found), present, deep))
     unseen = {
         n.facts.id for n, peer in zip(present, peers, strict=True) if peer != n.presence.last_peer
     }
@@ -54,7 +59,7 @@ async def audit(leading: LeaderContext) -> Audit:
     return found
 
 
-async def _node(leading: LeaderContext, node: LiveNode, deep: bool, found: Audit) -> Peer | None:
+async def _node(leading: LeaderContext, found: Audit, node: LiveNode, deep: bool) -> Peer | None:
     """The connection over which it began, unless it could not be finished."""
     peer = node.peer
     try:
@@ -62,7 +67,10 @@ async def _node(leading: LeaderContext, node: LiveNode, deep: bool, found: Audit
         await _missing_outputs(leading, node, deep, found)
         await _extra_outputs(leading, node, found)
     except Unavailable as error:
-        found.notes.append(f"{node.facts.name} was not audited: {error}")
+        # What an absent node holds counts as degraded, and nothing else would tell of this one.
+        mute = peer is not None and peer == node.peer and node.up
+        lines = found.problems if mute else found.notes
+        lines.append(f"{node.facts.name} was not audited: {error}")
         return None
     return peer
 
@@ -106,16 +114,15 @@ async def _missing_outputs(
     leading: LeaderContext, node: LiveNode, deep: bool, found: Audit
 ) -> None:
     missing: Counter[str] = Counter()
+    timeout_s = ANSWER_S + deep * node.output_bytes / SLOWEST_BYTES_PER_S
     for bundle in held_by(leading.catalog, node.facts.id, PAGE_OUTPUTS):
         if not bundle:
             await asyncio.sleep(0)
             continue
-        question = partial(m.CheckOutputs, attempts=attempts_of(bundle), deep=deep)
-        answer = await node_requests.ask(leading, node, question, m.OutputsChecked, ANSWER_S)
+        question = partial(m.CheckOutputs, keys=keys_in(bundle), deep=deep)
+        answer = await node_requests.ask(leading, node, question, m.OutputsChecked, timeout_s)
         for campaign, absent in among(bundle, answer.missing):
             tasks = absent[kept(campaign, absent)]
-            if node.facts.draining:  # it may have handed them over since the question
-                tasks = tasks[(campaign.holders[tasks] == node.facts.id).any(axis=1)]
             if len(tasks):
                 missing[campaign.name] += len(tasks)
                 leading.leader.feed(_strike, leading, node, keys_of(campaign, tasks))

@@ -45,6 +45,7 @@ class Durations:
 
     # Outputs.
     repair_retry_s: float = 3
+    repair_order_s: float = 300  # other repairs wait for an order, beside the time for its bytes
     garbage_check_s: float = 60  # at least, between two looks for garbage on full nodes
     spare_check_s: float = 3_600  # from a campaign's latest drop until its spares are looked for
     routine_check_s: float = 600_000  # between two checks of every output: about a week

@@ -53,6 +53,7 @@ SPEAKERS: dict[type[Message], tuple[Role, tuple[type[Message], ...]]] = {
             storage.OutputsChecked,
             storage.OutputsCopied,
             storage.OutputsDelivered,
+            storage.OutputsFound,
             storage.OutputsLost,
             storage.OutputSpace,
             storage.Removed,

@@ -168,11 +168,11 @@ class OutputListing(Message):
 
 
 class CheckOutputs(Message):
-    """Ask which of these attempts' outputs the node lacks."""
+    """Ask which of these outputs the node lacks. The answer has their attempts."""
 
     token: int
-    attempts: list[int]
-    deep: bool = False  # read each one through; a bad one is removed, and counts as lacking
+    keys: list[OutputKey]
+    deep: bool = False  # read each one through; a bad one is reported, and counts as lacking
 
 
 class OutputsChecked(Message):
@@ -205,7 +205,16 @@ class OutputsCopied(Message):
 
 
 class OutputsLost(Message):
-    """These were found corrupt or missing, and are no longer served."""
+    """These were found corrupt, missing or unreadable. The node keeps what it has of them, and
+    says so again now and then, until they are collected or stored anew.
+    """
+
+    keys: list[OutputKey]
+    unreadable: list[int] = []  # the attempts among them whose read errors may yet pass
+
+
+class OutputsFound(Message):
+    """These were reported lost, and have now been read through without fault."""
 
     keys: list[OutputKey]
 

@@ -138,7 +138,7 @@ class StorageNode(Node):
             campaigns, tasks = [key.campaign for key in keys], [key.task for key in keys]
             self.send(OutputListing(message.token, campaigns, tasks, attempts))
         elif isinstance(message, CheckOutputs):
-            missing = [attempt for attempt in message.attempts if attempt not in self.outputs]
+            missing = [key.attempt for key in message.keys if key.attempt not in self.outputs]
             self.send(OutputsChecked(message.token, missing))
         elif isinstance(message, CollectOutputs):
             for key in message.keys:

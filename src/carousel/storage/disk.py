@@ -11,6 +11,11 @@ def failure(error: OSError) -> CarouselError:
     return Unavailable(f"the storage node could not complete the transfer: {error}")
 
 
+def is_shortage(error: OSError) -> bool:
+    """Is it about the process, and not about the file?"""
+    return error.errno in (errno.EMFILE, errno.ENFILE, errno.ENOMEM)
+
+
 def is_damage(error: OSError) -> bool:
     """Is the file itself lost? Running out of descriptors, say, is no reason to remove it."""
     return error.errno in (errno.ENOENT, errno.EIO, errno.EBADMSG, errno.EUCLEAN)

@@ -10,22 +10,24 @@ from functools import partial
 from pathlib import Path
 from typing import Any
 
-from carousel import files, streams
+from carousel import files, streams, waits
+from carousel.backoff import Backoff
 from carousel.config import Site
 from carousel.consensus import witness
-from carousel.errors import CarouselError, Corrupt, NotFound, Unavailable
+from carousel.errors import CarouselError, Conflict, Corrupt, NotFound, Unavailable
 from carousel.eventlog import EventLog
 from carousel.net import http
 from carousel.net.link import LeaderLink
 from carousel.protocol import storage as m
 from carousel.protocol.base import Message
-from carousel.storage import port_demux, probe, server
+from carousel.storage import port_demux, probe, salvage, scrub, server
 from carousel.storage.buffer import Buffer
 from carousel.storage.client import StorageClient
 from carousel.storage.export import Exporter
-from carousel.storage.outputs import Damaged, Outputs
+from carousel.storage.output_index import Layout
+from carousel.storage.outputs import UNREADABLE_S, Damaged, Outputs
 from carousel.storage.readers import Readers
-from carousel.storage.wire import SMALL_BYTES
+from carousel.storage.wire import SMALL_BYTES, Reply
 
 log = logging.getLogger(__name__)
 
@@ -36,31 +38,44 @@ LAST_WORDS_S = 1.0
 LARGE_COPIES_AT_ONCE = 4
 RETRY_S = 1.0
 SILENCE_POLL_S = 0.05
+SLOW_FAILURE_S = 3.0  # a copy that takes so long to fail ends its order
+EXAMINE = Backoff(0.1, 30)
+RELAPSE_S, MAX_RELAPSES = (
+    60.0,
+    8,
+)  # one that keeps failing in use is damaged, whatever its check says
 
 
 async def run(site: Site, name: str, data: Path, journal: Path | None = None) -> None:
     """Until cancelled. Then transfers under way finish, and the leader hears of them."""
-    site.storage(name)
-    with files.locked(data):
-        files.check_format(data, "storage", FORMAT, f"{site.cluster.id}/{name}")
-        while True:
+    config, layout = site.storage(name), Layout(data / "outputs")
+    relapses = 0
+    while True:
+        with files.locked(data):
+            files.check_format(data, "storage", FORMAT, f"{site.cluster.id}/{name}")
+            await waits.in_thread(partial(salvage.salvage, layout, config.output_bytes))
+            began = time.monotonic()
             try:
                 with contextlib.closing(EventLog(journal, f"storage-{name}")) as events:
                     await StorageNode(site, name, data, events).run()
             except Damaged as damage:
-                _set_outputs_aside(data, damage)
+                log.error("examining the outputs' database", extra={"cause": str(damage)})
+                relapses = relapses + 1 if time.monotonic() < began + RELAPSE_S else 0
+            await asyncio.sleep(EXAMINE.after(relapses))
+            if not await _proves_sound(layout) or relapses == MAX_RELAPSES:
+                aside = await waits.in_thread(partial(salvage.set_aside, layout))
+                log.error("the outputs' database is damaged", extra={"kept": aside})
 
 
-def _set_outputs_aside(data: Path, damage: Damaged) -> None:
-    """The leader then copies them back from the other nodes. Nothing is deleted."""
-    aside = data / "outputs.damaged"
-    if aside.exists():
-        raise Unavailable(
-            f"{damage}, and not for the first time: check the disk, move {aside} away, and "
-            "start the node again"
-        )
-    files.move(data / "outputs", aside)
-    log.error("starting over with no outputs", extra={"cause": str(damage), "kept": aside})
+async def _proves_sound(layout: Layout) -> bool:
+    """The node is away meanwhile, so its copies are not counted on."""
+    give_up_at, pause_s = time.monotonic() + UNREADABLE_S, 0.0
+    while True:
+        health = await waits.in_thread(partial(salvage.examine, layout))
+        if health is not salvage.Health.UNREADABLE or time.monotonic() > give_up_at:
+            return health is salvage.Health.SOUND
+        log.warning("waiting until %s can be read", layout.database)
+        await asyncio.sleep(pause_s := EXAMINE.following(pause_s))
 
 
 class StorageNode:
@@ -99,8 +114,10 @@ class StorageNode:
                 port_demux.serve(app, self._site, self._config, plane.carry)
             )
             stack.push_async_callback(self._stop, plane)
-            for part in (self._link.run(), self.outputs.watch(), self.outputs.scrub_for_ever()):
-                self._spawn(part)
+            self._spawn(self._link.run())
+            self._spawn(self.outputs.watch())
+            for chore in (scrub.scrub_for_ever, scrub.patrol_for_ever, scrub.look_again_for_ever):
+                self._spawn(chore(self.outputs))
             self._spawn(self._exporter.tidy_for_ever())
             log.info("serving", extra={"buffer_bytes": self.buffer.used_bytes})
             raise await asyncio.shield(self._failed)
@@ -135,8 +152,7 @@ class StorageNode:
     def _hello(self) -> m.StorageHello:
         space = self.outputs.tell_space()
         self.outputs.pacing.follow(m.PaceOutputs([], 1))
-        if self.outputs.has_lost:
-            self._answer(self.outputs.losses)
+        self.outputs.tell_losses()
         return m.StorageHello(
             self._config.name,
             self._site.url(self._config),
@@ -161,7 +177,7 @@ class StorageNode:
             case m.Directory():
                 self._client.update(message)
             case m.CollectOutputs(keys):
-                self._spawn(_logged(self.outputs.collect(keys)))
+                self._spawn(self.outputs.collect(keys))
             case m.PaceOutputs():
                 self._spawn(_logged(self.outputs.pace(message)))
             case m.Readers(digests):
@@ -223,11 +239,12 @@ class StorageNode:
         return m.OutputListing(ask.token, *columns)
 
     async def _check(self, ask: m.CheckOutputs) -> m.OutputsChecked:
-        return m.OutputsChecked(ask.token, await self.outputs.missing(ask.attempts, ask.deep))
+        return m.OutputsChecked(ask.token, await self.outputs.missing(ask.keys, ask.deep))
 
     async def _copy_all(self, order: m.CopyOutputs) -> m.OutputsCopied:
         answer = m.OutputsCopied(order.source, [], [], [], order.token)
-        lacking = set(await self.outputs.missing([key.attempt for key in order.keys], deep=True))
+        lacking = set(await self.outputs.missing(order.keys, deep=True))
+        stalled = asyncio.Event()
 
         async def copy(key: m.OutputKey) -> None:
             if key.attempt not in lacking:
@@ -235,17 +252,20 @@ class StorageNode:
             elif order.source == self._config.name:
                 answer.absent.append(key)
             else:
-                (await self._copy(key, order.source, answer)).append(key)
+                (await self._copy(key, answer, stalled)).append(key)
 
         await asyncio.gather(*map(copy, order.keys))
+        # The leader has passed over the loss of a copy that it did not count yet.
+        answer.failed += [key for key in answer.stored if key.attempt in self.outputs.bad]
+        answer.stored = [key for key in answer.stored if key.attempt not in self.outputs.bad]
         return answer
 
     async def _copy(
-        self, key: m.OutputKey, source: str, answer: m.OutputsCopied
+        self, key: m.OutputKey, answer: m.OutputsCopied, stalled: asyncio.Event
     ) -> list[m.OutputKey]:
         """Returns the list of the answer in which the key belongs."""
         try:
-            found = await self._client.peek_output(key, source)
+            found = await self._client.peek_output(key, answer.source)
         except (NotFound, Corrupt):
             return answer.absent
         except CarouselError:
@@ -254,20 +274,35 @@ class StorageNode:
             if found.size <= SMALL_BYTES:
                 await self.outputs.put_one(key, found.sha256, found.data)
             else:
-                async with self._large_copies:
-                    chunks = self._client.read_output(key, source)
-                    async with contextlib.aclosing(chunks):
-                        pour = partial(streams.consume, chunks)
-                        await self.outputs.receive(key, found.size, found.sha256, pour)
+                await self._copy_large(key, answer.source, found, stalled)
         except CarouselError as error:
-            # If it was the source's copy that was bad, the source has now dropped it and said so.
+            # If it was the source's copy that was bad, the source has now said so.
             log.debug("cannot copy an output", extra={"cause": str(error)})
+            if isinstance(error, Conflict):  # the next order finds it here
+                await _logged(self.outputs.write(lambda shelf: shelf.rename(key, found.sha256)))
             return answer.failed
         return answer.stored
+
+    async def _copy_large(
+        self, key: m.OutputKey, source: str, found: Reply, stalled: asyncio.Event
+    ) -> None:
+        """They take turns, so a source that has fallen silent must not be waited for by each."""
+        async with self._large_copies:
+            if stalled.is_set():
+                raise Unavailable(f"copying from {source} has stalled")
+            began, chunks = time.monotonic(), self._client.read_output(key, source)
+            try:
+                async with contextlib.aclosing(chunks):
+                    pour = partial(streams.consume, chunks)
+                    await self.outputs.receive(key, found.size, found.sha256, pour)
+            except Unavailable:
+                if time.monotonic() > began + SLOW_FAILURE_S:
+                    stalled.set()
+                raise
 
 
 async def _logged(write: Awaitable[None]) -> None:
     try:
         await write
     except CarouselError as error:
-        log.warning("cannot collect outputs yet", extra={"cause": str(error)})
+        log.warning("cannot write to the outputs' database", extra={"cause": str(error)})

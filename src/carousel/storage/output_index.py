@@ -2,13 +2,15 @@
 
 Everything here blocks. A `Shelf` is one connection, for one thread, and only one of them writes.
 
-A large output's file passes through `pending/` both ways: it is there, fsynced, before its row
-is added, and back there before its row is deleted. So a restart settles only that small folder.
+A large output's file is in `pending/`, fsynced, before its row is added, and in its place before
+its receipt. It is unlinked before its row is deleted. So a restart settles only that small folder,
+in which no file has a receipt.
 """
 
 import contextlib
 import hashlib
 import itertools
+import logging
 import os
 import sqlite3
 from collections.abc import Sequence
@@ -21,6 +23,8 @@ from carousel import files, streams
 from carousel.errors import CarouselError, Conflict
 from carousel.protocol.storage import OutputKey
 from carousel.storage import disk
+
+log = logging.getLogger(__name__)
 
 ROW_BYTES = 64  # what an output takes on disk beside its own bytes
 FOLDERS = 256
@@ -47,6 +51,28 @@ CREATE TRIGGER IF NOT EXISTS paced_removed AFTER DELETE ON outputs
     BEGIN UPDATE paced SET bytes = max(bytes - old.size, 0) WHERE campaign = old.campaign; END;
 COMMIT;
 """
+_SHAPES = {(int, int, int, int, bytes, last) for last in (bytes, type(None))}
+_BY_KEY = (
+    "outputs ON attempt = json_extract(value, '$[2]') AND campaign = json_extract(value, '$[0]')"
+    " AND task = json_extract(value, '$[1]')"
+)
+_SIGNS_OF_DAMAGE = (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB, sqlite3.SQLITE_ERROR)
+_FAILED_READS = (sqlite3.SQLITE_IOERR_READ, sqlite3.SQLITE_IOERR_CORRUPTFS)
+
+
+class Malformed(sqlite3.DatabaseError):
+    """Damage that SQLite does not notice: it reads a zeroed sector as rows of NULLs."""
+
+    sqlite_errorcode = sqlite3.SQLITE_CORRUPT
+
+    def __init__(self) -> None:
+        super().__init__("a row has the wrong shape")
+
+
+def is_damage(error: sqlite3.DatabaseError) -> bool:
+    """Whether it may be. A read that fails once gives the same errors."""
+    code = getattr(error, "sqlite_errorcode", 0)
+    return code & 0xFF in _SIGNS_OF_DAMAGE or code in _FAILED_READS
 
 
 class Output(NamedTuple):
@@ -66,6 +92,12 @@ class Output(NamedTuple):
             raise Conflict(f"attempt {key.attempt} has stored a different output already")
 
 
+def parse(row: tuple[Any, ...]) -> Output:
+    if tuple(map(type, row)) not in _SHAPES:
+        raise Malformed
+    return Output(*row)
+
+
 class Layout:
     def __init__(self, folder: Path) -> None:
         self.folder = folder
@@ -79,20 +111,64 @@ class Layout:
         """As much of `is_good` as is quick."""
         if output.data is not None:
             return self.is_good(output)
+        return self.has_file(output.attempt, output.size)
+
+    def has_file(self, attempt: int, size: int) -> bool:
         try:
-            return self.file(output.attempt).stat().st_size == output.size
-        except FileNotFoundError:
+            return self.file(attempt).stat().st_size == size
+        except OSError as error:
+            if disk.is_shortage(error):
+                raise
             return False
 
     def is_good(self, output: Output) -> bool:
+        """Raises OSError if its file is there, or may be, and cannot be read."""
         if output.data is not None:
-            return hashlib.sha256(output.data).digest() == output.sha256
+            digest = hashlib.sha256(output.data).digest()
+            return (len(output.data), digest) == (output.size, output.sha256)
+        path = self.file(output.attempt)
         try:
-            return streams.sha256_of(self.file(output.attempt)) == output.sha256
-        except OSError as error:
-            if not disk.is_damage(error):
-                raise
+            return path.stat().st_size == output.size and streams.sha256_of(path) == output.sha256
+        except FileNotFoundError:
             return False
+
+    def free(self, attempts: Sequence[int]) -> set[int]:
+        """Unlink these files durably, and return those that stay."""
+        stuck, by_folder = set(), dict[Path, list[int]]()
+        for attempt in attempts:
+            by_folder.setdefault(self.file(attempt).parent, []).append(attempt)
+        for folder, its in by_folder.items():
+            for attempt in its:
+                try:
+                    self.file(attempt).unlink(missing_ok=True)
+                except OSError as error:
+                    log.error("an output cannot be unlinked, and keeps its room: %s", error)
+                    stuck.add(attempt)
+            try:
+                files.sync(folder)
+            except OSError as error:
+                stuck.update(() if isinstance(error, FileNotFoundError) else its)
+        return stuck
+
+
+def connect(layout: Layout, mode: str) -> sqlite3.Connection:
+    uri = f"{layout.database.absolute().as_uri()}?mode={mode}"
+    db = sqlite3.connect(uri, uri=True, isolation_level=None, check_same_thread=False)
+    db.text_factory = lambda text: text.decode(errors="replace")  # damage can make text of a blob
+    return db
+
+
+def is_sound(db: sqlite3.Connection) -> bool:
+    """It reads the whole database, but for the outputs' own bytes."""
+    odd = " OR ".join(f"typeof({name}) != 'integer'" for name in ("campaign", "task", "size"))
+    odd += " OR typeof(sha256) != 'blob' OR typeof(data) NOT IN ('blob', 'null')"
+    queries = {
+        "PRAGMA integrity_check(1)": "ok",
+        f"SELECT count(*) FROM outputs WHERE {odd}": 0,
+        "SELECT count(*) FROM paced WHERE typeof(bytes) != 'integer'": 0,
+        "SELECT typeof(used_bytes) || typeof(scrubbed) FROM state": "integer" * 2,
+    }
+    return all(db.execute(query).fetchall() == [(due,)] for query, due in queries.items())
 
 
 class OutputIndex:
@@ -101,17 +177,21 @@ class OutputIndex:
     def __init__(self, layout: Layout) -> None:
         self._layout = layout
         files.make_folder(layout.pending)
-        self._db = sqlite3.connect(layout.database, isolation_level=None, check_same_thread=False)
-        for pragma in (
-            f"page_size = {PAGE_BYTES}",
-            f"wal_autocheckpoint = {WAL_LIMIT_BYTES // PAGE_BYTES // 2}",
-            "auto_vacuum = FULL",
-            "journal_mode = WAL",
-            "synchronous = FULL",
-            f"cache_size = -{CACHE_KIB}",
-            f"journal_size_limit = {WAL_LIMIT_BYTES}",
-        ):
-            self._db.execute(f"PRAGMA {pragma}")
+        self._db = connect(layout, "rwc")
+        try:
+            for pragma in (
+                f"page_size = {PAGE_BYTES}",
+                f"wal_autocheckpoint = {WAL_LIMIT_BYTES // PAGE_BYTES // 2}",
+                "auto_vacuum = FULL",
+                "journal_mode = WAL",
+                "synchronous = FULL",
+                f"cache_size = -{CACHE_KIB}",
+                f"journal_size_limit = {WAL_LIMIT_BYTES}",
+            ):
+                self._db.execute(f"PRAGMA {pragma}")
+        except sqlite3.DatabaseError:
+            self.close()
+            raise
 
     def close(self) -> None:
         self._db.close()
@@ -121,18 +201,22 @@ class OutputIndex:
         # A process that was killed may have left rows that are written and not yet fsynced.
         self._db.execute("PRAGMA wal_checkpoint(FULL)")
         for path in self._layout.pending.iterdir():
-            if path.name.isdigit() and self.get(int(path.name)):
-                self._place(int(path.name))
-            else:
-                path.unlink()
+            try:
+                if path.name.isdigit() and self.get(int(path.name)):
+                    self._place(int(path.name))
+                else:
+                    path.unlink()
+            except OSError as error:
+                log.error("a pending output cannot be settled: %s", error)
         files.sync(self._layout.folder)
 
     def usage(self) -> tuple[int, dict[int, int]]:
         """The bytes of all outputs, and those of each campaign that is paced."""
-        used_bytes, paced = self._db.execute(
-            "SELECT used_bytes, (SELECT json_group_object(campaign, bytes) FROM paced) FROM state"
-        ).fetchone()
-        return used_bytes, msgspec.json.decode(paced, type=dict[int, int])
+        (used_bytes,), campaigns, sizes = self._lists(
+            "SELECT json_array((SELECT used_bytes FROM state)), json_group_array(campaign),"
+            " json_group_array(bytes) FROM paced"
+        )
+        return used_bytes, dict(zip(campaigns, sizes, strict=True))
 
     def count_apart(self, campaigns: Sequence[int], anew: Sequence[int]) -> None:
         """Count the bytes of these campaigns from now on, and of some of them from nothing."""
@@ -146,11 +230,11 @@ class OutputIndex:
 
     def get(self, attempt: int) -> Output | None:
         rows = self._db.execute("SELECT * FROM outputs WHERE attempt = ?", (attempt,)).fetchall()
-        return Output(*rows[0]) if rows else None
+        return parse(rows[0]) if rows else None
 
     def get_many(self, attempts: Sequence[int]) -> list[Output]:
         query = "SELECT * FROM outputs WHERE attempt IN (SELECT value FROM json_each(?))"
-        return [Output(*row) for row in self._db.execute(query, (_json(attempts),))]
+        return [parse(row) for row in self._db.execute(query, (_json(attempts),))]
 
     def add_small(self, outputs: Sequence[Output]) -> list[CarouselError | None]:
         """One fsync for all. Storing an output again mends its copy, if that has gone bad."""
@@ -159,7 +243,8 @@ class OutputIndex:
         held = {row.attempt: row for row in self.get_many([new.attempt for new in outputs])}
         verdicts: list[CarouselError | None] = []
         for new in outputs:
-            old = held[new.attempt]
+            if (old := held.get(new.attempt)) is None:
+                raise Malformed
             try:
                 if old != new and self._layout.is_good(old):
                     old.check_same(new.key, new.sha256)
@@ -172,39 +257,60 @@ class OutputIndex:
         return verdicts
 
     def add_large(self, output: Output, draft: Path) -> None:
-        """`draft` is in `pending/`, checked and fsynced. It replaces an equal output's file."""
-        if old := self.get(output.attempt):
-            old.check_same(output.key, output.sha256)
-        draft.replace(self._layout.pending / str(output.attempt))
-        files.sync(self._layout.pending)
-        self._insert([output])
-        self._place(output.attempt)
+        """`draft` is in `pending/`, checked and fsynced. It replaces an equal or a bad copy."""
+        old, pending = self.get(output.attempt), self._layout.pending / str(output.attempt)
+        if old and old != output:
+            if self._layout.is_good(old):
+                old.check_same(output.key, output.sha256)
+            self.remove([old.attempt])
+        draft.replace(pending)
+        try:
+            files.sync(self._layout.pending)
+            self._insert([output])
+            self._place(output.attempt)
+        except (OSError, sqlite3.DatabaseError):
+            with contextlib.suppress(OSError):
+                pending.unlink()
+            raise
+
+    def take_over(self, outputs: Sequence[Output], old: Layout) -> None:
+        """From a folder that was set aside. Rows come first, so that it can be done again."""
+        self._insert(outputs)
+        moved = set()
+        for attempt in (output.attempt for output in outputs if output.data is None):
+            if not (path := self._layout.file(attempt)).exists():
+                files.make_folder(path.parent)
+                old.file(attempt).replace(path)
+                moved.add(path.parent)
+        for folder in moved:
+            files.sync(folder)
+
+    def rename(self, key: OutputKey, sha256: bytes) -> None:
+        """Mend the campaign and the task of a row, which no checksum covers."""
+        self._db.execute(
+            "UPDATE outputs SET campaign = ?, task = ? WHERE attempt = ? AND sha256 = ?",
+            (key.campaign, key.task, key.attempt, sha256),
+        )
 
     def remove(self, attempts: Sequence[int]) -> None:
+        """Files are better freed beforehand, on another thread."""
         among = "attempt IN (SELECT value FROM json_each(?))"
         (large,) = self._lists(
             f"SELECT json_group_array(attempt) FROM outputs WHERE {among} AND data IS NULL",
             _json(attempts),
         )
-        for attempt in large:
-            with contextlib.suppress(FileNotFoundError):
-                self._layout.file(attempt).replace(self._layout.pending / str(attempt))
-        if large:
-            files.sync(self._layout.pending)
-        self._db.execute(f"DELETE FROM outputs WHERE {among}", (_json(attempts),))
-        for attempt in large:
-            (self._layout.pending / str(attempt)).unlink(missing_ok=True)
+        stuck = self._layout.free([a for a in large if os.path.lexists(self._layout.file(a))])
+        freed = [attempt for attempt in attempts if attempt not in stuck]
+        self._db.execute(f"DELETE FROM outputs WHERE {among}", (_json(freed),))
 
-    def collect(self, keys: Sequence[OutputKey]) -> None:
-        """Remove the outputs that match in campaign and task too."""
-        (attempts,) = self._lists(
-            "SELECT json_group_array(attempt) FROM json_each(?) CROSS JOIN outputs"
-            " ON attempt = json_extract(value, '$[2]') AND campaign = json_extract(value, '$[0]')"
-            " AND task = json_extract(value, '$[1]')",
+    def matching(self, keys: Sequence[OutputKey]) -> list[list[int]]:
+        """The attempts that match in campaign and task too, and the large ones among them."""
+        return self._lists(
+            "SELECT json_group_array(attempt),"
+            " json_group_array(attempt) FILTER (WHERE data IS NULL)"
+            f" FROM json_each(?) CROSS JOIN {_BY_KEY}",
             _json(keys),
         )
-        if attempts:
-            self.remove(attempts)
 
     def listing(self, after_attempt: int, limit: int) -> list[list[int]]:
         """Campaigns, tasks and attempts."""
@@ -215,29 +321,43 @@ class OutputIndex:
             limit,
         )
 
-    def missing(self, attempts: Sequence[int]) -> list[int]:
-        """Those with no row, or with a row and no file."""
-        no_row, large = self._lists(
-            "SELECT json_group_array(value) FILTER (WHERE attempt IS NULL),"
-            " json_group_array(value) FILTER (WHERE attempt IS NOT NULL AND data IS NULL)"
-            " FROM json_each(?) LEFT JOIN outputs ON attempt = value",
-            _json(attempts),
+    def missing(self, keys: Sequence[OutputKey]) -> list[list[int]]:
+        """The attempts with no row of that key; and those with a file, and their sizes."""
+        large = "FILTER (WHERE attempt IS NOT NULL AND data IS NULL)"
+        return self._lists(
+            "SELECT json_group_array(json_extract(value, '$[2]')) FILTER (WHERE attempt IS NULL),"
+            f" json_group_array(attempt) {large}, json_group_array(size) {large}"
+            f" FROM json_each(?) LEFT JOIN {_BY_KEY}",
+            _json(keys),
         )
-        return no_row + [attempt for attempt in large if not self._layout.file(attempt).exists()]
+
+    def sizes(self, after_attempt: int, limit: int) -> list[list[int]]:
+        """A page of attempts; and those among them with a file, and their sizes."""
+        return self._lists(
+            "SELECT json_group_array(attempt), json_group_array(attempt) FILTER (WHERE large),"
+            " json_group_array(size) FILTER (WHERE large)"
+            " FROM (SELECT attempt, size, typeof(data) = 'null' AS large FROM outputs"
+            " WHERE attempt > ? ORDER BY attempt LIMIT ?)",
+            after_attempt,
+            limit,
+        )
 
     def page(self, after_attempt: int, limit: int) -> list[Output]:
         query = "SELECT * FROM outputs WHERE attempt > ? ORDER BY attempt LIMIT ?"
-        return [Output(*row) for row in self._db.execute(query, (after_attempt, limit))]
+        return [parse(row) for row in self._db.execute(query, (after_attempt, limit))]
 
     def scrubbed(self) -> int:
-        return int(self._db.execute("SELECT scrubbed FROM state").fetchone()[0])
+        return self._lists("SELECT json_array((SELECT scrubbed FROM state))")[0][0]
 
     def set_scrubbed(self, attempt: int) -> None:
         self._db.execute("UPDATE state SET scrubbed = ?", (attempt,))
 
     def _lists(self, query: str, *values: Any) -> list[list[int]]:
         (row,) = self._db.execute(query, values).fetchall()
-        return [msgspec.json.decode(column, type=list[int]) for column in row]
+        try:
+            return [msgspec.json.decode(column, type=list[int]) for column in row]
+        except msgspec.DecodeError:
+            raise Malformed from None
 
     def _insert(self, outputs: Sequence[Output]) -> int:
         rows = ",".join(["(?,?,?,?,?,?)"] * len(outputs))

@@ -1,14 +1,19 @@
-"""The output area: write-once, checked, fsynced before any receipt, and within its own limit."""
+"""The output area: write-once, checked, fsynced before any receipt, and within its own limit.
+
+A node never removes a copy by its own judgement: a read may fail for a while, and the copy may be
+the last. It reports a bad one, and keeps it until the leader has it collected.
+"""
 
 import asyncio
 import contextlib
 import hashlib
+import itertools
 import logging
+import os
 import shutil
 import sqlite3
 import time
 import uuid
-from collections import deque
 from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
@@ -27,9 +32,10 @@ from carousel.errors import (
     Unavailable,
 )
 from carousel.protocol.base import Message
-from carousel.protocol.storage import OutputKey, OutputsLost, OutputSpace, PaceOutputs
-from carousel.storage import disk
+from carousel.protocol.storage import OutputKey, OutputsFound, OutputsLost, OutputSpace, PaceOutputs
+from carousel.storage import disk, output_index
 from carousel.storage.batcher import Batcher, Done
+from carousel.storage.collector import Collector
 from carousel.storage.output_index import ROW_BYTES, Layout, Output, OutputIndex
 from carousel.storage.pacing import Pacing
 from carousel.storage.wire import SMALL_BYTES
@@ -42,17 +48,15 @@ T = TypeVar("T")
 FULL_FRACTION = 0.9
 FREE_AGAIN_FRACTION = 0.85
 LEAST_FREE_DISK_BYTES = 256 << 20
-MAX_LOSSES_KEPT = 10_000
+MAX_LOSSES_TOLD = 10_000  # to a new leader, whose check finds the rest
 REPORT_S = 1.0
+UNREADABLE_S = 600.0  # what gives read errors for so long is taken to have a bad sector
 
 PAGE = 256  # of outputs held in memory to be checked
-SCRUB_OUTPUTS_PER_S = 2_000
-SCRUB_BYTES_PER_S = 50e6
-SCRUB_REST_S = 600.0  # before each pass
 
 
 class Damaged(Exception):
-    """The database can no longer be trusted, so the node has to start over."""
+    """The database seems damaged, or has been swapped, so the node has to examine it."""
 
 
 class Outputs:
@@ -67,7 +71,9 @@ class Outputs:
         self._full = self._disk_full = False
         self._told: OutputSpace | None = None
         self._small = Batcher[Output](lambda rows: self.write(lambda shelf: shelf.add_small(rows)))
-        self._lost: deque[OutputKey] = deque(maxlen=MAX_LOSSES_KEPT)
+        self._collector = Collector(self.layout, self.write)
+        self.bad: dict[int, OutputKey] = {}  # by attempt: copies that failed their last reading
+        self._unreadable_since: dict[int, float] = {}  # by attempt: it gave an error then
         self._broken: asyncio.Future[Damaged] = self._loop.create_future()
         # One thread writes, in order. Another reads, so that no listing holds up a receipt.
         self._write_thread = ThreadPoolExecutor(1, "write")
@@ -79,6 +85,7 @@ class Outputs:
                 )
                 self._writer.recover()
                 self.used_bytes, self.pacing.stored = self._writer.usage()
+                self._opened = self.layout.database.stat()
                 self._reader = OutputIndex(self.layout)
                 on_failure.pop_all()
         except sqlite3.DatabaseError as error:
@@ -86,6 +93,7 @@ class Outputs:
             raise self._broken.result() if self._broken.done() else failure from None
 
     async def close(self) -> None:
+        self._collector.close()
         await self._small.idle()
         await self._loop.run_in_executor(self._read_thread, self._reader.close)
         await self._loop.run_in_executor(self._write_thread, self._writer.close)
@@ -96,15 +104,26 @@ class Outputs:
     def busy(self) -> bool:
         return self._small.busy
 
-    @property
-    def has_lost(self) -> bool:
-        return bool(self._lost)
+    def tell_losses(self) -> None:
+        """To a new leader, which may yet be offered their receipts."""
+        if keys := list(itertools.islice(reversed(self.bad.values()), MAX_LOSSES_TOLD)):
+            self._tell_lost(keys)
 
-    async def losses(self) -> OutputsLost:
-        """What this incarnation has lost, for a new leader: its receipts may still be offered."""
-        keys = list(self._lost)
-        missing = set(await self.missing([key.attempt for key in keys], deep=False))
-        return OutputsLost([key for key in keys if key.attempt in missing])
+    def _tell_lost(self, keys: list[OutputKey]) -> None:
+        self._send(OutputsLost(keys, [key.attempt for key in keys if self._may_recover(key)]))
+
+    def _may_recover(self, key: OutputKey) -> bool:
+        since = self._unreadable_since.get(key.attempt)
+        return since is not None and time.monotonic() < since + UNREADABLE_S
+
+    def _fault(self, key: OutputKey) -> CarouselError:
+        if self._may_recover(key):
+            return Unavailable(f"the output of attempt {key.attempt} cannot be read just now")
+        return _corrupt(key)
+
+    def _forget_fault(self, attempt: int) -> None:
+        self.bad.pop(attempt, None)
+        self._unreadable_since.pop(attempt, None)
 
     def space(self) -> OutputSpace:
         return OutputSpace(self.used_bytes, self.limit_bytes, self._full)
@@ -127,13 +146,14 @@ class Outputs:
         self._reserved_bytes += more_bytes
         self.pacing.arriving[key.campaign] += more_bytes
 
-    def _check_room(self, size: int) -> None:
+    def _check_room(self, key: OutputKey, size: int) -> None:
         if size + ROW_BYTES > self.limit_bytes:
             raise TooLarge(
                 f"an output of {size} bytes exceeds a storage node's whole output area of "
                 f"{self.limit_bytes}: raise output_bytes in cluster.toml"
             )
-        if self.used_bytes + self._reserved_bytes + size + ROW_BYTES > self.limit_bytes:
+        fits = self.used_bytes + self._reserved_bytes + size + ROW_BYTES <= self.limit_bytes
+        if not fits and key.attempt not in self.bad:  # whose room it takes over
             raise NoRoom(f"the output area of {self.limit_bytes} bytes has no room for {size} more")
 
     def put(self, key: OutputKey, sha256: bytes, data: bytes, done: Done) -> None:
@@ -143,11 +163,13 @@ class Outputs:
         if hashlib.sha256(data).digest() != sha256:
             raise _corrupt(key)
         self._small.check_room()
-        self._check_room(len(data))
+        self._check_room(key, len(data))
         self._reserve(key, len(data) + ROW_BYTES)
 
         def ended(error: CarouselError | None) -> None:
             self._reserve(key, -len(data) - ROW_BYTES)
+            if error is None:
+                self._forget_fault(key.attempt)
             done(error)
 
         output = Output(key.attempt, key.campaign, key.task, len(data), sha256, data)
@@ -165,7 +187,7 @@ class Outputs:
         """Store a large output."""
         if size <= SMALL_BYTES:
             raise BadInput(f"an output of up to {SMALL_BYTES} bytes must come in a batch")
-        self._check_room(size)
+        self._check_room(key, size)
         if new:
             self.check_share(key, size)
         self._reserve(key, size + ROW_BYTES)
@@ -179,11 +201,13 @@ class Outputs:
             await waits.in_thread(lambda: files.sync(draft))
             output = Output(key.attempt, key.campaign, key.task, size, sha256, None)
             await waits.finish(self.write(lambda shelf: shelf.add_large(output, draft)))
+            self._forget_fault(key.attempt)
         except OSError as error:
             raise disk.failure(error) from None
         finally:
-            draft.unlink(missing_ok=True)
             self._reserve(key, -size - ROW_BYTES)
+            with contextlib.suppress(OSError):  # it has moved, or the next start removes it
+                draft.unlink()
 
     async def get_many(self, keys: Sequence[OutputKey]) -> list[Output | CarouselError]:
         """A small output is checked here; a large one only has to be there."""
@@ -197,7 +221,7 @@ class Outputs:
             bad = {output.key for output in await self.check(suspects)}
         except CarouselError as error:
             return [error] * len(keys)
-        return [_corrupt(key) if key in bad else found.get(key) or _absent(key) for key in keys]
+        return [self._fault(key) if key in bad else found.get(key) or _absent(key) for key in keys]
 
     async def get(self, key: OutputKey) -> Output:
         (found,) = await self.get_many([key])
@@ -205,27 +229,58 @@ class Outputs:
             raise found
         return found
 
-    async def missing(self, attempts: Sequence[int], deep: bool) -> list[int]:
-        """A deep look comes after all earlier writes, so it never vouches for a doomed copy."""
+    async def missing(self, keys: Sequence[OutputKey], deep: bool) -> list[int]:
+        """A deep look comes after all earlier orders, so it never vouches for a doomed copy."""
         if not deep:
-            return await self.read(lambda shelf: shelf.missing(attempts))
+            absent, large, sizes = await self.read(lambda shelf: shelf.missing(keys))
+            known = {*absent, *(key.attempt for key in keys if key.attempt in self.bad)}
+            unknown = [pair for pair in zip(large, sizes, strict=True) if pair[0] not in known]
+            return sorted(known.union(await self.look_for(unknown)))
+        await self._collector.settle(keys)
         good = set()
+        for start in range(0, len(keys), PAGE):
+            page = await self._rows([key.attempt for key in keys[start : start + PAGE]])
+            good |= {row.key for row in page} - {row.key for row in await self.check(page)}
+        return [key.attempt for key in keys if key not in good]
+
+    async def look_for(self, sizes: Sequence[tuple[int, int]]) -> list[int]:
+        """Of these attempts, each with the size of its file, report and return those without it."""
+        if not sizes:
+            return []
+        try:
+            unseen = await asyncio.to_thread(
+                lambda: [a for a, size in sizes if not self.layout.has_file(a, size)]
+            )
+        except OSError as error:
+            raise disk.failure(error) from None
+        rows = await self._rows(unseen) if unseen else []
+        good = {row.attempt for row in rows} - {row.attempt for row in await self.check(rows)}
+        return [attempt for attempt in unseen if attempt not in good]
+
+    async def look_again(self) -> None:
+        """Read the bad copies once more, and tell the leader how each has turned out."""
+        attempts = list(self.bad)
         for start in range(0, len(attempts), PAGE):
-            page = await self.write(partial(OutputIndex.get_many, attempts=attempts[start:][:PAGE]))
-            good |= {row.attempt for row in page} - {row.attempt for row in await self.check(page)}
-        return [attempt for attempt in attempts if attempt not in good]
+            page = await self._rows(some := attempts[start : start + PAGE])
+            for attempt in set(some) - {row.attempt for row in page}:
+                self._forget_fault(attempt)
+            await self.check(page)
 
     async def verify(self, key: OutputKey) -> Output:
-        """Read an output through, after all earlier writes. A bad one is removed and reported."""
+        """Read an output through, after all earlier orders. A bad one is reported."""
+        await self._collector.settle([key])
         output = await self.write(lambda shelf: shelf.get(key.attempt))
         if output is None or output.key != key:
             raise _absent(key)
-        if not await self._is_good(output) and await self._discard(output):
-            raise _corrupt(key)
+        if await self.check([output]):
+            raise self._fault(key)
         return output
 
-    def collect(self, keys: Sequence[OutputKey]) -> asyncio.Future[None]:
-        return self.write(lambda shelf: shelf.collect(keys))
+    async def collect(self, keys: Sequence[OutputKey]) -> None:
+        await self._collector.collect(keys)
+
+    def _rows(self, attempts: Sequence[int]) -> asyncio.Future[list[Output]]:
+        return self.write(partial(OutputIndex.get_many, attempts=attempts))
 
     async def read(self, work: Callable[[OutputIndex], T]) -> T:
         try:
@@ -259,70 +314,62 @@ class Outputs:
     async def watch(self) -> None:
         """Keep the leader told of the space. Raises if the database turns out to be damaged."""
         while not self._broken.done():
-            self._disk_full = shutil.disk_usage(self.layout.folder).free < LEAST_FREE_DISK_BYTES
+            self._look_at_disk()
             self._judge_space()
             if self._told != self.space():
                 self.tell_space()
             await asyncio.wait([self._broken], timeout=REPORT_S)
         raise self._broken.result()
 
-    async def scrub_for_ever(self) -> None:
-        while True:
-            try:
-                if await self.read(OutputIndex.scrubbed) < 0:
-                    await asyncio.sleep(SCRUB_REST_S)
-                await self.scrub()
-            except CarouselError as error:
-                log.warning("the scrub stopped, and will go on later: %s", error)
-                await asyncio.sleep(SCRUB_REST_S)
+    def _look_at_disk(self) -> None:
+        """An open database outlasts its file, and hides that the disk was emptied or swapped."""
+        try:
+            same = os.path.samestat(self._opened, self.layout.database.stat())
+            self._disk_full = shutil.disk_usage(self.layout.folder).free < LEAST_FREE_DISK_BYTES
+        except OSError as error:  # any other fails the callers' probes too
+            same = not isinstance(error, FileNotFoundError)
+        if not same:
+            self._broken.set_result(Damaged(f"{self.layout.database} was removed or replaced"))
 
-    async def scrub(self) -> None:
-        """One slow pass over every output. A restart goes on from where the last one got."""
-        after = await self.read(OutputIndex.scrubbed)
-        saved_at = time.monotonic()
-        while page := await self.read(partial(OutputIndex.page, after_attempt=after, limit=PAGE)):
-            await self.check(page, SCRUB_BYTES_PER_S)
-            await asyncio.sleep(len(page) / SCRUB_OUTPUTS_PER_S)
-            after = page[-1].attempt
-            if time.monotonic() > saved_at + SCRUB_REST_S / 10:
-                await self.write(partial(OutputIndex.set_scrubbed, attempt=after))
-                saved_at = time.monotonic()
-        await self.write(lambda shelf: shelf.set_scrubbed(-1))
-
-    async def check(self, outputs: Sequence[Output], bytes_per_s: float = 0) -> list[Output]:
-        """Read these through, and return the bad ones, which are removed and reported."""
-        bad = []
+    async def check(self, outputs: Sequence[Output]) -> list[Output]:
+        """Read these through, and return those that are bad or gone. The leader hears of the bad
+        ones, and of those that were and are good now.
+        """
+        suspects, good = list[Output](), list[Output]()
         for output in outputs:
-            if not await self._is_good(output) and await self._discard(output):
-                bad.append(output)
-            if bytes_per_s and output.data is None:
-                await asyncio.sleep(output.size / bytes_per_s)
-        return bad
+            (good if await self._is_good(output) else suspects).append(output)
+        if found := [self.bad.pop(each.attempt) for each in good if each.attempt in self.bad]:
+            log.warning("%d outputs can be read again", len(found))
+            self._send(OutputsFound(found))
+        return await self._report(suspects)
 
     async def _is_good(self, output: Output) -> bool:
         if output.data is not None:
             return self.layout.is_good(output)
         try:
-            return await asyncio.to_thread(self.layout.is_good, output)
+            good = await asyncio.to_thread(self.layout.is_good, output)
         except OSError as error:
-            raise disk.failure(error) from None
+            if disk.is_shortage(error):
+                raise disk.failure(error) from None
+            self._unreadable_since.setdefault(output.attempt, time.monotonic())
+            return False
+        self._unreadable_since.pop(output.attempt, None)
+        return good
 
-    async def _discard(self, suspect: Output) -> bool:
-        """Look again where no write can interfere: it may have been collected or stored anew."""
-
-        def discard(shelf: OutputIndex) -> tuple[bool, bool]:
-            output = shelf.get(suspect.attempt)
-            if output is None or self.layout.is_good(output):
-                return output is None, False
-            shelf.remove([output.attempt])
-            return True, True
-
-        gone, removed = await self.write(discard)
-        if removed:
-            log.error("the output of attempt %d was corrupt, and is removed", suspect.attempt)
-            self._lost.append(suspect.key)
-            self._send(OutputsLost([suspect.key]))
-        return gone
+    async def _report(self, suspects: list[Output]) -> list[Output]:
+        """Look again after all earlier writes: they may have been collected or stored anew."""
+        if not suspects:
+            return []
+        doomed = self._collector.doomed
+        rows = await self._rows([each.attempt for each in suspects if each.key not in doomed])
+        good = {r.attempt for r in rows if r.attempt not in self.bad and await self._is_good(r)}
+        lost = [row.key for row in rows if row.attempt not in good and row.key not in doomed]
+        if new := [key.attempt for key in lost if key.attempt not in self.bad]:
+            log.error("outputs are corrupt, missing or unreadable", extra={"attempts": new})
+        if lost:
+            self.bad.update((key.attempt, key) for key in lost)
+            self._tell_lost(lost)
+        return [suspect for suspect in suspects if suspect.attempt not in good]
 
     def _judge_space(self) -> None:
         fraction = FREE_AGAIN_FRACTION if self._full else FULL_FRACTION
@@ -337,9 +384,9 @@ class Outputs:
         code = getattr(error, "sqlite_errorcode", 0) & 0xFF
         if code == sqlite3.SQLITE_FULL:
             return NoRoom("the storage node's disk is full")
-        if code not in (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB):
+        if not output_index.is_damage(error):
             return Unavailable(f"{self.layout.database}: {error}")
-        damage = f"{self.layout.database} is damaged ({error})"
+        damage = f"{self.layout.database} seems damaged ({error})"
         if not self._broken.done():
             self._broken.set_result(Damaged(damage))
         return Unavailable(damage)
@@ -350,4 +397,4 @@ def _absent(key: OutputKey) -> NotFound:
 
 
 def _corrupt(key: OutputKey) -> Corrupt:
-    return Corrupt(f"the output of attempt {key.attempt} fails its checksum")
+    return Corrupt(f"the output of attempt {key.attempt} is unreadable or fails its checksum")

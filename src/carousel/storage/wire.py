@@ -89,7 +89,7 @@ class CheckCopy(_Request):
 
 
 class CheckOutput(_Request):
-    """Likewise. The reply is a receipt."""
+    """Read it through, and report it if it is bad. The reply is a receipt."""
 
     key: OutputKey
     sha256: bytes

@@ -1,8 +1,8 @@
 """Copies that the catalog counts, and that nobody has seen on their node's present disk.
 
-A disk can only be lost or swapped between two incarnations of its node. So a node is vouched for
-while it is connected, and its incarnation has been asked for every output that it should have. The
-catalog has that incarnation, so a new leader doubts just what the last one did.
+A node whose disk is lost or swapped begins a new incarnation, and reports any file that it misses.
+So it is vouched for while it answers, and its incarnation has been asked for every output that it
+should have. The catalog has that incarnation, so a new leader doubts just what the last one did.
 """
 
 import numpy as np
@@ -35,9 +35,11 @@ class Doubts:
             )
 
     def nodes(self) -> set[int]:
-        """One that is out of reach may be coming back with an empty disk."""
+        """One that is out of reach may be coming back with an empty disk. A silent one is so even
+        if it counts as up, because the leader misses most.
+        """
         good = (node for node in self._context.nodes if node.facts.standing == "good")
-        return {node.facts.id for node in good if node.away or not self.checked(node)}
+        return {n.facts.id for n in good if n.away or not (n.presence.answers and self.checked(n))}
 
     def count(self, campaign: Campaign, doubted: set[int]) -> int:
         """The outputs that have two copies only if these nodes still have theirs."""

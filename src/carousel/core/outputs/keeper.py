@@ -13,7 +13,7 @@ from carousel.core.interface import Peer
 from carousel.core.outputs import verdicts
 from carousel.core.outputs.delivery import Deliveries
 from carousel.core.outputs.doubts import Doubts
-from carousel.core.outputs.needs import Need, Needs, Tasks, keys_of, pages
+from carousel.core.outputs.needs import Need, Needs, Tasks, Worth, keys_of, pages
 from carousel.core.outputs.reconcile import Reconciler
 from carousel.core.outputs.repair import Repair
 from carousel.core.peers.node import LiveNode
@@ -41,7 +41,7 @@ class OutputKeeper:
         self._losses_seen = 0
         self._routine_at = context.now + context.durations.routine_check_s
         self._tidy_at = context.now  # the earliest next look for garbage on full nodes
-        self._targets: list[tuple[bool, bool]] = []
+        self._targets: list[tuple[bool, bool, bool, bool]] = []
         self._questions: dict[int, tuple[Peer, Callable[[Message | None], None]]] = {}  # by token
         # Lost between its receipt and its commit: by attempt, then by node id.
         self._lost_early: dict[int, dict[int, m.OutputKey]] = {}
@@ -54,6 +54,7 @@ class OutputKeeper:
         elif isinstance(message, m.StorageHello):
             # Whatever it told an earlier connection may have been lost with it.
             self._reconciler.start(peer, check=True)
+            self._needs.review_nodes()
             self._repair.nudge()
             self.deliveries.joined()
         elif isinstance(message, m.OutputListing | m.OutputsChecked):
@@ -63,7 +64,14 @@ class OutputKeeper:
         elif isinstance(message, m.OutputsDelivered):
             self.deliveries.answered(node, message)
         elif isinstance(message, m.OutputsLost):
+            self._needs.note_unreadable(node.facts.id, message.keys, message.unreadable)
             self.strike(node.facts.id, message.keys)
+            for found in verdicts.of_keys(self._context.catalog, message.keys):
+                self._repair.discard(node, found.campaign, found.winners(), self.doubted())
+        elif isinstance(message, m.OutputsFound):
+            self._needs.note_unreadable(node.facts.id, message.keys, [])
+            for found in verdicts.of_keys(self._context.catalog, message.keys):
+                self._repair.adopt(node, found.campaign, found.winners())
 
     def ask(
         self, node: LiveNode, token: int, question: Message, then: Callable[[Message | None], None]
@@ -91,6 +99,7 @@ class OutputKeeper:
         if peer in self._context.node_at:
             self._reconciler.gone(peer)
             self._repair.gone(peer)
+            self._needs.forget_unreadable(self._context.node_at[peer].facts.id)
             self.deliveries.gone(self._context.node_at[peer])
             for token in [token for token, asked in self._questions.items() if asked[0] == peer]:
                 self._questions.pop(token)[1](None)
@@ -136,6 +145,12 @@ class OutputKeeper:
 
     def advance(self) -> None:
         context, needs = self._context, self._needs
+        nodes = context.node_at.values()
+        targets = [(n.up, n.presence.answers, n.accepting, n.output_full) for n in nodes]
+        if targets != self._targets:
+            self._targets = targets
+            self._repair.nudge()
+            needs.review_nodes()
         while self._due:
             node, key = self._due.pop()
             self.strike(node, [key])
@@ -153,11 +168,7 @@ class OutputKeeper:
         if context.now >= self._routine_at:
             self._routine_at = context.now + context.durations.routine_check_s
             self._list_all(check=True)
-        targets = [(node.accepting, node.output_full) for node in context.node_at.values()]
-        if targets != self._targets:
-            self._targets = targets
-            self._repair.nudge()
-        if any(full for _, full in targets):
+        if any(node.output_full for node in nodes):
             self._tidy_full_nodes()
         self._repair.advance()
         self.deliveries.advance()
@@ -201,7 +212,8 @@ class OutputKeeper:
                 )
                 alarms.append(Alarm("outputs_lost", name, message))
             if count := self._count(campaign.id, Need.STRANDED):
-                away = [n.facts.name for n in context.nodes if n.facts.standing == "written_off"]
+                worths = zip(context.nodes, self._needs.worth, strict=False)
+                away = [node.facts.name for node, worth in worths if worth == Worth.WRITTEN_OFF]
                 message = (
                     f"{units.count(count, 'committed output')} of {name} cannot be read: the "
                     f"only copies are on written-off nodes. Bring back {' or '.join(sorted(away))}"
@@ -227,7 +239,7 @@ class OutputKeeper:
         if isinstance(record, r.NodeJoined):
             return
         if (peer := self._context.nodes[record.node].peer) is not None:
-            self._reconciler.start(peer, check=False)  # a draining node's spare copies go too
+            self._reconciler.start(peer, check=False)  # its spares may be worth more now
 
     def _list_all(self, check: bool = False) -> None:
         for peer in self._context.node_at:

@@ -27,14 +27,15 @@ class Worth(IntEnum):
 
     GONE = 0
     WRITTEN_OFF = 1  # its node may yet come back
-    LEAVING = 2
-    SAFE = 3
+    FAILING = 2  # given up, but connected, so it may still be read
+    LEAVING = 3
+    SAFE = 4
 
 
 class Need(IntEnum):
     NONE = 0
     MOVE = 1  # two good copies, but one is on a draining node
-    COPY = 2  # one good copy
+    COPY = 2  # one good copy, or only such as are failing
     STRANDED = 3  # none, except on nodes that are written off
     LOST = 4
     REDONE = 5  # stranded or lost, and superseded: a spare copy is welcome, and nobody is alarmed
@@ -49,7 +50,7 @@ def worth_of(node: Node, grace_s: float = np.inf) -> Worth:
 
 def _need(first: Worth, second: Worth) -> Need:
     worse, better = sorted((first, second))
-    if better < Worth.LEAVING:
+    if better < Worth.FAILING:
         return Need.STRANDED if better == Worth.WRITTEN_OFF else Need.LOST
     if worse < Worth.LEAVING:
         return Need.COPY
@@ -119,9 +120,8 @@ def held_by(catalog: Catalog, node: int, most: int) -> Iterator[Bundle]:
         yield from list(bundles(parts, lambda _: most)) or [[]]
 
 
-def attempts_of(bundle: Bundle) -> list[int]:
-    attempts: list[int] = np.sort(np.concatenate([c.attempt[its] for c, its in bundle])).tolist()
-    return attempts
+def keys_in(bundle: Bundle) -> list[OutputKey]:
+    return [key for part in bundle for key in keys_of(*part)]
 
 
 def among(bundle: Bundle, attempts: list[int]) -> Bundle:
@@ -146,12 +146,16 @@ class Needs:
         self.worth: NDArray[np.uint8] = np.zeros(1, np.uint8)  # by node id; the last is NO_NODE's
         self.changes = 0  # rises whenever a need arises or changes
         self.losses = 0  # rises whenever an output is left with no good copy
+        self._unreadable: dict[int, set[int]] = {}  # attempts, by node id
         self.review_nodes()
 
     def review_nodes(self) -> None:
         catalog = self._context.catalog
         grace_s = self._context.durations.storage_grace_s
         worth = [worth_of(node, grace_s) for node in catalog.site.nodes]
+        for node in self._context.node_at.values():
+            if node.facts.standing == "good":
+                worth[node.facts.id] = max(worth[node.facts.id], Worth.FAILING)
         if self.worth[:NO_NODE].tolist() != worth:
             self.worth = np.array([*worth, Worth.GONE], np.uint8)
             self._unscanned = [(c, page) for c in catalog.campaigns for page in pages(c)]
@@ -215,9 +219,24 @@ class Needs:
             now = self._context.now
             self._context.record(r.OutputsMoved(now, campaign.id, r.pack(tasks), r.pack(holders)))
 
+    def note_unreadable(self, node: int, keys: list[OutputKey], unreadable: list[int]) -> None:
+        """A node's latest word on these: some give read errors, which may pass."""
+        attempts = self._unreadable.setdefault(node, set())
+        attempts.difference_update(key.attempt for key in keys)
+        attempts.update(unreadable)
+
+    def forget_unreadable(self, node: int) -> None:
+        self._unreadable.pop(node, None)
+
     def strike(self, campaign: Campaign, tasks: Tasks, node: int) -> None:
-        """Record that a node does not have these outputs."""
+        """Record that a node does not have these outputs. A last copy that is only unreadable
+        stays, so that its output is degraded, and nobody acts on a loss.
+        """
         tasks = tasks[kept(campaign, tasks) & (campaign.holders[tasks] == node).any(axis=1)]
         holders = campaign.holders[tasks]
         holders[holders == node] = NO_NODE
+        if unreadable := self._unreadable.get(node):
+            sure = np.array([a not in unreadable for a in campaign.attempt[tasks].tolist()], bool)
+            struck = sure | (self.worth[holders].max(axis=1) >= Worth.FAILING)
+            tasks, holders = tasks[struck], holders[struck]
         self.set_holders(campaign, tasks, holders)

@@ -12,7 +12,7 @@ from carousel.core.context import Context
 from carousel.core.interface import Peer
 from carousel.core.outputs import verdicts
 from carousel.core.outputs.doubts import Doubts
-from carousel.core.outputs.needs import Need, Needs, among, attempts_of, held_by, keys_of
+from carousel.core.outputs.needs import Needs, among, held_by, keys_in
 from carousel.core.outputs.repair import Repair
 from carousel.core.peers.node import LiveNode
 from carousel.protocol.storage import (
@@ -38,7 +38,6 @@ class _Pass:
     check: bool = False  # these two are wanted, and have not begun
     listing: bool = False
     checking: bool = False
-    held: bool = False  # its node is draining, and must keep what others may have lost
 
 
 class Reconciler:
@@ -82,8 +81,7 @@ class Reconciler:
             context.send(peer, question)
             return
         turns = len(self._passes) if self._doubts.checked(current.node) else 1
-        pause_s = context.durations.repair_retry_s if current.held else turns / MAX_PAGES_PER_S
-        context.timers.set(context.now + pause_s, self._step, peer, None)
+        context.timers.set(context.now + turns / MAX_PAGES_PER_S, self._step, peer, None)
 
     def _steps(self, peer: Peer, current: _Pass) -> Steps:
         while current.listing:
@@ -92,44 +90,33 @@ class Reconciler:
                 yield from self._find_missing(current.node)
                 current.checking = False
             current.listing = current.check
-            yield from self._find_extra(current, peer)
+            # A winner whose row has a damaged key passes for a loser, and has to be missed.
+            if (yield from self._find_extra(current.node, peer)) and not current.check:
+                yield from self._find_missing(current.node)
 
     def _find_missing(self, node: LiveNode) -> Steps:
         context, mine = self._context, node.facts.id
         for bundle in held_by(context.catalog, mine, PAGE_OUTPUTS):
             if bundle:
-                answer = yield CheckOutputs(context.new_id(), attempts_of(bundle))
+                answer = yield CheckOutputs(context.new_id(), keys_in(bundle))
                 for campaign, tasks in among(bundle, answer.missing):
                     self._needs.strike(campaign, tasks, mine)
             yield None
         self._doubts.vouch(node)
 
-    def _holders_in_doubt(self) -> bool:
-        """A node that is away or unchecked may have lost what a draining node still holds."""
-        return any(node.away for node in self._context.nodes) or bool(self.unchecked())
-
-    def _find_extra(self, current: _Pass, peer: Peer) -> Steps:
-        context, node, after_attempt = self._context, current.node, -1
+    def _find_extra(self, node: LiveNode, peer: Peer) -> Generator[Question | None, Any, bool]:
+        """Returns whether it had losers collected. A winner's spare copy is never."""
+        context, after_attempt, losers = self._context, -1, False
         while True:
             page = yield ListOutputs(context.new_id(), after_attempt, PAGE_OUTPUTS)
-            while node.facts.draining and self._holders_in_doubt():
-                current.held = True
-                yield None
-            current.held = False
             columns = page.campaigns, page.tasks, page.attempts
             for found in verdicts.by_campaign(context.catalog, *columns):
-                campaign, floor = found.campaign, context.catalog.site.restored_floor
-                unwanted = found.keys(found.garbage(floor, context.next_id))
-                winners = found.winners()
-                spares = winners[(campaign.holders[winners] != node.facts.id).all(axis=1)]
-                needs = self._needs.of(campaign, spares)
-                if node.facts.draining:
-                    unwanted += keys_of(campaign, spares[needs <= Need.MOVE])
-                if len(wanted := spares[needs >= Need.COPY]):
-                    self._repair.adopt(node, campaign, wanted)
-                if unwanted:
-                    context.send(peer, CollectOutputs(unwanted))
+                garbage = found.garbage(context.catalog.site.restored_floor, context.next_id)
+                losers |= bool((garbage & ~found.won()).any())
+                self._repair.adopt(node, found.campaign, found.winners())
+                if garbage.any():
+                    context.send(peer, CollectOutputs(found.keys(garbage)))
             if len(page.attempts) < PAGE_OUTPUTS:
-                return
+                return losers
             after_attempt = page.attempts[-1]
             yield None

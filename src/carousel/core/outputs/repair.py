@@ -8,7 +8,7 @@ from itertools import chain, zip_longest
 
 import numpy as np
 
-from carousel.core.catalog.campaign import NO_NODE, Campaign
+from carousel.core.catalog.campaign import Campaign
 from carousel.core.context import Context
 from carousel.core.interface import Peer
 from carousel.core.outputs import verdicts
@@ -17,8 +17,8 @@ from carousel.core.outputs.needs import (
     Need,
     Needs,
     Tasks,
-    Worth,
     bundles,
+    keys_in,
     keys_of,
     stretches,
 )
@@ -28,29 +28,44 @@ from carousel.protocol.storage import CollectOutputs, CopyOutputs, OutputsCopied
 ORDERS_PER_NODE = 2
 MAX_ORDER_OUTPUTS = 1_000
 MAX_ORDER_BYTES = 256 << 20
+SLOWEST_BYTES_PER_S = 1e6
+
+
+def _mean_bytes(campaign: Campaign) -> float:
+    """The core knows no output's size."""
+    return max(1, campaign.facts.output_bytes) / max(1, campaign.tasks.count - campaign.unfinished)
 
 
 def _order_size(campaign: Campaign) -> int:
-    """The core knows no output's size, so this goes by the campaign's mean."""
-    outputs = campaign.tasks.count - campaign.unfinished
-    fitting = MAX_ORDER_BYTES * outputs // max(1, campaign.facts.output_bytes)
-    return min(MAX_ORDER_OUTPUTS, max(1, fitting))
+    return min(MAX_ORDER_OUTPUTS, max(1, int(MAX_ORDER_BYTES / _mean_bytes(campaign))))
 
 
 @dataclass(slots=True)
 class _Order:
     peer: Peer
+    target: LiveNode
     source: LiveNode
     source_peer: Peer | None
+    source_was_up: bool
+    due_at: float
+
+    def is_awaited(self, now: float) -> bool:
+        source_serves = self.source.presence.answers and self.source.up >= self.source_was_up
+        return self.target.up and source_serves and now < self.due_at
 
 
 class Repair:
-    """Works in rounds over all that is needy, so that no output is in two orders at once."""
+    """Works in rounds over all that is needy, so that no output is in two orders at once.
+
+    An order lapses when one of its nodes falls sick, or its time is up. Nothing waits for it then,
+    but its answer still counts. No good copy is removed here: one that is replaced is a spare.
+    """
 
     def __init__(self, context: Context, needs: Needs) -> None:
         self._context, self._needs = context, needs
         self._random = random.Random(context.settings.seed)
         self._orders: dict[int, _Order] = {}  # by token
+        self._lapsed: dict[int, _Order] = {}  # likewise
         self._round: Iterator[Bundle | None] | None = None
         self._changes_seen = 0
         self._again_at = float("inf")
@@ -63,14 +78,30 @@ class Repair:
 
     def gone(self, peer: Peer) -> None:
         self._orders = {token: o for token, o in self._orders.items() if o.peer != peer}
+        self._lapsed = {token: o for token, o in self._lapsed.items() if o.peer != peer}
         self.nudge()
 
     def adopt(self, node: LiveNode, campaign: Campaign, tasks: Tasks) -> None:
-        """Have a node check spare copies of its own, and count them if they are good."""
-        self._order(node, node, [(campaign, tasks)])
+        """Have a node check those that are spares and are needed, and count the good ones."""
+        spares = self._spares(node, campaign, tasks)
+        if len(wanted := spares[self._needs.of(campaign, spares) >= Need.COPY]):
+            self._order(node, node, [(campaign, wanted)])
+
+    def discard(self, node: LiveNode, campaign: Campaign, tasks: Tasks, doubted: set[int]) -> None:
+        """Free the room of a node's bad copies, where two others are known. It reports the rest
+        again. So it does if it has an order, whose answer may be about to bring them back.
+        """
+        orders = chain(self._orders.values(), self._lapsed.values())
+        if node.peer is None or any(order.target is node for order in orders):
+            return
+        spares = self._spares(node, campaign, tasks)
+        known = ~np.isin(campaign.holders[spares], list(doubted)).any(axis=1)
+        if len(safe := spares[known & (self._needs.of(campaign, spares) == Need.NONE)]):
+            self._context.send(node.peer, CollectOutputs(keys_of(campaign, safe)))
 
     def advance(self) -> None:
         context = self._context
+        self._let_lapse()
         if self._round is None:
             if self._orders:
                 return
@@ -94,7 +125,8 @@ class Repair:
 
     def copied(self, node: LiveNode, answer: OutputsCopied) -> None:
         context, catalog = self._context, self._context.catalog
-        order = self._orders.pop(answer.token, None)
+        awaited = self._orders.pop(answer.token, None)
+        order = awaited or self._lapsed.pop(answer.token, None)
         if order is None:
             return
         for found in verdicts.of_keys(catalog, answer.stored):
@@ -103,11 +135,25 @@ class Repair:
             if dropped:
                 context.send(order.peer, CollectOutputs(dropped))
         # A source that has reconnected since is being checked afresh.
-        if order.source.peer == order.source_peer:
+        if awaited and order.source.peer == order.source_peer:
             for found in verdicts.of_keys(catalog, answer.absent):
                 self._needs.strike(found.campaign, found.winners(), order.source.facts.id)
         self.failures += len(answer.failed)
         self._retry_later()
+
+    def _spares(self, node: LiveNode, campaign: Campaign, tasks: Tasks) -> Tasks:
+        spares: Tasks = tasks[(campaign.holders[tasks] != node.facts.id).all(axis=1)]
+        return spares
+
+    def _let_lapse(self) -> None:
+        now = self._context.now
+        for token, order in list(self._orders.items()):
+            if order.is_awaited(now):
+                self._context.wake(order.due_at)
+            else:
+                self._lapsed[token] = self._orders.pop(token)
+                self.failures += now >= order.due_at
+                self._retry_later()
 
     def _retry_later(self) -> None:
         pause_s = self._context.durations.repair_retry_s
@@ -138,24 +184,30 @@ class Repair:
         campaign, tasks = bundle[0]
         holders, here = campaign.holders[tasks[0]].tolist(), self._context.node_at.values()
         bundle = [(c, its[np.isin(c.holders[its], holders).all(axis=1)]) for c, its in bundle]
-        sources = [node for node in here if node.facts.id in holders]
+        sources = [node for node in here if node.facts.id in holders and node.presence.answers]
         others = [node for node in here if node.facts.id not in holders]
         targets = [node for node in others if node.writable]
         if needs.of(campaign, tasks[:1])[0] == Need.COPY:
             targets = targets or [node for node in others if node.accepting]
-        elif len(sources) < len(holders):
-            return  # a holder that is away may have lost its copy, so the other's must not go
+        elif sum(node.up or node.facts.draining for node in sources) < len(holders):
+            return  # a holder that is away may have lost its copy, so the other is still needed
         if sources and targets:
-            # Reading from the holder that stays proves its copy, before the other is removed.
+            # Reading from the holder that stays proves its copy, before the other is done without.
             source = min(sources, key=lambda node: (not node.up, node.facts.draining))
             self._order(self._random.choice(targets), source, bundle)
 
     def _order(self, target: LiveNode, source: LiveNode, bundle: Bundle) -> None:
+        context = self._context
         if target.peer is not None:
-            token = self._context.new_id()
-            self._orders[token] = _Order(target.peer, source, source.peer)
-            keys = [key for part in bundle for key in keys_of(*part)]
-            self._context.send(target.peer, CopyOutputs(keys, source.facts.name, token))
+            token = context.new_id()
+            size_bytes = sum(_mean_bytes(campaign) * len(tasks) for campaign, tasks in bundle)
+            due_at = context.now + context.durations.repair_order_s
+            due_at += size_bytes / SLOWEST_BYTES_PER_S
+            self._orders[token] = _Order(
+                target.peer, target, source, source.peer, source.up, due_at
+            )
+            context.send(target.peer, CopyOutputs(keys_in(bundle), source.facts.name, token))
+            context.wake(due_at)
 
     def _count_in(self, node: LiveNode, source: LiveNode, campaign: Campaign, tasks: Tasks) -> None:
         """The new copy takes the place of the worse holder, if it is worth more. Of two alike, the
@@ -166,11 +218,5 @@ class Repair:
         gains = (worth[holders].min(axis=1) < worth[new]) & (holders != new).all(axis=1)
         tasks, holders = tasks[gains], holders[gains]
         ranks = 2 * worth[holders] + (holders == source.facts.id)
-        worse = np.arange(len(tasks)), ranks.argmin(axis=1)
-        replaced = holders[worse]
-        holders[worse] = new
+        holders[np.arange(len(tasks)), ranks.argmin(axis=1)] = new
         self._needs.set_holders(campaign, tasks, holders)
-        for old in np.unique(replaced).tolist():
-            peer = None if old == NO_NODE else self._context.nodes[old].peer
-            if peer is not None and worth[old] == Worth.LEAVING:
-                self._context.send(peer, CollectOutputs(keys_of(campaign, tasks[replaced == old])))

@@ -48,10 +48,12 @@ class Judge:
         if not self._offers:
             return []
         context, campaigns = self._context, self._context.catalog.campaigns
+        # Nothing looks at a new commit's holders, so neither may be one that is done without.
+        grace_s = context.durations.storage_grace_s
         incarnations = {
             node.name: node.incarnation
             for node in context.catalog.site.nodes
-            if node.standing == "good" and not node.draining
+            if node.standing == "good" and not node.draining and node.absent_s < grace_s
         }
         self._prefetch()
         record = r.Committed(context.now, [], [])

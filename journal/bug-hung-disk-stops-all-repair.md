@@ -1,0 +1,15 @@
+# One node whose disk hung during an order to copy stopped every repair and drain
+
+**How it showed.** A model tester found it. The target's fsyncs never returned, and it kept its connection. No output was copied
+any more, to any node.
+
+**Cause.** A round of repairs began only when every order had been answered, and an order ended only with its target's connection.
+
+**Fix.** An order lapses when its target is not up, when its source falls silent or sick, or after 300 s plus a second for each
+MB. Nothing waits for a lapsed order. Its answer still counts, or a slow order that always lapsed would never end. A silent node
+is not chosen as a source, and a drain waits for a staying holder that is away but connected, as the manual says.
+
+**Test.** In `tests/storage/test_repair_orders.py`, `an_order_that_is_never_answered_stops_no_repair`. The tester's script now
+holds, with its trigger and without.
+
+**Cost.** An output may be copied twice, which leaves a spare.

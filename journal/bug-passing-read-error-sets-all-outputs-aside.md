@@ -1,0 +1,24 @@
+# One failed read of a node's database made it give up all its outputs
+
+**How it showed.** A model tester found it. One read of `outputs.sqlite` failed with EIO on each node during a fetch. All 600
+outputs were `lost`, and each database in `outputs.damaged/` passed SQLite's own check.
+
+**Cause.** SQLite reports EIO as `SQLITE_CORRUPT`. The node believed the first such report, and never opened that file again.
+
+**Fix.** At such a report the node leaves the cluster and examines the database with nothing else open (`storage/salvage.py`). If
+it is sound, the node starts again with it. If the file cannot be read, the node waits, for up to ten minutes, and is `away`
+meanwhile, so its copies are not counted on. It is damaged only if it fails the check both before and after the disk has given
+every byte of it.
+
+Even that verdict now loses only what cannot be read. The folder is set aside, and each row that can be reached is taken over,
+with its file. A damaged page is stepped over by doubling the distance and then bisecting back, since attempt numbers have wide
+gaps. Whatever interrupts that, the next start goes on. A folder that an earlier release set aside is salvaged too.
+
+**Test.** In `tests/storage/test_bad_copies.py`, `a_database_that_fails_to_be_read_for_a_while_is_kept` and
+`a_zeroed_sector_on_each_holder_loses_no_output_that_one_can_read`. The tester's script now holds, with its trigger and without.
+
+**Cost.** The node, with its buffer, is away while its database is checked. The salvage asks for one row at a time, and small
+outputs take their room twice until the old folder is removed.
+
+**On the way.** Checking on a second connection while the node ran looked cheaper. But closing a plain descriptor of the file
+drops SQLite's locks, and the copies would have counted as good meanwhile.

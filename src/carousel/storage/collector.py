@@ -1,0 +1,62 @@
+"""Removes the outputs that the leader no longer wants, a few at a time and beside the stores.
+
+A large output's file goes first, on a thread of its own, and its row afterwards. So a slow unlink
+holds up no receipt, and a disk that is too full for a transaction can still be emptied.
+"""
+
+import asyncio
+import logging
+from collections.abc import Awaitable, Callable, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from typing import Any
+
+from carousel.errors import CarouselError
+from carousel.protocol.storage import OutputKey
+from carousel.storage.output_index import Layout, OutputIndex
+
+log = logging.getLogger(__name__)
+
+BATCH = 256
+
+Write = Callable[[Callable[[OutputIndex], Any]], Awaitable[Any]]
+
+
+class Collector:
+    def __init__(self, layout: Layout, write: Write) -> None:
+        self._layout, self._write = layout, write
+        self.doomed: set[OutputKey] = set()
+        self._thread = ThreadPoolExecutor(1, "collect")
+        # Orders take turns at the first, so that `settle` waits for one batch at most.
+        self._order, self._batch = asyncio.Lock(), asyncio.Lock()
+
+    def close(self) -> None:
+        self._thread.shutdown(wait=False)
+
+    async def collect(self, keys: Sequence[OutputKey]) -> None:
+        """What cannot be removed now stays listed, so the leader asks again."""
+        keys = [key for key in keys if key not in self.doomed]
+        self.doomed.update(keys)
+        async with self._order:
+            await self.settle(keys)
+
+    async def settle(self, keys: Sequence[OutputKey]) -> None:
+        """Return once no earlier order is left to remove any of these."""
+        doomed = [key for key in keys if key in self.doomed]
+        for start in range(0, len(doomed), BATCH):
+            async with self._batch:
+                batch = [key for key in doomed[start : start + BATCH] if key in self.doomed]
+                try:
+                    await self._remove(batch)
+                except CarouselError as error:
+                    log.warning("cannot collect outputs yet", extra={"cause": str(error)})
+                finally:
+                    self.doomed.difference_update(batch)
+
+    async def _remove(self, keys: list[OutputKey]) -> None:
+        attempts, large = await self._write(lambda shelf: shelf.matching(keys))
+        if large:
+            run = asyncio.get_running_loop().run_in_executor
+            stuck = await run(self._thread, self._layout.free, large)
+            attempts = [attempt for attempt in attempts if attempt not in stuck]
+        if attempts:
+            await self._write(lambda shelf: shelf.remove(attempts))

@@ -1,0 +1,94 @@
+"""What a node does unasked to find its bad copies, and those that turn out to be good after all."""
+
+import asyncio
+import logging
+import time
+from collections.abc import Awaitable, Callable
+from functools import partial
+
+from carousel.backoff import Backoff
+from carousel.errors import CarouselError
+from carousel.storage.output_index import OutputIndex
+from carousel.storage.outputs import PAGE, Outputs
+
+log = logging.getLogger(__name__)
+
+SCRUB_OUTPUTS_PER_S = 2_000
+SCRUB_BYTES_PER_S = 50e6
+SCRUB_REST_S = 600.0  # before each pass
+
+PATROL_OUTPUTS_PER_S = 1_000
+PATROL_REST_S = 5.0  # before each pass
+SECOND_LOOK = Backoff(1, 30)
+DISK_SHARE = 0.05  # of its time, for the patrol and for the second looks
+
+
+async def scrub_for_ever(outputs: Outputs) -> None:
+    while True:
+        try:
+            if await outputs.read(OutputIndex.scrubbed) < 0:
+                await asyncio.sleep(SCRUB_REST_S)
+            await _scrub(outputs)
+        except CarouselError as error:
+            log.warning("the scrub stopped, and will go on later: %s", error)
+            await asyncio.sleep(SCRUB_REST_S)
+
+
+async def _scrub(outputs: Outputs) -> None:
+    """One slow pass over every output. A restart goes on from where the last one got."""
+    after = await outputs.read(OutputIndex.scrubbed)
+    saved_at = time.monotonic()
+    while page := await outputs.read(partial(OutputIndex.page, after_attempt=after, limit=PAGE)):
+        await outputs.check([output for output in page if output.data is not None])
+        for output in (output for output in page if output.data is None):
+            await outputs.check([output])
+            await asyncio.sleep(output.size / SCRUB_BYTES_PER_S)
+        await asyncio.sleep(len(page) / SCRUB_OUTPUTS_PER_S)
+        after = page[-1].attempt
+        if time.monotonic() > saved_at + SCRUB_REST_S / 10:
+            await outputs.write(partial(OutputIndex.set_scrubbed, attempt=after))
+            saved_at = time.monotonic()
+    await outputs.write(lambda shelf: shelf.set_scrubbed(-1))
+
+
+async def patrol_for_ever(outputs: Outputs) -> None:
+    """Look for the files of large outputs, which is far quicker than to read them."""
+    while True:
+        await asyncio.sleep(PATROL_REST_S)
+        await _or_later(_patrol, outputs)
+
+
+async def _patrol(outputs: Outputs) -> None:
+    after = -1
+    while True:
+        began = time.monotonic()
+        attempts, large, sizes = await outputs.read(
+            partial(OutputIndex.sizes, after_attempt=after, limit=PAGE)
+        )
+        new = [(a, size) for a, size in zip(large, sizes, strict=True) if a not in outputs.bad]
+        lost = await outputs.look_for(new)
+        if len(attempts) < PAGE:
+            return
+        after = attempts[-1]
+        if not lost:  # or else many more may be gone
+            took_s = time.monotonic() - began
+            await asyncio.sleep(max(PAGE / PATROL_OUTPUTS_PER_S, took_s / DISK_SHARE))
+
+
+async def look_again_for_ever(outputs: Outputs) -> None:
+    """A read error may pass. A copy that stays bad is reported again, so that it can be removed."""
+    pause_s = rest_s = 0.0
+    while True:
+        pause_s = SECOND_LOOK.following(pause_s if outputs.bad else 0)
+        await asyncio.sleep(max(pause_s, rest_s))
+        began, before = time.monotonic(), len(outputs.bad)
+        await _or_later(Outputs.look_again, outputs)
+        in_vain = 0 < before <= len(outputs.bad)
+        rest_s = min(in_vain * (time.monotonic() - began) / DISK_SHARE, SCRUB_REST_S * 6)
+
+
+async def _or_later(work: Callable[[Outputs], Awaitable[None]], outputs: Outputs) -> None:
+    try:
+        await work(outputs)
+    except CarouselError as error:
+        log.debug("cannot look at the outputs now", extra={"cause": str(error)})
