@@ -66,9 +66,8 @@ def main() -> None:
     except UnicodeEncodeError as error:
         _fail(BadInput.code, f"a name is not valid text: {error}", common.Exit.BAD_INPUT)
     except OSError as error:
-        if error.filename is None:
-            raise
-        _fail("file", f"{error.filename}: {error.strerror}", common.Exit.FAILED)
+        cause = error.strerror or str(error) or repr(error)  # a write's error names no file
+        _fail("file", f"{error.filename}: {cause}" if error.filename else cause, common.Exit.FAILED)
 
 
 def _wants_json() -> bool:

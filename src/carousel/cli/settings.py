@@ -7,6 +7,7 @@ import typer
 
 from carousel import units
 from carousel.errors import BadInput
+from carousel.protocol import shell
 from carousel.protocol.commands import SettingsChange
 
 
@@ -79,4 +80,5 @@ def _variable(text: str) -> tuple[str, str]:
     name, equals, value = text.partition("=")
     if not equals:
         raise BadInput(f"write --env {text}=VALUE, or --unset-env {text}")
-    return name, value
+    shell.check_value(value)
+    return name, shell.literal(value)

@@ -1,8 +1,10 @@
 """A campaign's manifest and remainder as files, written a batch at a time."""
 
+import re
 import shutil
 from collections.abc import Iterable, Iterator
 from pathlib import Path
+from typing import TypeVar
 
 import polars as pl
 import pyarrow as pa
@@ -10,12 +12,16 @@ import pyarrow.parquet as pq
 
 from carousel import files
 from carousel.errors import BadInput
+from carousel.inputs.listings import as_line
+from carousel.inputs.tables import TRIMMED
 
 BATCH_ROWS = 100_000
 FORMATS = (".csv", ".parquet")
 LIST_FORMATS = (*FORMATS, ".txt")
 _REMAINDER = pl.Schema({"task": pl.String, "file": pl.String})
 _FORMULA = r"^([=+\-@\t\r])"  # what a spreadsheet would run
+
+Frame = TypeVar("Frame", pl.DataFrame, pl.LazyFrame)
 
 
 def require_known_format(path: Path, formats: tuple[str, ...] = FORMATS) -> None:
@@ -38,8 +44,12 @@ def write_inventory(rows: Path, path: Path) -> int:
     with files.replacing(path) as file:
         table = pl.scan_parquet(rows, glob=False)
         if path.suffix.lower() == ".txt":
-            table.select(pl.first()).sink_csv(file, include_header=False, quote_style="never")
+            table.select(as_line(pl.first())).sink_csv(
+                file, include_header=False, quote_style="never"
+            )
         elif _is_csv(path):
+            if "file" in table.collect_schema():
+                _fit_for_csv(table)
             table = table.with_columns(pl.col(pl.String).str.replace(_FORMULA, "'$1"))
             checksum = pl.col("^adler32$")
             nibbles = (checksum // 16**place % 16 for place in reversed(range(8)))
@@ -72,7 +82,7 @@ def write_remainder(manifest: Path, skipped: pa.Table | None, path: Path) -> int
                 yield names.select(task="skipped:" + pl.col("name"), file="name")
 
     if _is_csv(path):
-        _write_csv(map(_without_formulas, parts()), path)
+        _write_csv(map(_fit_for_csv, parts()), path)
         return tasks
     schema = pl.DataFrame(schema=_REMAINDER).to_arrow().schema
     with files.replacing(path) as file, pq.ParquetWriter(file, schema) as writer:
@@ -110,10 +120,14 @@ def _flattened(batch: pl.DataFrame) -> pl.DataFrame:
     return batch.with_columns(*as_json, at.dt.strftime("%Y-%m-%dT%H:%M:%S%.3fZ"))
 
 
-def _without_formulas(part: pl.DataFrame) -> pl.DataFrame:
-    """A remainder is read back, so its names cannot be given a quote as the manifest's are."""
-    for name in part.filter(pl.any_horizontal(pl.all().str.contains(_FORMULA))).head(1).rows():
-        raise BadInput(
-            f"a spreadsheet would take {name!r} for a formula: write the remainder as .parquet"
-        )
-    return part
+def _fit_for_csv(table: Frame) -> Frame:
+    """It is read back, so its names cannot be given a quote as the manifest's are."""
+    for odd, fate in (
+        (_FORMULA, "a spreadsheet would take {!r} for a formula"),
+        (TRIMMED, "{!r} would be read back without the spaces round it"),
+    ):
+        unfit = pl.any_horizontal(pl.col(pl.String).str.contains(odd))
+        for row in table.lazy().filter(unfit).head(1).collect().rows():
+            name = next(cell for cell in row if isinstance(cell, str) and re.search(odd, cell))
+            raise BadInput(f"{fate.format(name)}: write the table as .parquet")
+    return table

@@ -160,6 +160,11 @@ def _read_words(document: Document, table: dict[str, Any]) -> None:
             raise document.error(keys, cause)
         return str(value) if isinstance(value, int) else value
 
+    plain = document.spelt_plainly()
+    for value in plain["command"] if isinstance(plain.get("command"), list) else ():
+        word(("command",), value)
+    for key, value in plain["env"].items() if isinstance(plain.get("env"), dict) else ():
+        word(("env", key), value)
     for key in ("final_exit_codes", "temporary_exit_codes"):
         if type(table.get(key)) is int:
             table[key] = [table[key]]
@@ -257,14 +262,13 @@ def _beside(document: Document, name: str) -> Path:
 
 def _select(document: Document, inputs: _Inputs) -> pa.Table:
     key = next(key for key in _SOURCES if getattr(inputs, key) is not None)
-    others: list[selection.Cell] = []
     if key in (*_FILE_READERS, "tasks"):
         file = _beside(document, getattr(inputs, key))
         if not file.is_file():
             _refuse_variable(document, ("inputs", key), getattr(inputs, key))
             raise document.error(("inputs", key), f"there is no file {shown(file)}")
         if key == "tasks":
-            source, rows, others = selection.read_task_table(file)
+            source, rows = selection.read_task_table(file)
         else:
             source, rows = _FILE_READERS[key](file)
         if not rows.height:
@@ -285,7 +289,6 @@ def _select(document: Document, inputs: _Inputs) -> pa.Table:
         files_per_task=inputs.files_per_task,
         bytes_per_task=inputs.bytes_per_task,
         shared=inputs.shared or [],
-        others=others,
         open=inputs.open,
         shared_place=document.place(("inputs", "shared")) if inputs.shared else "",
     )

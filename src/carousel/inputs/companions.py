@@ -70,6 +70,19 @@ class Companions:
             marks[found[own]] = True
         return marks[own]
 
+    def implied(self, tasks: Ids, own: Ids) -> NDArray[np.bool_]:
+        """Which of these rows have a file that their task gets anyway, for another of its rows.
+        A task's first row never has.
+        """
+        pairs = tasks.astype(np.int64) << 32
+        later = ~pl.Series(tasks).is_first_distinct().to_numpy()
+
+        def by(rows: NDArray[np.bool_]) -> NDArray[np.bool_]:
+            given = [(pairs + it[own])[rows & (it[own] != own)] for it in self._found]
+            return np.asarray(later & np.isin(pairs + own, np.concatenate(given)))
+
+        return by(~by(np.ones(len(own), np.bool_)))
+
     def lacking(self, own: Ids) -> pl.DataFrame:
         """`row` in `own` and `name`, for each companion that the inventory lacks."""
         parts = []

@@ -1,5 +1,6 @@
 """CTA's `cta-admin --json tapefile ls`, joined to the site's list of paths."""
 
+import re
 from pathlib import Path
 
 import msgspec
@@ -14,6 +15,9 @@ PATH_COLUMNS = Columns(
     {"disk_id": ("diskid", "diskfileid", "fid", "id"), "file": FILE_NAMES, "dataset": ("dataset",)},
     required=("disk_id", "file"),
 )
+
+# JSON in any wrapping, or an archive that is not plainly a table.
+_LISTING = re.compile(r"(?i)\.json|(?<!\.csv)(?<!\.tsv)\.(?:gz|bz2|zst|xz|lz4|zip|7z|z|tar|tgz)$")
 
 # Protobuf's JSON prints 64-bit integers as strings.
 Number = int | str
@@ -55,7 +59,8 @@ def read(path: Path, paths: Path | None) -> tuple[Source, pl.DataFrame]:
     files = sorted(path.glob("*.[jJ][sS][oO][nN]")) if path.is_dir() else [path]
     if not files:
         raise BadInput(f"{path}: the folder has no CTA listings (*.json)")
-    for unread in set(path.rglob("*.[jJ][sS][oO][nN]*")) - set(files) if path.is_dir() else ():
+    others = set(path.rglob("*")) - {*files, paths} if path.is_dir() else set()
+    for unread in filter(_may_have_listings, sorted(others)):
         cause = "only the *.json files of the folder itself are read; unpack it, or move it"
         raise BadInput(f"{unread}: this listing would be left out, since {cause}")
     listings = [_read_listing(file) for file in files]
@@ -73,6 +78,10 @@ def read(path: Path, paths: Path | None) -> tuple[Source, pl.DataFrame]:
         lambda row: f"disk id {shown(row['disk_id'])} has no path; {advice}",
     )
     return source, frame
+
+
+def _may_have_listings(path: Path) -> bool:
+    return bool(_LISTING.search(path.name)) or (path.is_symlink() and path.is_dir())
 
 
 def _read_paths(path: Path) -> pl.DataFrame:

@@ -15,6 +15,9 @@ from carousel.inputs.source import reading, shown
 
 MAX_DOCUMENT_BYTES = 1 << 20
 _MAX_LINES_TRIED = 20
+_ODD_NUMBER = re.compile(
+    r"(?<=[\s=,\[])(?:\+\d+|-0|0[xob]\w+|[+-]?\d+_[\d_]+)(?=\s*(?:[,\]}#]|$))", re.M
+)
 
 Keys = tuple[str | int, ...]  # a number picks one of an array of tables
 T = TypeVar("T")
@@ -46,6 +49,10 @@ class Document:
         except (ValueError, RecursionError) as error:
             raise BadInput(f"{path}: not valid TOML: {error}{_lookalike(text, error)}") from error
         self._lines = text.split("\n")
+
+    def spelt_plainly(self) -> dict[str, Any]:
+        """The data, with a float for each whole number that is not written as its plain digits."""
+        return tomllib.loads(_ODD_NUMBER.sub("0.5", "\n".join(self._lines)))
 
     def line(self, keys: Keys) -> int:
         """tomllib keeps no positions, so find the last mention before which the key is unset."""

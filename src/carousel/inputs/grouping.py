@@ -50,7 +50,7 @@ def by_table(
     with an unknown input is left out.
     """
     task = rows["task"]
-    first = _first_rows(task)
+    first = first_rows(task)
     lacking = np.unique(first[ids == ABSENT])
     whole = ~np.isin(first, lacking)
     heads = np.flatnonzero(whole & (first == np.arange(len(first), dtype=np.int32)))
@@ -72,7 +72,7 @@ def by_table(
     return heads, offsets, ids
 
 
-def _first_rows(task: pl.Series) -> Ids:
+def first_rows(task: pl.Series) -> Ids:
     """For each row, the first row of its task."""
     if task.dtype.is_integer() and task.is_sorted():
         first = np.arange(len(task), dtype=np.int32)

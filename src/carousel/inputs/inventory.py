@@ -52,6 +52,15 @@ COLUMNS = Columns(
         "second_order": ("secondorder",),
     },
     required=("file", "cartridge", "size"),
+    cut_short=(
+        "size",
+        "position",
+        "order",
+        "dataset",
+        "cartridge",
+        "second_position",
+        "second_order",
+    ),
 )
 
 

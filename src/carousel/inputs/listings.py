@@ -9,7 +9,7 @@ import polars as pl
 from carousel.inputs import values
 from carousel.inputs.lookup import repeated
 from carousel.inputs.source import Source, shown
-from carousel.inputs.tables import read_lines
+from carousel.inputs.tables import OTHER, TRIMMED, read_lines
 
 PLACEHOLDER = re.compile(r"\{([^{}]*)\}")
 SCOPED_PATH = 'a template, such as path = "/prefix/{scope}/{hash}/{name}"'
@@ -64,19 +64,28 @@ def read_rucio(path: Path) -> tuple[Source, pl.DataFrame]:
 
 def to_paths(source: Source, rows: pl.DataFrame, template: str) -> pl.DataFrame:
     """Fill in `{name}` and, for Rucio, `{scope}` and `{hash}` (its two hashed folders)."""
-    pieces = []
-    for place, piece in enumerate(PLACEHOLDER.split(template)):
-        if place % 2 == 0:
-            pieces.append(pl.lit(piece))
-        elif piece == "hash":
-            dids = rows["scope"] + ":" + rows["name"]
-            pieces.append(pl.lit(pl.Series(map(_hash_folders, dids), dtype=pl.String)))
-        else:
-            pieces.append(pl.col(piece))
-    path = pl.concat_str(pieces).str.replace(r"^([^:]*?)//+", "$1/")
+
+    def path(name: pl.Expr) -> pl.Expr:
+        pieces = []
+        for place, piece in enumerate(PLACEHOLDER.split(template)):
+            if place % 2 == 0:
+                pieces.append(pl.lit(piece))
+            elif piece == "hash":
+                dids = rows["scope"] + ":" + rows["name"]
+                pieces.append(pl.lit(pl.Series(map(_hash_folders, dids), dtype=pl.String)))
+            else:
+                pieces.append(name if piece == "name" else pl.col(piece))
+        return pl.concat_str(pieces).str.replace(r"^([^:]*?)//+", "$1/")
+
     if "scope" in rows.columns:
-        refuse_namesakes(source, rows, rows.select(path).to_series())
-    return rows.with_columns(name=path).drop("scope", strict=False)
+        refuse_namesakes(source, rows, rows.select(path(pl.col("name"))).to_series())
+    # A task table's other columns may name a file either way.
+    others = [
+        pl.concat_list(pl.nth(place), pl.nth(place).list.eval(path(pl.element())))
+        for place, column in enumerate(rows.columns)
+        if column.startswith(OTHER)
+    ]
+    return rows.with_columns(*others, name=path(pl.col("name"))).drop("scope", strict=False)
 
 
 def refuse_namesakes(source: Source, rows: pl.DataFrame, files: pl.Series) -> None:
@@ -96,6 +105,12 @@ def refuse_namesakes(source: Source, rows: pl.DataFrame, files: pl.Series) -> No
 def _hash_folders(did: str) -> str:
     digest = hashlib.md5(did.encode(), usedforsecurity=False).hexdigest()
     return f"{digest[:2]}/{digest[2:4]}"
+
+
+def as_line(name: pl.Expr) -> pl.Expr:
+    """What `read_plain` reads as this name."""
+    quoted = '"' + name.str.replace_all('"', '""') + '"'
+    return pl.when(name.str.contains(f'^[#"]|{TRIMMED}')).then(quoted).otherwise(name)
 
 
 def _unquoted(text: pl.Expr) -> pl.Expr:

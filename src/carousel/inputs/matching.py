@@ -57,15 +57,15 @@ def _refuse_other_scopes(source: Source, rows: pl.DataFrame) -> None:
     folders = [scope, scope.str.replace_all(".", "/", literal=True)]  # user.jdoe is user/jdoe
     proofs = [path.str.contains("/" + folder + "/", literal=True) for folder in folders]
     proofs.append(pl.col("held_dataset").str.starts_with(scope + ":"))
-    if {"size", "adler32"} <= set(rows.columns):  # one that differs is refused by its own message
-        proofs.append(pl.col("size").is_not_null())
+    # Frames of one detector all have one size. What differs is refused by its own message.
+    if "adler32" in rows.columns:
         proofs.append((pl.col("adler32") != NO_CHECKSUM) & (pl.col("held_adler32") != NO_CHECKSUM))
     source.refuse(
         rows,
         ~pl.any_horizontal(proofs).fill_null(False),
         lambda row: (
             f"nothing shows that {shown(row['path'])} is of the scope {shown(row['scope'])}. "
-            f"List sizes and checksums too, or give {listings.SCOPED_PATH}; "
+            f"Have a checksum in both listing and inventory, or give {listings.SCOPED_PATH}; "
             'path = "*/{name}" goes by the name alone'
         ),
     )

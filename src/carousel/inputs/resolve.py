@@ -19,6 +19,7 @@ from carousel.inputs.inventory import listed
 from carousel.inputs.lookup import ABSENT, Index
 from carousel.inputs.selection import Rules, more_inputs, unpack
 from carousel.inputs.source import Source, shown
+from carousel.inputs.tables import OTHER
 from carousel.protocol.base import NO_CHECKSUM
 from carousel.protocol.commands import MAX_INPUTS_PER_TASK
 
@@ -123,10 +124,15 @@ class _Draft:
         self.names = pl.int_range(len(self._offsets) - 1, eager=True)
 
     def from_table(self, rows: pl.DataFrame, ids: Ids, missing: pl.DataFrame) -> None:
-        known, whole = ids != ABSENT, ids
         self._leave_out(missing, known=False)
-        own = np.flatnonzero(known & ~np.isin(ids, self._fixed))
-        if found := self._find_companions(ids[own]):
+        owned = (ids != ABSENT) & ~np.isin(ids, self._fixed)
+        if found := self._find_companions(ids[owned]):
+            # A remainder lists the shared inputs too. They get their places from `shared`.
+            kept = np.ones(len(ids), np.bool_)
+            kept[owned] = ~found.implied(grouping.first_rows(rows["task"])[owned], ids[owned])
+            rows, ids, owned = rows.filter(kept), ids[kept], owned[kept]
+        known, whole, own = ids != ABSENT, ids, np.flatnonzero(owned)
+        if found:
             lacking, whole = found.lacking(ids[own]), ids.copy()
             places = own[lacking["row"].to_numpy()]
             self._leave_out_for(rows[places].with_columns(lacking["name"]))
@@ -248,11 +254,14 @@ def _matched(
         yield rows, matching.by_basename(source, rows, files, inventory)
     else:
         index = Index(files)
-        others = pl.Series([cell.text for cell in rules.others], dtype=pl.String)
-        for place in np.flatnonzero(matching.by_path(others, index) != ABSENT)[:1]:
-            cell = rules.others[place]
-            raise source.error(cell.line, more_inputs(cell.column, cell.text))
-        yield from ((rows, matching.by_path(rows["name"], index)) for rows in frames)
+        for rows in frames:
+            others = [column for column in rows.columns if column.startswith(OTHER)]
+            for column in others:
+                cells = rows.select("line", text=rows[column]).explode("text").drop_nulls()
+                for place in np.flatnonzero(matching.by_path(cells["text"], index) != ABSENT)[:1]:
+                    line, text = cells.row(int(place))
+                    raise source.error(line, more_inputs(column, text))
+            yield rows.drop(others), matching.by_path(rows["name"], index)
 
 
 def _look_up(

@@ -32,14 +32,7 @@ TASK_COLUMNS = Columns(
     required=("task", "file"),
     keep_others=True,
 )
-MAX_CELLS_TRIED = 1_000  # of each other column of a task table, to see whether it names files
 _INPUT_HEADING = re.compile(r"(?i)\('(?:file|input|lfn)[ _]?\d+'\)$")
-
-
-class Cell(Strict, frozen=True, kw_only=True):
-    column: str
-    line: int
-    text: str
 
 
 class Rules(Strict, frozen=True, kw_only=True):
@@ -51,11 +44,12 @@ class Rules(Strict, frozen=True, kw_only=True):
     shared: list[str] = []  # inputs of every task
     shared_place: str = ""  # where the campaign names them
     open: bool = False  # the patterns also take files that are added later
-    others: list[Cell] = []  # from the columns of a task table that are not read
 
 
 def pack(rules: Rules, rows: pl.DataFrame) -> pa.Table:
-    """`rows` has `name` and `line`, and may have `task`, or a `scope`, `size` and `adler32`."""
+    """`rows` has `name` and `line`, and may have a `scope`, `size` and `adler32`. A task table has
+    `task`, and for each column that is not read, a list of the texts that must not name a file.
+    """
     table = rows.to_arrow(compat_level=pl.CompatLevel.oldest())
     metadata = {_VERSION_KEY: str(VERSION).encode(), _RULES_KEY: msgspec.json.encode(rules)}
     return table.replace_schema_metadata(metadata)
@@ -76,7 +70,9 @@ def unpack(selection: pa.Table) -> tuple[Rules, Source, pl.DataFrame]:
         raise BadInput("only a campaign of `datasets` or `files` can be open")
     needed = {"name", "line", "task"} if rules.kind == "tasks" else {"name", "line"}
     names = selection.column_names
-    if not needed <= set(names) <= needed | _OPTIONAL or len(set(names)) < len(names):
+    texts = pa.large_list(pa.large_string())
+    others = {it.name for it in selection.schema if it.name.startswith(OTHER) and it.type == texts}
+    if not needed <= set(names) <= needed | _OPTIONAL | others or len(set(names)) < len(names):
         raise BadInput(f"the selection must have the columns {', '.join(sorted(needed))}")
     source, rows = Source(rules.source, rules.unit), pl.DataFrame(selection)
     if not rows.height or not rows.schema["line"].is_integer() or rows["line"].has_nulls():
@@ -103,23 +99,23 @@ def patterns_of(selection: pa.Table) -> Patterns | None:
     return Patterns(of, names, rules.files_per_task, rules.bytes_per_task, rules.shared)
 
 
-def read_task_table(path: Path) -> tuple[Source, pl.DataFrame, list[Cell]]:
-    """A row for each task and input, and some cells of the other columns."""
+def read_task_table(path: Path) -> tuple[Source, pl.DataFrame]:
+    """A row for each task and input, with the texts in the other columns."""
     source, cells = read_table(path, TASK_COLUMNS)
     task = cells["task"]
     if not task.dtype.is_integer() or task.has_nulls():
         task = values.text(source, cells, "task", values.MAX_LABEL_BYTES)
         _refuse_lookalikes(source, cells.select("line", task=task))
     name = values.text(source, cells, "file", values.MAX_FILE_NAME_BYTES)
+    rows = cells.select("line", name=name, task=task)
     others = [
-        cell
+        texts
         for column in cells.columns
         if column.startswith(OTHER)
-        for cell in _other_cells(
-            source, cells.select("line", text=cells[column], name=name), column
-        )
+        and (texts := _other_texts(source, rows.with_columns(text=cells[column]), column))
+        is not None
     ]
-    return source, cells.select("line", name=name, task=task), others
+    return source, rows.with_columns(others)
 
 
 def _refuse_lookalikes(source: Source, rows: pl.DataFrame) -> None:
@@ -134,25 +130,32 @@ def _refuse_lookalikes(source: Source, rows: pl.DataFrame) -> None:
     )
 
 
-def _other_cells(source: Source, rows: pl.DataFrame, column: str) -> list[Cell]:
+def _other_texts(source: Source, rows: pl.DataFrame, column: str) -> pl.Series | None:
     """Refuse a column that plainly has inputs. Whether any other does, only the inventory tells."""
-    if isinstance(rows.schema["text"], pl.List):
-        rows = rows.explode("text")
-    if rows.schema["text"] not in (pl.String, pl.Categorical, pl.Enum):
-        return []
+    kind = rows.schema["text"]
+    if (kind.inner if isinstance(kind, pl.List) else kind) not in (
+        pl.String,
+        pl.Categorical,
+        pl.Enum,
+    ):
+        return None
     text, name = pl.col("text").cast(pl.String), pl.col("name")
-    rows = rows.with_columns(text).filter(
+    cells = rows.explode("text") if isinstance(kind, pl.List) else rows
+    cells = cells.with_columns(text).filter(
         text != name, text.cast(pl.Float64, strict=False).is_null()
     )
-    rows = rows.gather_every(rows.height // MAX_CELLS_TRIED + 1).unique("text", maintain_order=True)
+    cells = cells.unique("text", keep="first", maintain_order=True)
     top = r"^(/[^/]+/).*\.\w+$"
     source.refuse(
-        rows,
+        cells,
         (text.str.extract(top) == name.str.extract(top)) | bool(_INPUT_HEADING.search(column)),
         lambda row: more_inputs(column, row["text"]),
     )
-    rows = rows.filter(text.str.len_bytes() <= values.MAX_FILE_NAME_BYTES)
-    return [Cell(column=column, line=x, text=y) for x, y in rows.select("line", "text").rows()]
+    cells = cells.filter(text.str.len_bytes() <= values.MAX_FILE_NAME_BYTES)
+    texts = cells.group_by("line").agg("text")
+    return (
+        rows.select("line").join(texts, "line", "left", maintain_order="left")["text"].alias(column)
+    )
 
 
 def more_inputs(column: str, text: str) -> str:
@@ -163,5 +166,5 @@ def more_inputs(column: str, text: str) -> str:
 
 
 def from_task_table(path: Path) -> pa.Table:
-    source, rows, others = read_task_table(path)
-    return pack(Rules(kind="tasks", source=source.name, unit=source.unit, others=others), rows)
+    source, rows = read_task_table(path)
+    return pack(Rules(kind="tasks", source=source.name, unit=source.unit), rows)

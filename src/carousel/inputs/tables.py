@@ -24,6 +24,10 @@ SEPARATORS = ",;\t|"
 # Splits nothing in a real list, so that each line is one cell.
 _NO_SEPARATOR = "\x1f"
 
+_OPEN_QUOTE = "a quote opens here and does not close on the same line"
+
+_BLANKS = " \t\ufeff\u00a0"
+TRIMMED = f"^[{_BLANKS}]|[{_BLANKS}]$"  # a cell that would not be read as it stands
 OTHER = "column "
 # What a row under the header may say of each column, if it changes nothing.
 _PLAIN_UNIT = r"(?i)^[\[(]?(?:[-\u2013\u2014=:]+|b|bytes?|hex|text)[\])]?$"
@@ -38,6 +42,7 @@ class Columns:
     headings: Mapping[str, Sequence[str]]
     required: Sequence[str]
     keep_others: bool = False  # each under its heading, after OTHER
+    cut_short: Sequence[str] = ()  # those in which nothing else would show that a cell was cut
 
     def chosen(self, cells: Sequence[str]) -> dict[str, int]:
         found = self.find(cells)
@@ -151,12 +156,28 @@ def _find_header(head: list[str], source: Source, columns: Columns) -> tuple[int
     if fault := columns.fault(header):
         raise source.error(index + 1, fault)
     found = columns.find(header)
+    needed = {column: found[column] for column in columns.required}
+    tops = {_top(cell) for text in head[index + 1 :] for cell in _cells(text, separator)} - {""}
     for line, text in enumerate(head[:index], start=1):
-        cells = _cells(text, separator)
-        whole = len(cells) == len(header) and not text.startswith("#")
-        if whole and all(cells[found[column]].strip() for column in columns.required):
+        cells = [cell.strip() for cell in _cells(text, separator)]
+        if not text.startswith("#") and _is_data(cells, len(header), needed, tops):
             raise source.error(line, f"this looks like data, but the header is on line {index + 1}")
     return index, separator
+
+
+def _top(cell: str) -> str:
+    """The first folder of a file's whole name."""
+    match = re.match(r" *(/[^/]+/)", cell)
+    return match[1] if match else ""
+
+
+def _is_data(cells: list[str], width: int, needed: Mapping[str, int], tops: set[str]) -> bool:
+    """A title may have separators too. Rows of another export may have other columns."""
+    if sum(map(bool, cells)) >= len(needed) and not tops.isdisjoint(map(_top, cells)):
+        return True
+    its = {column: "".join(cells[place : place + 1]) for column, place in needed.items()}
+    names = " " not in "".join(its.values()) and its.get("size", "0")[:1].isdigit()
+    return all(its.values()) and (names or len(cells) == width)
 
 
 def _read_delimited(path: Path, source: Source, columns: Columns) -> pl.DataFrame:
@@ -165,12 +186,10 @@ def _read_delimited(path: Path, source: Source, columns: Columns) -> pl.DataFram
     header = _cells(head[index], separator)
     frame = _parse(path, source, separator, len(header), skip=index + 1)
     places = columns.find(header)
-    # Joining files with `cat` repeats the header, and any byte-order mark with it.
-    again = [
-        pl.col(str(places[column])).eq_missing(header[places[column]].strip())
-        for column in columns.required
-    ]
-    frame = frame.filter(~pl.all_horizontal(again))
+    frame = _without_headers(source, frame, header, [places[name] for name in columns.required])
+    for column in columns.cut_short:
+        if places.get(column) == len(header) - 1:
+            _refuse_cut_end(path, source, frame.select("line", cell=str(places[column])), column)
     remark = pl.col("0").str.starts_with("#").fill_null(False)
     frame = frame.filter(~(remark & pl.all_horizontal(pl.exclude("0", "line").is_null())))
     source.refuse(
@@ -180,6 +199,35 @@ def _read_delimited(path: Path, source: Source, columns: Columns) -> pl.DataFram
     )
     frame = frame.select("line", **{c: str(place) for c, place in columns.chosen(header).items()})
     return _without_units(source, frame, list(places))
+
+
+def _without_headers(
+    source: Source, frame: pl.DataFrame, header: list[str], required: list[int]
+) -> pl.DataFrame:
+    """Joining files with `cat` repeats the header, and any byte-order mark with it."""
+    again = pl.all_horizontal(pl.col(str(p)).eq_missing(header[p].strip()) for p in required)
+    for *cells, line in frame.filter(again).iter_rows():
+        if [_plain(cell or "") for cell in cells] != list(map(_plain, header)):
+            raise source.error(line, "this header has other columns than the first: split the file")
+    return frame.filter(~again)
+
+
+def _refuse_cut_end(path: Path, source: Source, cells: pl.DataFrame, column: str) -> None:
+    """Many whole files lack a last line end, so the last cell must look cut as well."""
+    last = cells["cell"].last() if cells.height > 1 else None
+    if not isinstance(last, str):
+        return
+    longer = cells["cell"].filter(cells["cell"].str.len_chars() > len(last))
+    if not (len(longer) if last.isdigit() else longer.str.starts_with(last).any()):
+        return
+    with path.open("rb") as file:  # one that is compressed has a check of its own
+        file.seek(max(0, path.stat().st_size - len(last.encode())))
+        if file.read() == last.encode():
+            raise source.error(
+                cells["line"][-1],
+                f"the last line has no end, so {column} {shown(last)} may have been cut short. "
+                "If the file is whole, end the line",
+            )
 
 
 def _without_units(source: Source, frame: pl.DataFrame, wanted: list[str]) -> pl.DataFrame:
@@ -204,6 +252,9 @@ def _parse(path: Path, source: Source, separator: str, width: int, skip: int) ->
     ragged: list[BadInput] = []
 
     def on_ragged(row: pyarrow.csv.InvalidRow) -> str:
+        if re.search(r"[\r\n]", row.text.rstrip("\r\n")):
+            ragged.append(source.error(row.number, _OPEN_QUOTE))
+            return "error"
         if row.text.lstrip().startswith("#") or not row.text.strip(f' \t"\ufeff{separator}'):
             passed_over.append(row.number)
             return "skip"
@@ -237,12 +288,12 @@ def _parse(path: Path, source: Source, separator: str, width: int, skip: int) ->
     source.refuse(
         frame,
         pl.any_horizontal(cells.str.contains(r"[\r\n]")),
-        lambda _: "a quote opens here and does not close on the same line",
+        lambda _: _OPEN_QUOTE,
     )
     if width > 1:
         # The parser takes a quote that follows ", " as part of the value.
         frame = frame.with_columns(cells.str.replace(r'^ +"([^"]*)" *$', "$1"))
-    trimmed = cells.str.strip_chars(" \t\ufeff\u00a0").replace("", None)
+    trimmed = cells.str.strip_chars(_BLANKS).replace("", None)
     return frame.with_columns(trimmed).filter(pl.any_horizontal(cells.is_not_null()))
 
 

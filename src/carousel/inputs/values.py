@@ -52,7 +52,7 @@ def look(names: pl.Series) -> pl.Series:
     """The same text for names that a reader cannot tell apart: by their spaces, by characters that
     do not show, or by how their accents are encoded.
     """
-    odd = names.str.contains(r"[^ -~]|  ").fill_null(False)
+    odd = names.str.contains(r"[^ -~]|  |^ | $").fill_null(False)
     if not odd.any():
         return names
     plain = names.filter(odd).str.normalize("NFC").str.replace_all(_UNSEEN, "${1}${2}")

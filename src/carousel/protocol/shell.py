@@ -14,7 +14,12 @@ _PROGRAM = re.compile(r"[\w./][\w./+-]*(?: .*)?")
 _REDIRECT = re.compile(
     r"[12&]?>>?|<|[12]?>&[12]|(?:[12&]>|>)>?(?:[A-Za-z_./{][^\s<>]*)|<\{input\S*"
 )
-_VARIABLE = re.compile(r"(?:--?[\w-]+=|[\w./:-]*[/:])?\$(?:[A-Z_]\w*|\{[A-Z_]\w*\})(?:[/:]\S*)?")
+_IN_PATH = r"(?:[\w./:=+,@-]|\{\w+\})*+"
+# Where other text touches it, a name must be all in capitals: `Outer$Inner` is a class.
+_VARIABLE = re.compile(
+    r"(?:--?[\w-]+=|[\w./:-]*[/:])?\$(?:[A-Z_]\w*|\{[A-Z_]\w*\})(?:[/:]\S*)?"
+    rf"|{_IN_PATH}(?:\$(?:[A-Z_][A-Z\d_]++(?![a-z])|\{{[A-Z_]\w*\}}){_IN_PATH})++"
+)
 _HOME = re.compile(r"~/\S*")
 
 
