@@ -22,6 +22,17 @@ for _number in signal.SIGHUP, signal.SIGINT, signal.SIGQUIT:
         signal.signal(_number, signal.SIG_DFL)
 
 
+@pytest.fixture(autouse=True)
+def no_hidden_failure(request, caplog) -> Iterator[None]:
+    """A leader outlives a bug in its side work, which must still fail the test that met it."""
+    yield
+    if not request.node.get_closest_marker("unforeseen"):
+        logged = caplog.get_records("call")
+        assert not [
+            x.exc_text for x in logged if x.name == "carousel.coordinator.troubles" and x.exc_info
+        ]
+
+
 @pytest.fixture
 def site(tmp_path: Path) -> Site:
     return make_site(tmp_path / "cluster")

@@ -112,13 +112,18 @@ def test_a_notice_that_was_on_its_way_at_a_failover_is_marked_as_a_repeat(carous
 
 def test_a_hook_that_fails_is_named_and_gets_what_it_missed(carousel, webhook):
     webhook.status = 500
-    hooks = {"web": ["--url", webhook.url], "run": ["--", "sh", "-c", "echo no mail >&2; exit 3"]}
+    hooks = {
+        "web": ["--url", webhook.url],
+        "run": ["--", "sh", "-c", "echo no $0 >&2; exit 3", "/hush"],
+    }
     for name, words in (hooks | {"gone": ["--", "no-such-program"]}).items():
         carousel("notify", "add", name, "--only", "ends", *words)
         carousel("notify", "test", name)
-    for cause in ("answers 500", "status 3 (no mail)", "no program no-such-program"):
+    for cause in ("answers 500", "status 3, and the leader's log", "no program no-such-program"):
         wait(lambda cause=cause: cause in "".join(carousel.client.status().alarms))
     assert "hush" not in carousel("status") + carousel("notify", "list") + carousel("decisions")
+    logs = "".join(path.read_text() for path in carousel.folder.glob("cluster/logs/c*.log"))
+    assert '"said":"no /***"' in logs and "hush" not in logs
     webhook.status = 200
     carousel("notify", "add", "run", "--only", "ends", "--url", webhook.url)
     carousel("notify", "remove", "gone")

@@ -241,7 +241,10 @@ def renew(
 
 
 def page(cluster: ClusterOption = DEFAULT_CLUSTER, as_json: JsonOption = False) -> None:
-    """Print the address of the live page. It holds the viewer's token, which can only read."""
+    """Print the address of the live page. It holds the viewer's token, which can only read.
+
+    In a folder with a named token it holds none, and the page asks for yours.
+    """
     with common.connect(cluster) as client:
         url = client.page_url()
     common.emit({"url": url}, as_json, url)

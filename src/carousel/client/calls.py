@@ -25,6 +25,7 @@ from carousel.errors import (
     Conflict,
     Forbidden,
     NoRoom,
+    NotFound,
     TooLarge,
     Unavailable,
 )
@@ -82,11 +83,15 @@ class AsyncClient:
         return await self._reach.added_to(asking, self._transport.others())
 
     async def page_url(self) -> str:
-        """Of the live page. It holds a token after a #, which browsers never send."""
+        """Of the live page. It holds the viewer's token after a #, which browsers never send.
+
+        A named token can do more than read, so it is left out, and the page asks for it.
+        """
         members = (await self.status()).coordinators
         leader = self.site.coordinator(next(m.name for m in members if m.role == "leader"))
-        token = security.token(self.site, "personal" if self._role == "personal" else "viewer")
-        return f"{self.site.url(leader)}/#token={token}"
+        url = f"{self.site.url(leader)}/"
+        named = self._role == "personal"
+        return url if named else f"{url}#token={security.token(self.site, 'viewer')}"
 
     async def campaign(self, name: str) -> CampaignStatus:
         return named(await self.status(), name)
@@ -405,7 +410,12 @@ class AsyncClient:
 
             async def attempt(url: str) -> T:
                 upload = await self._send(url, parquet)
-                return await self._post_to(url + path, kind, body(upload), call)
+                try:
+                    return await self._post_to(url + path, kind, body(upload), call)
+                except NotFound as error:
+                    if str(error) == api.UPLOAD_GONE:
+                        raise Unavailable(str(error)) from None
+                    raise
 
             return await self._transport.with_leader(attempt)
 

@@ -40,11 +40,15 @@ from carousel.protocol.commands import (
 from carousel.protocol.forecast import Forecast
 
 
+async def _check_command(command: list[str], required_outputs: list[str]) -> None:
+    await asyncio.to_thread(template.check, command, required_outputs)  # the longest takes seconds
+
+
 async def _resolve(
     leading: LeaderContext, submission: Submission, tasks: Path, left: Path
 ) -> Submitted:
     """Write the submission's tasks, unless it is not accepted, and any that are left out."""
-    template.check(submission.spec.command, submission.spec.required_outputs)
+    await _check_command(submission.spec.command, submission.spec.required_outputs)
     if submission.spec.destination:
         destination.check(submission.spec.destination)
     if reading := submission.spec.outputs_of:
@@ -52,7 +56,7 @@ async def _resolve(
         tables.write(TASKS_SCHEMA.empty_table(), tasks)
         return Submitted(accepted=True, outcome=Outcome(changed=False, message=""))
     upload, unknown = leading.uploads.path(submission.upload), leading.uploads.fresh()
-    rows = tables.upload_rows(upload) + len(leading.catalog.files)
+    rows = await leading.rows_with(upload)
     work = leading.inventory_paths(), upload, submission, tasks, unknown, left
     count, news = await leading.offload.run_large(rows, preparation.resolve_tasks, *work)
     return Submitted(
@@ -167,7 +171,7 @@ async def _plan_step(
 
 async def command(leading: LeaderContext, command: Command, caller: Caller) -> Outcome:
     if argv := getattr(command, "command", None):
-        template.check(argv, [])
+        await _check_command(argv, [])
     if change := isinstance(command, Amend) and command.destination:
         if change.url is not None:
             destination.check_url(change.url)

@@ -13,7 +13,7 @@ from carousel.config import Site
 from carousel.coordinator import preparation, steps, tables
 from carousel.coordinator.growth import Growth
 from carousel.coordinator.leader import Leader
-from carousel.coordinator.offload import Offload
+from carousel.coordinator.offload import THREAD_LIMIT_ROWS, Offload
 from carousel.coordinator.uploads import Uploads
 from carousel.core.catalog.campaign import Campaign
 from carousel.core.catalog.records import FilesAdded
@@ -46,6 +46,11 @@ class LeaderContext:
         blob, tasks = await self.publish(path, tables.MappedTasks)
         await asyncio.to_thread(self.catalog.files.tally, tasks)
         return blob, tasks
+
+    async def rows_with(self, upload: Path) -> int:
+        """For `Offload`: how much there is to do with an upload and the inventory."""
+        weight = await self.offload.run(0, tables.upload_weight, upload, THREAD_LIMIT_ROWS)
+        return weight + len(self.catalog.files)
 
     def inventory_paths(self, *, moves: bool = True) -> list[Path]:
         records = self.catalog.site.inventory

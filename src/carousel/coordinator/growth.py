@@ -15,7 +15,7 @@ from carousel.coordinator import tables
 from carousel.core.campaigns.growth import is_open
 from carousel.core.catalog.campaign import Campaign
 from carousel.core.catalog.records import Patterns
-from carousel.errors import BadInput, Conflict, TooLarge, Unavailable
+from carousel.errors import BadInput, Conflict, Internal, TooLarge, Unavailable
 from carousel.inputs import inventory, resolve
 from carousel.protocol.alarms import Alarm
 from carousel.protocol.commands import ChangeCampaign, Outcome
@@ -51,7 +51,8 @@ class Growth:
     async def follow(self) -> NoReturn:
         while True:
             await asyncio.sleep(LOOK_EVERY_S)
-            await self.catch_up()
+            with self._leading.leader.alone("the search for open campaigns' new files"):
+                await self.catch_up()
 
     async def catch_up(self) -> list[str]:
         """Return the news, for whoever has just changed the inventory."""
@@ -66,7 +67,7 @@ class Growth:
                 continue
             try:
                 news += [await self._look(campaign), look.left_out]
-            except (Unavailable, OSError) as error:
+            except (Unavailable, Internal, OSError) as error:
                 look.rests_until = leading.leader.now() + 10 * LOOK_EVERY_S
                 log.warning("cannot take in new files", extra={"cause": str(error)})
                 self._alarm(campaign, f"{campaign.name} cannot take in new files now: {error}")

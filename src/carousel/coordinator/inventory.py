@@ -23,7 +23,7 @@ from carousel.units import count
 async def change(leading: LeaderContext, request: InventoryRequest, caller: Caller) -> Outcome:
     upload = leading.uploads.path(request.upload)
     async with leading.inventory_lock:  # new files are numbered from the inventory that they met
-        rows = tables.upload_rows(upload) + len(leading.catalog.files)
+        rows = await caller.awaits(leading.rows_with(upload))
         with ExitStack() as stack:
             paths = [
                 stack.enter_context(leading.scratch()) for _ in ("added", "moved", "corrected")

@@ -25,7 +25,7 @@ from carousel.coordinator.uploads import Uploads
 from carousel.coordinator.watch import Watch
 from carousel.errors import Forbidden, Unavailable
 from carousel.locality import heap, prefetch
-from carousel.net import http, security
+from carousel.net import http, security, wire
 from carousel.net.relay import Relay
 from carousel.net.security import Identity
 from carousel.protocol.status import CoordinatorStatus
@@ -66,11 +66,13 @@ class Coordinator:
         )
 
     def person(self, request: web.Request, token: str) -> Identity:
-        """A follower may be behind, so it leaves to the leader a new token, and any backup."""
+        """A follower may be behind, so it leaves to the leader a new token."""
+        if request.path.removeprefix(wire.THROUGH) == BACKUP_PATH:
+            raise Forbidden("a backup holds secrets, so it takes the cluster's own operator token")
         known = self._replica.catalog.site.people.tokens.get(security.digest(token))
         if known and known.revoked_at is not None:
             raise Forbidden(f"the token of {known.name} has been revoked")
-        if not self.leading and (known is None or request.path == BACKUP_PATH):
+        if not self.leading and known is None:
             raise Unavailable(f"{self._name} does not lead, and cannot vouch for this token")
         if known is None:
             raise Forbidden("the token is not one of this cluster's")
@@ -86,7 +88,10 @@ class Coordinator:
     async def take_part(self) -> None:
         while True:
             chores = self.watch.copy_history(), self.relay.run()
-            await self._lead(await first(self._replica.follow(self.log), *chores))
+            try:
+                await self._lead(await first(self._replica.follow(self.log), *chores))
+            except Lost as lost:
+                log.warning("reading the log again", extra={"cause": str(lost)})
             self._replica = Replica(self.log.blobs)
             gc.collect()  # the old catalog goes before the new one is read
 
@@ -104,6 +109,7 @@ class Coordinator:
         finally:
             self.leading = None
             self._leading.clear()
+            self._uploads.clear()
             log.info("no longer leading", extra={"epoch": term.epoch})
             with suppress(Lost, TimeoutError):
                 await asyncio.wait_for(term.resign(), RESIGN_TIMEOUT_S)

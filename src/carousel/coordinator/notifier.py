@@ -2,7 +2,9 @@
 
 import asyncio
 import contextlib
+import logging
 import os
+import re
 import shlex
 import shutil
 import signal
@@ -25,6 +27,8 @@ from carousel.protocol.alarms import Alarm
 from carousel.protocol.commands import SetHook
 from carousel.protocol.people import HookStatus, Notice
 from carousel.protocol.status import Status
+
+log = logging.getLogger(__name__)
 
 REVIEW_EVERY_S = 1
 TIME_LIMIT_S = 60  # for a hook to take one notice
@@ -158,7 +162,16 @@ class Notifier:
         except (OSError, UnicodeError) as error:
             raise _Refused(f"{name} cannot be run: {error}") from None
         if status:
-            raise _Refused(f"{name} ended with status {status}" + f" ({said})" * bool(said))
+            if said:  # every viewer reads the alarm, and programs print their addresses
+                log.warning("a hook failed", extra={"hook": spec.name, "said": _blank(said, words)})
+            where = ", and the leader's log has what it said" * bool(said)
+            raise _Refused(f"{name} ended with status {status}{where}")
+
+
+def _blank(said: str, words: list[str]) -> str:
+    """Without anything that it has from the hook's own words, which may be secret."""
+    own = " ".join(words)
+    return re.sub(r"\w{4,}", lambda found: "***" if found[0] in own else found[0], said)
 
 
 async def _feed(process: asyncio.subprocess.Process, data: bytes) -> int:

@@ -10,10 +10,12 @@ import pyarrow.parquet as pq
 from numpy.typing import NDArray
 
 from carousel.coordinator import tables
+from carousel.coordinator.offload import THREAD_LIMIT_ROWS
 from carousel.core.catalog.records import Patterns
-from carousel.errors import NotFound
+from carousel.errors import NotFound, TooLarge
 from carousel.inputs import inventory, lookup, resolve, sample, selection
 from carousel.protocol.api import Submission
+from carousel.protocol.sizes import require_small
 from carousel.units import count as count_of
 
 MAX_SCANNED_NAMES = 10  # each takes a pass over the column; more are found by their hashes
@@ -53,10 +55,14 @@ def resolve_tasks(
 
 
 def patterns(upload: Path) -> Patterns | None:
-    """If the upload is the selection of an open campaign, whose patterns are few."""
-    if tables.upload_rows(upload) > tables.UPLOAD_PART_ROWS:
+    """If the upload is the selection of an open campaign, whose patterns go into the log."""
+    if not selection.unpack(next(tables.upload_parts(upload, 1)))[0].open:
         return None
-    return selection.patterns_of(tables.read_upload(upload))
+    if tables.upload_weight(upload, THREAD_LIMIT_ROWS) > THREAD_LIMIT_ROWS:
+        raise TooLarge("an open campaign's patterns may take 1 MiB at most")
+    if found := selection.patterns_of(tables.read_upload(upload)):
+        require_small(found, "an open campaign's patterns")
+    return found
 
 
 def rows_named(paths: list[Path], column: str, names: list[str]) -> NDArray[np.int32]:

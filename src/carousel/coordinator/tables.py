@@ -156,10 +156,10 @@ def read_upload(path: Path) -> pa.Table:
         return _checked(file.read())
 
 
-def upload_parts(path: Path) -> Iterator[pa.Table]:
+def upload_parts(path: Path, rows: int | None = None) -> Iterator[pa.Table]:
     """There is at least one."""
     with _upload(path) as file:
         if not file.metadata.num_rows:
             yield file.read()
-        for batch in file.iter_batches(UPLOAD_PART_ROWS):
+        for batch in file.iter_batches(rows or UPLOAD_PART_ROWS):
             yield _checked(pa.Table.from_batches([batch], file.schema_arrow))

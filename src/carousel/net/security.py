@@ -5,7 +5,7 @@ import os
 import ssl
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Literal
+from typing import Literal, cast
 
 from carousel.config import ROLES, Role, Site
 from carousel.errors import BadInput, Forbidden, NotFound
@@ -18,7 +18,8 @@ ETCD_AUTHORITY = "etcd-ca"
 # Named tokens begin so. A server that cannot judge one can then say that, rather than refuse it.
 PERSONAL_PREFIX = "person"
 
-Credential = Role | Literal["personal"]  # which token of a folder to show
+# Which token of a folder to show. The last two stand in for a token on storage nodes.
+Credential = Role | Literal["personal", "fetch:operator", "fetch:personal"]
 Access = Role | PersonRole
 
 
@@ -63,8 +64,20 @@ def etcd_files(site: Site, name: str) -> TlsFiles:
     return TlsFiles(authority, folder / "etcd.pem", folder / "etcd.key")
 
 
+def for_storage(role: Credential) -> Credential:
+    """A storage node is never shown a token that a coordinator would obey."""
+    return cast(Credential, f"fetch:{role}") if role in ("operator", "personal") else role
+
+
+def fetch_token(token_digest: str) -> str:
+    """It only reads outputs. Whoever has the digest, as storage nodes do, can tell it."""
+    return PERSONAL_PREFIX + digest(f"fetch:{token_digest}")
+
+
 def token(site: Site, role: Credential) -> str:
-    path = _private(token_path(site, role))
+    if role.startswith("fetch:"):
+        return fetch_token(digest(token(site, cast(Credential, role.removeprefix("fetch:")))))
+    path = private(token_path(site, role))
     text = path.read_bytes().strip()
     if not text.isalnum():
         raise BadInput(f"{path} does not hold a token: copy it again from the cluster's folder")
@@ -114,7 +127,7 @@ def _trusting(authority: Path) -> ssl.SSLContext:
 
 def _load_identity(context: ssl.SSLContext, files: TlsFiles) -> None:
     try:
-        context.load_cert_chain(_present(files.certificate), _private(files.key))
+        context.load_cert_chain(_present(files.certificate), private(files.key))
     except ssl.SSLError as error:
         raise BadInput(f"{files.certificate} and {files.key} are no pair: {error}") from None
 
@@ -125,7 +138,7 @@ def _present(path: Path) -> Path:
     return path
 
 
-def _private(path: Path) -> Path:
+def private(path: Path) -> Path:
     if _present(path).stat().st_mode & 0o077:
         raise Forbidden(f"others can read {path}: run `chmod 600` on it")
     return path

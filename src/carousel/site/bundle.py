@@ -28,6 +28,8 @@ def bundle(site: Site, names: Sequence[str], target: Path) -> list[Path]:
     for path in needed:
         if not path.exists():
             raise NotFound(f"{path} is missing: run this where `carousel init` was run")
+        if path.suffix in (".token", ".key"):
+            security.private(path)
     files.make_folder(target, OWNER_ONLY_FOLDER)
     for path in needed:
         copy = target / path.relative_to(site.folder)

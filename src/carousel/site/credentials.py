@@ -55,12 +55,16 @@ def new_token(site: Site, role: Role) -> None:
 
 def issue(site: Site, node: Listener) -> None:
     """Make, or make anew, the certificates of a coordinator or a storage node."""
-    files.make_folder(site.secrets / node.name, OWNER_ONLY_FOLDER)
-    authority = security.authority_files(site, security.AUTHORITY)
-    _sign(authority, security.node_files(site, node.name), node)
+    wanted = {security.AUTHORITY: security.node_files(site, node.name)}
     if isinstance(node, CoordinatorConfig):
-        authority = security.authority_files(site, security.ETCD_AUTHORITY)
-        _sign(authority, security.etcd_files(site, node.name), node)
+        wanted[security.ETCD_AUTHORITY] = security.etcd_files(site, node.name)
+    for key in (security.authority_files(site, name).key for name in wanted):
+        if not key.exists():
+            raise NotFound(f"{key} is missing: run this where `carousel init` was run")
+        security.private(key)
+    files.make_folder(site.secrets / node.name, OWNER_ONLY_FOLDER)
+    for name, paths in wanted.items():
+        _sign(security.authority_files(site, name), paths, node)
 
 
 def _new_authority(paths: TlsFiles, name: str) -> None:
@@ -86,8 +90,6 @@ def _new_authority(paths: TlsFiles, name: str) -> None:
 
 
 def _sign(authority: TlsFiles, paths: TlsFiles, node: Listener) -> None:
-    if not authority.key.exists():
-        raise NotFound(f"{authority.key} is missing: run this where `carousel init` was run")
     signer = serialization.load_pem_private_key(authority.key.read_bytes(), None)
     if not isinstance(signer, ec.EllipticCurvePrivateKey):
         raise BadInput(f"{authority.key} is not the key that `carousel init` made")

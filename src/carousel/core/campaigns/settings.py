@@ -10,6 +10,7 @@ from carousel.core.catalog.campaign import Campaign
 from carousel.core.context import Context
 from carousel.errors import BadInput
 from carousel.protocol.commands import Amend, CampaignSpec, SettingsChange
+from carousel.protocol.sizes import encoded_bytes, require_small
 from carousel.units import duration, size
 
 
@@ -45,6 +46,8 @@ def reconfigure(
         env = {name: x for name, x in (member.spec.env | change.env).items() if x is not None}
         spec = replace(member.spec, env=env, **given)
         check(spec, context.settings.pools)
+        if change.env and encoded_bytes(spec) > encoded_bytes(member.spec):  # any may shrink
+            require_small(spec, f"the settings of {member.name}")
         if spec != member.spec:
             records.append(r.Reconfigured(context.now, member.id, spec, what))
         if env != member.spec.env:
