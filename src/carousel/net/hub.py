@@ -101,9 +101,16 @@ class Hub:
         # A caller that gave up during the handshake leaves a socket that aiohttp cannot finish.
         return socket if opened else web.Response(status=Unavailable.http_status)
 
+    @property
+    def peers(self) -> int:
+        return len(self._connections)
+
     def send(self, peer: Peer, message: Message) -> None:
+        self._put(peer, message, 1)
+
+    def _put(self, peer: Peer, message: Message, links: int) -> None:
         connection = self._connections.get(peer)
-        if connection and not connection.outbox.put(message):
+        if connection and not connection.outbox.put(message, links=links):
             log.warning("dropping a peer that does not keep up", extra={"peer": peer})
             self.drop(peer)
 
@@ -196,7 +203,10 @@ class Hub:
         ticks = fair_clock.Ticks(wire.TICK_S)
         while True:
             await asyncio.sleep(wire.TICK_S)
-            self._on_tick()
+            try:
+                self._on_tick()
+            except Exception:  # or no heartbeat would be sent again, and no silence noticed
+                log.exception("cannot share the workers out")
             counts = ticks.counts()
             for peer, connection in list(self._connections.items()):
                 connection.outbox.tick(HEARTBEAT_TICKS)

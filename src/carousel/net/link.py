@@ -70,9 +70,9 @@ class LeaderLink:
     def connected(self) -> bool:
         return self._outbox is not None
 
-    def send(self, message: Message) -> None:
+    def send(self, message: Message, links: int = 1) -> None:
         """Dropped while there is no connection: the next hello has to make up for it."""
-        if self._outbox and not self._outbox.put(message):
+        if self._outbox and not self._outbox.put(message, links=links):
             log.warning("leaving a leader that does not keep up")
             self._disconnect()
 

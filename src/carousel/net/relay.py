@@ -22,6 +22,7 @@ from carousel.errors import Forbidden, Unavailable, VersionMismatch
 from carousel.net import http, wire
 from carousel.net.hub import Hub, new_peer
 from carousel.net.link import LeaderLink
+from carousel.net.parts import in_parts
 from carousel.protocol.base import Message
 from carousel.protocol.relay import Batches, Detour, FromWorkers, Headcount, RelayHello, ToWorkers
 from carousel.protocol.worker import WorkerHello
@@ -38,6 +39,7 @@ LEASE_TICKS = 8  # a relay that hears no leader lets its workers go
 RELAY_WAIT_S = 1.5  # half of what a worker waits for its welcome
 HEADCOUNT_KEPT_S = 5  # an election takes less; after longer, another leader may have come and gone
 MAX_BATCHES = 64  # in one message, so that the leader can judge them within its cache
+PART_BYTES = wire.FULL_FRAME_BYTES  # of one message, unless a single worker's is larger
 GATHER_S = 0.02  # for which a follower collects workers' messages into one frame
 
 _encode = msgspec.msgpack.Encoder().encode
@@ -104,8 +106,10 @@ class Relay:
 
     def _flush(self) -> None:
         unsent, self._unsent = self._unsent, []
+        links = 1 + (self._hub.peers if self._hub else 0)
         for first in range(0, len(unsent), MAX_BATCHES):
-            self._link.send(FromWorkers(msgspec.Raw(_encode(unsent[first : first + MAX_BATCHES]))))
+            for part in in_parts(unsent[first : first + MAX_BATCHES], len, PART_BYTES):
+                self._link.send(FromWorkers(msgspec.Raw(_encode(part))), links)
 
     def _receive(self, orders: Message) -> None:
         if isinstance(orders, Headcount):
@@ -158,8 +162,8 @@ class RelayingHub(Hub):
     def send(self, peer: Peer, message: Message) -> None:
         if route := self._relayed.get(peer):
             follower, number = route
-            # The follower reads it as Raw, and so never decodes it.
-            (follower.unsent or self._begin(follower)).messages.append((number, cast(Any, message)))
+            data = msgspec.Raw(_encode(message))  # the follower never decodes it
+            (follower.unsent or self._begin(follower)).messages.append((number, data))
         else:
             super().send(peer, message)
 
@@ -258,7 +262,11 @@ class RelayingHub(Hub):
     def _flush(self, follower: _Follower) -> None:
         unsent, follower.unsent = follower.unsent, None
         if unsent:
-            super().send(follower.peer, unsent)
+            parts = in_parts(unsent.messages, lambda item: len(item[1]), PART_BYTES)
+            orders = [ToWorkers(part) for part in parts] or [ToWorkers()]
+            orders[-1].drops = unsent.drops
+            for order in orders:
+                self._put(follower.peer, order, 1 + len(follower.peers))
 
     def _sort(self, peer: Peer, messages: list[Message]) -> None:
         first = messages[0]

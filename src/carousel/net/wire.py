@@ -94,11 +94,13 @@ class Outbox:
         self._empty = asyncio.Event()
         self._idle_ticks = 0
 
-    def put(self, message: Message, first: bool = False) -> bool:
-        """False if the other end is too far behind, and the connection has to end."""
+    def put(self, message: Message, first: bool = False, links: int = 1) -> bool:
+        """False if the other end is too far behind, and the connection has to end. A relay's
+        carries several `links`, and may be as far behind as they together.
+        """
         data = msgspec.Raw(_encode(message))
         self._queued_bytes += len(data)
-        if self._queued_bytes > MAX_QUEUED_BYTES:
+        if self._queued_bytes > MAX_QUEUED_BYTES * links:
             return False
         if first:
             self._queue.appendleft(data)

@@ -1,0 +1,71 @@
+"""More than a frame holds, or than a link may have waiting, gets through in parts."""
+
+from types import SimpleNamespace
+
+from carousel.coordinator import leader as leading
+from carousel.net import wire
+from carousel.protocol.worker import Assign, Input, OutputFile, Report, Verdicts
+from carousel.storage.client import Stored
+from carousel.worker.job import Output
+from tests.net.test_relay import follower, relayed, site, workers
+from tests.support.payloads import attempt
+from tests.support.sites import fake_leader, running, until
+from tests.worker.test_node import Puppet, assign, make_worker, told
+
+__all__ = ["site"]
+
+FILES = [OutputFile(f"{n:05}" * 100, 1, bytes(32)) for n in range(2_000)]  # a megabyte of names
+
+
+class Prolific(Puppet):
+    async def run(self, job, storage):
+        await super().run(job, storage)
+        return Output(Stored(1, b"sum", FILES, []), self._store_again, lambda: None)
+
+
+async def test_a_worker_hands_in_all_that_it_kept_through_an_outage(site):
+    puppet, numbers = Prolific(), range(1, 131)
+    worker = make_worker(site, puppet, slots=len(numbers))
+    async with running(worker.run()):
+        async with fake_leader(site) as leader:
+            await assign(leader, *numbers)
+            await until(lambda: len(puppet.started) == len(numbers))
+        await until(lambda: not worker._link.connected)
+        puppet.finish(*numbers)
+        await until(lambda: len(worker._kept) == len(numbers))
+        async with fake_leader(site, epoch=2) as leader:
+            offered = []
+            while len(offered) < len(numbers):
+                results = [each.attempt for each in await until(lambda: told(leader, "results"))]
+                leader.heard.clear()
+                leader.broadcast(Verdicts(accepted=results))
+                offered += results
+            await until(lambda: worker.idle)
+    assert offered == list(numbers)
+
+
+async def test_a_relay_carries_as_much_as_its_workers_own_links_would(site, monkeypatch):
+    monkeypatch.setattr(wire, "MAX_FRAME_BYTES", 3 * 2**20)
+    monkeypatch.setattr(wire, "MAX_QUEUED_BYTES", 2 * 2**20)
+    monkeypatch.setattr("carousel.net.relay.GATHER_S", 0.5)
+    large = [2**41] * 100_000
+    async with fake_leader(site) as leader, workers(site, 6) as team, follower(site):
+        await until(lambda: len(leader.peers) == 6 and len(relayed(leader)) == 6)
+        await until(lambda: all(worker.link.connected for worker in team))
+        peers = set(leader.peers)
+        leader.broadcast(Verdicts(large))
+        for worker in team:
+            worker.link.send(Report(large))
+        await until(lambda: len(leader.of(Report)) == sum(len(w.heard) for w in team) == 6)
+        assert set(leader.peers) == peers
+
+
+def test_attempts_with_many_inputs_are_assigned_in_several_messages(monkeypatch):
+    monkeypatch.setattr(leading, "_add_names", lambda *_: None)
+    attempts, sent = [attempt(number) for number in range(40)], []
+    for each in attempts:
+        each.inputs = [Input(0, 0, "s1", 1, path="x" * 4_096)] * 1_000
+    hub = SimpleNamespace(send=lambda peer, message: sent.append(message))
+    leading.Leader._send(SimpleNamespace(catalog=None, hub=hub), [(1, Assign(attempts))])
+    assert [each for message in sent for each in message.attempts] == attempts
+    assert max(len(wire._encode(message)) for message in sent) < wire.MAX_FRAME_BYTES / 2
