@@ -191,19 +191,18 @@ class StorageNode:
             case m.CopyOutputs():
                 self._answer(lambda: self._copy_all(message))
             case m.DeliverOutputs():
-                wanted = partial(self._is_connection, self._link.connection)
+                wanted = partial(self._order_holds, self._link.connection)
                 self._answer(lambda: self._exporter.deliver(message, wanted))
 
     def _order_holds(self, connection: int) -> bool:
-        """On an unlink's thread. A cut link or a paused leader brings no close, so it waits."""
+        """On the thread that is about to act. A cut link or a paused leader brings no close, so it
+        waits.
+        """
         while self._link.is_open(connection):
             if self._link.hears_steadily:
                 return True
             time.sleep(SILENCE_POLL_S)
         return False
-
-    def _is_connection(self, connection: int) -> bool:
-        return connection == self._link.connection
 
     def _answer(self, work: Callable[[], Awaitable[Message]]) -> None:
         """An answer is for the connection that asked, which waits for it however long it takes."""
