@@ -60,7 +60,14 @@ def move(source: Path, target: Path) -> None:
 
 @contextmanager
 def replacing(path: Path, mode: int = 0o666) -> Iterator[BinaryIO]:
-    """A file to write, which takes the place of `path` only if the block ends without an error."""
+    """A file to write, which takes the place of `path` only if the block ends without an error.
+
+    A pipe or a device is written to, and stays.
+    """
+    if path.exists() and not path.is_file():
+        with path.open("wb") as stream:
+            yield stream
+        return
     draft = path.with_name(f".{secrets.token_hex(8)}.tmp")
     try:
         with open(draft, "xb", opener=lambda name, flags: os.open(name, flags, mode)) as file:

@@ -4,7 +4,7 @@ import asyncio
 import logging
 import tempfile
 from collections.abc import AsyncIterator, Callable, Coroutine, Iterator, Sequence
-from contextlib import asynccontextmanager, suppress
+from contextlib import asynccontextmanager, nullcontext, suppress
 from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, NoReturn, Self, TypeVar
@@ -247,6 +247,7 @@ class AsyncClient:
         """
         from carousel.client import submission
         from carousel.inputs.campaign import read
+        from carousel.inputs.selection import rules_of
 
         campaign, pools = _as_path(campaign), self.site.cluster.pools
         spec, selection = read(campaign, pools) if isinstance(campaign, Path) else campaign
@@ -269,7 +270,10 @@ class AsyncClient:
             raise
         if unknown_to and submitted.unknown_upload:
             listing = self._table(f"/v1/uploads/{submitted.unknown_upload}")
-            submitted.outcome.message += await submission.save_unknown(listing, Path(unknown_to))
+            source = Path() if spec.outputs_of else Path(rules_of(selection).source)
+            submitted.outcome.message += await submission.save_unknown(
+                listing, Path(unknown_to), source
+            )
         if not submitted.accepted:
             raise BadInput(submitted.outcome.message)
         return answers.Acceptance(name=spec.name, submitted=submitted)
@@ -358,14 +362,17 @@ class AsyncClient:
         from carousel.client.fetching import Fetch
 
         fetch = Fetch(campaign, Path(folder), path, overwrite)
-        named(status := await self.status(), campaign)
-        nodes = status.storage
+        root = named(status := await self.status(), campaign).redoes
         part = partial(_manifest_path, campaign, fetch.needs_inputs)
         async with (
             self._downloaded(part("committed")) as manifest,
             self._downloaded(part("superseded")) as superseded,
+            self._downloaded(_manifest_path(root, fetch.needs_inputs, "committed"))
+            if root
+            else nullcontext(manifest) as valid,
         ):
-            return await fetch.run(self.site, self._role, nodes, manifest, superseded, watch)
+            manifests = manifest, superseded, valid, root or campaign
+            return await fetch.run(self.site, self._role, status.storage, *manifests, watch)
 
     async def _get(self, path: str, kind: type[T], **query: str) -> T:
         transport = self._transport

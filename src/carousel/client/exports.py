@@ -41,13 +41,12 @@ def write_manifest(manifest: Path, path: Path) -> None:
 
 def write_inventory(rows: Path, path: Path) -> int:
     """A checksum is written in hex, so that `inventory correct` can take the table back."""
+    table, count = pl.scan_parquet(rows, glob=False), int(pq.read_metadata(rows).num_rows)
+    if path.suffix.lower() == ".txt":
+        write_list(table, path)
+        return count
     with files.replacing(path) as file:
-        table = pl.scan_parquet(rows, glob=False)
-        if path.suffix.lower() == ".txt":
-            table.select(as_line(pl.first())).sink_csv(
-                file, include_header=False, quote_style="never"
-            )
-        elif _is_csv(path):
+        if _is_csv(path):
             if "file" in table.collect_schema():
                 _fit_for_csv(table)
             table = table.with_columns(pl.col(pl.String).str.replace(_FORMULA, "'$1"))
@@ -60,7 +59,13 @@ def write_inventory(rows: Path, path: Path) -> int:
         else:
             with rows.open("rb") as source:
                 shutil.copyfileobj(source, file)
-    return int(pq.read_metadata(rows).num_rows)
+    return count
+
+
+def write_list(names: pl.LazyFrame, path: Path) -> None:
+    """The first column, as a campaign's `list`."""
+    with files.replacing(path) as file:
+        names.select(as_line(pl.first())).sink_csv(file, include_header=False, quote_style="never")
 
 
 def write_remainder(manifest: Path, skipped: pa.Table | None, path: Path) -> int:

@@ -5,6 +5,7 @@ import contextlib
 import re
 from collections import defaultdict
 from collections.abc import Callable, Iterator, Sequence
+from dataclasses import dataclass
 from pathlib import Path, PurePosixPath
 from typing import Any
 
@@ -19,7 +20,7 @@ from carousel.protocol.destination import PLACEHOLDERS, render
 from carousel.protocol.status import NodeStatus
 from carousel.protocol.storage import Address, Directory, OutputKey
 from carousel.storage.client import StorageClient
-from carousel.streams import sha256_of
+from carousel.streams import read_back, sha256_of, stamp
 
 Row = dict[str, Any]  # of the manifest
 
@@ -27,6 +28,18 @@ INPUT_PLACEHOLDERS = ("input_dir", "input_name", "input_stem")  # of a task's fi
 AT_ONCE = 16
 BATCH_ROWS = 10_000
 MAX_PROBLEMS = 20
+
+
+@dataclass(slots=True)
+class _File:
+    path: str
+    sha256: str
+    stamp: str = ""  # of the file at the path, when it was seen to be this one
+
+    def is_there(self) -> bool:
+        sha256, its = read_back(Path(self.path))
+        self.stamp = its if sha256.hex() == self.sha256 else ""
+        return bool(self.stamp)
 
 
 class Fetch:
@@ -39,6 +52,7 @@ class Fetch:
             raise BadInput(f"the path {template!r} must be made with some of {choices}")
         self.needs_inputs = not used.isdisjoint(INPUT_PLACEHOLDERS)
         self._result = Fetched()
+        self._verified: list[tuple[str, list[_File]]] = []  # with their task
 
     async def run(
         self,
@@ -47,13 +61,16 @@ class Fetch:
         nodes: Sequence[NodeStatus],
         manifest: Path,
         superseded: Path,
+        valid: Path,
+        root: str,
         watch: Callable[[Fetched], object],
     ) -> Fetched:
+        """`valid` is the manifest of the `root`, which has the outputs of all its redos."""
         if role == "viewer":
             raise Forbidden("fetching outputs needs a named token, or the operator's")
         self._refuse_clashes(manifest)
         files.make_folder(self._folder)
-        await waits.in_thread(lambda: self._deal_with_superseded(manifest, superseded))
+        await waits.in_thread(lambda: self._deal_with_superseded(valid, root, superseded))
         away = {node.name for node in nodes if node.state not in ("up", "draining")}
         storage = StorageClient(site, role)
         storage.update(Directory([Address(node.name, node.url, 0, False) for node in nodes]))
@@ -64,17 +81,36 @@ class Fetch:
                 try:
                     await self._fetch(storage, row, sorted(row["nodes"], key=away.__contains__))
                 except (CarouselError, OSError) as error:
-                    self._result.failed += 1
-                    if len(self._result.problems) < MAX_PROBLEMS:
-                        self._result.problems.append(f"task {row['task']}: {error}")
+                    self._fail(row["task"], error)
                 watch(self._result)
 
         try:
             await asyncio.gather(*(work() for _ in range(AT_ONCE)))
         finally:
             await storage.close()
-        await waits.in_thread(lambda: files.sync_all(self._folder))  # a delete may follow
+        await waits.in_thread(self._settle)
         return self._result
+
+    def _fail(self, task: str, error: Exception) -> None:
+        self._result.failed += 1
+        if len(self._result.problems) < MAX_PROBLEMS:
+            self._result.problems.append(f"task {task}: {error}")
+
+    def _settle(self) -> None:
+        """A delete may follow. Two paths may be one file, and a link may lead to another disk."""
+        disks = {self._folder.stat().st_dev: self._folder}
+        for task, its in self._verified:
+            try:
+                for file in its:
+                    path = Path(file.path)
+                    if stamp(path) != file.stamp and not file.is_there():
+                        raise Conflict(f"{path} was written again, with other content")
+                    disks.setdefault(path.stat().st_dev, path.parent)
+            except (Conflict, OSError) as error:
+                self._fail(task, error)
+                self._result.files -= len(its)
+        for folder in disks.values():
+            files.sync_all(folder)
 
     def _paths(self, row: Row, campaign: str | None = None) -> list[Path]:
         source = PurePosixPath(row["inputs"][0] if self.needs_inputs else "")
@@ -88,7 +124,7 @@ class Fetch:
             for file in row["files"]
         ]
 
-    def _deal_with_superseded(self, manifest: Path, superseded: Path) -> None:
+    def _deal_with_superseded(self, valid: Path, root: str, superseded: Path) -> None:
         """Only a file that still has a superseded output's content is ever taken for one."""
         suspects: defaultdict[Path, set[str]] = defaultdict(set)  # with their checksums
         for row in _rows(superseded):
@@ -96,8 +132,8 @@ class Fetch:
                 for path, file in zip(self._paths(row, campaign), row["files"], strict=True):
                     if path.is_file():
                         suspects[path].add(file["sha256"])
-        for row in _rows(manifest) if suspects else ():
-            for campaign in {self._campaign, row["made_by"]}:
+        for row in _rows(valid) if suspects else ():
+            for campaign in {self._campaign, root, row["made_by"]}:
                 for path, file in zip(self._paths(row, campaign), row["files"], strict=True):
                     suspects.get(path, set()).discard(file["sha256"])
         stale = [path for path, sums in suspects.items() if sums and sha256_of(path).hex() in sums]
@@ -125,16 +161,18 @@ class Fetch:
 
     async def _fetch(self, storage: StorageClient, row: Row, nodes: list[str]) -> None:
         paths = self._paths(row)
+        its = {
+            path: _File(str(path), file["sha256"] or row["sha256"])
+            for path, file in zip(paths, row["files"], strict=True)
+        }
         there = 0
-        for path, file in zip(paths, row["files"], strict=True):
+        for path, file in its.items():
             if not path.exists():
                 continue
-            if (await asyncio.to_thread(sha256_of, path)).hex() == (
-                file["sha256"] or row["sha256"]
-            ):
+            if await asyncio.to_thread(file.is_there):
                 there += 1
             elif not self._overwrite:
-                raise Conflict(f"{path} exists with other content: move it, or pass --overwrite")
+                raise _in_the_way(path)
         if there < len(paths):
             if row["output"] in ("dropped", "deleted"):
                 self._result.failed += 1
@@ -145,10 +183,31 @@ class Fetch:
                 nodes,
                 bytes.fromhex(row["sha256"]),
                 [(path, file["size"]) for path, file in zip(paths, row["files"], strict=True)],
+                lambda draft, path: self._place(draft, its[path]),
             )
+        self._verified.append((row["task"], list(its.values())))
         self._result.files += len(paths)
         self._result.already_there += there
         self._result.bytes += row["size"]
+
+    def _place(self, draft: Path, file: _File) -> None:
+        """The name is taken by an empty file first, since not every disk has hard links."""
+        if file.stamp:
+            return
+        try:
+            if not self._overwrite:
+                Path(file.path).touch(exist_ok=False)
+        except FileExistsError:
+            if not file.is_there():
+                raise _in_the_way(Path(file.path)) from None
+        else:
+            its = stamp(draft)
+            draft.replace(file.path)
+            file.stamp = its
+
+
+def _in_the_way(path: Path) -> Conflict:
+    return Conflict(f"{path} exists with other content: move it, or pass --overwrite")
 
 
 def _rows(manifest: Path) -> Iterator[Row]:

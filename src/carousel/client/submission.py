@@ -5,9 +5,10 @@ from collections.abc import Awaitable, Collection
 from pathlib import Path
 
 import msgspec
+import polars as pl
 import pyarrow as pa
 
-from carousel import files
+from carousel.client import exports
 from carousel.errors import CarouselError, Conflict
 from carousel.inputs.document import Document
 from carousel.protocol.commands import CampaignSpec
@@ -40,15 +41,17 @@ def locate(campaign: Path, refusal: CarouselError) -> CarouselError:
     return type(refusal)(f"{Document(campaign).place((key,))}: {refusal}")
 
 
-async def save_unknown(listing: Awaitable[pa.Table], path: Path) -> str:
-    """Write the unknown inputs down, and say so. The campaign may have been accepted by now, so a
+async def save_unknown(listing: Awaitable[pa.Table], path: Path, read: Path) -> str:
+    """Write the unknown inputs down, but not over the list that was `read`, and say so.
+
+    The campaign may have been accepted by now, so a
     failure here is only news.
     """
     try:
         unknown = await listing
-        with files.replacing(path) as file:
-            for names in unknown["name"].chunks:
-                file.writelines(f"{name}\n".encode() for name in names.to_pylist())
+        if path.resolve() == read.resolve():
+            path = path.with_suffix(f".2{path.suffix}")
+        exports.write_list(pl.DataFrame(unknown.select(["name"])).lazy(), path)
     except (CarouselError, OSError) as error:
         cause = error.strerror if isinstance(error, OSError) else "the leader no longer has them"
         return f". The unknown inputs could not be listed in {path} ({cause}): submit it again"

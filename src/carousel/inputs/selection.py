@@ -55,8 +55,7 @@ def pack(rules: Rules, rows: pl.DataFrame) -> pa.Table:
     return table.replace_schema_metadata(metadata)
 
 
-def unpack(selection: pa.Table) -> tuple[Rules, Source, pl.DataFrame]:
-    """An upload need not have come from `pack`, so this checks it all again."""
+def rules_of(selection: pa.Table) -> Rules:
     metadata = selection.schema.metadata or {}
     if _RULES_KEY not in metadata:
         raise BadInput("the upload is not a selection of inputs: its metadata has no rules")
@@ -68,6 +67,12 @@ def unpack(selection: pa.Table) -> tuple[Rules, Source, pl.DataFrame]:
         raise BadInput(f"the rules of the selection are wrong: {error}") from error
     if rules.open and rules.kind not in ("patterns", "datasets"):
         raise BadInput("only a campaign of `datasets` or `files` can be open")
+    return rules
+
+
+def unpack(selection: pa.Table) -> tuple[Rules, Source, pl.DataFrame]:
+    """An upload need not have come from `pack`, so this checks it all again."""
+    rules = rules_of(selection)
     needed = {"name", "line", "task"} if rules.kind == "tasks" else {"name", "line"}
     names = selection.column_names
     texts = pa.large_list(pa.large_string())

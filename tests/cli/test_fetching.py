@@ -1,0 +1,99 @@
+"""What a command writes replaces no file of the user, and what it calls verified is on the disk."""
+
+import os
+import time
+from pathlib import Path
+
+import pytest
+
+from carousel import streams
+from carousel.errors import Unavailable
+from carousel.storage.client import StorageClient
+from tests.cli import test_destinations
+from tests.cli.test_destinations import FILES, RAW, tree
+
+carousel = test_destinations.carousel
+
+
+@pytest.fixture(scope="module")
+def made(carousel) -> str:
+    command = ["sh", "-c", 'echo "$0" > "$1/out"', "{task}", "{output}"]
+    carousel("submit", carousel.campaign("made", command, RAW), "--wait")
+    return "made"
+
+
+def test_a_file_that_appears_during_the_download_is_kept(carousel, made, tmp_path, monkeypatch):
+    def publish_second(splitter):
+        if splitter._files[0][0] == theirs:
+            theirs.write_text("theirs")
+        publish(splitter)
+
+    theirs, publish = tmp_path / "0/out", streams.Splitter.publish
+    monkeypatch.setattr(streams.Splitter, "publish", publish_second)
+    fetched = carousel.client.fetch(made, tmp_path)
+    assert (fetched.failed, fetched.files) == (1, FILES - 1)
+    assert tree(tmp_path / "0") == {"out": "theirs"}
+
+
+@pytest.mark.parametrize("overwrite", [False, True])
+def test_two_paths_that_are_one_file_are_not_both_verified(carousel, made, tmp_path, overwrite):
+    (tmp_path / "0").mkdir()
+    (tmp_path / "1").symlink_to("0")
+    fetched = carousel.client.fetch(made, tmp_path, overwrite=overwrite)
+    assert (fetched.failed, fetched.files) == (1, FILES - 1)
+
+
+def test_a_file_that_is_there_already_is_read_from_the_disk(carousel, made, tmp_path, monkeypatch):
+    """Here the cache has the right bytes until it is dropped, as after a write that failed."""
+
+    def drop(descriptor, *_):
+        if Path(f"/proc/self/fd/{descriptor}").resolve() == spoilt:
+            spoilt.write_bytes(bytes(2))
+
+    spoilt = tmp_path / "0/out"
+    assert not carousel.client.fetch(made, tmp_path).failed
+    monkeypatch.setattr(os, "posix_fadvise", drop)
+    assert carousel.client.fetch(made, tmp_path).failed == 1
+
+
+def test_a_redos_fetch_keeps_a_file_that_a_later_redo_made_again(carousel, tmp_path):
+    command = ["sh", "-c", 'cd "$CAROUSEL_OUTPUT"; echo same > data; echo $CAROUSEL_ATTEMPT > log']
+    carousel("submit", carousel.campaign("twice", command, RAW), "--wait")
+    for name in ("fix1", "fix2"):
+        carousel("redo", "twice", "--name", name, "--task", 0, "--yes")
+        carousel("wait", "twice")
+    carousel.client.fetch("twice", tmp_path)
+    before = tree(tmp_path)
+    assert not carousel.client.fetch("fix1", tmp_path, overwrite=True).removed
+    assert tree(tmp_path) == before
+
+
+async def test_a_node_that_has_not_answered_is_asked_last(site, monkeypatch):
+    asked, lag_s, monotonic = [], [0], time.monotonic
+    monkeypatch.setattr(time, "monotonic", lambda: monotonic() + lag_s[0])
+
+    async def read(node: str) -> None:
+        asked.append(node)
+        if node == "s1":
+            lag_s[0] += 30
+            raise Unavailable("no answer")
+
+    client = StorageClient(site, "operator")
+    for _ in range(3):
+        await client._from_any(["s1", "s2"], read)
+    await client.close()
+    assert asked == ["s1", "s2", "s2", "s2"]
+
+
+def test_the_unknown_names_replace_neither_the_list_nor_a_pipe(carousel):
+    listed, pipe = carousel.folder / "late.unknown.txt", carousel.folder / "pipe"
+    listed.write_text(names := "/raw/f000.dat\n/raw/absent\n")
+    file = carousel.campaign("late", ["true"], {"list": listed.name})
+    assert "listed in late.unknown.2.txt" in carousel("submit", file, status=2)
+    assert listed.read_text() == names
+    os.mkfifo(pipe)
+    with open(
+        pipe, "rb", opener=lambda path, flags: os.open(path, flags | os.O_NONBLOCK)
+    ) as reader:
+        carousel("submit", file, "--unknown-to", pipe, status=2)
+        assert reader.read() == b"/raw/absent\n" and pipe.is_fifo()
