@@ -3,6 +3,7 @@
 from types import SimpleNamespace
 
 import pytest
+from msgspec.structs import fields
 
 from carousel.core.catalog import records as r
 from carousel.core.catalog import snapshot
@@ -10,6 +11,7 @@ from carousel.core.catalog.bulk import FileBatch
 from carousel.core.people.notices import MAX_QUEUED, REDISCOVERY_S
 from carousel.protocol import commands as c
 from carousel.protocol.alarms import Alarm
+from carousel.protocol.status import CampaignStatus
 from tests.core.harness import Harness, inventory
 
 DOWN = Alarm("tape_down", "", "the tape service is away")
@@ -18,9 +20,9 @@ DOWN = Alarm("tape_down", "", "the tape service is away")
 class Watched(Harness):
     def look(self, seconds: int, *alarms: Alarm, **states: str) -> list[str]:
         """The events that were queued, with a status that stays the same for so long."""
-        figures = dict.fromkeys(("abandoned", "superseded", "undelivered", "outputs_lost"), 0)
+        figures = {field.name: 0 for field in fields(CampaignStatus) if field.required}
         rows = [
-            SimpleNamespace(name=name, state=state, committed=1, tasks=1, **figures)
+            CampaignStatus(**figures | {"name": name, "state": state, "committed": 1, "tasks": 1})
             for name, state in states.items()
         ]
         before = len(self.queue)

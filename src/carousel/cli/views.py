@@ -22,10 +22,10 @@ SETTLING = "The leader is new, and has yet to hear from every node: some figures
 
 
 def status(now: Status, everything: bool) -> str:
-    ended = [c for c in now.campaigns if c.state in ("done", "cancelled")]
+    ended = [c for c in now.campaigns if c.ended]
     hidden = {c.name for c in ([] if everything else ended[:-ENDED_ROWS])}
     shown = [c for c in now.campaigns if c.name not in hidden]
-    shown.sort(key=lambda c: (ATTENTION.index(c.attention), c.state in ("done", "cancelled")))
+    shown.sort(key=lambda c: (ATTENTION.index(c.attention), c.ended))
     parts = [
         SETTLING * now.settling,
         "\n".join(f"ALARM: {alarm}" for alarm in now.alarms),
@@ -234,7 +234,7 @@ def ending(now: CampaignStatus) -> str:
         text += ", ".join(now.redos)
     if now.skipped:
         text += f"; {count(now.skipped, 'unknown input')} skipped"
-    if now.state not in ("done", "cancelled") or now.why.commands:
+    if not now.ended or now.why.commands:
         text += f"\n  {now.why.message}"
     return "\n  ".join([text, *now.why.commands])
 

@@ -1,13 +1,9 @@
 """What the client works out for itself, beyond the bodies of the HTTP API."""
 
-from typing import Literal
-
 import msgspec
 
 from carousel.protocol.api import Submitted
-from carousel.protocol.status import CampaignStatus
-
-Ending = Literal["complete", "incomplete", "held"]
+from carousel.protocol.status import CampaignStatus, Ending
 
 
 class Acceptance(msgspec.Struct, kw_only=True):
@@ -52,26 +48,17 @@ class Fetched(msgspec.Struct, kw_only=True):
 
 def ending(campaign: CampaignStatus) -> Ending | None:
     """None while the campaign can still get further without its owner."""
-    if campaign.state == "held":
-        return "held"
-    if campaign.state not in ("done", "cancelled"):
-        return None
-    # What a later redo took over from a redo is its root's to answer for.
-    whole = campaign.committed + campaign.superseded * bool(campaign.redoes) == campaign.tasks
-    if campaign.reads:
-        whole &= campaign.tasks > 0 and not (
-            campaign.inputs_missing or campaign.state == "cancelled"
-        )
-    return "complete" if whole and not campaign.outputs_lost else "incomplete"
+    return campaign.ending
 
 
 def books(campaign: CampaignStatus) -> Books:
     unfinished = {
         state: getattr(campaign, state) for state in ("unreadable", "held", "deferred", "open")
     }
+    unfinished["open"] += campaign.waiting
     cancelled = campaign.state == "cancelled"
     return Books(
-        declared=campaign.tasks + campaign.skipped,
+        declared=campaign.tasks + campaign.waiting + campaign.skipped,
         committed=campaign.committed,
         superseded=campaign.superseded,
         abandoned=campaign.abandoned,

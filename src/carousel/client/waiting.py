@@ -7,7 +7,6 @@ from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import dataclass, field
 
 from carousel.backoff import Backoff
-from carousel.client import answers
 from carousel.errors import NotFound, Unavailable
 from carousel.protocol.status import CampaignStatus, Status
 
@@ -47,7 +46,7 @@ class Wait:
             since = self._failing_since.setdefault(campaign.name, time.monotonic())
             return time.monotonic() - since >= self.breaker_patience_s
         self._failing_since.pop(campaign.name, None)
-        return answers.ending(campaign) is not None
+        return campaign.ending is not None
 
 
 def named(status: Status, name: str) -> CampaignStatus:
@@ -69,5 +68,16 @@ def _unfinished(status: Status) -> list[str]:
     """Or, if all have ended, the latest: a quick campaign may end before anyone waits for it."""
     if not status.campaigns:
         raise NotFound("there is no campaign to wait for: `carousel submit` one")
-    names = [c.name for c in status.campaigns if c.state not in ("done", "cancelled")]
-    return names or [max(status.campaigns, key=lambda campaign: campaign.submitted_at).name]
+    return [c.name for c in status.campaigns if not c.ended] or _latest(status)
+
+
+def _latest(status: Status) -> list[str]:
+    """A supplier stands for its step, and a redo for its root and the steps that it reached."""
+    latest = head = max(status.campaigns, key=lambda campaign: campaign.submitted_at)
+    while whole := head.redoes or head.supplies:
+        head = named(status, whole)
+    names = [head.name]
+    for step in status.campaigns if latest.redoes else ():  # a parent comes before its steps
+        if step.reads in names and (step.finished_at or 0) >= latest.submitted_at:
+            names.append(step.name)
+    return names

@@ -16,6 +16,7 @@ Limiter = Literal[
     "owner", "delivery", "task", "parent",
 ]  # fmt: skip
 ENDED = ("done", "cancelled")
+Ending = Literal["complete", "incomplete", "held"]
 ORDINARY_LIMITS = ("none", "drives", "slots", "buffer", "parent")
 
 
@@ -81,13 +82,40 @@ class CampaignStatus(View, kw_only=True):
     redos: list[str] = []
     reads: str | None = None  # for a step: the campaign whose outputs it reads
     forming: bool = False  # for a step: `tasks` are only those that it has so far
-    inputs_missing: int = 0  # for a step: tasks before it that ended with no output
+    inputs_missing: int = 0  # for a step: at least so many tasks before it ended with no output
     redoes: str | None = None  # the campaign whose figures include this one's
     takes_in: bool = False  # it is open: files that are added to the inventory become tasks
-    waiting: int = 0  # such tasks that wait for room, and are not among `tasks` yet
+    waiting: int = 0  # such tasks that wait for room: they are among `tasks` only after a cancel
     no_forecast: str = ""  # why an unfinished campaign has no `forecast_at`
     stalled_s: float | None = None  # if it has stopped advancing: for at least how long
     attention: Literal["none", "warning", "alarm"] = "none"
+    supplies: str | None = None  # the step whose shared files it stages
+    pending: CampaignState | None = None  # it was cancelled, but has not ended: it is in this state
+
+    @property
+    def ended(self) -> bool:
+        return self.state in ENDED and not self.pending
+
+    @property
+    def ending(self) -> Ending | None:
+        """None while it can still get further without its owner. `wait` and hooks go by this."""
+        if (self.pending or self.state) == "held":
+            return "held"
+        if not self.ended:
+            return None
+        # What a later redo took over from a redo is its root's to answer for.
+        whole = self.committed + self.superseded * bool(self.redoes) == self.tasks
+        if self.reads:
+            whole &= self.tasks > 0 and not (self.inputs_missing or self.state == "cancelled")
+        return "complete" if whole and not (self.outputs_lost or self.undelivered) else "incomplete"
+
+    def keep_open(self, state: CampaignState, why: Why) -> None:
+        """Its tasks have ended, and something else remains."""
+        if self.state == "cancelled":
+            self.pending = state
+        else:
+            self.state, self.finished_at = state, None
+        self.why = why
 
 
 class BufferStatus(View, kw_only=True):

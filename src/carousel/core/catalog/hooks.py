@@ -35,6 +35,11 @@ class Hooks(msgspec.Struct):
             case r.NoticeSent():
                 del self.by_name[record.hook].queue[0]
 
+    def reopened(self, *campaigns: str) -> None:
+        """Their next ends are news, however soon they come."""
+        for hook in self.by_name.values():
+            hook.ended = [name for name in hook.ended if name not in campaigns]
+
 
 def _queue(hook: Hook, record: r.NoticesQueued) -> None:
     hook.queue += record.notices

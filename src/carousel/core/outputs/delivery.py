@@ -104,7 +104,7 @@ class Deliveries:
         return [alarm for route in self._routes.values() for alarm in _alarms(route)]
 
     def describe(self, status: CampaignStatus) -> None:
-        """A campaign is not done while its destination lacks an output that is not lost."""
+        """A campaign has not ended while its destination lacks an output that is not lost."""
         route = self._routes.get(self._context.catalog.campaign_ids[status.name])
         if route is None:
             return
@@ -114,18 +114,18 @@ class Deliveries:
         sendable = route.owed - gone + (gone and route.unsought())
         trouble = "; ".join(alarm.message for alarm in alarms)
         cures = list(dict.fromkeys(command for alarm in alarms for command in alarm.commands))
-        if status.state == "done" and sendable:
+        if status.ended and sendable:
             held = route.refused - refused_and_gone - refused_and_stranded >= sendable
-            status.state, status.finished_at = "held" if held else "delivering", None
             left = f"{count(sendable, 'output')} still to deliver to {route.destination.url}"
             if stranded:
                 left += f", {stranded:,} of them only on storage nodes that are written off"
-            status.why = Why(
+            why = Why(
                 limit="delivery" if alarms else "none",
                 message=trouble or left + route.waits_for(),
                 commands=cures,
                 blocked=held,
             )
+            status.keep_open("held" if held else "delivering", why)
         elif alarms and status.why.limit == "outputs" and route.destination.drop:
             status.why.message += f"; {trouble}"
             status.why.commands = cures + status.why.commands

@@ -12,7 +12,6 @@ from typing import Any, get_args
 from msgspec.structs import replace
 
 from carousel.core.catalog import records as r
-from carousel.core.catalog.account import ENDED
 from carousel.core.catalog.campaign import Campaign
 from carousel.core.catalog.hooks import Hook
 from carousel.core.context import Context
@@ -78,7 +77,7 @@ class Notices:
         ended = [
             campaign.name
             for campaign in (catalog.campaigns if spec.campaign is None else ())
-            if not any(member.unfinished or self._owed(member) for member in _account(campaign))
+            if all(member.ended and not self._owed(member) for member in _account(campaign))
         ]
         return what, [r.HookSet(self._context.now, spec, ended)]
 
@@ -93,7 +92,7 @@ class Notices:
             scope = self._scope(hook)
             rows = [row for row in status.campaigns if scope is None or row.name in scope]
             ended = set(hook.ended)
-            reopened = [row.name for row in rows if row.name in ended and row.state not in ENDED]
+            reopened = [row.name for row in rows if row.name in ended and not row.ended]
             news = self._news(hook, alarms, [row for row in rows if row.name not in ended])
             notices = list(islice(news, max(0, MAX_QUEUED - len(hook.queue))))
             if notices or reopened:
@@ -128,9 +127,9 @@ class Notices:
             if wanted and key not in told and now >= self._seen_since[key] + RAISE_AFTER_S:
                 yield self._notice(event="alarm_raised", text=f"ALARM: {alarm.text}", alarm=alarm)
         for row in rows if "ends" in hook.spec.on else ():
-            if row.state in ENDED:
+            if row.ended:
                 ended = partial(self._notice, event="campaign_ended", campaign=row.name)
-                yield ended(text=_ending(row), state=row.state, complete=_complete(row))
+                yield ended(text=_ending(row), state=row.state, complete=row.ending == "complete")
 
     def _clear_at(self, alarm: Alarm) -> float:
         if alarm.key in self._last_seen:
@@ -147,13 +146,9 @@ def _account(campaign: Campaign) -> list[Campaign]:
     return campaign.family if campaign is campaign.root else [campaign]
 
 
-def _complete(row: CampaignStatus) -> bool:
-    return row.committed == row.tasks and not (row.outputs_lost or row.undelivered)
-
-
 def _ending(row: CampaignStatus) -> str:
     text = f"{row.name} is {row.state}: {row.committed:,} of {count(row.tasks, 'task')} committed"
-    for field in ("abandoned", "superseded", "undelivered", "outputs_lost"):
+    for field in ("abandoned", "superseded", "undelivered", "outputs_lost", "inputs_missing"):
         if number := getattr(row, field):
             text += f", {number:,} {field.replace('_', ' ')}"
     return text
