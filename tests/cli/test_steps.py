@@ -109,7 +109,7 @@ def test_bad_steps_are_refused_and_change_nothing(carousel):
 
 def test_a_redo_supersedes_what_was_made_from_the_bad_outputs(carousel):
     destination = {"url": str(carousel.folder / "out"), "replace_superseded": True}
-    parent(carousel, "bad", reco("bad"), intermediate=True)
+    parent(carousel, "bad", reco("bad"), intermediate=True, discard_unread=True)
     keys = {"destination": destination}
     step(carousel, "stack", "bad", files="line.txt", files_per_task=3, keys=keys)
     carousel("wait", "stack")
@@ -258,7 +258,7 @@ def test_a_step_ends_as_its_parent_does(carousel):
 
 def test_a_production_many_times_the_output_area_gets_through_it_and_a_restart(cramped):
     carousel, client = cramped, cramped.client
-    parent(carousel, "reco", reco("good", 60_000), intermediate=True)
+    parent(carousel, "reco", reco("good", 60_000), intermediate=True, discard_unread=True)
     eventually(lambda: "submit the step" in client.campaign("reco").why.message)
     step(carousel, "merge", "reco", files="line.txt", files_per_task=20)
     eventually(lambda: client.campaign("merge").committed >= 3)
@@ -281,7 +281,7 @@ def test_outputs_that_grow_all_at_once_leave_the_step_its_room(cramped):
     script = f'{pad}; echo "$(cat "$1") good" > "$2/line.txt"; head -c $n /dev/zero > "$2/pad"'
     command = ["sh", "-c", script, "sh", "{input}", "{output}"]
     env = {"WOKEN": str(carousel.folder / "woken")}
-    parent(carousel, "reco", command, intermediate=True, env=env)
+    parent(carousel, "reco", command, intermediate=True, discard_unread=True, env=env)
     bulky = 'cat "$@" > "$CAROUSEL_OUTPUT/merged"; head -c 3000 /dev/zero > "$CAROUSEL_OUTPUT/x"'
     step(carousel, "merge", "reco", ["sh", "-c", bulky, "sh", "{inputs}"], files="line.txt")
     carousel("wait", "reco", "merge", "--timeout", "150s")

@@ -58,7 +58,7 @@ def wanted_of(attempt: int, reading: c.Reading) -> list[tuple[int, int]]:
 @dataclass(slots=True)
 class _Rows:
     keys: list[int] = field(default_factory=list)  # by row
-    sources: list[list[int]] = field(default_factory=list)  # by key
+    sources: list[list[int]] = field(default_factory=list)  # by key; none once it is dissolved
 
 
 class Lineages(Checker):
@@ -70,6 +70,7 @@ class Lineages(Checker):
         self.peak_bytes: Counter[str] = Counter()  # of each campaign's outputs that are kept
         self._read: dict[int, list[OutputPart]] = {}  # by attempt
         self._intermediate: dict[str, bool] = {}
+        self._discards: dict[str, bool] = {}
         self.followers.append(self._follow)
         self.overseers.append(self._oversee)
 
@@ -96,6 +97,7 @@ class Lineages(Checker):
         match record:
             case r.Declared() | r.Reconfigured():
                 self._intermediate[record.spec.name] = record.spec.intermediate
+                self._discards[record.spec.name] = record.spec.discard_unread
                 if isinstance(record, r.Declared) and record.spec.outputs_of:
                     self.rows[len(accounts) - 1] = _Rows()
             case r.TasksFormed():
@@ -106,6 +108,10 @@ class Lineages(Checker):
             case r.TasksRepeated():
                 for task in r.unpack(record.tasks).tolist():
                     self._add_row(record.campaign, self.rows[record.campaign].keys[task])
+            case r.TasksChanged(cause=r.Cause.DISSOLVED):
+                rows = self.rows[record.campaign]
+                for task in r.unpack(record.tasks).tolist():
+                    rows.sources[rows.keys[task]] = []
             case r.Committed():
                 for result in record.results:
                     self._check_inputs(result.attempt)
@@ -187,6 +193,18 @@ class Lineages(Checker):
                 require(step.phase == Phase.CANCELLED or not unread, "removed unread", f"{attempt}")
                 read |= set(states) == {TaskState.COMMITTED}
             require(read or not as_intermediate, "removed unread", f"attempt {attempt}")
+            whole = self._may_go_whole(root, self.key(account, task), attempt)
+            require(whole or not as_intermediate, "removed in part unread", f"attempt {attempt}")
+
+    def _may_go_whole(self, root: str, key: int, attempt: int) -> bool:
+        read = {
+            file
+            for step, reading in self.steps_on(root)
+            if set(self._readers(step, key)) == {TaskState.COMMITTED}
+            and step.phase != Phase.CANCELLED
+            for file in wanted_of(attempt, reading)
+        }
+        return self._discards[root] or len(read) == len(files_of(attempt))
 
     def check_what_stands(self) -> None:
         for step, _ in self.steps_on():
@@ -211,7 +229,7 @@ class Lineages(Checker):
             steps = [step for step, _ in self.steps_on(root) if step.phase != Phase.CANCELLED]
             for key, attempt in self.standing(root).items() if steps else ():
                 done = any(set(self._readers(step, key)) == {TaskState.COMMITTED} for step in steps)
-                if done and self.holders(attempt):
+                if done and self._may_go_whole(root, key, attempt) and self.holders(attempt):
                     return True
         return False
 
@@ -237,6 +255,7 @@ class ProductionTrial(Trial):
         traits: Collection[Trait] | None = None,
         faults: Collection[Fault] | None = None,
         redos: bool = True,
+        discards: bool = True,
     ) -> None:
         rng = self._rng = Random(f"production {seed}")
         usable = [fault for fault in FAULTS if fault != "releases"]
@@ -247,14 +266,14 @@ class ProductionTrial(Trial):
         checker.overseers.remove(meanings.decided)
         self.owners.meanings = checker
         self._redos, self._names, self._steps = redos, count(1), []
-        self.limit_bytes = rng.choice([40, 150, 10**9])
+        self.limit_bytes, self._discards = rng.choice([40, 150, 10**9]), discards
         for node in self.nodes.storage.values():
             node.output_limit_bytes = self.limit_bytes
         datasets = [f"d{file // FILES_PER_DATASET}" for file in range(len(site.sizes))]
         inventory = site.inventory.append_column("dataset", pa.array(datasets))
         object.__setattr__(site, "inventory", inventory)
         first = site.campaigns[0]
-        spec = replace(first.spec, intermediate=rng.random() < 0.6)
+        spec = replace(first.spec, intermediate=rng.random() < 0.6, discard_unread=discards)
         site.campaigns[0] = checker.books.declarations[spec.name] = with_fields(first, spec=spec)
         for script in self.nodes.farm.scripts.values():
             script.files = files_of
@@ -283,6 +302,7 @@ class ProductionTrial(Trial):
         spec = c.CampaignSpec(
             name=name, command=["merge"], outputs_of=reading, intermediate=rng.random() < 0.3
         )
+        spec = replace(spec, discard_unread=self._discards)
         fails = rng.choices([0, 1, FOR_GOOD], [40, 3, rng.choice([0, 1])], k=MAX_ROWS)
         seconds, names = np.full(MAX_ROWS, rng.choice([2.0, 40.0])), list(map(str, range(MAX_ROWS)))
         work = Work(pa.table({"task": names}), seconds, np.array(fails), np.ones(MAX_ROWS))
@@ -429,6 +449,9 @@ class ProductionTrial(Trial):
                 order(c.Amend(campaign=campaign.root.name, settings=change))
             elif row.reads and row.why.message.startswith("its outputs are intermediate"):
                 order(c.Amend(campaign=row.name, settings=c.SettingsChange(intermediate=False)))
+            elif any("--discard-unread" in command for command in row.why.commands):
+                keeper = next(x for x in row.why.commands if "--discard-unread" in x).split()[2]
+                order(c.Amend(campaign=keeper, settings=c.SettingsChange(discard_unread=True)))
             elif campaign.step and row.deferred and row.state != "cancelled":
                 order(c.ChangeTasks(campaign=row.name, verb="retry"))
 

@@ -26,8 +26,9 @@ def send(cluster: Path, command: AnyCommand, as_json: bool, ask: bool = False) -
             if not effect.changed:
                 common.emit(effect, as_json, effect.message)
                 return
+            harmless = isinstance(command, commands.Amend) and not effect.removed_outputs
             common.confirm(
-                f"If you go ahead: {effect.message.removeprefix('dry run: ')}.", yes=False
+                f"If you go ahead: {effect.message.removeprefix('dry run: ')}.", yes=harmless
             )
             if isinstance(command, commands.ChangeTasks):  # more may have been held meanwhile
                 command = msgspec.structs.replace(command, at_most=effect.tasks)

@@ -31,6 +31,7 @@ TimeGrowth = Annotated[float | None, _option("For a task that ran out of time.",
 KeepLogs = Annotated[bool | None, _option("Of tasks that succeed, in their outputs.")]
 TraceProcesses = Annotated[bool | None, _option("Turn it off for tracers and setuid programs.")]
 Intermediate = Annotated[bool | None, _option("Remove outputs once their steps have read them.")]
+DiscardUnread = Annotated[bool | None, _option("Even those with files that no step reads.")]
 
 
 def change(

@@ -141,9 +141,11 @@ def amend(
     memory_growth: settings.MemoryGrowth = None,
     time_growth: settings.TimeGrowth = None,
     intermediate: settings.Intermediate = None,
+    discard_unread: settings.DiscardUnread = None,
     keep_logs: settings.KeepLogs = None,
     trace_processes: settings.TraceProcesses = None,
     dry_run: DryRunOption = False,
+    yes: YesOption = False,
     cluster: ClusterOption = DEFAULT_CLUSTER,
     as_json: JsonOption = False,
 ) -> None:
@@ -162,7 +164,7 @@ def amend(
         (time_limit, memory, scratch), (env, unset_env), pools,
         (final_exit_codes, temporary_exit_codes), cores=cores, retries=retries,
         intermediate=intermediate, memory_growth=memory_growth, time_growth=time_growth,
-        keep_logs=keep_logs, trace_processes=trace_processes,
+        keep_logs=keep_logs, trace_processes=trace_processes, discard_unread=discard_unread,
     )  # fmt: skip
     change = commands.Amend(
         campaign=campaign,
@@ -174,7 +176,7 @@ def amend(
     )
     if change == commands.Amend(campaign=campaign, dry_run=dry_run):
         raise BadInput("give --priority, a setting, or a new command after --")
-    send(cluster, change, as_json)
+    send(cluster, change, as_json, ask=bool(intermediate or discard_unread) and not yes)
 
 
 def _destination_url(text: str | None) -> str | None:

@@ -12,8 +12,9 @@ from numpy.typing import NDArray
 from carousel.coordinator import tables
 from carousel.coordinator.context import LeaderContext
 from carousel.core.catalog.campaign import Campaign
+from carousel.core.catalog.claims import lost
 from carousel.core.catalog.records import Phase, TaskState
-from carousel.errors import NotFound
+from carousel.errors import BadInput, NotFound
 from carousel.inputs import inventory, matching, values
 from carousel.inputs.source import Source, shown
 from carousel.protocol.api import Coverage, InventoryQuery
@@ -35,6 +36,11 @@ async def write(leading: LeaderContext, query: InventoryQuery, path: Path) -> No
     readers = []
     if query.campaign is not None:
         campaign = leading.catalog.campaign(query.campaign)
+        if campaign.step:
+            raise BadInput(
+                f"{campaign.name} is a step, and reads no file from tape: `carousel outputs "
+                f"{campaign.name} --remainder FILE` lists what has not got through it"
+            )
         family = campaign.family if campaign is campaign.root else [campaign]
         readers = [_readers(leading, member) for member in family]
     known, rows = leading.inventory_paths(), len(leading.catalog.files)
@@ -47,10 +53,11 @@ def _readers(leading: LeaderContext, campaign: Campaign) -> _Readers:
     if campaign.facts.phase != Phase.CANCELLED:
         of_state[: TaskState.ABANDONED] = TO_DO
     of_state[TaskState.COMMITTED] = DONE
-    waiting = campaign.waiting_tasks
-    blob = campaign.facts.waiting_blob if waiting else None
-    coverage = np.pad(of_state[campaign.state], (0, waiting), constant_values=TO_DO)
-    return _Readers(leading.blobs.path(blob or campaign.blob), coverage)
+    coverage = of_state[campaign.state]
+    coverage[lost(leading.catalog, campaign, slice(None))] = GIVEN_UP
+    waiting = (0, campaign.listed - len(coverage))
+    coverage = np.pad(coverage, waiting, constant_values=of_state[TaskState.OPEN])
+    return _Readers(leading.blobs.path(campaign.listed_blob), coverage)
 
 
 def _write(known: list[Path], query: InventoryQuery, readers: list[_Readers], path: Path) -> None:

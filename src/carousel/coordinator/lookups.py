@@ -13,6 +13,7 @@ from carousel.coordinator.ledger import Pages
 from carousel.coordinator.offload import Offload
 from carousel.coordinator.replica import Replica
 from carousel.coordinator.sharers import Maker, spare_shared
+from carousel.coordinator.steps import forerunners
 from carousel.core.catalog.campaign import Campaign, Step
 from carousel.core.catalog.state import COMMITTED
 from carousel.core.catalog.steps import NONE
@@ -42,9 +43,8 @@ async def commits(replica: Replica, offload: Offload, wanted: Lookup) -> list[Co
     ]
     pages = replica.ledger.pages({*family, *shared})
     try:
-        return await offload.run(
-            pages.rows, read, pages, campaign.id, wanted.tasks, members, earlier, sharers
-        )
+        work = pages, campaign.id, wanted.tasks, members, earlier, sharers, wanted.most_files
+        return await offload.run(pages.rows, read, *work)
     except (Unavailable, OSError) as error:
         return f"the leader cannot read its ledger: {error}"
 
@@ -58,6 +58,10 @@ def _earlier_rows(step: Step, tasks: Tasks) -> list[tuple[int, int]]:
     """A step is redone in place. Each of these rows, with each row that it supersedes."""
     pairs: list[tuple[int, int]] = []
     rows = tasks
+    if step.dissolved:  # the last row of such a task never committed
+        keys, olds = forerunners(step, step.key.values[tasks]).to_numpy().T
+        asked = np.isin(heirs := step.row.values[keys], tasks)  # not if superseded meanwhile
+        tasks, rows = np.r_[tasks, heirs[asked]], np.r_[rows, step.row.values[olds[asked]]]
     while len(rows):
         rows = step.previous.values[rows]
         tasks, rows = tasks[rows != NONE], rows[rows != NONE]
@@ -72,8 +76,13 @@ def read(
     members: list[Maker],
     in_place: Sequence[tuple[int, int]],
     sharers: Sequence[Maker],
+    most_files: int | None = None,
 ) -> list[Commit]:
     ledger = pages.commits()
+    if most_files and len(tasks):
+        tasks = _first(ledger, campaign, tasks, most_files)
+        chosen = set(tasks.tolist())
+        in_place = [(task, row) for task, row in in_place if task in chosen]
     found = _commits(ledger, campaign, tasks)
     earlier = [member for member in members if member.id < campaign]
     if earlier:
@@ -93,12 +102,23 @@ def read(
     return list(found.values())
 
 
+def _rows(ledger: pl.LazyFrame, campaign: int, tasks: Tasks) -> pl.LazyFrame:
+    task = pl.col("task_id")
+    wanted = task.is_between(int(tasks.min()), int(tasks.max())) & task.is_in(tasks.tolist())
+    return ledger.filter((pl.col("campaign") == campaign) & wanted)
+
+
+def _first(ledger: pl.LazyFrame, campaign: int, tasks: Tasks, most_files: int) -> Tasks:
+    """The tasks up to the one with which their outputs have so many files."""
+    counts = _rows(ledger, campaign, tasks).select("task_id", n=pl.col("files").list.len())
+    before = pl.col("n").cum_sum() - pl.col("n")
+    return counts.sort("task_id").filter(before < most_files).collect()["task_id"].to_numpy()
+
+
 def _commits(ledger: pl.LazyFrame, campaign: int, tasks: Tasks) -> dict[int, Commit]:
     if not len(tasks):
         return {}
-    task = pl.col("task_id")
-    wanted = task.is_between(int(tasks.min()), int(tasks.max())) & task.is_in(tasks.tolist())
-    rows = ledger.filter((pl.col("campaign") == campaign) & wanted)
+    rows = _rows(ledger, campaign, tasks)
     columns = rows.select("task_id", "attempt", "revision", "files", "sha256").collect()
     return {
         task_id: Commit(

@@ -60,6 +60,25 @@ def measure(pages: Pages, reading: Reading) -> tuple[float | None, float | None]
     return (len(sizes) / len(rows), sum(sizes) / len(rows)) if rows else (None, None)
 
 
+def forerunners(step: Step, keys: Ints) -> pl.DataFrame:
+    """Each `key` with the dissolved tasks, `old`, whose outputs its own takes the place of: those
+    that read the same output, or a forerunner of that. Of an output's pieces, the first does.
+    """
+    reads = _reads(step, keys)
+    reads = reads.filter(step.first_readers(reads["source"].to_numpy()) == reads["key"].to_numpy())
+    if (above := step.parent.step) and above.dissolved:
+        older = forerunners(above, reads["source"].unique().to_numpy())
+        more = reads.join(older, left_on="source", right_on="key").select("key", source="old")
+        reads = pl.concat([reads, more])
+    olds = _reads(step, np.flatnonzero(step.is_dissolved.values)).rename({"key": "old"})
+    return reads.join(olds, on="source").select("key", "old").unique().sort("key", "old")
+
+
+def _reads(step: Step, keys: Ints) -> pl.DataFrame:
+    sources, counts = step.sources_of(keys)
+    return pl.DataFrame({"key": np.repeat(keys, counts), "source": sources}).cast(pl.Int32)
+
+
 def rows_named(campaign: Campaign, step: Step, names: list[str]) -> NDArray[np.int32]:
     """A step's tasks are named by their keys."""
     for name in names:
@@ -97,14 +116,14 @@ class Lineage:
     """A step's task list, down to the tasks that read tape. These columns only ever grow."""
 
     keys: Ints  # by row
-    latest: NDArray[np.bool_]  # by row: no later one has its key
+    latest: NDArray[np.bool_]  # by row: no later one has its key, and it was not dissolved
     links: list[tuple[Ints, Ints]]  # `Step.starts` and `Step.sources`: its own, its parent's...
     shared: list[int]  # the files that every task of it, or of a step before it, was given
 
     @classmethod
     def of(cls, step: Step) -> "Lineage":
         latest = np.zeros(step.count, np.bool_)
-        latest[step.row.values] = True
+        latest[step.row.values] = ~step.is_dissolved.values
         links, shared, above = [], list[int](), step
         while True:
             links.append((above.starts.values, above.sources.values))

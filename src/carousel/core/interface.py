@@ -61,6 +61,7 @@ class Lookup:
     tasks: NDArray[Any]  # ascending
     then: Callable[[list[Commit] | str], None]
     superseded: bool = True  # find their earlier outputs too
+    most_files: int | None = None  # once the commits have so many, leave the other tasks out
     # Leave out each earlier file whose path and content a standing output of one of these has.
     sharers: Sequence[tuple[int, Destination]] = ()
 

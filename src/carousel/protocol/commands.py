@@ -86,6 +86,7 @@ class CampaignSpec(Strict, frozen=True, kw_only=True):
     intermediate: bool = (
         False  # its outputs are removed once the steps that read them have committed
     )
+    discard_unread: bool = False  # even those with files that no step's patterns match
     final_exit_codes: ExitCodes = []  # the task is held at once
     temporary_exit_codes: ExitCodes = []  # the task is tried again later, and uses no retry
     # After an attempt that ran out of memory or of time, the next gets this many times as much.
@@ -104,6 +105,7 @@ class SettingsChange(Strict, frozen=True, kw_only=True):
     pools: list[str] | None = None
     retries: Retries | None = None
     intermediate: bool | None = None
+    discard_unread: bool | None = None
     keep_logs: bool | None = None
     trace_processes: bool | None = None
     final_exit_codes: ExitCodes | None = None
@@ -243,6 +245,7 @@ class Outcome(msgspec.Struct, kw_only=True):
     tasks: int = 0
     freed_files: int = 0  # staged now, and claimed by nothing else
     freed_bytes: int = 0
+    removed_outputs: int = 0  # intermediate ones that leave the storage nodes at once, at most
     through: int | None = None  # this and the next two are for DeleteOutputs
     undelivered: int = 0  # outputs that are kept for their destination
     unread: int = 0  # and for a step

@@ -9,7 +9,6 @@ from carousel.protocol.alarms import Alarm
 from carousel.protocol.status import CampaignStatus, Status, Why
 from carousel.units import count
 
-ENDED = ("done", "cancelled")
 REDO_PATIENCE_S = 120  # from a redo's first step to its second, which takes seconds at any size
 _UNFINISHED = ("open", "held", "unreadable", "deferred", "abandoned")
 _SUMMED = (
@@ -32,9 +31,16 @@ def fold(catalog: Catalog, status: Status) -> None:
         row.outputs_deleted = facts.deleted
         if facts.declared.patterns and not campaign.ended:
             _show_growth(campaign, row)
+        elif never_let_in := campaign.listed - campaign.tasks.count:  # it was cancelled
+            row.tasks, row.open = row.tasks + never_let_in, row.open + never_let_in
         for revision, since in facts.half_redone.items():
             if status.at > since + REDO_PATIENCE_S:
                 status.add_alarms([_hold_for_redo(campaign, row, revision)])
+            elif row.ended:
+                message = f"revision {revision} was withdrawn, and its redo is being worked out"
+                row.keep_open("queued", Why(limit="none", message=message))
+        if campaign.root.supplies:
+            row.supplies = campaign.root.supplies.name
         if campaign is not campaign.root:
             row.redoes = campaign.root.name
     for campaign in catalog.campaigns:  # a parent comes before its steps
@@ -42,6 +48,18 @@ def fold(catalog: Catalog, status: Status) -> None:
             _fold_step(step, rows[campaign.id], rows[step.parent.id], campaign)
         elif campaign is campaign.root and len(campaign.family) > 1:
             _fold_family(campaign, rows[campaign.id], [rows[m.id] for m in campaign.family[1:]])
+
+
+def _is_final(root: Campaign) -> bool:
+    """Whether it will make no other outputs unless its owner acts. Deliveries do not count."""
+    if not all(member.ended and not member.facts.half_redone for member in root.family):
+        return False
+    follows = root.step and root.facts.phase != Phase.CANCELLED and not _is_sample(root)
+    return _is_final(root.step.parent) if root.step and follows else True
+
+
+def _is_sample(step: Campaign) -> bool:
+    return bool(step.spec.outputs_of and step.spec.outputs_of.sample)
 
 
 def _show_growth(campaign: Campaign, row: CampaignStatus) -> None:
@@ -63,23 +81,27 @@ def _fold_step(step: Step, row: CampaignStatus, parent: CampaignStatus, campaign
     """A task that was redone has a further row, and a step can get no further than its parent."""
     repeated = step.count - step.keys
     row.tasks, row.superseded, row.redone = step.keys, row.superseded - repeated, repeated
+    row.tasks, row.abandoned = row.tasks - step.dissolved, row.abandoned - step.dissolved
     row.reads, row.forming = parent.name, campaign.facts.growing and not campaign.ended
-    sample = campaign.spec.outputs_of and campaign.spec.outputs_of.sample
-    if parent.state in ENDED and not sample:
-        row.inputs_missing = parent.tasks - parent.committed + parent.inputs_missing
+    if _is_final(step.parent) and not _is_sample(campaign):
+        missing = parent.tasks - parent.committed + parent.inputs_missing
+        # A step that was cancelled has not formed all its tasks, or would not for a later output.
+        row.inputs_missing = max(missing, int(bool(parent.reads) and parent.state == "cancelled"))
+    elif row.state == "done" and not _is_final(campaign):
+        message = f"it goes at the pace of {parent.name}, whose outputs it reads"
+        row.keep_open("running", Why(limit="parent", message=message, blockers=[parent.name]))
     starved = row.why.limit == "parent" and not (row.ready or row.running)
-    if starved and parent.state in ("held", "idle"):
+    if starved and (theirs := parent.pending or parent.state) in ("held", "idle"):
         message = f"it waits for {parent.name}, where {parent.why.message}"
-        row.state, row.why = (
-            parent.state,
-            replace(parent.why, message=message, blockers=[parent.name]),
-        )
+        row.state, row.why = theirs, replace(parent.why, message=message, blockers=[parent.name])
     elif starved and parent.why.blocked:
         message = f"it waits for {parent.name}, where {parent.why.message}"
         row.why = replace(parent.why, message=message, blockers=[parent.name])
     elif row.state == "done" and (row.inputs_missing or not row.tasks):
         message = f"{count(row.inputs_missing, 'task')} before it ended with no output"
-        if not row.inputs_missing:
+        if parent.reads and parent.state == "cancelled":
+            message = f"{parent.name}, whose outputs it reads, was cancelled"
+        elif not row.inputs_missing:
             message = f"no output of {parent.name} had a file that matches its patterns"
         row.why = Why(limit="none", message=message, commands=[f"carousel outputs {parent.name}"])
     if campaign.facts.growing and row.forecast_at is not None:
@@ -93,17 +115,15 @@ def _hold_for_redo(campaign: Campaign, row: CampaignStatus, revision: int) -> Al
     """A redo was refused, or lost its leader and its caller, between its two steps."""
     message = f"revision {revision} of {row.name} was withdrawn, but its outputs were never redone"
     command = f"carousel redo {campaign.root.name} --name NEW --revision {revision}"
-    if row.state == "done":
-        row.state, row.why = (
-            "held",
-            Why(limit="owner", message=message, commands=[command], blocked=True),
-        )
+    if row.ended:
+        row.keep_open("held", Why(limit="owner", message=message, commands=[command], blocked=True))
     return Alarm("redo_unfinished", row.name, message, (command,))
 
 
 def _fold_family(root: Campaign, row: CampaignStatus, redos: list[CampaignStatus]) -> None:
-    going = [member for member in (row, *redos) if member.state not in ENDED]
-    if row.state == "cancelled" and going:  # its own tasks must not seem to be under way
+    going = [member for member in (row, *redos) if not member.ended]
+    lead = min(going, key=_behind, default=row)
+    if row.state == "cancelled" and lead is not row:  # its own tasks must not seem to be under way
         given_up = sum(getattr(row, state) for state in _UNFINISHED)
         row.open = row.held = row.unreadable = row.deferred = 0
         row.abandoned = given_up
@@ -113,24 +133,28 @@ def _fold_family(root: Campaign, row: CampaignStatus, redos: list[CampaignStatus
             setattr(row, field, getattr(row, field) + getattr(redo, field))
     row.superseded = row.tasks - row.committed - sum(getattr(row, s) for s in _UNFINISHED)
     if going:
-        _follow(row, going)
+        _follow(row, going, lead)
         return
     row.finished_at = max(member.finished_at or 0 for member in (row, *redos))
     if row.superseded:
         row.why = _left_without_output(root, row)
 
 
-def _follow(row: CampaignStatus, going: list[CampaignStatus]) -> None:
+def _behind(member: CampaignStatus) -> tuple[bool, bool, bool]:
+    state = member.pending or member.state
+    return state == "idle", state == "held", bool(member.pending)
+
+
+def _follow(row: CampaignStatus, going: list[CampaignStatus], lead: CampaignStatus) -> None:
     """The family is as far as its unfinished members: `held` only once all of them are."""
     forecasts = [member.forecast_at for member in going]
     known = [at for at in forecasts if at is not None]
     row.forecast_at = max(known) if len(known) == len(forecasts) else None
     row.finished_at = None
-    lead = min(going, key=lambda member: (member.state == "idle", member.state == "held"))
     if lead is not row:
         why = lead.why
         message = f"in its redo {lead.name}, {why.message}"
-        row.state = lead.state
+        row.state, row.pending = lead.pending or lead.state, None
         row.why = replace(why, message=message)
         row.no_forecast, row.stalled_s = lead.no_forecast, lead.stalled_s
 

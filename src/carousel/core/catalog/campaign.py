@@ -75,6 +75,8 @@ class Facts(msgspec.Struct):
     waiting_blob: str | None = None  # a longer list still, whose further tasks wait to be let in
     swept: bool = False  # its deferred tasks have had their later sweep
     split: dict[str, int] = {}  # of the cap, before any of its tasks gave up their claims
+    # Others' steps from before it became intermediate. Their reading makes no output go.
+    onlookers: list[int] = []
     folder_mark: str = ""  # of its latest destination, if that is a folder that it has delivered to
 
 
@@ -128,6 +130,15 @@ class Campaign:
     def waiting_tasks(self) -> int:
         cancelled = self.facts.phase == Phase.CANCELLED
         return self.waiting.count - self.tasks.count if self.waiting and not cancelled else 0
+
+    @property
+    def listed(self) -> int:
+        """How many tasks it has, with those that were never let in."""
+        return (self.waiting or self.tasks).count
+
+    @property
+    def listed_blob(self) -> str:
+        return self.facts.waiting_blob or self.blob
 
     @property
     def ended(self) -> bool:

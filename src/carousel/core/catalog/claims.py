@@ -1,5 +1,6 @@
 """Steps' claims on outputs. Like those on staged files, they follow from the tasks' states."""
 
+from collections.abc import Collection
 from typing import Any
 
 import numpy as np
@@ -17,25 +18,50 @@ def claimed(root: Campaign, keys: Ints, passed: dict[int, Ints] | None = None) -
     """
     wanted = np.full(len(keys), bool(root.supplies and not root.supplies.ended))
     for reader, step in live_readers(root):
-        read, tasks, counts = step.readers_of(keys)
-        if reader.facts.growing:
-            wanted |= ~read & ~np.asarray((passed or {}).get(reader.id, False))
-        wanted[read] |= any_in_runs(reader.versions.states(tasks) < TaskState.ABANDONED, counts)
+        wanted |= claimed_by(reader, step, keys, (passed or {}).get(reader.id, False))
     return wanted
 
 
-def consumed(root: Campaign, keys: Ints) -> NDArray[np.bool_]:
-    """Which of these outputs some step, other than a sample, has read and committed."""
-    done = np.zeros(len(keys), np.bool_)
-    for reader, step in live_readers(root):
-        if reader.spec.outputs_of and not reader.spec.outputs_of.sample:
-            read, tasks, counts = step.readers_of(keys)
-            done[read] |= ~any_in_runs(reader.versions.states(tasks) != TaskState.COMMITTED, counts)
-    return done
+def claimed_by(
+    reader: Campaign, step: Step, keys: Ints, passed: Ints | bool, given_up: Ints | None = None
+) -> NDArray[np.bool_]:
+    """`given_up` are rows of the step that are to count as abandoned."""
+    read, tasks, counts = step.readers_of(keys)
+    wanted: NDArray[np.bool_] = ~read & ~np.asarray(passed) & reader.facts.growing
+    unfinished = reader.versions.states(tasks) < TaskState.ABANDONED
+    if given_up is not None:
+        unfinished &= ~np.isin(step.row.values[tasks], given_up)
+    wanted[read] = any_in_runs(unfinished, counts)
+    return wanted
+
+
+def consumers(root: Campaign, onlookers: Collection[int]) -> list[tuple[Campaign, Step]]:
+    """The steps whose reading lets its intermediate outputs go."""
+    return [
+        (reader, step)
+        for reader, step in live_readers(root)
+        if reader.id not in onlookers
+        and not (reader.spec.outputs_of and reader.spec.outputs_of.sample)
+    ]
+
+
+def consumed_by(reader: Campaign, step: Step, keys: Ints) -> NDArray[np.bool_]:
+    """Which of these outputs the step has read and committed."""
+    read, tasks, counts = step.readers_of(keys)
+    read[read] = ~any_in_runs(reader.versions.states(tasks) != TaskState.COMMITTED, counts)
+    return read
 
 
 def live_readers(root: Campaign) -> list[tuple[Campaign, Step]]:
     return [(c, c.step) for c in root.readers if c.step and c.facts.phase != Phase.CANCELLED]
+
+
+def lost(catalog: Catalog, member: Campaign, rows: Ints | slice) -> NDArray[np.bool_]:
+    """Which of these tasks have a valid output that should be on the nodes, and no good copy."""
+    good = np.array([*(node.standing == "good" for node in catalog.site.nodes), False])
+    holders, dropped = member.holders[rows], member.flags[rows] & np.uint8(TaskFlag.DROPPED) > 0
+    accounted = good[holders[:, 0]] | good[holders[:, 1]] | dropped
+    return np.asarray((member.state[rows] == TaskState.COMMITTED) & ~accounted)
 
 
 def gone(catalog: Catalog, root: Campaign, keys: Ints) -> NDArray[np.bool_]:

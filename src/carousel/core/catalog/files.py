@@ -5,6 +5,8 @@ from copy import copy
 from typing import Any, NamedTuple
 
 import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
 from numpy.typing import ArrayLike, NDArray
 
 from carousel.core.catalog.bulk import NO_CARTRIDGE, FileBatch, Places, TaskBatch, Texts, extended
@@ -113,6 +115,7 @@ class Files:
         self._prepared = None
         self.replaced += (self.entries(batch.ids),)
         self._place(batch.ids, batch)
+        self._name_datasets(batch.ids, batch.datasets)
 
     def correct(self, batch: FileBatch, floor: int) -> None:
         """`size` becomes a new array, since a plan that is being made may be reading it."""
@@ -126,6 +129,22 @@ class Files:
         listed = np.ones(len(self), np.bool_)
         listed[self.retired] = False
         self.largest_bytes = int(self.size.max(initial=0, where=listed))
+
+    def _name_datasets(self, ids: NDArray[Any], names: pa.ChunkedArray) -> None:
+        """A file never loses its dataset. If any gets another, `datasets` is a new object."""
+        chunks, end, changed = self.datasets.column().chunks, 0, False
+        for place, chunk in enumerate(chunks):
+            start, end = end, end + len(chunk)
+            its = np.flatnonzero((start <= ids) & (ids < end))
+            rows, new = ids[its] - start, names.take(its).cast(chunk.type).combine_chunks()
+            other = pc.and_(pc.not_equal(new, ""), pc.not_equal(new, chunk.take(rows)))
+            if pc.any(other).as_py():
+                rows, latest = rows[other.to_numpy(zero_copy_only=False)], np.arange(len(chunk))
+                latest[rows] = len(chunk) + np.arange(len(rows))
+                chunks[place] = pa.concat_arrays([chunk, new.filter(other)]).take(latest)
+                changed = True
+        if changed:
+            self.datasets = Texts(pa.chunked_array(chunks))
 
     def _place(self, rows: slice | NDArray[Any], batch: FileBatch) -> None:
         self.adler32[rows] = batch.adler32

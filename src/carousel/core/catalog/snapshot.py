@@ -18,6 +18,7 @@ PageKey = tuple[int, int]  # campaign, page
 Columns = dict[str, NDArray[Any]]
 
 SUPERSEDED = records.TaskState.SUPERSEDED
+DISSOLVED = np.uint8(records.TaskFlag.DISSOLVED)
 
 
 class _Small(msgspec.Struct):
@@ -133,6 +134,8 @@ def restore(
         if campaign.facts.counts[SUPERSEDED] and not campaign.facts.superseded_input_bytes:
             inputs = campaign.tasks.inputs_of(np.flatnonzero(campaign.state == SUPERSEDED))
             campaign.facts.superseded_input_bytes = catalog.files.bytes_of(inputs)
+        if step := campaign.step:
+            step.restore_dissolved(step.key.values[campaign.flags & DISSOLVED > 0])
     while catalog.site.notes:
         catalog.apply(records.Noted(0, *catalog.site.notes.popitem()))
     catalog.files.claims[:] = catalog.derive_claims()

@@ -159,6 +159,13 @@ class Catalog:
                 count_into(claims, campaign.claimed_inputs())
         return claims
 
+    def onlookers(self, root: Campaign) -> list[int]:
+        """Its steps whose owners would not be let to read it, were it intermediate."""
+        people = self.site.people
+        operators = {token.name for token in people.valid().values() if token.role == "operator"}
+        entitled = {None, people.owners.get(root.id), *operators}
+        return [step.id for step in root.readers if people.owners.get(step.id) not in entitled]
+
     def add_campaign(self, facts: Facts, tasks: TaskBatch) -> Campaign:
         if reading := facts.declared.spec.outputs_of:
             tasks = Step(tasks, self.campaign(reading.campaign))
@@ -222,7 +229,8 @@ class Catalog:
             growing=record.patterns is not None or record.spec.outputs_of is not None,
         )
         facts.floor = self.site.restored_floor
-        _decided(self.add_campaign(facts, tasks), record, "submitted")
+        _decided(campaign := self.add_campaign(facts, tasks), record, "submitted")
+        self.site.hooks.reopened(campaign.root.name)
 
     def _tasks_listed(self, record: r.TasksListed) -> None:
         campaign = self.campaigns[record.campaign]
@@ -264,11 +272,14 @@ class Catalog:
     def _tasks_repeated(self, record: r.TasksRepeated) -> None:
         (campaign, step), tasks = self._step(record.campaign), r.unpack(record.tasks)
         step.repeat(step.key.values[tasks])
+        self.site.hooks.reopened(campaign.name)
         _opened(campaign, len(tasks))
 
     def _growing(self, record: r.Growing) -> None:
         campaign = self.campaigns[record.campaign]
         campaign.facts.growing = record.growing
+        if record.growing:
+            self.site.hooks.reopened(campaign.name)
         campaign.facts.finished_at = record.at if campaign.ended else None
 
     def _step_redone(self, record: r.StepRedone) -> None:
@@ -279,6 +290,8 @@ class Catalog:
         old, new = campaign.spec, record.spec
         if (old.memory_bytes, old.time_limit_s) != (new.memory_bytes, new.time_limit_s):
             campaign.facts.shortfalls.clear()  # the owner's new figures are to start from
+        if new.intermediate and not old.intermediate:
+            campaign.facts.onlookers = self.onlookers(campaign)
         campaign.spec = campaign.facts.spec = new
         _decided(campaign, record, record.what)
 
@@ -390,6 +403,8 @@ class Catalog:
         if state == COMMITTED or not all(allowed):
             raise ValueError(f"tasks of {campaign.name} cannot become {state.name}")
         self._remember_split(campaign)
+        if campaign.ended and state < TaskState.ABANDONED:
+            self.site.hooks.reopened(campaign.name, campaign.root.name)
         for old, count in enumerate(np.bincount(before).tolist()):
             campaign.facts.counts[old] -= count
         campaign.facts.counts[state] += len(tasks)
@@ -403,6 +418,8 @@ class Catalog:
             campaign.facts.unreadable = record.reason
             latest = r.Failure(campaign.id, int(tasks[0]), 0, 0, 0, "", record.reason, "")
             _group(campaign, "input", record.reason, FailureGroup(len(tasks), latest, record.at))
+        elif record.cause == r.Cause.DISSOLVED:
+            self._dissolved(*self._step(campaign.id), tasks)
         campaign.attempt[tasks[(before > LAST_CLAIMING) | (state > LAST_CLAIMING)]] = record.floor
         _changed(campaign, record, len(tasks))
         if not campaign.active:
@@ -411,6 +428,11 @@ class Catalog:
             self._claim(campaign.tasks, campaign.tasks.inputs_of(tasks[before > LAST_CLAIMING]))
             return None
         return self._unclaim(campaign.tasks.inputs_of(tasks[before <= LAST_CLAIMING]))
+
+    def _dissolved(self, campaign: Campaign, step: Step, tasks: NDArray[np.int32]) -> None:
+        campaign.flags[tasks] |= np.uint8(TaskFlag.DISSOLVED)
+        step.dissolve(keys := step.key.values[tasks])
+        campaign.facts.input_bytes -= int(step.size.values[keys].sum())
 
     def _committed(self, record: r.Committed) -> Unclaimed:
         by_campaign: defaultdict[int, list[Result]] = defaultdict(list)
@@ -605,8 +627,8 @@ def _group(campaign: Campaign, kind: str, key: str, more: FailureGroup) -> None:
 
 
 def _changed(campaign: Campaign, record: r.TasksChanged, tasks: int) -> None:
-    what = f"{units.count(tasks, 'task')} {record.state.name.lower()}: {record.reason}"
-    _decided(campaign, record, what)
+    word = (record.cause if record.cause == r.Cause.DISSOLVED else record.state).name.lower()
+    _decided(campaign, record, f"{units.count(tasks, 'task')} {word}: {record.reason}")
 
 
 def _decided(campaign: Campaign, record: r.Record, what: str) -> None:

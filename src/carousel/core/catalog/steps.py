@@ -3,6 +3,9 @@
 A task may be run again after a redo, in another row or another campaign. Its *key* stays the same:
 for a campaign that reads tape, its row in the root, and for a step, the number that is its name.
 A step's tasks name what they read by key, and so always read the latest output.
+
+Outputs that are made again may no longer suit the task that read them. That task is then
+*dissolved*: it counts nowhere, its key is never used again, and its outputs form new tasks.
 """
 
 from itertools import pairwise
@@ -78,6 +81,7 @@ class FormedTasks(TaskBatch):
         # By key.
         self.row, self.pieces, self.size = Column(np.int32), Column(np.int32), Column(np.int64)
         self.starts, self.sources = Column(np.int64, 1), Column(np.int32)  # the parent's keys
+        self.is_dissolved, self.dissolved = Column(np.bool_), 0  # and how many are
         self._first_reader = Column(np.int32)  # by the parent's key: its key here, plus one
         self.names = _Numbers(self.key)
 
@@ -95,6 +99,7 @@ class FormedTasks(TaskBatch):
         self.sources.extend(sources)
         self.pieces.extend(pieces)
         self.size.extend(sizes)
+        self.is_dissolved.reach(len(self.size.values))
         first = self._first_reader.reach(int(sources.max()) + 1)
         read, at = np.unique(sources, return_index=True)
         new = first[read] == 0  # an output's pieces may come in two pages of a checkpoint
@@ -110,6 +115,21 @@ class FormedTasks(TaskBatch):
         self.count += len(keys)
         self.output_bytes.reach(self.count)
         self.offsets = self._zeros.reach(self.count + 1)
+
+    def dissolve(self, keys: Ints) -> None:
+        """These must be all the readers of what they read."""
+        self.is_dissolved.values[keys] = True
+        self.dissolved += len(keys)
+        self._first_reader.values[self.sources_of(keys)[0]] = 0
+
+    def restore_dissolved(self, keys: Ints) -> None:
+        """After the last page of a checkpoint. Later tasks may read what these did."""
+        if len(keys):
+            self.dissolve(keys)
+            standing = np.flatnonzero(~self.is_dissolved.values)
+            sources, counts = self.sources_of(standing)
+            read, at = np.unique(sources, return_index=True)
+            self._first_reader.values[read] = np.repeat(standing, counts)[at] + 1
 
     def sources_of(self, keys: Ints) -> tuple[Ints, Ints]:
         """The parent's keys that these tasks read, and how many each does."""

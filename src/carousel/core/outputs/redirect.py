@@ -32,7 +32,9 @@ def change_destination(
         new = replace(member.destination or base, **settings) if base and settings else None
         if member.id < campaign.id or new == member.destination:
             continue
-        waiting += int(owed(member, slice(None)).sum())
+        waiting += len(due := np.flatnonzero(owed(member, slice(None))))
+        if new is None and len(due):
+            records.append(r.OutputsFlagged(now, member.id, r.pack(due), r.TaskFlag.KEPT))
         if new and member.destinations and _asks_more(member.destinations[-1], new):
             flags = np.where(member.state == COMMITTED, member.flags & np.uint8(SETTLED), 0)
             if len(kept := np.flatnonzero(flags == DELIVERED)):

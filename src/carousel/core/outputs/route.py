@@ -37,6 +37,7 @@ from carousel.protocol.worker import OutputFile, Result
 from carousel.units import duration
 
 WINDOW_OUTPUTS = 20_000
+LOOKUP_FILES = 100_000  # for one look in the ledger
 MAX_ORDER_OUTPUTS = 200
 MAX_ORDER_BYTES = 64 << 20  # an order ends with the output that passes this
 MAX_LISTED_BYTES = 1 << 20  # likewise, of the order's own lists of files
@@ -95,6 +96,7 @@ class Route:
         self._senders: defaultdict[int, _Sender] = defaultdict(_Sender)  # by node id
         self._in_hand: set[int] = set()  # tasks: unread, being read, queued or ordered
         self._unread: list[int] = []  # their files have to be looked up in the ledger
+        self._sated = False  # the last look found as many files as one may
         self._reading = self._closed = False
         self._opened = False  # a node has reached the destination, and has made its folder
         self._seen_mark = ""  # of that folder; it is recorded with the first delivery
@@ -176,7 +178,7 @@ class Route:
             return
         self._in_hand.add(result.task)
         step = self.campaign.step
-        repeated = step and step.previous.values[result.task] != NONE
+        repeated = step and (step.dissolved or step.previous.values[result.task] != NONE)
         # What it supersedes is in the ledger.
         if self._is_redo or repeated or self._turns.blocker(self._reach):
             self._unread.append(result.task)
@@ -271,7 +273,8 @@ class Route:
         if self._closed:
             return
         self._sweep()
-        if self._unread and not self._reading:
+        self._sated &= any(its.queue and not its.outage for its in self._senders.values())
+        if self._unread and not (self._reading or self._sated):
             self._look_up()
         step = self.campaign.step
         superseding = self._is_redo or (step and step.count > step.keys)
@@ -298,7 +301,9 @@ class Route:
         self._unread, self._reading = [], True
         if sharers := replacing.sharers(self._context.catalog, campaign, self.destination):
             self._turns.take(self._stir, campaign, self.destination)
-        lookup = Lookup(campaign.id, np.sort(tasks), partial(self._read, tasks), sharers=sharers)
+        lookup = Lookup(
+            campaign.id, np.sort(tasks), partial(self._read, tasks), True, LOOKUP_FILES, sharers
+        )
         self._context.ready.lookups.append(lookup)
 
     def _give_orders(self) -> None:
@@ -401,7 +406,9 @@ class Route:
         if isinstance(commits, str):
             self._sweep_in(self._context.durations.delivery_outage.last_s)
         elif not self._closed:
-            self._in_hand.update(commit.task for commit in commits)
+            self._in_hand.update(tasks)
+            left = set(tasks).difference(commit.task for commit in commits)
+            self._unread, self._sated = [*left, *self._unread], bool(left)
             self._queue_again(commits)
         self._stir()
 
@@ -544,4 +551,6 @@ def _listed_bytes(commit: Commit) -> int:
 
 
 def _version(campaign: Campaign, commit: Commit, template: str, holders: list[str]) -> Version:
+    if campaign.step:  # the task of a superseded output may have been dissolved
+        template = template.replace("{task}", campaign.tasks.names[commit.task])
     return Version(template, campaign.name, commit.attempt, commit.revision, commit.files, holders)

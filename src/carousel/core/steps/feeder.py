@@ -1,6 +1,9 @@
 """Queues a step's open tasks once all that they read is valid, and says where it is.
 
 Only a window of tasks is in hand. The rest are found again by a search of the step's columns.
+
+A task runs again after a redo only if it still gets some files of each output, and not too many.
+Any other is dissolved, and its outputs form tasks as they would in a first run.
 """
 
 from collections import deque
@@ -8,9 +11,11 @@ from typing import NamedTuple
 
 import numpy as np
 
+from carousel.core.catalog import records as r
 from carousel.core.catalog.campaign import NO_NODE, Step
 from carousel.core.catalog.claims import gone
 from carousel.core.catalog.records import TaskFlag, TaskState
+from carousel.core.catalog.state import COMMITTED
 from carousel.core.catalog.steps import Ints, any_in_runs
 from carousel.core.context import Context
 from carousel.core.interface import Commit
@@ -47,6 +52,8 @@ class Feeder:
         self._files = 0  # in all of those
         self._offered: deque[Ints] = deque()  # rows that may be ready
         self._cursor: int | None = 0
+        self._strayed = False  # rows in the window may have left the queue
+        self._strays: list[int] = []  # of a full window: rows that have yet to be queued again
         self._reading = False
         self.out_of_reach: list[int] = []
         self.shared: SharedFiles | None = None
@@ -67,7 +74,7 @@ class Feeder:
 
     def search(self) -> None:
         """Any task may have become ready, or hopeless."""
-        self._cursor = 0
+        self._cursor, self._strayed = 0, True
 
     def forget(self, rows: list[int]) -> None:
         for row in rows:
@@ -77,7 +84,10 @@ class Feeder:
         if self._step.supplier:
             self.shared = self.shared or SharedFiles(self._context, self._step.supplier)
             self.shared.advance()
-        if self._reading or self._files >= WINDOW_FILES or self.lacks_shared:
+        if self._reading or self.lacks_shared:
+            return
+        if self._files >= WINDOW_FILES:
+            self._requeue_strays()
             return
         if not self._offered and self._cursor is not None:
             page = slice(self._cursor, self._cursor + SCAN_ROWS)
@@ -90,10 +100,30 @@ class Feeder:
         if not self._reading and (self._offered or self._cursor is not None):
             self._context.wake(self._context.now)
 
+    def dissolve(self, rows: Ints, reason: str) -> bool:
+        """With all the other pieces of the same outputs, unless one of those has committed.
+        Return whether any was.
+        """
+        if not len(rows):
+            return False
+        context, campaign, step = self._context, self._campaign, self._step
+        firsts = step.sources.values[step.starts.values[step.key.values[rows]]]
+        _, keys, counts = step.readers_of(np.unique(firsts))
+        rows = step.row.values[keys]
+        rows = rows[~np.repeat(any_in_runs(campaign.state[rows] >= COMMITTED, counts), counts)]
+        if len(rows):
+            if not campaign.facts.growing:  # which is what claims outputs that no task reads
+                context.record(r.Growing(context.now, campaign.id, True))
+            rows = np.sort(rows)
+            context.set_tasks(campaign.id, rows, TaskState.ABANDONED, reason, r.Cause.DISSOLVED)
+            context.wake(context.now)
+        return bool(len(rows))
+
     def inputs(self, row: int) -> list[Input] | None:
         """For an attempt. With None, the task is queued again when it can run."""
         context, inputs = self._context, list[Input | None]()
         if row not in self._sources or self.lacks_shared:
+            self._strayed |= row in self._sources
             self.offer(np.array([row]))
             context.wake(context.now)
             return None
@@ -134,8 +164,18 @@ class Feeder:
         self.out_of_reach.append(row)
 
     def _try_again(self) -> None:
-        rows, self.out_of_reach = self.out_of_reach, []
+        rows, self.out_of_reach, self._strayed = self.out_of_reach, [], True
         self.offer(np.array(rows, np.int64))
+
+    def _requeue_strays(self) -> None:
+        """A full window takes no offers, and has room again only once its own tasks have run."""
+        if self._strayed and not self._strays:
+            self._strayed, self._strays = False, list(reversed(self._sources))
+        if self._strays:
+            rows = [row for row in reversed(self._strays[-BATCH_OUTPUTS:]) if row in self._sources]
+            del self._strays[-BATCH_OUTPUTS:]
+            self._requeue(self._usable(np.array(rows, np.int64)))
+            self._context.wake(self._context.now)
 
     def _next_batch(self) -> Ints:
         taken, count = [], 0
@@ -158,6 +198,9 @@ class Feeder:
         if not len(rows):
             return rows
         sources, counts = self._step.sources_of(self._step.key.values[rows])
+        given_up = any_in_runs(parent.versions.states(sources) == TaskState.ABANDONED, counts)
+        if self.dissolve(rows[given_up], f"{parent.name} no longer has all that they read"):
+            return self._usable(rows)
         states, is_open = parent.versions.states(sources), campaign.state[rows] == TaskState.OPEN
         missing = (states == TaskState.ABANDONED) | gone(context.catalog, parent, sources)
         hopeless = any_in_runs(missing, counts)
@@ -170,47 +213,57 @@ class Feeder:
         return np.asarray(rows[~hopeless & ~any_in_runs(states != TaskState.COMMITTED, counts)])
 
     def _feed(self, rows: Ints) -> None:
-        step, known = self._step, self._listings.known
+        step, campaign = self._step, self._campaign
         new = np.array([row for row in rows.tolist() if row not in self._sources], np.int64)
-        keys = step.key.values[new]
-        sources, counts = step.sources_of(keys)
-        if missing := [key for key in np.unique(sources).tolist() if key not in known]:
+        now = self._listings.at_hand(*step.sources_of(step.key.values[new]), self._read)
+        if now is None:
             self._reading = True
             self._offered.appendleft(rows)
-            self._listings.look_up(np.array(missing, np.int32), self._read)
             return
-        empty = self._note_sources(new, keys, sources, counts)
+        if not now.all():
+            self._offered.appendleft(new[~now])
+        misfits = np.array(self._note_sources(new[now]), np.int64)
+        self.dissolve(misfits, f"{step.parent.name} has made other files for them to read")
+        self._requeue(rows)
+        # Only a catalog of an earlier release has such a piece beside one that has committed.
+        left = misfits[campaign.state[misfits] == TaskState.OPEN].tolist()
+        if empty := [row for row in left if row not in self._sources]:
+            reason = "the outputs that were made again have no file for it"
+            self._context.set_tasks(campaign.id, empty, TaskState.ABANDONED, reason)
+
+    def _requeue(self, rows: Ints) -> None:
         for row in rows.tolist():
             if row in self._sources and row not in self._queue.runs:
                 self._queues.requeue(self._queue, row, first=False)
-        if empty:
-            reason = "the outputs that were made again have no file for it"
-            self._context.set_tasks(self._campaign.id, empty, TaskState.ABANDONED, reason)
 
-    def _note_sources(self, rows: Ints, keys: Ints, sources: Ints, counts: Ints) -> list[int]:
-        """Return the rows that have nothing to read."""
-        step, known, selection, empty = self._step, self._listings.known, self._selection, []
+    def _note_sources(self, rows: Ints) -> list[int]:
+        """Return the rows that their outputs no longer suit."""
+        step, known, selection, misfits = self._step, self._listings.known, self._selection, []
+        sources, counts = step.sources_of(keys := step.key.values[rows])
         starts = np.cumsum(counts) - counts
         places = keys - step.first_readers(sources[starts])
         columns = rows, starts, counts, step.pieces.values[keys], places
-        read, splits = sources.tolist(), {}
+        read, splits, most = sources.tolist(), {}, selection.most_files
         for row, start, count, pieces, place in zip(*(c.tolist() for c in columns), strict=True):
             if pieces > 1:
                 commit = known[key := read[start]]
                 if key not in splits:
-                    splits[key] = selection.split(selection.of(commit), pieces)
-                its = [_Source(commit, one) for one in splits[key][place]]
+                    parts = selection.split(selection.of(commit), pieces)
+                    splits[key] = parts, all(0 < len(part) <= most for part in parts)
+                parts, suits = splits[key]
+                its = [_Source(commit, one) for one in parts[place]]
             else:
-                commits = [known[key] for key in read[start : start + count]]
-                its = [_Source(c, one) for c in commits for one in selection.of(c)]
+                chosen = [(known[k], selection.of(known[k])) for k in read[start : start + count]]
+                its = [_Source(commit, one) for commit, files in chosen for one in files]
+                suits = len(its) <= most and all(files for _, files in chosen)
             if its:
                 self._sources[row] = its
                 self._files += len(its)
-            else:
-                empty.append(row)
+            if not suits:
+                misfits.append(row)
         for key in read:
             known.pop(key, None)
-        return empty
+        return misfits
 
     def _read(self) -> None:
         self._reading = False

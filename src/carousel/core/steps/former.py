@@ -10,6 +10,7 @@ import numpy as np
 import pyarrow as pa
 
 from carousel.core.catalog import records as r
+from carousel.core.catalog.bulk import Texts
 from carousel.core.catalog.campaign import Campaign, Step
 from carousel.core.catalog.files import parts_of
 from carousel.core.catalog.records import TaskState
@@ -56,8 +57,9 @@ class Former:
         self._seen = Column(np.uint8)  # by key: GATHERED, PASSED or 0
         self._arrived: list[int] = []  # keys of outputs that may be new
         self._cursor: int | None = 0  # the next key of a search for those that did not arrive
-        self._search_again = self._reading = self._indexing = False
+        self._search_again = self._reading = self.indexing = False
         self._groups: dict[str, _Group] = {}
+        self._names = context.catalog.files.datasets  # by which those were gathered
         self._datasets: _Datasets | None = None
         self._awaited: dict[str, int] = {}  # by dataset: a place in its keys, all before it settled
         self._stirred: dict[str, None] = {}  # datasets that may be complete
@@ -76,13 +78,13 @@ class Former:
 
     @property
     def _full(self) -> bool:
-        return self._step.keys >= self._selection.most_tasks
+        return self._step.keys - self._step.dissolved >= self._selection.most_tasks
 
     def passed_among(self, keys: Ints) -> Ints:
         return np.asarray(self._seen.reach(self._versions.count)[keys] == PASSED)
 
     def arrived(self, keys: list[int]) -> None:
-        if len(self._arrived) < BATCH_OUTPUTS:
+        if len(self._arrived) < BATCH_OUTPUTS and len(keys) <= SCAN_KEYS:
             self._arrived += keys
         else:
             self._search_again = True
@@ -97,10 +99,21 @@ class Former:
         for part in parts_of(keys):
             self.passed -= int(np.count_nonzero(seen.take(part) == PASSED))
             seen[part] = 0
+        self._scatter()
+
+    def _scatter(self) -> None:
+        """The outputs that wait in groups are gathered anew."""
+        seen = self._seen.reach(self._versions.count)
         for group in self._groups.values():
             seen[group.keys] = 0
         self._groups.clear()
         self._search_again = True
+        self.parent_changed()
+
+    def released(self, keys: Ints) -> None:
+        """The tasks that were to read these outputs have been dissolved."""
+        self._seen.reach(self._versions.count)[keys] = 0
+        self.arrived(keys.tolist())
         self.parent_changed()
 
     def flush(self) -> None:
@@ -112,6 +125,9 @@ class Former:
 
     def advance(self) -> None:
         context, campaign, parent = self._context, self._campaign, self._step.parent
+        if self._names is not context.catalog.files.datasets:
+            self._names, self._datasets = context.catalog.files.datasets, None
+            self._scatter()
         more = not all(member.ended for member in parent.family)
         if more and not (campaign.facts.growing or self._full):
             context.record(r.Growing(context.now, campaign.id, True))
@@ -141,12 +157,12 @@ class Former:
         if len(keys) < BATCH_OUTPUTS:  # or a steady stream of commits would starve the search
             found = self._search()
             keys = np.r_[found[~np.isin(found, keys)], keys] if len(found) else keys
-        known = self._listings.known
-        if missing := [key for key in keys.tolist() if key not in known]:
+        now = self._listings.at_hand(keys, np.ones(len(keys), np.int32), self._read)
+        if now is None:
             self._reading, self._arrived = True, keys.tolist()
-            self._listings.look_up(np.array(missing, np.int32), self._read)
         elif len(keys):
-            self._gather(keys)
+            self._arrived = keys[~now].tolist()
+            self._gather(keys[now])
 
     def _read(self) -> None:
         self._reading = False
@@ -213,29 +229,30 @@ class Former:
         """A dataset's last task need not wait for the end of the parent."""
         count = self._versions.count
         if self._datasets is None or len(self._datasets.keys) != count:
-            if not self._indexing:
-                self._indexing, versions = True, self._versions
-                names = self._context.catalog.files.datasets.column()
+            if not self.indexing:
+                self.indexing, versions = True, self._versions
+                names = self._names.column()
                 self._context.run(
                     lambda: _Datasets(
                         names, versions.first_files(np.arange(count, dtype=np.int32))
                     ),
-                    self._indexed,
+                    partial(self._indexed, self._names),
                 )
             return
         stirred, self._stirred = self._stirred, {}
         for name in filter(partial(self._complete, self._datasets), stirred):
             self._close(name)
 
-    def _indexed(self, datasets: _Datasets) -> None:
-        self._datasets, self._indexing = datasets, False
+    def _indexed(self, names: Texts, datasets: _Datasets) -> None:
+        self._datasets, self.indexing = datasets if names is self._names else None, False
         self.parent_changed()
 
     def _complete(self, datasets: _Datasets, name: str) -> bool:
         if name not in self._groups:
             return False
         start, end = datasets.spans[name]
-        at, look, seen = self._awaited.get(name, start), FIRST_LOOK_KEYS, self._seen.values
+        at, look = self._awaited.get(name, start), FIRST_LOOK_KEYS
+        seen = self._seen.reach(self._versions.count)
         if name in self._awaited and at < end and not seen[datasets.keys[at]]:
             return False
         while at < end:
@@ -250,7 +267,7 @@ class Former:
 
     def _record(self) -> None:
         formed, self._formed = self._formed, []
-        most = max(self._selection.most_tasks - self._step.keys, 0)
+        most = max(self._selection.most_tasks - self._step.keys + self._step.dissolved, 0)
         while 0 < most < len(formed) and formed[most][0] == formed[most - 1][0]:
             most += 1  # the pieces of one output are formed together
         if formed := formed[:most]:

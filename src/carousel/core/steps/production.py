@@ -43,6 +43,11 @@ class Production:
         for reader in root.readers:
             self.spare(reader, until)
 
+    def leftovers(self, root: Campaign) -> tuple[int, str]:
+        """How many of its intermediate outputs stay for a file that no step read, and one such."""
+        turnover = self._turnovers.get(root.id)
+        return (turnover.leftovers, turnover.leftover_name) if turnover else (0, "")
+
     @contextlib.contextmanager
     def halted(self, source: Campaign) -> Iterator[None]:
         """A redo is at work on the steps that follow this campaign."""
@@ -164,9 +169,11 @@ class Production:
             own.feeder.forget(rows)
             self._consider(own.step.parent, own.step.sources_of(keys)[0])
         commits = dict(zip(keys.tolist(), map(_commit_of, results), strict=True))
+        if turnover:
+            turnover.learn(commits)
         for reader in self._readers_of(root):
             if not reader.campaign.ended:
-                reader.listings.known |= commits
+                reader.listings.learn(commits)
                 reader.former.arrived(list(commits))
                 reader.feeder.offer(reader.step.row.values[reader.step.readers_of(keys)[1]])
 
@@ -190,6 +197,7 @@ class Production:
         if root.supplies and (shared := self.readers[root.supplies.id].feeder.shared):
             shared.forget()
         if state in (TaskState.HELD, TaskState.UNREADABLE, TaskState.DEFERRED):
+            self._parent_changed(root)  # they may have been given up before, and its steps ended
             return
         self._review_turnover(root)
         self._parent_changed(root)
@@ -207,7 +215,9 @@ class Production:
         if isinstance(record, r.TasksChanged) and record.state == TaskState.OPEN:
             own.feeder.offer(r.unpack(record.tasks))
         elif isinstance(record, r.TasksChanged) and record.state != TaskState.SUPERSEDED:
-            own.feeder.forget(r.unpack(record.tasks).tolist())
+            own.feeder.forget((rows := r.unpack(record.tasks)).tolist())
+            if record.cause == r.Cause.DISSOLVED:
+                own.former.released(np.unique(own.step.sources_of(own.step.key.values[rows])[0]))
         else:
             own.feeder.search()
 

@@ -16,8 +16,9 @@ class Reader:
         self, context: Context, queues: TaskQueues, campaign: Campaign, step: Step, reading: Reading
     ) -> None:
         self.campaign, self.step, self.queue = campaign, step, queues.all[campaign.id]
-        self.is_sample = reading.sample is not None
-        self.listings, selection = Listings(context, step.parent), Selection(reading)
+        self.takes_every_file = not reading.files
+        self.listings = Listings(context, step.parent)
+        self.selection = selection = Selection(reading)
         self.former = Former(context, campaign, step, selection, self.listings)
         self.feeder = Feeder(context, queues, self.queue, step, selection, self.listings)
         self.queue.find_inputs_with(self.feeder.inputs)
@@ -36,4 +37,4 @@ class Reader:
         queue = self.queue
         at_work = queue.runs or queue.ready_tasks() or queue.resting or queue.parked
         fed = not queue.open_tasks or (queue.live and self.feeder.caught_up)
-        return self.former.caught_up and fed and not at_work
+        return self.former.caught_up and fed and not (at_work or self.former.indexing)

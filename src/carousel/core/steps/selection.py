@@ -28,6 +28,10 @@ class Selection:
     def wants(self, name: str) -> bool:
         return self._matches(name) is not None
 
+    def unwanted(self, commit: Commit) -> set[str]:
+        """The files that it leaves out, but for a log that was kept."""
+        return {f.name for f in commit.files if not (self._matches(f.name) or _is_log(f, commit))}
+
     def of(self, commit: Commit) -> list[Chosen]:
         """A log that was kept is no result, and so is no input."""
         files = commit.files

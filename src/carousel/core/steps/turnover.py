@@ -10,13 +10,16 @@ past a somewhat larger share, and the attempts that are left waiting give their 
 import math
 
 import numpy as np
+from numpy.typing import NDArray
 
 from carousel.core.catalog import records as r
 from carousel.core.catalog.campaign import Campaign
-from carousel.core.catalog.claims import claimed, consumed, live_readers
+from carousel.core.catalog.claims import claimed, consumed_by, consumers, live_readers
 from carousel.core.catalog.records import TaskFlag, TaskState
-from carousel.core.catalog.steps import Ints
+from carousel.core.catalog.steps import Column, Ints
 from carousel.core.context import Context
+from carousel.core.interface import Commit
+from carousel.core.steps.listings import BATCH_OUTPUTS, Listings
 from carousel.core.steps.reader import Reader
 from carousel.core.tasks.attempts import Run
 from carousel.core.tasks.queues import TaskQueues
@@ -30,12 +33,23 @@ FIRST_TASKS, TASKS_PER_COMMIT = 4, 16
 SCAN_KEYS = 1 << 17
 EXCUSE_EVERY_S = 5.0  # a waiting attempt tries the nodes again several times meanwhile
 DROPPED, DELIVERED = np.uint8(TaskFlag.DROPPED), np.uint8(TaskFlag.DELIVERED)
+KEPT = np.uint8(TaskFlag.KEPT)
 
 
 def passes_through(root: Campaign) -> bool:
     """Whether its outputs are removed by a step's progress."""
     drops = any(member.destination and member.destination.drop for member in root.family)
     return root.spec.intermediate or (drops and bool(root.readers))
+
+
+def is_intermediate(member: Campaign) -> bool:
+    """A redo may have been told to keep its outputs."""
+    return member.root.spec.intermediate and member.spec.intermediate
+
+
+def on_the_nodes(member: Campaign) -> NDArray[np.bool_]:
+    """Which tasks have a valid output on the storage nodes."""
+    return np.asarray((member.state == TaskState.COMMITTED) & (member.flags & DROPPED == 0))
 
 
 class Turnover:
@@ -46,7 +60,12 @@ class Turnover:
         self._due: list[Ints] = []  # keys of outputs that may no longer be needed
         self._cursor: int | None = 0
         self._kept: int | None = None  # valid outputs on the nodes; None until counted again
-        self._unwanted = 0  # of those: those that were kept when no step could use any
+        self._unwanted = 0  # of those: those that no step claimed when none could go on
+        self._claims: tuple[object, Ints] = (None, np.zeros(0, np.int64))  # when, and which
+        self._listings, self._reading = Listings(context, root), False
+        self._doubtful: list[Ints] = []  # keys of outputs that go if all their files were read
+        self._leftovers = Column(np.bool_)  # by key: it stays, for a file that no step read
+        self.leftovers, self.leftover_name = 0, ""
         self._largest_bytes = 0
         self._superseded = True  # some such outputs may be left
         self.spared_until = self._excused_at = -math.inf
@@ -57,12 +76,23 @@ class Turnover:
         if self._kept is not None:
             self._kept += 1
 
+    def learn(self, commits: dict[int, Commit]) -> None:
+        """Before they are removed, the files of these outputs may have to be looked at."""
+        spec, readers = self.root.spec, [self._readers[c.id] for c in self.root.readers]
+        patterns = not all(reader.takes_every_file for reader in readers)
+        if patterns and spec.intermediate and not (spec.discard_unread or self.root.destination):
+            self._listings.learn(commits)
+            self._listings.trim()
+
     def consider(self, keys: Ints) -> None:
         self._due.append(keys)
 
     def search(self) -> None:
         """Any output may have lost its last claim, or have gone."""
         self._cursor, self._kept, self._superseded = 0, None, True
+        self._claims, self._doubtful = (None, self._claims[1]), []
+        self._leftovers, self.leftovers = Column(np.bool_), 0
+        self._listings.forget()
 
     def remove(self) -> None:
         context, root = self._context, self.root
@@ -79,36 +109,80 @@ class Turnover:
         if self._due:
             keys, self._due = np.unique(np.concatenate(self._due)), []
             self._remove_unclaimed(keys)
+        if self._doubtful and not self._reading:
+            self._remove_if_all_read()
 
-    def _remove_unclaimed(self, keys: Ints) -> None:
-        context, root = self._context, self.root
+    def _claimed(self, keys: Ints) -> NDArray[np.bool_]:
         passed = {
             reader.id: self._readers[reader.id].former.passed_among(keys)
-            for reader, _ in live_readers(root)
+            for reader, _ in live_readers(self.root)
         }
-        free = ~claimed(root, keys, passed)
-        if root.spec.intermediate:
-            free &= consumed(root, keys)
-        for member, _, rows in list(root.versions.locate(keys[free])):
+        return np.asarray(claimed(self.root, keys, passed))
+
+    def _consumed(self, keys: Ints) -> list[tuple[Reader, NDArray[np.bool_]]]:
+        steps = consumers(self.root, self.root.facts.onlookers)
+        return [(self._readers[c.id], consumed_by(c, step, keys)) for c, step in steps]
+
+    def _remove_unclaimed(self, keys: Ints, all_read: bool = False) -> None:
+        """`all_read`: none of these has a file that the steps which read it have left out."""
+        context, root = self._context, self.root
+        keys = keys[~self._claimed(keys)]
+        read, whole = np.zeros(len(keys), np.bool_), np.full(len(keys), all_read)
+        for reader, its in self._consumed(keys):
+            read |= its
+            whole |= its & reader.takes_every_file
+        for member, at, rows in list(root.versions.locate(keys)):
             flags, destination = member.flags[rows], member.destination
+            intermediate, delivered = is_intermediate(member), flags & DELIVERED > 0
+            if not (intermediate or (destination and destination.drop)):
+                continue
             going = (member.state[rows] == TaskState.COMMITTED) & (flags & DROPPED == 0)
-            if destination:
-                going &= flags & DELIVERED > 0
-            if not going.any():
+            going &= read[at] | (not intermediate)
+            going &= delivered | ((flags & KEPT == 0) & (destination is None))
+            doubtful = going & ~(delivered | whole[at] | member.spec.discard_unread)
+            if doubtful.any():
+                self._doubtful.append(keys[at][doubtful])
+            if not (going := going & ~doubtful).any():
                 continue
             tasks, kept = r.pack(rows[going]), self._kept
-            if destination and (destination.drop or root.spec.intermediate):
+            if destination:
                 context.record(r.OutputsFlagged(context.now, member.id, tasks, TaskFlag.DROPPED))
-            elif root.spec.intermediate:
-                context.record(r.OutputsDeleted(context.now, member.id, tasks, intermediate=True))
             else:
-                continue
+                context.record(r.OutputsDeleted(context.now, member.id, tasks, intermediate=True))
             self._kept = None if kept is None else kept - int(going.sum())
+
+    def _remove_if_all_read(self) -> None:
+        """An output goes whole, so one stays if it has a file that no step's patterns match."""
+        due, stays = np.concatenate(self._doubtful), self._leftovers.reach(self.root.versions.count)
+        keys = np.unique(due[:BATCH_OUTPUTS])
+        keys = keys[~stays[keys]]
+        keys = keys[self.root.versions.states(keys) == TaskState.COMMITTED]
+        now = self._listings.at_hand(keys, np.ones(len(keys), np.int32), self._read)
+        rest = np.r_[keys if now is None else keys[~now], due[BATCH_OUTPUTS:]]
+        self._doubtful, self._reading = [rest] * bool(len(rest)), now is None
+        if now is None:
+            return
+        consumed = self._consumed(keys := keys[now])
+        for place, key in enumerate(keys.tolist()):
+            commit = self._listings.known.pop(key)
+            unread = [by.selection.unwanted(commit) for by, its in consumed if its[place]]
+            if unread and (names := set.intersection(*unread)):
+                stays[key], self.leftover_name = True, min(names)
+                self.leftovers += 1
+            elif not unread:  # the step that had read it is to do so again
+                keys[place] = -1
+        keys = keys[keys >= 0]
+        self._remove_unclaimed(keys[~stays[keys]], all_read=True)
+        self._listings.trim()
+        self._context.wake(self._context.now)
+
+    def _read(self) -> None:
+        self._reading = False
 
     def _remove_superseded(self) -> None:
         context, self._superseded = self._context, False
         for member in self.root.family:
-            if member.facts.counts[TaskState.SUPERSEDED]:
+            if member.facts.counts[TaskState.SUPERSEDED] and member.spec.intermediate:
                 left = (member.state == TaskState.SUPERSEDED) & (member.flags & DROPPED == 0)
                 rows = np.flatnonzero(left)
                 if len(rows):
@@ -124,28 +198,66 @@ class Turnover:
         """
         root, queues = self.root, [self._queues.all[member.id] for member in self.root.family]
         readers = [self._readers[reader.id] for reader, _ in live_readers(root)]
-        starved, kept = all(reader.starved for reader in readers), self._count_kept()
-        drained = starved and not any(reader.former.gathered for reader in readers)
-        awaited = root.spec.intermediate and all(reader.is_sample for reader in readers)
-        self._unwanted = kept if drained and not awaited else min(self._unwanted, kept)
-        running = sum([len(queue.runs) for queue in queues])
-        allowance = self._most_running(kept - self._unwanted, sharers) - running
         for queue in queues:
             queue.review_cramped()
+        running = sum([len(queue.runs) for queue in queues])
         cramped = sum([len(queue.cramped) for queue in queues])
-        allowance = min(allowance, 0) if cramped else allowance
         wanting = [queue for queue in queues if queue.ready_tasks()]
+        starved, kept = all(reader.starved for reader in readers), self._count_kept()
+        gathered = any(reader.former.gathered for reader in readers)
+        awaited = root.spec.intermediate and not consumers(root, root.facts.onlookers)
+        self._unwanted = min(self._unwanted, kept)
+
+        def allowed() -> int:
+            allowance = self._most_running(kept - self._unwanted, sharers) - running
+            return min(allowance, 0) if cramped else allowance
+
+        def stuck() -> bool:
+            return bool(cramped or (wanting and not running and allowed() <= 0))
+
+        drained = starved and not gathered
+        waiting = any(reader.queue.open_tasks for reader in readers)  # if drained: in a redo
+        if drained and not (awaited or self._doubtful) and (not waiting or stuck()):
+            self._unwanted = max(kept - len(self._held_for(readers)) - self.leftovers, 0)
+        if drained and waiting and stuck():
+            drained = not self._regroup(readers)
+        allowance = allowed()
         for queue in queues:
             queue.allow(-(-allowance // max(len(wanting), 1)))
-        if starved and not drained and (cramped or (wanting and not running and allowance <= 0)):
+        if starved and gathered and stuck():
             for reader in readers:
                 reader.former.flush()
             self._context.wake(self._context.now)
-        elif cramped and drained and not awaited:
+        elif cramped and drained and self._unwanted and not awaited:
             self._excuse()
         if cramped and any(reader.lacks_slots for reader in readers):
             return [run for queue in queues for run in queue.take_cramped()]
         return []
+
+    def _held_for(self, readers: list[Reader]) -> Ints:
+        """The keys of the outputs that steps claim, while none of those can go on."""
+        if not any(reader.campaign.unfinished for reader in readers):
+            return np.zeros(0, np.int64)
+        waiting = any(reader.queue.open_tasks for reader in readers)  # for outputs yet to come
+        when = [tuple(reader.campaign.facts.counts) for reader in readers], waiting and self._kept
+        if when != self._claims[0]:
+            keys = np.concatenate(
+                [
+                    self.root.versions.keys(m, np.flatnonzero(on_the_nodes(m)))
+                    for m in self.root.family
+                ]
+            )
+            self._claims = when, keys[self._claimed(keys)]
+        return self._claims[1]
+
+    def _regroup(self, readers: list[Reader]) -> bool:
+        """Room is short, so tasks of a redo that have only some of their inputs stop waiting."""
+        keys, any_did = self._held_for(readers), False
+        for reader in readers:
+            rows = reader.step.row.values[np.unique(reader.step.readers_of(keys)[1])]
+            rows = rows[reader.campaign.state[rows] == TaskState.OPEN]
+            any_did |= reader.feeder.dissolve(rows, "there is no room for all that they wait for")
+        return any_did
 
     def _excuse(self) -> None:
         context = self._context
@@ -155,11 +267,7 @@ class Turnover:
 
     def _count_kept(self) -> int:
         if self._kept is None:
-            kept = (
-                (m.state == TaskState.COMMITTED) & (m.flags & DROPPED == 0)
-                for m in self.root.family
-            )
-            self._kept = sum(map(np.count_nonzero, kept))
+            self._kept = sum([int(np.count_nonzero(on_the_nodes(m))) for m in self.root.family])
         return self._kept
 
     def _most_running(self, waiting: int, sharers: int) -> int:
