@@ -260,7 +260,8 @@ class Leader:
         self._step_soon()
 
     def _start_job(self, job: Job) -> None:
-        running = self._loop.run_in_executor(self._threads, job.work)
+        work = partial(troubles.refusing, job.work) if job.is_review else job.work
+        running = self._loop.run_in_executor(self._threads, work)
         running.add_done_callback(partial(self._job_done, job))
 
     def _start_lookup(self, lookup: Lookup) -> None:

@@ -4,7 +4,7 @@ An error inside the core is another matter, and ends the process: see `Leader._g
 """
 
 import logging
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 
 from polars.exceptions import PanicException
@@ -17,6 +17,15 @@ from carousel.protocol.alarms import Alarm
 log = logging.getLogger(__name__)
 
 UNFORESEEN = "some work of the leader failed in a way that was not foreseen"
+
+
+def refusing(review: Callable[[], CarouselError | None]) -> CarouselError | None:
+    try:
+        return review()
+    except Exception as bug:
+        log.exception(UNFORESEEN, extra={"work": "a review"})
+        cause = f"{type(bug).__name__}: {bug}"
+        return Internal(f"the leader's review failed, so nothing was accepted: {cause}")
 
 
 @contextmanager

@@ -135,9 +135,11 @@ class Context:
         """At once, perhaps ahead of earlier `send`s: for Payload, Assign and tape orders."""
         self.ready.eager.append((peer, message))
 
-    def run(self, work: Callable[[], T], then: Callable[[T], None]) -> None:
+    def run(
+        self, work: Callable[[], T], then: Callable[[T], None], is_review: bool = False
+    ) -> None:
         """Run `work` on another thread. It must copy, beforehand, any column that may change."""
-        self.ready.jobs.append(Job(work, then))
+        self.ready.jobs.append(Job(work, then, is_review))
 
     def in_turns(self, work: Iterator[None]) -> None:
         """Do it up to its first `yield` now, and up to each further one in a later step."""

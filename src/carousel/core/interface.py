@@ -36,6 +36,7 @@ class Job:
 
     work: Callable[[], Any]
     then: Callable[[Any], None]
+    is_review: bool = False  # its result may be a refusal, so its failure can be one too
 
 
 @dataclass(slots=True)

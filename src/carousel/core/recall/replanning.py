@@ -178,7 +178,7 @@ class Replanner:
             for split in sorted(set(map(self._limited, ideals)))
         ]
         reasons = (refusal(spec.name, demand, files.names.__getitem__) for demand in demands)
-        self._context.run(lambda: next(filter(None, reasons), None), then)
+        self._context.run(lambda: next(filter(None, reasons), None), then, is_review=True)
 
     def review_buffer_limit(self, buffer_bytes: int) -> None:
         progress, guard = self._admission.progress, self._admission.guard

@@ -1,11 +1,10 @@
 """Which files of an output a step reads, and how many of them one task takes."""
 
-import fnmatch
-import re
 from itertools import accumulate
 from typing import NamedTuple
 
 from carousel.core.interface import Commit
+from carousel.core.steps.patterns import matcher
 from carousel.protocol.commands import MAX_INPUTS_PER_TASK, Reading
 from carousel.protocol.worker import OutputFile, log_name
 
@@ -17,8 +16,7 @@ class Chosen(NamedTuple):
 
 class Selection:
     def __init__(self, reading: Reading) -> None:
-        patterns = "|".join(map(fnmatch.translate, reading.files))
-        self._matches = re.compile(patterns).match
+        self._matches = matcher(reading.files)
         by_size = reading.bytes_per_task is not None
         room = MAX_INPUTS_PER_TASK - len(reading.shared)
         self.most_files = min(reading.files_per_task or (room if by_size else 1), room)
@@ -26,7 +24,7 @@ class Selection:
         self.most_bytes = reading.bytes_per_task or 2**63
 
     def wants(self, name: str) -> bool:
-        return self._matches(name) is not None
+        return bool(self._matches(name))
 
     def unwanted(self, commit: Commit) -> set[str]:
         """The files that it leaves out, but for a log that was kept."""
