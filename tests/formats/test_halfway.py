@@ -8,13 +8,14 @@ from msgspec.structs import replace
 
 from carousel.net import ports
 from carousel.site import credentials, init
+from carousel.storage.export.folder import MARKS
 from tests.formats.halfway import FILES, MOST_BYTES, UNREAD_CARTRIDGE
 from tests.support.clusters import Shell, write_files
 from tests.support.sites import eventually
 
 
 def contents(folder: Path) -> dict[str, bytes]:
-    return {path.name: path.read_bytes() for path in folder.iterdir()}
+    return {path.name: path.read_bytes() for path in folder.iterdir() if path.name != MARKS}
 
 
 def move_to_free_ports(carousel: Shell) -> None:
@@ -28,7 +29,7 @@ def move_to_free_ports(carousel: Shell) -> None:
     credentials.create(init.save(carousel.site.folder, moved))
 
 
-@pytest.mark.parametrize("archive", ["halfway-1"])
+@pytest.mark.parametrize("archive", ["halfway-1", "halfway-0.2"])
 def test_held_deferred_redone_and_partly_delivered_tasks_all_finish(tmp_path, monkeypatch, archive):
     shutil.unpack_archive(Path(__file__).with_name(f"{archive}.zip"), tmp_path)
     monkeypatch.chdir(tmp_path)

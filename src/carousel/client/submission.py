@@ -44,8 +44,7 @@ def locate(campaign: Path, refusal: CarouselError) -> CarouselError:
 async def save_unknown(listing: Awaitable[pa.Table], path: Path, read: Path) -> str:
     """Write the unknown inputs down, but not over the list that was `read`, and say so.
 
-    The campaign may have been accepted by now, so a
-    failure here is only news.
+    The campaign may have been accepted by now, so a failure here is only news.
     """
     try:
         unknown = await listing
