@@ -30,6 +30,7 @@ MEMBER_TIMEOUT = aiohttp.ClientTimeout(total=3)
 NO_TIMEOUT = aiohttp.ClientTimeout(sock_connect=http.CONNECT_TIMEOUT_S)
 WATCH_S = 1.0
 QUIET_S = 5  # a failover is over sooner, and not worth a word
+MAX_OUTAGES = 5  # in one call, each with all its patience: the call itself may be what fails
 RETRY_S = 0.2
 DETOUR_AFTER_S = 1.5  # past TCP's second try at a connection
 DETOUR_KEPT_S = 10
@@ -73,18 +74,24 @@ class Transport:
 
     async def with_leader(self, attempt: Attempt[T]) -> T:
         """Try again through a failover, until there has been no leader for `patience_s`."""
-        since, warned = None, False
+        since, warned, outages = None, False, 0
         while True:
+            sent_at = math.inf
             url = self._leader if time.monotonic() < self._leader_until else None
             try:
                 if url is None:
                     url = self._leader = await self._find_leader()
                     kept_s = DETOUR_KEPT_S if url.endswith(wire.THROUGH) else math.inf
                     self._leader_until = time.monotonic() + kept_s
+                sent_at = time.monotonic()
                 return await self._watched(attempt, url)
             except (Unavailable, TooFast) as error:
                 self._leader = None
-                since = since or time.monotonic()
+                # A leader had it for a while, so this is another outage.
+                if since is None or (
+                    time.monotonic() > sent_at + QUIET_S and outages < MAX_OUTAGES
+                ):
+                    since, outages = time.monotonic(), outages + 1
                 waited_s = time.monotonic() - since
                 if self.never_up(error) or waited_s >= self._patience_s:
                     raise
