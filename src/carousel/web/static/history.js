@@ -76,7 +76,7 @@ function progressChart(holder, axis, samples, colours, campaigns) {
       colour: colours.get(name),
       style: "line",
       values: samples.map(({ committed }) =>
-        own(committed, name) === null ? null : committed[name] / Math.max(1, tasks),
+        own(committed, name) === null ? null : Math.min(1, committed[name] / (tasks || 1)),
       ),
     })),
     guides: shown

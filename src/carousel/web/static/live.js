@@ -82,7 +82,8 @@ function draw() {
     campaigns.map((campaign) => campaign.name),
     view.colours,
   );
-  const open = campaigns.filter(isOpen).length;
+  const counted = status.campaigns.filter(counts);
+  const open = counted.filter(isOpen).length;
   const parts = {
     archive: `${plural(status.files, "file")}, ${size(status.archive_bytes)} on ${plural(status.cartridges, "cartridge")}`,
     updated: `${utc(status.at, { ...DATE, ...SECOND })} UTC`,
@@ -92,7 +93,7 @@ function draw() {
     "drives-note": drivesNote(status),
     drives: driveCards(status, map),
     "throughput-note": needed ? `${needed.name} needs ${speed(needed.rate)} from now on` : "",
-    "campaigns-note": `${count(open)} open, ${count(status.campaigns.length - open)} ended`,
+    "campaigns-note": `${count(open)} open, ${count(counted.length - open)} ended`,
     campaigns: campaignRows(mostUrgentFirst(campaigns), view.colours, status.at),
     epoch: `epoch ${status.epoch}`,
     coordinators: coordinatorRows(status),
@@ -150,7 +151,7 @@ function showFailure(error) {
     const href = `${url}/#token=${sessionStorage.getItem(TOKEN_KEY)}`;
     return [" ", Object.assign(el("a", name), { href })];
   });
-  const offer = links.length ? [" The page is also on:", ...links] : [];
+  const offer = links.length ? [" Any other coordinator that is up has the page too:", ...links] : [];
   show(`No fresh figures: ${error.message}. Trying again.`, ...offer);
 }
 
@@ -171,7 +172,7 @@ async function poll() {
 
 function signIn(token) {
   // Anything else cannot go in a header.
-  if (!/^[!-~]+$/.test(token)) return signOut("That is not this cluster's viewer token.");
+  if (!/^[!-~]{1,1000}$/.test(token)) return signOut("That is not this cluster's viewer token.");
   sessionStorage.setItem(TOKEN_KEY, token);
   show();
   poll();

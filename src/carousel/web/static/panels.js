@@ -23,7 +23,7 @@ const MOST_ENDED_CAMPAIGNS = 50;
 const MOST_ALARMS = 3;
 const SETTLING = "The leader is new, and has yet to hear from every node: some figures are too low.";
 
-const isOpen = (campaign) => !["done", "cancelled"].includes(campaign.state);
+const isOpen = ({ state, pending }) => Boolean(pending) || !["done", "cancelled"].includes(state);
 const isLate = (campaign) =>
   isOpen(campaign) && campaign.deadline !== null && campaign.forecast_at > campaign.deadline;
 const toneOf = (state) => own(NODE_TONES, state) ?? (BROKEN.includes(state) ? "bad" : "warn");
@@ -72,15 +72,18 @@ function neededRate(status) {
   return needs.filter((need) => need.rate > 0).sort((a, b) => b.rate - a.rate)[0];
 }
 
-// A command stands between backticks in an alarm's text.
-const withCommands = (text) => text.split("`").map((part, n) => (n % 2 ? el("code", part) : part));
+function withCommands(text, alarm) {
+  if (!alarm) return text;
+  const commands = alarm.commands.flatMap((one, n) => [n ? " or " : ". Try ", el("code", one)]);
+  return [alarm.message, ...commands];
+}
 
-function alarmBanners({ alarms, settling }, all) {
+function alarmBanners({ alarms, alarm_details, settling }, all) {
   const shown = all ? alarms : alarms.slice(0, MOST_ALARMS);
   const toggle = all ? "Show fewer" : `Show all ${count(alarms.length)} alarms`;
   return [
     settling && el("div.banner.warn", SETTLING),
-    ...shown.map((text) => el("div.banner.bad", withCommands(text))),
+    ...shown.map((text, n) => el("div.banner.bad", withCommands(text, alarm_details[n]))),
     alarms.length > MOST_ALARMS && el("button", toggle),
   ];
 }
@@ -91,11 +94,11 @@ function finishTile(status) {
   const [late, dated] = [open.filter(isLate), open.filter((c) => c.forecast_at !== null)];
   if (!dated.length) return tile("Finish", "–", "no forecast yet");
   const last = Math.max(...dated.map((campaign) => campaign.forecast_at));
-  const figure = `in ${duration(last - status.at)}`;
+  const undated = open.length - dated.length;
+  const figure = undated ? "unknown" : `in ${duration(last - status.at)}`;
   if (late.length)
     return tile("Finish", figure, `${plural(late.length, "deadline")} at risk`, "bad");
-  const undated = open.length - dated.length;
-  if (undated) return tile("Finish", "unknown", `${count(undated)} with no forecast`, "warn");
+  if (undated) return tile("Finish", figure, `${count(undated)} with no forecast`, "warn");
   return tile("Finish", figure, `${moment(last, status.at)} UTC`);
 }
 
@@ -254,7 +257,7 @@ function campaignRows(campaigns, colours, now) {
         campaign.redoes && el("small.quiet", `redoes ${campaign.redoes}`),
       ),
       el("td", statePill(campaign)),
-      progressCell(campaign, colour),
+      progressCell(campaign, colours.get(campaign.name) ?? "good"), // grey is for what is given up
       el("td.number", taskRate(campaign.tasks_per_s)),
       el("td.number", size(campaign.buffer_bytes)),
       finishCell(campaign, now),
