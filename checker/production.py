@@ -149,6 +149,7 @@ class Productions:
     def _produce(self, draw: random.Random, number: int, plan: dict) -> None:
         make, merge, how = plan["make"], plan["merge"], plan["redo"]
         keys = {"inputs.tasks": "tasks.csv", "intermediate": plan["intermediate"]}
+        keys["discard_unread"] = True  # the step leaves a file of each output out
         self._submit(plan, make, how in ("amended", "command"), keys)
         keys = {"inputs.outputs_of": make, "inputs.files": ["out"], "inputs.files_per_task": 4}
         self._submit(plan, merge, how == "step", keys)
