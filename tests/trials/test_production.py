@@ -48,7 +48,7 @@ def a_redo_does_not_reach_the_steps(patch):
 
 
 def running_tasks_keep_their_superseded_inputs(patch):
-    patch.setattr(cascade, "_void_attempts", lambda context, campaign, keys: None)
+    patch.setattr(cascade, "void_attempts", lambda context, campaign, keys, reason: None)
 
 
 def outputs_go_at_their_first_reader_s_commit(patch):

@@ -38,7 +38,10 @@ def check_command(request: web.Request, catalog: Catalog, command: c.Command) ->
         raise Forbidden(f"{who} may steer their own campaigns only: this takes an operator")
     for name in filter(None, campaigns):
         _require_owner(request, catalog, name)
-    step = catalog.campaign(command.campaign).step if isinstance(command, c.Redo) else None
+    if not isinstance(command, c.Redo):
+        return
+    root = catalog.campaign(command.campaign).root
+    step = (root.supplies or root).step
     # A step's redo makes again, and so supersedes, those of its inputs that are gone.
     while step and gone(catalog, step.parent, np.arange(step.parent.versions.count)).any():
         _require_owner(request, catalog, step.parent.name)
@@ -60,7 +63,7 @@ def _require_owner(request: web.Request, catalog: Catalog, name: str) -> None:
 
 
 def owner_of(catalog: Catalog, name: str) -> str | None:
-    return catalog.site.people.owners.get(catalog.campaign(name).root.id)
+    return catalog.owner_of(catalog.campaign(name))
 
 
 def signature(request: web.Request, what: str, campaign: str | None = None) -> Signature:

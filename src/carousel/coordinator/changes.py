@@ -112,15 +112,18 @@ async def submit(leading: LeaderContext, submission: Submission, caller: Caller)
     news, upload = answer.outcome.message, leading.uploads.path(submission.upload)
     fixed = submission.sample or submission.spec.outputs_of
     patterns = None if fixed else await asyncio.to_thread(preparation.patterns, upload)
-    answer.outcome = await leading.leader.ask(
-        leading.engine.submit, submission.spec, blob, batch, skipped, skipped_blob, patterns
-    )
     if supplier:
         with leading.scratch() as tasks:
             tables.write(supplier[1], tasks)
-            published = await leading.publish_tasks(tasks)
-        await leading.leader.ask(leading.engine.submit, supplier[0], *published)
+            supply = supplier[0], *await leading.publish_tasks(tasks)
+        answer.outcome = await leading.leader.ask(
+            leading.engine.submit_supplied, (submission.spec, blob, batch), supply
+        )
         answer.outcome.message += f". The campaign {supplier[0].name} stages its shared files"
+    else:
+        answer.outcome = await leading.leader.ask(
+            leading.engine.submit, submission.spec, blob, batch, skipped, skipped_blob, patterns
+        )
     if news:
         answer.outcome.message += f". {'Awaited' if patterns else 'Skipped'}: {news}"
     return answer

@@ -17,7 +17,7 @@ from carousel.core.catalog.records import TaskFlag, TaskState
 from carousel.core.catalog.state import OTHERS
 from carousel.core.catalog.steps import NONE
 from carousel.core.outputs import deletion
-from carousel.core.steps.cascade import source_of
+from carousel.core.steps.cascade import head_of
 from carousel.errors import NotFound
 from carousel.protocol.api import (
     CampaignDetail,
@@ -92,16 +92,19 @@ async def failures(leading: LeaderContext, campaign: Campaign) -> list[FailureGr
     if hosts := [g for g in groups if g.by == "host" and g.key not in ("", OTHERS)]:
         await leading.leader.confirm()
         pages = leading.ledger.pages([campaign])
-        commits = await leading.offload.run(pages.rows, _commits_by_host, pages, campaign.id)
-        for group in hosts:
+        commits, failed = await leading.offload.run(pages.rows, _by_host, pages, campaign.id)
+        for group in hosts:  # one that was among the others for a while has lost its earlier count
+            group.count = max(group.count, failed.get(group.key, 0))
             group.committed = commits.get(group.key, 0)
             group.failure_rate = group.count / (group.count + group.committed)
     return groups
 
 
-def _commits_by_host(pages: Pages, campaign: int) -> dict[str, int]:
-    counts = pages.commits().filter(pl.col("campaign") == campaign).group_by("worker").len()
-    return dict(counts.collect(engine="streaming").iter_rows())
+def _by_host(pages: Pages, campaign: int) -> list[dict[str, int]]:
+    """How many commits, and how many failures."""
+    both = pages.commits(), pages.failures()
+    counts = (rows.filter(campaign=campaign).group_by("worker").len() for rows in both)
+    return [dict(each.collect(engine="streaming").iter_rows()) for each in counts]
 
 
 def skipped(leading: LeaderContext, campaign: Campaign) -> Path:
@@ -117,12 +120,12 @@ async def write_manifest(
     await _hear_from_nodes(leading)
     wanted = None
     if part == "remainder" and campaign.step:
-        wanted, campaign = await steps.remainder(campaign), source_of(campaign)
+        wanted, campaign = await steps.remainder(campaign), head_of(campaign)
     books = manifest.Books.of(
         leading.catalog, campaign, leading.engine.outputs.doubted(), leading.blobs.path
     )
     books = replace(books, wanted=wanted)
-    source = source_of(campaign) if campaign.step else campaign
+    source = head_of(campaign) if campaign.step else campaign
     members, tasks = deletion.scope(campaign).copy(), leading.blobs.path(source.blob)
     await leading.leader.confirm()
     pages = leading.ledger.pages(members)

@@ -5,6 +5,7 @@ from contextlib import ExitStack
 from functools import partial
 from pathlib import Path
 
+import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 
@@ -15,6 +16,9 @@ from carousel.coordinator.context import LeaderContext
 from carousel.core.campaigns import corrections
 from carousel.core.catalog.bulk import FileBatch
 from carousel.core.catalog.campaign import Campaign
+from carousel.core.catalog.steps import Ints
+from carousel.core.outputs import deletion
+from carousel.core.steps.cascade import head_of
 from carousel.protocol.api import InventoryRequest
 from carousel.protocol.commands import Outcome
 from carousel.units import count
@@ -68,15 +72,20 @@ async def _preview(leading: LeaderContext, paths: list[Path]) -> Outcome:
 
 async def write_outdated(leading: LeaderContext, campaign: Campaign, path: Path) -> None:
     """A row for each output and each of its inputs that has since been corrected or retired."""
+    catalog, head = leading.catalog, head_of(campaign)
 
-    def write() -> None:
-        tasks, files = corrections.outdated(leading.catalog, campaign)
-        names = {
-            "task": campaign.tasks.names.take(tasks.tolist()),
-            "file": leading.catalog.files.names.take(files.tolist()),
-        }
+    def write(keys: Ints, files: Ints) -> None:
+        tasks = map(str, keys.tolist()) if campaign.step else head.tasks.names.take(keys.tolist())
+        names = {"task": list(tasks), "file": catalog.files.names.take(files.tolist())}
         pq.write_table(pa.table(names, pa.schema(dict.fromkeys(names, pa.large_string()))), path)
 
     async with leading.inventory_lock:
-        await waits.in_thread(write)
+        found = []
+        for member in deletion.scope(head if campaign.step else campaign).copy():
+            tasks, files = await waits.in_thread(partial(corrections.outdated, catalog, member))
+            found.append((head.versions.keys(member, tasks), files))
+        keys, files = map(np.concatenate, zip(*found, strict=True))
+        await waits.in_thread(
+            partial(write, *corrections.outdated_through(catalog, campaign, keys, files))
+        )
     await leading.leader.confirm()

@@ -2,7 +2,9 @@
 
 import asyncio
 from collections.abc import Sequence
+from contextlib import suppress
 from pathlib import Path
+from typing import NoReturn
 
 import numpy as np
 import polars as pl
@@ -14,14 +16,18 @@ from carousel.coordinator import preparation, tables
 from carousel.coordinator.callers import Caller
 from carousel.coordinator.context import LeaderContext
 from carousel.coordinator.ledger import Pages
+from carousel.core.campaigns import reach
 from carousel.core.campaigns.controls import require_at_most
-from carousel.core.campaigns.redo import Named, Part
+from carousel.core.campaigns.reach import Part
+from carousel.core.campaigns.redo import Named
 from carousel.core.catalog.campaign import Campaign
 from carousel.core.catalog.records import DeleteEnded
 from carousel.core.outputs import deletion
-from carousel.errors import BadInput
+from carousel.errors import BadInput, CarouselError, Conflict, TooLarge
 from carousel.inputs import lookup
 from carousel.protocol.commands import DeleteOutputs, Outcome, Redo
+
+LOOK_EVERY_S, TRY_AGAIN_S = 2, 60
 
 
 async def redo(leading: LeaderContext, command: Redo, caller: Caller) -> Outcome:
@@ -36,27 +42,103 @@ async def redo(leading: LeaderContext, command: Redo, caller: Caller) -> Outcome
                 return await leading.leader.ask(answer, command.name, repeat)
             await leading.leader.confirm()
             return repeat
-        withdrawal = await leading.leader.ask(leading.engine.withdraw, command)
-        if redos.in_production(command):
-            parts = []
-            for part in redos.select_in_turns(command, named):
-                parts += [part] if part else []
-                await asyncio.sleep(0)
-        else:  # the core checks them again
-            parts = await asyncio.to_thread(redos.select, command, named)
+        return await _carry_out(leading, command, named)
+
+
+async def finish_redos(leading: LeaderContext) -> NoReturn:
+    """Those that lost their leader, or were refused, after they had withdrawn their revision."""
+    redos = leading.engine.redos
+    while True:
+        await asyncio.sleep(LOOK_EVERY_S)
+        async with leading.redo_lock:
+            for command in redos.unfinished():
+                refusals = suppress(BadInput, Conflict, TooLarge)  # `redo_unfinished` tells of it
+                with leading.leader.alone("finishing a redo"), refusals:
+                    if not redos.repeat(command, None):
+                        await _carry_out(leading, command, None)
+            failed = bool(redos.unfinished())
+        await asyncio.sleep(TRY_AGAIN_S * failed)
+
+
+async def _carry_out(leading: LeaderContext, command: Redo, named: Named | None) -> Outcome:
+    """The caller holds `redo_lock`."""
+    leader, engine = leading.leader, leading.engine
+    try:
+        if command.revision is not None or command.dry_run:
+            withdrawal = await leader.ask(engine.withdraw, replace(command, dry_run=True))
+            parts, notes = await _reviewed(leading, command, named)
+            await _require_room(leading, command, parts)
+        if not command.dry_run:
+            withdrawal = await leader.ask(engine.withdraw, command)
+            outcome = await _supersede(leading, command, named, withdrawal)
+        elif parts:
+            outcome = await asyncio.to_thread(engine.redos.forecast, command, parts)
+            outcome.message += notes
+        else:
+            outcome = None
+    finally:
+        if not (command.dry_run or leader.ended.done()):
+            leader.feed(engine.redos.spare, command, 0)
+    if outcome is None:
+        await leader.confirm()
+        withdrawal.message += f". It has no output to supersede, so there is no {command.name}"
+        return withdrawal
+    outcome.message += f"; {withdrawal.message}" * withdrawal.changed
+    return outcome
+
+
+async def _supersede(
+    leading: LeaderContext, command: Redo, named: Named | None, withdrawal: Outcome
+) -> Outcome | None:
+    """Only now can the outputs of a revision no longer grow, so they are selected anew."""
+    try:
+        parts, notes = await _reviewed(leading, command, named)
         if not parts:
-            await leading.leader.confirm()
-            withdrawal.message += f". It has no output to supersede, so there is no {command.name}"
-            return withdrawal
-        if command.dry_run:
-            outcome = await asyncio.to_thread(redos.forecast, command, parts)
-        elif all(part.in_place for part in parts):
+            return None
+        if all(part.in_place for part in parts):
             outcome = await leading.leader.ask(leading.engine.redo_in_place, command, parts)
         else:
             outcome = await _declare(leading, command, parts)
-    if withdrawal.changed:
-        outcome.message += f"; {withdrawal.message}"
+    except (BadInput, Conflict, TooLarge) as refusal:  # these would say that nothing was changed
+        if not withdrawal.changed:
+            raise
+        raise CarouselError(
+            f"{withdrawal.message}, but its outputs cannot be redone yet: {refusal}. The redo goes "
+            "on by itself once that is mended"
+        ) from None
+    outcome.message += notes
     return outcome
+
+
+async def _reviewed(
+    leading: LeaderContext, command: Redo, named: Named | None
+) -> tuple[list[Part], str]:
+    """What the redo would take over now, and what its owner must be told of that."""
+    redos = leading.engine.redos
+    if redos.in_production(command):
+        parts = []
+        for part in redos.select_in_turns(command, named):
+            parts += [part] if part else []
+            await asyncio.sleep(0)
+    else:  # the core checks them again
+        parts = await asyncio.to_thread(redos.select, command, named)
+    ends = await asyncio.to_thread(reach.dead_ends, leading.catalog, command, parts)
+    redos.review(command, parts, ends)
+    return parts, reach.in_words(ends)
+
+
+async def _require_room(leading: LeaderContext, command: Redo, every: list[Part]) -> None:
+    if parts := [part for part in every if not part.in_place]:
+        with leading.scratch() as path:
+            rows = sum(len(part.tasks) for part in parts)
+            await leading.offload.run(rows, _write_tasks, parts, _lists(leading, parts), path)
+            batch = await asyncio.to_thread(tables.MappedTasks, path)
+            spec = leading.engine.redos.spec(command, every)
+            await leading.leader.ask(leading.engine.try_out, spec, batch)
+
+
+def _lists(leading: LeaderContext, parts: list[Part]) -> list[Path]:
+    return [leading.blobs.path(leading.catalog.campaigns[part.campaign].blob) for part in parts]
 
 
 async def _find(leading: LeaderContext, parent: Campaign, names: list[str]) -> Named:
@@ -81,7 +163,7 @@ async def _declare(leading: LeaderContext, command: Redo, every: list[Part]) -> 
     members = [leading.catalog.campaigns[part.campaign] for part in parts]
     await leading.leader.confirm()  # the ledger has only durable commits
     pages = leading.ledger.pages(members)
-    sources = [leading.blobs.path(member.blob) for member in members]
+    sources = _lists(leading, parts)
     with leading.scratch() as path:
         rows = pages.rows + sum(len(part.tasks) for part in parts)
         sizes = await leading.offload.run(rows, _copy_tasks, pages, parts, sources, path)
@@ -91,8 +173,7 @@ async def _declare(leading: LeaderContext, command: Redo, every: list[Part]) -> 
     return await leading.leader.ask(leading.engine.redo, command, every, blob, batch)
 
 
-def _copy_tasks(pages: Pages, parts: list[Part], sources: list[Path], target: Path) -> list[int]:
-    """Write the redo's task list. Return the size of each part's outputs."""
+def _write_tasks(parts: list[Part], sources: list[Path], target: Path) -> None:
     taken = [
         tables.read(path)
         .select(["task", "files"])
@@ -101,6 +182,11 @@ def _copy_tasks(pages: Pages, parts: list[Part], sources: list[Path], target: Pa
         for part, path in zip(parts, sources, strict=True)
     ]
     tables.write(pa.concat_tables(taken), target)
+
+
+def _copy_tasks(pages: Pages, parts: list[Part], sources: list[Path], target: Path) -> list[int]:
+    """Write the redo's task list. Return the size of each part's outputs."""
+    _write_tasks(parts, sources, target)
     outputs = _outputs(pages, [part.campaign for part in parts], None)
     return [
         int(sizes[np.isin(tasks, part.tasks, kind="table")].sum())
@@ -128,7 +214,8 @@ async def delete(leading: LeaderContext, command: DeleteOutputs, caller: Caller)
     if command.at_most is not None:
         effect = await _delete(leading, replace(command, dry_run=True), outputs)
         require_at_most(command.at_most, effect.tasks, "output")
-    outcome = await _delete(leading, command, outputs)
+    async with leading.redo_lock:  # a redo counts on the inputs that it has found
+        outcome = await _delete(leading, command, outputs)
     if not command.dry_run and through <= latest:  # one that lies ahead stands for "all, now"
         leader.feed(lambda now: leading.engine.context.record(DeleteEnded(now, *key)))
         await leader.confirm()

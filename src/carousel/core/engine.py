@@ -9,7 +9,8 @@ from carousel.core.campaigns.controls import Controls, Tasks
 from carousel.core.campaigns.corrections import Corrections
 from carousel.core.campaigns.growth import Growth
 from carousel.core.campaigns.intake import Intake
-from carousel.core.campaigns.redo import Part, Redos
+from carousel.core.campaigns.reach import Part
+from carousel.core.campaigns.redo import Redos
 from carousel.core.catalog import records as r
 from carousel.core.catalog.bulk import FileBatch, TaskBatch
 from carousel.core.catalog.campaign import Campaign
@@ -33,6 +34,7 @@ from carousel.protocol.commands import CampaignSpec, Command, DeleteOutputs, Out
 from carousel.units import count
 
 S = TypeVar("S", bound=Scheduling)
+Listed = tuple[CampaignSpec, str, TaskBatch]  # a campaign, and the blob and content of its tasks
 
 
 class Engine(Generic[S]):
@@ -163,6 +165,17 @@ class Engine(Generic[S]):
         record = r.Declared(now, spec, blob, skipped, skipped_blob, patterns=patterns)
         with self._answering(now, request):
             self._intake.declare(request, record, tasks)
+
+    def submit_supplied(self, now: float, request: int, step: Listed, supplier: Listed) -> None:
+        """A step with shared files, and the campaign that copies them."""
+        both = [(r.Declared(now, spec, blob), tasks) for spec, blob, tasks in (step, supplier)]
+        with self._answering(now, request):
+            self._intake.declare_supplied(request, both)
+
+    def try_out(self, now: float, request: int, spec: CampaignSpec, tasks: TaskBatch) -> None:
+        """Refuse what `submit` would refuse now, and accept nothing."""
+        with self._answering(now, request):
+            self._intake.try_out(request, r.Declared(now, spec, ""), tasks)
 
     def extend(
         self,

@@ -1,5 +1,6 @@
 """Operators' commands, turned into records. A repeat changes nothing, and says so."""
 
+import shlex
 from dataclasses import dataclass, field
 from functools import partial
 
@@ -8,8 +9,8 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from carousel.core.campaigns.intake import Intake
-from carousel.core.campaigns.redo import revision_for
-from carousel.core.campaigns.settings import reconfigure
+from carousel.core.campaigns.revisions import revision_for
+from carousel.core.campaigns.settings import check_amendment, reconfigure
 from carousel.core.catalog import records as r
 from carousel.core.catalog.campaign import Campaign
 from carousel.core.catalog.records import Phase, TaskState
@@ -62,7 +63,7 @@ class Controls:
             require_at_most(command.at_most, change.tasks, "task")
         outcome = self._outcome(change, command.dry_run)
         if isinstance(command, c.ChangeCampaign | c.ChangeTasks) or (
-            isinstance(command, c.Amend) and not (command.destination or command.settings)
+            isinstance(command, c.Amend) and (command.priority, command.command) != (None, None)
         ):
             outcome.message += _redos_under_way(self._catalog.campaign(command.campaign))
         if isinstance(command, c.ChangeTasks) and command.verb == "retry" and not command.dry_run:
@@ -168,7 +169,13 @@ class Controls:
             return _Change(f"{name} has finished", [])
         withdrawn = campaign.claimed_inputs() if campaign.active else np.zeros(0, np.int32)
         what = f"{name} is {phase.name.lower()}"
-        return _Change(what, move(phase, facts.phase != phase), campaign.unfinished, withdrawn)
+        records = move(phase, facts.phase != phase)
+        if verb == "cancel" and campaign.step and (supplier := campaign.step.supplier):
+            for member in (member for member in supplier.family if not member.ended):
+                records.append(r.PhaseChanged(now, member.id, phase, self._context.next_id))
+                withdrawn = np.r_[withdrawn, member.claimed_inputs() if member.active else []]
+                what += f", and so is {member.name}"
+        return _Change(what, records, campaign.unfinished, withdrawn.astype(np.int32, copy=False))
 
     def _change_tasks(self, campaign: Campaign, verb: str, named: Tasks | None) -> _Change:
         state, by_default, by_name = TASK_VERBS[verb]
@@ -199,7 +206,8 @@ class Controls:
 
     def _amend(self, amend: c.Amend) -> _Change:
         """A cancelled campaign still delivers what it committed, so its destination may change."""
-        changes = []
+        check_amendment(self._catalog.campaign(amend.campaign), amend)
+        changes, words = [], amend.command
         if amend.settings is not None:
             campaign = self._catalog.campaign(amend.campaign)
             changes.append(_Change(*reconfigure(self._context, campaign, amend, amend.settings)))
@@ -216,7 +224,9 @@ class Controls:
             campaign, now = self._catalog.campaign(amend.campaign), self._context.now
             changes.append(_Change(*change_destination(now, campaign, amend.destination)))
         records = [record for change in changes for record in change.records]
-        return _Change("; ".join(change.what for change in changes), records)
+        what = [change.what for change in changes]
+        what += [f"its command is `{shlex.join(words)}`"] if words else []
+        return _Change("; ".join(what), records)
 
     def _amend_work(self, campaign: Campaign, amend: c.Amend) -> _Change:
         facts, context = campaign.facts, self._context

@@ -20,11 +20,13 @@ from carousel.core.catalog.records import TaskState
 from carousel.core.catalog.state import Catalog
 from carousel.core.context import Context, Scheduling
 from carousel.core.peers.shares import targets
+from carousel.core.steps import cascade, shared_files
 from carousel.errors import NoRoom
 from carousel.protocol.commands import Outcome
 from carousel.units import count, size
 
 Tasks = NDArray[np.int32]
+Pairs = tuple[Tasks, NDArray[np.int32]]  # tasks, and a file for each
 
 
 class _Readers(NamedTuple):
@@ -52,6 +54,8 @@ class Corrections:
         reason = f"an input was {'retired' if batch.retired else 'corrected'} in the inventory"
         for campaign, tasks in affected:
             context.set_tasks(campaign.id, tasks, state, reason)
+        for step in self._steps_sharing(batch):
+            cascade.void_attempts(context, step, np.arange(step.versions.count), reason)
         context.catalog.attach(blob, batch)
         context.record(r.FilesCorrected(context.now, blob, context.next_id))
         waiting = set() if batch.retired else {campaign.id for campaign, _ in affected}
@@ -83,6 +87,14 @@ class Corrections:
             found.append(_Readers(campaign, unfinished, committed))
         return found
 
+    def _steps_sharing(self, batch: FileBatch) -> list[Campaign]:
+        """Those that have any of the files as a shared one."""
+        return [
+            supplier.supplies
+            for supplier in self._context.catalog.campaigns
+            if supplier.supplies and np.isin(supplier.tasks.inputs, np.asarray(batch.ids)).any()
+        ]
+
     def _review(self, batch: FileBatch, readers: list[_Readers]) -> Outcome:
         tasks = sum(len(x.unfinished) for x in readers)
         parts = [f"{count(len(batch.size), 'file')} {'retired' if batch.retired else 'corrected'}"]
@@ -98,6 +110,8 @@ class Corrections:
                 f"{count(outputs, 'output')} came from the old content ({each}): "
                 "`carousel inventory outdated` lists them"
             )
+        if names := [step.name for step in self._steps_sharing(batch) if not step.ended]:
+            parts.append(f"steps that share a file run no task on its old copy: {', '.join(names)}")
         return Outcome(changed=True, message="; ".join(parts), tasks=tasks)
 
     def _refuse_too_large(self, batch: FileBatch) -> None:
@@ -112,13 +126,32 @@ class Corrections:
             )
 
 
-def outdated(catalog: Catalog, campaign: Campaign) -> tuple[Tasks, NDArray[np.int32]]:
+def outdated(catalog: Catalog, campaign: Campaign) -> Pairs:
     """The committed tasks that read a file before it was corrected or retired, and those files."""
     inputs, floor = campaign.tasks.inputs, catalog.files.floor
     touched = (floor != 0)[inputs]
     tasks, files = campaign.tasks.tasks_at(touched), inputs[touched]
     old = (campaign.state[tasks] == TaskState.COMMITTED) & (campaign.attempt[tasks] < floor[files])
     return tasks[old], files[old]
+
+
+def outdated_through(catalog: Catalog, step: Campaign, keys: Tasks, files: Tasks) -> Pairs:
+    """The same for a step, by key. `keys` and `files` are those of its production's head."""
+    if step.step is None:
+        return keys, files
+    keys, files = outdated_through(catalog, step.step.parent, keys, files)
+    read, keys, counts = step.step.readers_of(keys)
+    found = [(keys, np.repeat(files[read], counts))]
+    if supplier := step.step.supplier:
+        copies = zip(supplier.tasks.inputs, shared_files.outdated(catalog, supplier), strict=True)
+        for file, old_copy in copies:
+            if floor := catalog.files.floor[file]:
+                its = np.flatnonzero(old_copy | (step.attempt[step.step.row.values] < floor))
+                found.append((its.astype(np.int32), np.full(len(its), file)))
+    keys, files = map(np.concatenate, zip(*found, strict=True))
+    valid = step.versions.states(keys) == TaskState.COMMITTED
+    keys, files = np.divmod(np.unique(keys[valid].astype(np.int64) << 32 | files[valid]), 1 << 32)
+    return keys, files
 
 
 def _by_campaign(counts: dict[str, int]) -> str:

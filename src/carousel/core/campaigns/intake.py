@@ -8,7 +8,7 @@ from functools import partial
 import numpy as np
 
 from carousel.core.campaigns import settings
-from carousel.core.campaigns.signer import Signer
+from carousel.core.campaigns.signer import Signature, Signer
 from carousel.core.catalog import records as r
 from carousel.core.catalog.bulk import TaskBatch
 from carousel.core.catalog.campaign import Campaign
@@ -16,6 +16,8 @@ from carousel.core.context import Context, Scheduling
 from carousel.errors import BadInput, CarouselError, Conflict, TooLarge
 from carousel.protocol.commands import MAX_OPEN_CAMPAIGNS, Outcome
 from carousel.units import count
+
+Declaration = tuple[r.Declared, TaskBatch]
 
 
 @dataclass(slots=True)
@@ -31,6 +33,7 @@ class Intake:
         self._context, self._scheduler = context, scheduler
         self.signer = Signer(context)
         self._waiters: list[_Waiter] = []
+        self._reserved: set[str] = set()  # the names of redos that are between two turns
         for campaign in context.catalog.campaigns:
             if campaign.active and not campaign.facts.settled:
                 self._settle_after_barrier(campaign)
@@ -59,31 +62,16 @@ class Intake:
                     raise refusal
                 self.signer.admit(signature)  # the review may have taken long
                 self._check(record, tasks)
-                for _ in first() if first else ():
+                for _ in first() if first else ():  # nothing may refuse it once this has begun
+                    self._reserved.add(record.spec.name)
                     yield
-                    if self._answered_as_repeat(request, record):
-                        return
-                    self.require_room()
+                    self._reserved.discard(record.spec.name)
             except CarouselError as error:
                 context.ready.replies.append((request, error))
                 return
-            record.at = context.now
-            if record.parent is None:
-                record.needs_output = not record.spec.allow_empty_output
-            else:
-                parent = context.catalog.campaigns[record.parent]
-                record.needs_output = parent.facts.declared.needs_output
-            context.catalog.attach(record.blob, tasks)
-            context.record(record)
-            if signature and signature.person and record.parent is None:
-                number = context.catalog.campaigns[-1].id
-                context.record(r.OwnerChanged(context.now, number, signature.person))
+            campaign = self._accept(record, tasks, signature)
             sign()
-            message = f"{record.spec.name} is accepted, with {count(tasks.count, 'task')}"
-            if step := context.catalog.campaigns[-1].step:
-                message = _accepted_step(record.spec.name, step.parent)
-            outcome = Outcome(changed=True, message=message, tasks=tasks.count)
-            self.answer_when_settled(request, context.catalog.campaigns[-1], outcome)
+            self.answer_when_settled(request, campaign, _accepted(campaign))
 
         if not self._answered_as_repeat(request, record):
             self._check(record, tasks)
@@ -91,6 +79,63 @@ class Intake:
                 reviewed(None)
             else:
                 self._scheduler.review(record.spec, tasks, reviewed)
+
+    def declare_supplied(self, request: int, both: list[Declaration]) -> None:
+        """Accept a step and its supplier in one batch, or neither. A stored step may lack it."""
+        signature, sign = self.signer.current, self.signer.for_later()
+        catalog = self._context.catalog
+        (step, _), (supplier, copies) = both
+
+        def still_new() -> list[Declaration]:
+            if (taken := self._known(supplier)) and not taken.supplies:
+                raise Conflict(f"{step.spec.name} needs the name {taken.name}, which is taken")
+            new = [(record, tasks) for record, tasks in both if not self._known(record)]
+            for record, tasks in new:
+                self._check(record, tasks, is_supplier=record is supplier)
+                self.require_room(len(new))
+            return new
+
+        def reviewed(refusal: CarouselError | None) -> None:
+            try:
+                if (new := still_new()) and refusal:
+                    raise refusal
+                self.signer.admit(signature)
+            except CarouselError as error:
+                self._context.ready.replies.append((request, error))
+                return
+            for record, tasks in new:
+                self._accept(record, tasks, signature if record is step else None)
+            if new:
+                sign()
+            outcome = (_accepted if new else _repeated)(catalog.campaign(step.spec.name))
+            self.answer_when_settled(request, catalog.campaign(supplier.spec.name), outcome)
+
+        self._known(step)  # its refusal says more than that of its supplier
+        still_new()
+        self._scheduler.review(supplier.spec, copies, reviewed)
+
+    def try_out(self, request: int, record: r.Declared, tasks: TaskBatch) -> None:
+        def reviewed(refusal: CarouselError | None) -> None:
+            answer = refusal or Outcome(changed=False, message="")
+            self._context.ready.replies.append((request, answer))
+
+        self._check(record, tasks)
+        self._scheduler.review(record.spec, tasks, reviewed)
+
+    def _accept(
+        self, record: r.Declared, tasks: TaskBatch, signature: Signature | None
+    ) -> Campaign:
+        context, campaigns = self._context, self._context.catalog.campaigns
+        record.at = context.now
+        if record.parent is None:
+            record.needs_output = not record.spec.allow_empty_output
+        else:
+            record.needs_output = campaigns[record.parent].facts.declared.needs_output
+        context.catalog.attach(record.blob, tasks)
+        context.record(record)
+        if signature and signature.person and record.parent is None:
+            context.record(r.OwnerChanged(context.now, campaigns[-1].id, signature.person))
+        return campaigns[-1]
 
     def answer_when_settled(self, request: int, campaign: Campaign, outcome: Outcome) -> None:
         """Hold the answer until the campaign's claims bind every node, or it is known to wait."""
@@ -140,9 +185,15 @@ class Intake:
             self._context.record(r.Settled(self._context.now, campaign.id))
 
     def _answered_as_repeat(self, request: int, record: r.Declared) -> bool:
+        if campaign := self._known(record):
+            self.answer_when_settled(request, campaign, _repeated(campaign))
+        return campaign is not None
+
+    def _known(self, record: r.Declared) -> Campaign | None:
+        """The campaign, if this repeats its submission. Any other use of its name is refused."""
         catalog, name = self._context.catalog, record.spec.name
         if name not in catalog.campaign_ids:
-            return False
+            return None
         campaign = catalog.campaign(name)
         known = campaign.facts.declared
         # The patterns of an open campaign may match more files by now.
@@ -154,12 +205,14 @@ class Intake:
             raise Conflict(f"a campaign named {name!r} exists with other {what}: use a new name")
         if campaign.facts.phase == r.Phase.CANCELLED:
             raise Conflict(f"{name} was submitted before and cancelled: use a new name")
-        message = f"{name} was submitted before, with the same content"
-        outcome = Outcome(changed=False, message=message, tasks=campaign.tasks.count)
-        self.answer_when_settled(request, campaign, outcome)
-        return True
+        return campaign
 
-    def _check(self, record: r.Declared, tasks: TaskBatch) -> None:
+    def _check(self, record: r.Declared, tasks: TaskBatch, is_supplier: bool = False) -> None:
+        name, catalog = record.spec.name, self._context.catalog
+        if name in self._reserved:
+            raise Conflict(f"a redo is taking the name {name!r}: use a new one")
+        if (user := catalog.step_supplied_by(name)) and not is_supplier:
+            raise Conflict(f"the name {name!r} is kept for the shared files of {user.name}")
         settings.check(record.spec, self._context.settings.pools)
         if reading := record.spec.outputs_of:
             self._check_parent(record.spec.name, reading.campaign)
@@ -183,13 +236,29 @@ class Intake:
             raise BadInput(
                 f"{wanted} is a redo: read the outputs of {parent.root.name}, which include its"
             )
+        if parent.supplies:
+            raise BadInput(f"{wanted} only copies a step's shared files: list those in `shared`")
         made = any(member.facts.counts[r.TaskState.COMMITTED] for member in parent.family)
         if not made and all(member.ended for member in parent.family):
             raise BadInput(f"{wanted} has ended with no output for {name} to read")
 
-    def require_room(self) -> None:
-        if sum(not c.ended for c in self._context.catalog.campaigns) >= MAX_OPEN_CAMPAIGNS:
-            raise TooLarge(f"{MAX_OPEN_CAMPAIGNS} campaigns are unfinished, which is the limit")
+    def require_room(self, more: int = 1) -> None:
+        going = sum(not campaign.ended for campaign in self._context.catalog.campaigns)
+        if going + more > MAX_OPEN_CAMPAIGNS:
+            limit = "which is the limit" if more == 1 else f"and the limit is {MAX_OPEN_CAMPAIGNS}"
+            raise TooLarge(f"{going} campaigns are unfinished, {limit}")
+
+
+def _repeated(campaign: Campaign) -> Outcome:
+    message = f"{campaign.name} was submitted before, with the same content"
+    return Outcome(changed=False, message=message, tasks=campaign.tasks.count)
+
+
+def _accepted(campaign: Campaign) -> Outcome:
+    message = f"{campaign.name} is accepted, with {count(campaign.tasks.count, 'task')}"
+    if campaign.step:
+        message = _accepted_step(campaign.name, campaign.step.parent)
+    return Outcome(changed=True, message=message, tasks=campaign.tasks.count)
 
 
 def _accepted_step(name: str, parent: Campaign) -> str:

@@ -4,8 +4,11 @@ A campaign and its redos are a family, whose first member is its root. They shar
 and one numbering of revisions. At any time one member at most stands for a task: it has the task's
 valid output, or may yet commit it.
 
-A redo by revision has two steps. `withdraw` closes the revision, so that the set of its outputs
-cannot grow. The caller then builds their task list off the loop, and `declare` supersedes them.
+All refusals come first, from `review` and `Intake.try_out`, which change nothing.
+
+A redo by revision then has two steps. `withdraw` closes the revision, so that its set of outputs
+cannot grow. The caller builds their task list off the loop, and `declare` supersedes them. Until
+then the redo is `unfinished`, and any leader takes it up.
 
 A step needs no linked campaign, since it has no tape to plan: it runs its tasks again in place.
 """
@@ -13,62 +16,32 @@ A step needs no linked campaign, since it has no tape to plan: it runs its tasks
 import shlex
 from collections import Counter
 from collections.abc import Iterator, Mapping, Sequence
-from dataclasses import dataclass
+from hashlib import sha256
 
+import msgspec
 import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
+from carousel.core.campaigns import reach, revisions
 from carousel.core.campaigns.intake import Intake
+from carousel.core.campaigns.reach import DeadEnd, Part, Tasks
+from carousel.core.campaigns.settings import only_copies
 from carousel.core.catalog import records as r
 from carousel.core.catalog.account import REDO_PATIENCE_S
 from carousel.core.catalog.bulk import TaskBatch
 from carousel.core.catalog.campaign import Campaign
 from carousel.core.catalog.files import parts_of
 from carousel.core.catalog.records import Phase, TaskFlag, TaskState
+from carousel.core.catalog.steps import NONE
 from carousel.core.context import Context, Scheduling
 from carousel.core.outputs.redirect import destination_of_redo, redo_warning
 from carousel.core.steps import cascade
 from carousel.errors import BadInput, Conflict
-from carousel.protocol.commands import Outcome, Redo
+from carousel.protocol.commands import SUPPLY, CampaignSpec, Destination, Outcome, Redo
 from carousel.units import count, size
 
-Tasks = NDArray[np.int32]
 Named = Mapping[int, Tasks]  # by campaign: its ids of the tasks that a command names
-
-
-@dataclass(slots=True)
-class Part:
-    """The tasks that a redo takes over from one member. Its task list is the parts in turn."""
-
-    campaign: int
-    tasks: Tasks
-    keys: Tasks  # the same tasks' rows in the root
-    in_place: bool  # the member is a step, which runs them again itself
-    output_bytes: int = 0  # of their outputs; only the ledger knows
-
-    @classmethod
-    def of(cls, member: Campaign, tasks: NDArray[np.integer]) -> "Part":
-        rows = tasks.astype(np.int32)
-        return cls(member.id, rows, member.root.versions.keys(member, rows), bool(member.step))
-
-
-def revision_for(campaign: Campaign, command: list[str], above: int) -> int:
-    """The number under which a member of this family runs `command` from now on."""
-    for member in _numbered_alike(campaign):
-        same = member.facts.commands[-1] == command and member.spec.env == campaign.spec.env
-        if same and member.revision > above:
-            return member.revision
-    return max(member.revision for member in campaign.family) + 1
-
-
-def _numbered_alike(campaign: Campaign) -> list[Campaign]:
-    """A redo that was stored with no `first_revision` counts its own revisions from 1."""
-
-    def alike(member: Campaign) -> bool:
-        return member is member.root or member.facts.declared.first_revision is not None
-
-    return list(filter(alike, campaign.family)) if alike(campaign) else [campaign]
 
 
 def _left_undone(member: Campaign, tasks: Tasks | slice) -> NDArray[np.bool_]:
@@ -107,6 +80,7 @@ class Redos:
         known = self._catalog.campaign(redo.name)
         declared = known.facts.declared
         same = declared.parent == parent.id and redo.command in (None, known.spec.command)
+        same &= all(x.name != redo.name for c in self._catalog.campaigns for x in c.facts.redone_as)
         if named is not None:
             asked = len(named[parent.root.id])
             same &= asked == len(named.get(known.id, ()))
@@ -126,8 +100,7 @@ class Redos:
         done = next((x for x in step.facts.redone_as if x.name == redo.name), None)
         if done is None and redo.name not in self._catalog.campaign_ids:
             return None
-        count_differs = done and named is not None and done.tasks != len(named[step.id])
-        if done is None or done.revision != redo.revision or count_differs:
+        if done is None or not _is_repeat(step, done, redo, named):
             raise Conflict(f"the name {redo.name!r} has been used otherwise: use a new one")
         message = f"{step.name} has been redone as {redo.name} already"
         return Outcome(changed=False, message=message, tasks=done.tasks)
@@ -153,18 +126,23 @@ class Redos:
             seeds = list(cascade.missing_inputs(self._context, parent, keys))
         else:
             seeds = self._seeds(self._select_own(parent, redo, named))
+        bad = [] if redo.missing_inputs else seeds.copy()
         if parent.step and redo.revision is not None:
             yield None
             rows = np.flatnonzero(parent.state <= TaskState.UNREADABLE)
             seeds.append((parent, cascade.reopened(parent, parent.versions.keys(parent, rows))))
         marks: cascade.Marks = {}
-        # One linked campaign cannot read tape for two families.
-        search = cascade.reach(self._context, seeds, marks, to_tape=not parent.root.supplies)
+        search = cascade.reach(self._context, seeds, marks, cascade.head_of(parent))
         yield from cascade.in_turns(search)
         for root, marked in marks.items():
+            is_bad = np.zeros_like(marked)
+            for keys in (keys for its, keys in bad if its is root):
+                is_bad[keys] = True
             for member, _, rows in root.versions.locate(np.flatnonzero(marked)):
                 yield None
-                yield Part.of(member, np.sort(rows, kind="stable"))
+                part = Part.of(member, np.sort(rows, kind="stable"))
+                part.named = is_bad[part.keys]
+                yield part
 
     def _seeds(self, parts: Sequence[Part]) -> list[tuple[Campaign, Tasks]]:
         return [(self._catalog.campaigns[part.campaign].root, part.keys) for part in parts]
@@ -172,34 +150,113 @@ class Redos:
     def _select_own(self, parent: Campaign, redo: Redo, named: Named | None) -> list[Part]:
         if redo.revision is None:
             return _select_named(parent, named or {})
-        parts = []
-        for member in _running(parent, redo.revision, with_its_redos=True):
-            chosen = member.made_by(redo.revision)
-            if member.facts.declared.redone_revision == redo.revision:
-                chosen |= _left_undone(member, slice(None))
-            if chosen.any():
-                parts.append(Part.of(member, np.flatnonzero(chosen)))
+        parts, numbers = [], dict(revisions.running(parent, redo.revision))
+        for member in parent.family:
+            takes_up = member.facts.declared.redone_revision == redo.revision
+            if member in numbers or takes_up:
+                chosen = member.made_by(numbers.get(member, redo.revision))
+                if takes_up:
+                    chosen |= _left_undone(member, slice(None))
+                if chosen.any():
+                    parts.append(Part.of(member, np.flatnonzero(chosen)))
         return parts
+
+    def review(self, redo: Redo, parts: Sequence[Part], ends: Sequence[DeadEnd]) -> None:
+        """Raise if the redo must be refused, for any cause but room. It changes nothing."""
+        named = self._catalog.campaign(redo.campaign)
+        if named.root.supplies and redo.command not in (None, SUPPLY):
+            raise Conflict(only_copies(named))
+        if named.step and named.facts.phase == Phase.CANCELLED:
+            raise Conflict(
+                f"{named.name} was cancelled, and a step runs its tasks again only in place: "
+                "submit it under a new name"
+            )
+        others_too = redo.missing_inputs or redo.revision == named.revision
+        if _amends_step(named, redo) and not (named.ended or others_too):
+            raise Conflict(
+                f"a step has one command, so the unfinished tasks of {named.name} would run this "
+                f"one too. If they should, `carousel amend {named.name}` first; or let it end"
+            )
+        reach.refuse_losses(self._catalog, ends)
+        if len(models := self._models(redo, parts)) > 1:
+            raise Conflict(
+                f"the outputs that this makes again need the commands or environments of both "
+                f"{models[0].name} and {models[1].name}, and a redo has one. Redo fewer tasks at a "
+                f"time, or `carousel amend {models[0].root.name}` to a command for them all"
+            )
 
     def withdraw(self, redo: Redo) -> Outcome:
         """No attempt of the revision can win from now on. Whoever still runs it gets a new one."""
         context, parent = self._context, self._catalog.campaign(redo.campaign)
-        revision, command = redo.revision, redo.command or parent.facts.commands[-1]
-        if self.in_production(redo) and not redo.dry_run:
-            self._scheduler.spare_outputs(cascade.source_of(parent), context.now + REDO_PATIENCE_S)
-        if revision is None:
-            return Outcome(changed=False, message="nothing to change")
-        members = [m for m in _running(parent, revision) if revision not in m.facts.withdrawn]
-        if not redo.dry_run:
+        command, running = _command(parent, redo), revisions.Running()
+        if redo.revision is not None:
+            running = revisions.running(parent, redo.revision)
+            running = [(m, number) for m, number in running if number not in m.facts.withdrawn]
             self._intake.require_room()
-            for member in members:
-                if member.revision == revision:
-                    number = revision_for(member, command, above=revision)
-                    floor = context.next_id
-                    context.record(r.Amended(context.now, member.id, None, command, floor, number))
-                floor = member.facts.revision_floors[member.revisions.index(revision)]
-                context.record(r.RevisionWithdrawn(context.now, member.id, revision, floor))
-        return Outcome(changed=bool(members), message=_withdrawal(redo, members))
+        if not redo.dry_run:
+            self.spare(context.now, redo, REDO_PATIENCE_S)
+        for member, revision in () if redo.dry_run else running:
+            if member.revision == revision:
+                number = revisions.revision_for(member, command, above=revision)
+                floor = context.next_id
+                context.record(r.Amended(context.now, member.id, None, command, floor, number))
+            floor = member.facts.revision_floors[member.revisions.index(revision)]
+            context.record(r.RevisionWithdrawn(context.now, member.id, revision, floor, redo))
+        return Outcome(changed=bool(running), message=_withdrawal(redo, [m for m, _ in running]))
+
+    def spare(self, now: float, redo: Redo, seconds: float) -> None:
+        """For so long, remove no output of the production for having been read."""
+        if self.in_production(redo):
+            source = cascade.source_of(self._catalog.campaign(redo.campaign))
+            self._scheduler.spare_outputs(source, now + seconds)
+
+    def unfinished(self) -> list[Redo]:
+        """Those that have withdrawn a revision, and have yet to supersede its outputs."""
+        found = {
+            redo.name: redo
+            for campaign in self._catalog.campaigns
+            for redo in campaign.facts.redoing.values()
+        }
+        return list(found.values())
+
+    def _parent(self, redo: Redo) -> Campaign:
+        """Of the linked campaign."""
+        named = self._catalog.campaign(redo.campaign)
+        return cascade.head_of(named) if named.step else named
+
+    def _models(self, redo: Redo, parts: Sequence[Part]) -> list[Campaign]:
+        """Whose commands the linked campaign needs, the newest first. An output that is merely made
+        again must not go back to a command older than that of its maker.
+        """
+        parent, wanted = self._parent(redo), []
+        given = redo.command and parent.name == redo.campaign
+        for part in (part for part in parts if not part.in_place):
+            maker = self._catalog.campaigns[part.campaign]
+            if given or parent.root.supplies or part.named.any():
+                wanted.append(parent)
+            if not (given or parent.root.supplies or part.named.all()):
+                wanted.append(max(maker, parent, key=revisions.recency))
+        wanted.sort(key=revisions.recency)
+        payloads = {(*m.facts.commands[-1], frozenset(m.spec.env.items())): m for m in wanted}
+        return sorted(payloads.values(), key=revisions.recency, reverse=True)
+
+    def spec(self, redo: Redo, parts: Sequence[Part]) -> CampaignSpec:
+        """Of the linked campaign, as things stand."""
+        parent, model = self._parent(redo), self._models(redo, parts)[0]
+        own = redo if parent.name == redo.campaign else replace(redo, command=None)
+        return replace(
+            model.spec,
+            name=redo.name,
+            command=_command(model, own),
+            priority=parent.facts.priority,
+            destination=self._destination(parent, redo),
+        )
+
+    def _destination(self, member: Campaign, redo: Redo) -> Destination | None:
+        """`replace_superseded` holds only for campaigns of the named one's owner."""
+        owner_of, named = self._catalog.owner_of, self._catalog.campaign(redo.campaign)
+        theirs = owner_of(member) == owner_of(named)
+        return destination_of_redo(member, redo) if theirs else member.destination
 
     def forecast(self, redo: Redo, parts: Sequence[Part]) -> Outcome:
         """For a dry run."""
@@ -224,13 +281,20 @@ class Redos:
             f"{undone * (tasks > outputs)}, and read {size(int(files.size[wanted].sum()))} in "
             f"{count(int(wanted.sum()), 'file')} from {count(int(cartridges), 'cartridge')}"
         )
-        parent = self._catalog.campaign(redo.campaign)
-        command = redo.command or parent.facts.commands[-1]
         message += self._elsewhere(named, parts)
+        from_tape = not all(part.in_place for part in parts)
+        command = _command(named, redo) if named.step else self.spec(redo, parts).command
         message += f". It would run `{shlex.join(command)}`"
-        if redo.command is None and redo.revision == parent.revision:
+        if redo.command is None and redo.revision == named.revision:
             message += f", as revision {redo.revision} did"
-        message += redo_warning(parent, redo, delivered)
+        if named.step and from_tape:
+            words = shlex.join(self.spec(redo, parts).command)
+            message += f", and make outputs of {self._parent(redo).name} again with `{words}`"
+        message += _new_command(named, redo) + redo_warning(named, redo, delivered)
+        for other in dict.fromkeys(campaigns[part.campaign].root for part in parts):
+            new = self._destination(other, redo)
+            if other is not named.root and new and new != other.destination:
+                message += f". The superseded files of {other.name} at {new.url} are replaced too"
         return Outcome(changed=True, message=message, tasks=tasks)
 
     def _elsewhere(self, named: Campaign, parts: Sequence[Part]) -> str:
@@ -246,6 +310,7 @@ class Redos:
         named = self._catalog.campaign(redo.campaign)
         tasks = sum(len(part.tasks) for part in parts if part.campaign == named.id)
         message = f"{named.name} runs {count(tasks, 'task')} again{self._elsewhere(named, parts)}"
+        message += _new_command(named, redo)
 
         def supersede() -> Iterator[None]:
             yield from self._supersede_steps(redo, parts)
@@ -261,10 +326,10 @@ class Redos:
         source = cascade.source_of(named)
 
         def replacing(step: Campaign) -> None:
-            if (destination := destination_of_redo(step, redo)) != step.destination:
+            if (destination := self._destination(step, redo)) != step.destination:
                 context.record(r.DestinationChanged(context.now, step.id, destination))
 
-        if named.step and redo.command and redo.command != named.facts.commands[-1]:
+        if _amends_step(named, redo):
             context.record(r.Amended(context.now, named.id, None, redo.command, context.next_id))
         with self._scheduler.steps_halted(source):
             work = cascade.supersede(context, self._seeds(parts), redo.name, replacing)
@@ -276,29 +341,22 @@ class Redos:
         if named.step:
             own = sum(len(part.tasks) for part in parts if part.campaign == named.id)
             tasks = own if redo.tasks is None else len(set(redo.tasks))
-            context.record(r.StepRedone(context.now, named.id, redo.name, redo.revision, tasks))
+            done = named.id, redo.name, redo.revision, tasks, _digest(redo), _command(named, redo)
+            context.record(r.StepRedone(context.now, *done))
 
     def declare(
         self, request: int, redo: Redo, parts: Sequence[Part], blob: str, batch: TaskBatch
     ) -> None:
         """`batch` has the tasks of those parts that are not redone in place."""
-        context, campaigns = self._context, self._catalog.campaigns
-        named = self._catalog.campaign(redo.campaign)
-        parent, listed = named, [part for part in parts if not part.in_place]
-        own_command, revision = redo.command, redo.revision
-        if named.step:  # its inputs are made again, as they are made now
-            parent, own_command, revision = cascade.source_of(named), None, None
+        context, campaigns, parent = self._context, self._catalog.campaigns, self._parent(redo)
+        listed = [part for part in parts if not part.in_place]
         record = r.Declared(context.now, parent.spec, blob, parent=parent.id)
-        record.redone_revision = revision
+        record.redone_revision = redo.revision if parent.name == redo.campaign else None
 
         def follow_parent() -> None:
-            command = own_command or parent.facts.commands[-1]
-            priority = parent.facts.priority
-            destination = destination_of_redo(parent, redo)
-            spec = replace(parent.spec, priority=priority, destination=destination)
-            record.spec = replace(spec, name=redo.name, command=command)
-            like = parent if parent in _numbered_alike(parent.root) else parent.root
-            record.first_revision = revision_for(like, command, above=0)
+            record.spec, model = self.spec(redo, parts), self._models(redo, parts)[0]
+            like = model if model in revisions.numbered_alike(model.root) else model.root
+            record.first_revision = revisions.revision_for(like, record.spec.command, above=0)
 
         def require_untaken() -> None:
             if not all(_open_to_redo(campaigns[p.campaign], p.tasks).all() for p in listed):
@@ -335,29 +393,41 @@ class Redos:
             context.record(r.OutputsFlagged(context.now, member.id, tasks, TaskFlag.HANDED_ON))
 
 
-def _running(parent: Campaign, revision: int, with_its_redos: bool = False) -> list[Campaign]:
-    """The members that run or ran a revision, and perhaps those that were to redo it."""
-    alike = _numbered_alike(parent)
-    members = [member for member in alike if revision in member.revisions]
-    if not members or (parent is not parent.root and parent not in members):
-        known = ", ".join(map(str, parent.revisions))
-        raise Conflict(f"{parent.name} has no revision {revision}: it has run {known}")
-    if parent is not parent.root and len(members) > 1:
-        others = ", ".join(member.name for member in members if member is not parent)
-        raise Conflict(
-            f"revision {revision} is also that of {others}: to supersede all that it made, redo "
-            f"{parent.root.name}; or else name tasks"
-        )
-    if with_its_redos:
-        return [
-            member
-            for member in parent.family
-            if member in members or member.facts.declared.redone_revision == revision
-        ]
-    return members
+def _command(member: Campaign, redo: Redo) -> list[str]:
+    """What it is to run, if it is the one that the redo names."""
+    return SUPPLY if member.root.supplies else redo.command or member.facts.commands[-1]
+
+
+def _digest(redo: Redo) -> bytes:
+    """Of which tasks it names."""
+    return sha256(
+        msgspec.json.encode([redo.missing_inputs, sorted(set(redo.tasks or ()))])
+    ).digest()
+
+
+def _is_repeat(step: Campaign, done: r.StepRedone, redo: Redo, named: Named | None) -> bool:
+    if done.revision != redo.revision or (
+        done.command and redo.command not in (None, done.command)
+    ):
+        return False
+    if done.digest or named is None or step.step is None:
+        return done.digest in (b"", _digest(redo))
+    rows = named[step.id]  # a record with no digest only counts its tasks
+    return done.tasks == len(rows) and bool((step.step.previous.values[rows] != NONE).all())
+
+
+def _amends_step(named: Campaign, redo: Redo) -> bool:
+    return bool(named.step) and redo.command not in (None, named.facts.commands[-1])
+
+
+def _new_command(named: Campaign, redo: Redo) -> str:
+    news = f". The new command is the next revision of {named.name}, for all its tasks from then on"
+    return news * _amends_step(named, redo)
 
 
 def _withdrawal(redo: Redo, members: list[Campaign]) -> str:
+    if redo.revision is None:
+        return "nothing to change"
     if not any(member.unfinished for member in members):
         return f"revision {redo.revision} is withdrawn"
     return f"revision {redo.revision} is withdrawn, and tasks that run it start again without it"

@@ -8,8 +8,8 @@ from msgspec.structs import asdict, replace
 from carousel.core.catalog import records as r
 from carousel.core.catalog.campaign import Campaign
 from carousel.core.context import Context
-from carousel.errors import BadInput
-from carousel.protocol.commands import Amend, CampaignSpec, SettingsChange
+from carousel.errors import BadInput, Conflict
+from carousel.protocol.commands import SUPPLY, Amend, CampaignSpec, SettingsChange
 from carousel.protocol.sizes import encoded_bytes, require_small
 from carousel.units import duration, size
 
@@ -27,6 +27,21 @@ def check(spec: CampaignSpec, pools: Collection[str]) -> None:
         raise BadInput("memory_growth needs a `memory` to start from")
     if spec.time_growth > 1 and not spec.time_limit_s:
         raise BadInput("time_growth needs a `time_limit` to start from")
+
+
+def only_copies(supplier: Campaign) -> str:
+    return (
+        f"{supplier.name} only copies a step's shared files, which stay on the nodes: it takes no "
+        "other command, and can neither drop its outputs nor make them intermediate"
+    )
+
+
+def check_amendment(campaign: Campaign, amend: Amend) -> None:
+    removes = (amend.destination and amend.destination.drop) or (
+        amend.settings and amend.settings.intermediate
+    )
+    if campaign.root.supplies and (removes or amend.command not in (None, SUPPLY)):
+        raise Conflict(only_copies(campaign))
 
 
 def reconfigure(

@@ -13,7 +13,7 @@ from carousel.core.catalog.files import PART_ROWS
 from carousel.core.catalog.records import Declared, Failure, Phase, StepRedone, TaskState
 from carousel.core.catalog.steps import Column, FormedTasks, Ints
 from carousel.locality import prefetch
-from carousel.protocol.commands import CampaignSpec, Destination
+from carousel.protocol.commands import CampaignSpec, Destination, Redo
 
 NO_NODE = -1
 PAGE_SHIFT = 20  # a checkpoint writes only those pages of 2**20 tasks that have changed
@@ -78,6 +78,7 @@ class Facts(msgspec.Struct):
     # Others' steps from before it became intermediate. Their reading makes no output go.
     onlookers: list[int] = []
     folder_mark: str = ""  # of its latest destination, if that is a folder that it has delivered to
+    redoing: dict[int, Redo] = {}  # for each of `half_redone`: the redo that withdrew it, if known
 
 
 class Campaign:

@@ -31,7 +31,7 @@ from carousel.protocol.commands import SUPPLIER_SUFFIX, SUPPLY
 from carousel.protocol.location import place_of
 from carousel.protocol.worker import Result
 
-MAX_FAILURE_GROUPS = 100  # of each kind, for each campaign; the rest go under OTHERS
+MAX_FAILURE_GROUPS = 100  # of each kind, for each campaign; the least recent go under OTHERS
 OTHERS = "(others)"
 MAX_DECISIONS = 200
 COMMITTED = int(TaskState.COMMITTED)
@@ -151,6 +151,18 @@ class Catalog:
             raise NotFound(f"there is no campaign named {name!r}")
         return self.campaigns[self.campaign_ids[name]]
 
+    def owner_of(self, campaign: Campaign) -> str | None:
+        """A redo goes with its root, and a supplier with its step."""
+        return self.site.people.owners.get((campaign.root.supplies or campaign.root).id)
+
+    def step_supplied_by(self, name: str) -> Campaign | None:
+        """The step with shared files, if any, whose supplier has this name."""
+        number = self.campaign_ids.get(name.removesuffix(SUPPLIER_SUFFIX))
+        if number is None or not name.endswith(SUPPLIER_SUFFIX):
+            return None
+        reading = self.campaigns[number].spec.outputs_of
+        return self.campaigns[number] if reading and reading.shared else None
+
     def derive_claims(self) -> NDArray[np.int32]:
         """Claims from first principles. `files.claims` always equals this."""
         claims = np.zeros(len(self.files), np.int32)
@@ -182,11 +194,9 @@ class Catalog:
         return campaign
 
     def _link_supplier(self, campaign: Campaign) -> None:
-        number = self.campaign_ids.get(campaign.name.removesuffix(SUPPLIER_SUFFIX))
-        if number is not None and campaign.facts.declared.spec.command == SUPPLY:
-            user = self.campaigns[number]
-            if user.step and user.spec.outputs_of and user.spec.outputs_of.shared:
-                user.step.supplier, campaign.supplies = campaign, user
+        user = self.step_supplied_by(campaign.name)
+        if user and user.step and campaign.facts.declared.spec.command == SUPPLY:
+            user.step.supplier, campaign.supplies = campaign, user
 
     def _files_changed(self, record: r.FilesAdded | r.FilesMoved) -> None:
         batch = self._attached.pop(record.blob)
@@ -352,6 +362,7 @@ class Catalog:
         campaign.facts.withdrawn.append(record.revision)
         if campaign.made_by(record.revision).any():
             campaign.facts.half_redone[record.revision] = record.at
+            campaign.facts.redoing |= {record.revision: record.redo} if record.redo else {}
         campaign.facts.floor = max(campaign.facts.floor, record.floor)
         _decided(campaign, record, f"revision {record.revision} withdrawn, to be redone")
 
@@ -377,6 +388,7 @@ class Catalog:
             for n, at in facts.half_redone.items()
             if facts.counts[COMMITTED] and campaign.made_by(n).any()
         }
+        facts.redoing = {n: redo for n, redo in facts.redoing.items() if n in facts.half_redone}
         _changed(campaign, record, len(tasks))
 
     def _outputs_deleted(self, record: r.OutputsDeleted) -> None:
@@ -620,8 +632,10 @@ def _opened(campaign: Campaign, count: int) -> None:
 
 def _group(campaign: Campaign, kind: str, key: str, more: FailureGroup) -> None:
     groups = campaign.facts.failure_groups.setdefault(kind, {})
-    if key not in groups and len(groups) >= MAX_FAILURE_GROUPS:
-        key = OTHERS
+    if key not in groups and len(groups) - (OTHERS in groups) >= MAX_FAILURE_GROUPS:
+        oldest = groups.pop(min(groups.keys() - {OTHERS}, key=lambda its: (groups[its].at, its)))
+        oldest.count += groups[OTHERS].count if OTHERS in groups else 0
+        groups[OTHERS] = oldest
     more.count += groups[key].count if key in groups else 0
     groups[key] = more
 

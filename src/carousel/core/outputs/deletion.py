@@ -101,7 +101,7 @@ def ways_to_room(catalog: Catalog) -> list[str]:
             kept = made - int(np.count_nonzero(member.flags & DROPPED))
             if member.destination:
                 kept -= int(np.count_nonzero(owed(member, slice(None))))
-            if kept:
+            if kept and not member.root.supplies:  # its step needs those in any redo
                 share = facts.output_bytes * kept / made
                 kept_bytes[member.root] = kept_bytes.get(member.root, 0) + share
     largest = sorted(kept_bytes, key=kept_bytes.__getitem__, reverse=True)[:MAX_NAMED]

@@ -40,7 +40,8 @@ class Tokens:
 
     def people(self) -> list[Person]:
         """Each name once, with its latest token."""
-        campaigns, owners = self._context.catalog.campaigns, self._people.owners
+        catalog = self._context.catalog
+        owners = {c.name: catalog.owner_of(c) for c in catalog.campaigns if c is c.root}
         latest = {token.name: token for token in self._people.tokens.values()}
         return [
             Person(
@@ -48,7 +49,7 @@ class Tokens:
                 role=token.role,
                 issued_at=token.issued_at,
                 revoked_at=token.revoked_at,
-                campaigns=[campaigns[its].name for its, owner in owners.items() if owner == name],
+                campaigns=[its for its, owner in owners.items() if owner == name],
             )
             for name, token in sorted(latest.items())
         ]
@@ -81,7 +82,9 @@ class Tokens:
         root, owner = self._context.catalog.campaign(change.campaign).root, change.owner
         if owner is not None and self._person(owner).role == "reader":
             raise Conflict(f"{owner} is a reader, and so could not steer {root.name}")
-        same = self._people.owners.get(root.id) == owner
+        same = self._context.catalog.owner_of(root) == owner
+        if (step := root.supplies) and not same:
+            raise Conflict(f"{root.name} belongs to whoever owns {step.name}: assign that")
         what = f"{root.name} belongs to {owner or 'the operators'}"
         return what, [] if same else [r.OwnerChanged(self._context.now, root.id, owner)]
 

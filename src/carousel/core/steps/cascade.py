@@ -28,11 +28,15 @@ Replacing = Callable[[Campaign], None]  # called for a step before its first out
 SLICE = 2**19  # outputs: about a tenth of a second of the loop
 
 
+def head_of(campaign: Campaign) -> Campaign:
+    """The root of the campaign whose files on tape this one's outputs stem from."""
+    return head_of(campaign.step.parent) if campaign.step else campaign.root
+
+
 def source_of(campaign: Campaign) -> Campaign:
-    """The root of the campaign that reads from tape at the head of this one's production."""
-    if campaign.root.supplies:
-        return source_of(campaign.root.supplies)
-    return source_of(campaign.step.parent) if campaign.step else campaign.root
+    """What stands for this one's whole production, to which its steps' suppliers belong too."""
+    head = head_of(campaign)
+    return source_of(head.supplies) if head.supplies else head
 
 
 def missing_inputs(context: Context, campaign: Campaign, keys: Ints) -> Seeds:
@@ -61,11 +65,12 @@ def in_turns(work: Iterable[int]) -> Iterator[None]:
         done += outputs
 
 
-def reach(context: Context, seeds: Seeds, marks: Marks, *, to_tape: bool) -> Iterator[int]:
+def reach(context: Context, seeds: Seeds, marks: Marks, head: Campaign) -> Iterator[int]:
     """Fill in `marks`, and change nothing. Steps may form and commit tasks between slices.
 
     A redo that lost its leader has left tasks open whose inputs it never had made again, so the
-    search goes through those too. Without `to_tape`, it adds no task that reads tape.
+    search goes through those too. One linked campaign cannot read tape for two families, so it
+    adds no task that reads tape but those of `head`.
     """
     waiting = list(seeds)
     for root, keys in _slices(waiting):
@@ -73,7 +78,7 @@ def reach(context: Context, seeds: Seeds, marks: Marks, *, to_tape: bool) -> Ite
         made = _mark(root, keys, marks)
         if root.step:
             keys = _distinct(np.r_[made, reopened(root, keys)])
-            if to_tape or root.step.parent.step:
+            if root.step.parent is head or root.step.parent.step:
                 waiting += missing_inputs(context, root, keys)
         waiting += _readers(root, keys)
 
@@ -87,7 +92,8 @@ def supersede(context: Context, seeds: Seeds, by: str, replacing: Replacing) -> 
     waiting, marks = list(seeds), Marks()
     for root, keys in _slices(waiting):
         yield _weight(root, keys)
-        _void_attempts(context, root, keys)
+        if root.step:
+            void_attempts(context, root, keys, f"{root.step.parent.name} redoes what they read")
         keys = _mark(root, keys, marks)
         if root.step and root.step.parent.step:
             waiting += missing_inputs(context, root, _distinct(keys))
@@ -157,7 +163,7 @@ def _repeat(context: Context, campaign: Campaign, step: Step, keys: Ints, by: st
             context.record(r.TasksRepeated(context.now, campaign.id, tasks))
 
 
-def _void_attempts(context: Context, campaign: Campaign, keys: Ints) -> None:
+def void_attempts(context: Context, campaign: Campaign, keys: Ints, reason: str) -> None:
     """Those of these tasks that are unfinished start again, with their retries anew."""
     step = campaign.step
     if step is None or not any(campaign.facts.counts[: TaskState.DEFERRED]) or campaign.ended:
@@ -166,4 +172,4 @@ def _void_attempts(context: Context, campaign: Campaign, keys: Ints) -> None:
     if len(rows := np.sort(rows[campaign.state[rows] <= TaskState.UNREADABLE])):
         # Deferring a task is what raises its floor.
         for state in (TaskState.DEFERRED, TaskState.OPEN):
-            context.set_tasks(campaign.id, rows, state, f"{step.parent.name} redoes what they read")
+            context.set_tasks(campaign.id, rows, state, reason)

@@ -131,8 +131,8 @@ class Feeder:
             member = context.catalog.campaigns[commit.campaign]
             path = f"{member.root.name}/{member.tasks.names[commit.task]}/{chosen.file.name}"
             inputs.append(self._input(row, commit, chosen, path))
-        for name, commit in self.shared.files if self.shared else ():
-            if one := self._input(row, commit, Chosen(commit.files[0], 0), name):
+        for name, commit, copy in self.shared.files if self.shared else ():
+            if one := self._input(row, commit, copy, name):
                 one.shared, one.copy, one.edition = True, commit.attempt, commit.attempt
             elif self.shared and self.shared.missing():
                 self.shared.forget()

@@ -7,18 +7,34 @@ files to the output area, where they stay for as long as the step may need them.
 from typing import NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from carousel.core.catalog.campaign import Campaign
 from carousel.core.catalog.claims import gone
 from carousel.core.catalog.records import TaskState
+from carousel.core.catalog.state import Catalog
 from carousel.core.context import Context
 from carousel.core.interface import Commit
 from carousel.core.steps.listings import Listings
+from carousel.core.steps.selection import Chosen, Selection
+from carousel.protocol.commands import Reading
+
+SUPPLIED_NAME = "copy"  # the file that the supplier's command makes
 
 
 class Supplied(NamedTuple):
     name: str  # in the inventory
     commit: Commit
+    chosen: Chosen
+
+
+def outdated(catalog: Catalog, supplier: Campaign) -> NDArray[np.bool_]:
+    """For each shared file, whether its copy is from before it was corrected or retired."""
+    old = np.zeros(supplier.tasks.count, np.bool_)
+    floors = catalog.files.floor[supplier.tasks.inputs]
+    for member, at, rows in supplier.versions.locate(np.arange(len(old))):
+        old[at] = (member.state[rows] == TaskState.COMMITTED) & (member.attempt[rows] < floors[at])
+    return old
 
 
 class SharedFiles:
@@ -26,19 +42,39 @@ class SharedFiles:
         self._context, self.supplier = context, supplier
         self._listings, self._reading = Listings(context, supplier), False
         self._keys = np.arange(supplier.tasks.count, dtype=np.int32)
-        self.files: list[Supplied] = []  # all of them, or none
+        self._copies = Selection(Reading(campaign=supplier.name, files=[SUPPLIED_NAME]))
+        self._files: list[Supplied] = []
+        self._version = 0  # of the inventory, when those were found
+        self._spoilt: list[int] = []  # the supplier's tasks whose outputs are not copies
+
+    @property
+    def files(self) -> list[Supplied]:
+        """All of them, or none."""
+        return self._files if self._version == len(self._context.catalog.site.inventory) else []
 
     @property
     def given_up(self) -> bool:
         return TaskState.ABANDONED in self.supplier.versions.states(self._keys)
 
+    @property
+    def held(self) -> bool:
+        states = self.supplier.versions.states(self._keys)
+        return bool(np.isin(states, (TaskState.HELD, TaskState.UNREADABLE)).any())
+
+    @property
+    def needs_owner(self) -> bool:
+        return not self.files and (self.given_up or self.held or bool(self.missing()))
+
     def forget(self) -> None:
-        self.files = []
+        self._files, self._spoilt = [], []
         self._listings.forget()
 
     def missing(self) -> list[int]:
-        """The supplier's tasks whose outputs were made, and are gone."""
-        return list(np.flatnonzero(gone(self._context.catalog, self.supplier, self._keys)))
+        """The supplier's tasks whose outputs were made, and are gone or of no use."""
+        catalog = self._context.catalog
+        lacking = gone(catalog, self.supplier, self._keys) | outdated(catalog, self.supplier)
+        lacking[self._spoilt] = True
+        return list(np.flatnonzero(lacking))
 
     def advance(self) -> None:
         supplier, known = self.supplier, self._listings.known
@@ -50,8 +86,15 @@ class SharedFiles:
             self._reading = True
             self._listings.look_up(self._keys, self._read)
             return
-        names = self._context.catalog.files.names.take(supplier.tasks.inputs.tolist())
-        self.files = [Supplied(name, known[key]) for key, name in enumerate(names)]
+        files, found = self._context.catalog.files, []
+        for key, file in enumerate(supplier.tasks.inputs.tolist()):
+            copies = self._copies.of(known[key])
+            if [copy.file.size for copy in copies] == [files.size[file]]:
+                found.append(Supplied(files.names[file], known[key], copies[0]))
+            else:
+                self._spoilt.append(key)
+        self._files = [] if self._spoilt else found
+        self._version = len(self._context.catalog.site.inventory)
 
     def _read(self) -> None:
         self._reading = False

@@ -71,6 +71,6 @@ def _distinct(batch: TaskBatch, size: Ints) -> float:
     """The part of a campaign's input bytes, summed over its tasks, that is distinct files."""
     used = np.zeros(len(size), np.bool_)
     used[batch.inputs] = True
-    if np.count_nonzero(used) == len(batch.inputs):
+    if np.count_nonzero(used) == len(batch.inputs) or not (distinct_bytes := size[used].sum()):
         return 1.0
-    return float(size[used].sum() / max(size[batch.inputs].sum(dtype=np.float64), 1))
+    return float(distinct_bytes / size[batch.inputs].sum(dtype=np.float64))

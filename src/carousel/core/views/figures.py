@@ -345,6 +345,9 @@ class Figures:
         if facts.paused:
             return "paused"
         if queue.campaign.step:  # it has no later sweep
+            shared = self._of.production.readers[queue.id].feeder.shared
+            if queue.open_tasks and not queue.runs and shared and shared.needs_owner:
+                return "held"
             return "running" if queue.open_tasks or forming else "held"
         sweep_due = facts.counts[TaskState.DEFERRED] and not self._of.preemption.swept(queue)
         return "running" if queue.open_tasks or sweep_due else "held"

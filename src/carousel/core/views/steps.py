@@ -40,7 +40,10 @@ def _for_shared_files(campaign: Campaign, shared: SharedFiles | None) -> Why:
         return Why(limit="owner", message=message, commands=["carousel submit FILE"], blocked=True)
     name = shared.supplier.name
     if missing := shared.missing():
-        message = f"{count(len(missing), 'shared file')} of it, copied by {name}, cannot be found"
+        message = (
+            f"{name} has no true copy of {count(len(missing), 'shared file')} of it: the copy is "
+            "gone, or the inventory has another content"
+        )
         redo = f"carousel redo {name} --name NEW " + " ".join(f"--task {n}" for n in missing)
         return Why(limit="outputs", message=message, commands=[redo], blocked=True)
     if shared.given_up:
@@ -48,7 +51,8 @@ def _for_shared_files(campaign: Campaign, shared: SharedFiles | None) -> Why:
         commands = [f"carousel retry {name}", f"carousel cancel {campaign.name}"]
         return Why(limit="owner", message=message, commands=commands, blocked=True)
     message, commands = f"it waits for {name} to stage its shared files", [f"carousel why {name}"]
-    return Why(limit="campaign", message=message, blockers=[name], commands=commands)
+    message += ", and a task there is held" * (held := shared.held)
+    return Why(limit="campaign", message=message, blockers=[name], commands=commands, blocked=held)
 
 
 def _for_its_owner(campaign: Campaign, parent: str) -> Why:

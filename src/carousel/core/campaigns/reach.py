@@ -1,0 +1,118 @@
+"""What a redo has selected, and which of those outputs it could never make again."""
+
+from collections import defaultdict
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+import numpy as np
+from numpy.typing import NDArray
+
+from carousel.core.catalog.campaign import Campaign
+from carousel.core.catalog.claims import gone
+from carousel.core.catalog.records import Phase, TaskState
+from carousel.core.catalog.state import Catalog
+from carousel.core.catalog.steps import any_in_runs
+from carousel.errors import Conflict
+from carousel.protocol.commands import Redo
+from carousel.units import count
+
+Tasks = NDArray[np.int32]
+Flags = NDArray[np.bool_]
+
+
+@dataclass(slots=True)
+class Part:
+    """The tasks that a redo takes over from one member. Its task list is the parts in turn."""
+
+    campaign: int
+    tasks: Tasks
+    keys: Tasks  # the same tasks' rows in the root
+    in_place: bool  # the member is a step, which runs them again itself
+    named: Flags  # the redo calls these bad itself; the others are made from them, or for them
+    output_bytes: int = 0  # of their outputs; only the ledger knows
+
+    @classmethod
+    def of(cls, member: Campaign, tasks: NDArray[np.integer]) -> "Part":
+        rows = tasks.astype(np.int32)
+        keys, named = member.root.versions.keys(member, rows), np.ones(len(rows), np.bool_)
+        return cls(member.id, rows, keys, bool(member.step), named)
+
+
+@dataclass(slots=True)
+class DeadEnd:
+    """Tasks of one family that a redo reaches, and that cannot run again."""
+
+    root: Campaign
+    keys: Tasks
+    condemned: Flags  # of the bad revision, or made from an output that is called bad
+    cause: str
+
+
+def dead_ends(catalog: Catalog, redo: Redo, parts: Sequence[Part]) -> list[DeadEnd]:
+    """Any thread may call this."""
+    families: defaultdict[Campaign, list[Part]] = defaultdict(list)
+    for part in parts:
+        families[catalog.campaigns[part.campaign].root].append(part)
+    if not (len(catalog.files.retired) or any(map(_cancelled_step, families))):
+        return []
+    stuck: dict[Campaign, Flags] = {}  # this and the next are by key
+    bad: dict[Campaign, Flags] = {}
+    ends: dict[Campaign, DeadEnd] = {}
+    for root in sorted(families, key=lambda root: (bool(root.step), root.id)):  # parents first
+        keys = np.concatenate([part.keys for part in families[root]])
+        named = np.concatenate([part.named for part in families[root]])
+        blocked, cause = _blocked(catalog, root, keys)
+        tainted = np.zeros(len(keys), np.bool_)
+        if step := root.step:
+            tainted |= step.supplier in families
+            if step.parent in families:
+                sources, counts = step.sources_of(keys)
+                blocked |= any_in_runs(stuck[step.parent][sources], counts)
+                tainted |= any_in_runs(bad[step.parent][sources], counts)
+        if blocked.any():
+            cause = cause or (ends[step.parent].cause if step else "")
+            condemned = tainted | (named & (redo.revision is not None))
+            ends[root] = DeadEnd(root, keys[blocked], condemned[blocked], cause)
+        stuck[root], bad[root] = np.zeros((2, root.versions.count), np.bool_)
+        stuck[root][keys], bad[root][keys] = blocked, named | tainted
+    return list(ends.values())
+
+
+def _cancelled_step(root: Campaign) -> bool:
+    return bool(root.step) and root.facts.phase == Phase.CANCELLED
+
+
+def _blocked(catalog: Catalog, root: Campaign, keys: Tasks) -> tuple[Flags, str]:
+    """Which of these tasks cannot run for a reason of their own, and one such reason."""
+    if _cancelled_step(root):
+        return np.ones(len(keys), np.bool_), f"{root.name} was cancelled"
+    tasks = ((root.step and root.step.supplier) or root).tasks
+    retired = np.isin(tasks.inputs, catalog.files.retired, kind="table")
+    if root.step:  # each task reads every shared file
+        blocked, files = np.full(len(keys), retired.any()), tasks.inputs[retired]
+    else:
+        blocked = np.isin(keys, tasks.tasks_at(retired), kind="table")
+        files = np.intersect1d(tasks.inputs_of(keys[blocked][:1]), catalog.files.retired)
+    return blocked, f"{catalog.files.names[int(files[0])]} has been retired" if len(files) else ""
+
+
+def refuse_losses(catalog: Catalog, ends: Sequence[DeadEnd]) -> None:
+    """An output that is on the nodes is given up only if it is known to be bad."""
+    for end in ends:
+        keys, name = end.keys[~end.condemned], end.root.name
+        valid = end.root.versions.states(keys) == TaskState.COMMITTED
+        if len(keys := keys[valid & ~gone(catalog, end.root, keys)]):
+            first = str(keys[0]) if end.root.step else end.root.tasks.names[int(keys[0])]
+            raise Conflict(
+                f"this would supersede {count(len(keys), 'output')} of {name}, such as that of "
+                f"task {first}, which could never be made again: {end.cause}. Leave out the tasks "
+                f"that lead there, or first save and remove those outputs with `carousel outputs "
+                f"{name} --fetch DIR --delete`"
+            )
+
+
+def in_words(ends: Sequence[DeadEnd]) -> str:
+    return "".join(
+        f". {count(len(end.keys), 'output')} of {end.root.name} will not be made again: {end.cause}"
+        for end in ends
+    )
