@@ -51,8 +51,10 @@ async def delete_in_vain(rig, unlinks, data: bytes) -> None:
 @both_sizes
 async def test_a_release_is_not_acknowledged_while_its_file_stays(rig, unlinks, data):
     await delete_in_vain(rig, unlinks, data)
+    assert (await rig.barrier()).buffer_bytes == len(data)  # which does not wait for it
     assert rig.buffer_files() and not rig.removed()
     unlinks.broken = False
+    await until(rig.removed)
     assert (await rig.barrier()).buffer_bytes == 0
     assert rig.removed() == [1] and not rig.buffer_files()
 
@@ -86,3 +88,10 @@ async def test_a_read_from_before_a_relief_of_the_tape_service_is_refused(rig):
     with pytest.raises(Conflict, match="relieved"):
         await rig.tape.deliver(read_of(4, b"x"), b"x")
     await rig.tape.deliver(read_of(5, b"x"), b"x")
+
+
+async def test_a_broken_copy_that_cannot_be_unlinked_does_not_stop_the_start(rig, unlinks):
+    await rig.stop("s1")
+    (rig.site.data("s1") / "buffer" / "1-101-10-0.part").write_bytes(b"half")
+    await rig.start("s1")
+    assert (await rig.barrier()).buffer_bytes == 10 and not rig.hello().staged

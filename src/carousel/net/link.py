@@ -8,16 +8,17 @@ import select
 import time
 from collections.abc import Callable
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 
 import aiohttp
 from aiohttp import WSMsgType
 
-from carousel import files
+from carousel import waits
 from carousel.backoff import Backoff
 from carousel.config import Role, Site
-from carousel.errors import CarouselError, Corrupt, Forbidden
-from carousel.net import fair_clock, http, wire
+from carousel.errors import CarouselError, Forbidden
+from carousel.net import epoch, fair_clock, http, wire
 from carousel.net.search import WARM_PAUSE_S, WATCH_PAUSE_S, Search, jittered, read_welcome
 from carousel.protocol.base import Message
 from carousel.protocol.storage import OutOfReach
@@ -33,6 +34,7 @@ HEARTBEATS_PER_LEASE = 5
 OPEN_TIMEOUT_S = 3
 CLOSE_TIMEOUT_S = 0.1
 RECONNECT_PAUSE_S = 0.05
+SAVE_AGAIN_S = 1.0
 STAY = Backoff(4, 86_400, factor=3)
 
 _DECODER = wire.decoder(wire.protocol_messages())
@@ -63,7 +65,7 @@ class LeaderLink:
         self.heartbeat_ticks = self.lease_ticks / HEARTBEATS_PER_LEASE
         self.may_detour = True  # through a follower, if the leader is out of reach
         self._socket_id: tuple[int, int | None] = -1, None  # its descriptor and its inode
-        self.epoch = 0
+        self.epoch = self._saved_epoch = 0
         self.connection = 0  # rises just before each call of `hello`
 
     @property
@@ -106,7 +108,7 @@ class LeaderLink:
 
     async def run(self) -> None:
         """Until cancelled. Raises if the cluster refuses this node's token or release."""
-        self.epoch = _read_epoch(self._epoch_file)
+        self.epoch = self._saved_epoch = epoch.read(self._epoch_file)
         async with http.session(self._site, self._role) as session:
             search, url = Search(self._site, session, self.may_detour), None
             while True:
@@ -149,13 +151,28 @@ class LeaderLink:
             if socket:
                 await _close(socket)
             return None, None
-        if welcome.epoch > self.epoch and self._epoch_file:
-            await asyncio.to_thread(files.write_atomic, self._epoch_file, b"%d\n" % welcome.epoch)
         self.epoch = welcome.epoch
+        if not await self._save_epoch():
+            log.error("%s cannot be written, and is tried again", self._epoch_file)
         if welcome.via:
             await _close(socket)
             return None, welcome.via
         return socket, None
+
+    async def _save_epoch(self) -> bool:
+        """A node whose disk takes no write still has to serve what it has."""
+        if self._epoch_file and (newest := self.epoch) > self._saved_epoch:
+            try:
+                await waits.in_thread(partial(epoch.write, self._epoch_file, newest))
+            except OSError:
+                return False
+            self._saved_epoch = newest
+        return True
+
+    async def _save_epoch_later(self) -> None:
+        while not await self._save_epoch():
+            await asyncio.sleep(SAVE_AGAIN_S)
+        await asyncio.Future()
 
     async def _carry(self, socket: Socket, search: Search, url: str) -> str | None:
         """Until the connection ends. Returns the URL of a better way, if that is why."""
@@ -174,7 +191,7 @@ class LeaderLink:
                 url, WARM_PAUSE_S if self._relayed else WATCH_PAUSE_S, self._miss
             )
             parts = (outbox.run(), self._read(socket), watch, warm, search.way_home(url))
-            tasks = [asyncio.create_task(part) for part in parts]
+            tasks = [asyncio.create_task(part) for part in (*parts, self._save_epoch_later())]
             done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
             successor = max((task.result() for task in done), key=bool)
             return successor
@@ -254,12 +271,3 @@ def _inode(descriptor: int) -> int | None:
         return os.fstat(descriptor).st_ino
     except OSError:
         return None
-
-
-def _read_epoch(path: Path | None) -> int:
-    if path is None or not path.exists():
-        return 0
-    try:
-        return int(path.read_bytes())
-    except ValueError:
-        raise Corrupt(f"{path} should hold the last leader's epoch, a number") from None

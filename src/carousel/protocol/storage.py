@@ -133,11 +133,12 @@ class Removed(Message):
 
 
 class OutputSpace(Message):
-    """Sent when `full` changes, and now and then as usage moves."""
+    """Sent when `full` changes, and now and then as the rest does."""
 
     output_bytes: int
     output_limit_bytes: int
     full: bool
+    cramped: bool = False  # it has lately had no room for an output, which may be a large one
 
 
 class PaceOutputs(Message):

@@ -7,6 +7,7 @@ A copy is charged whole from before its first byte until after its unlink. Its f
 import asyncio
 import contextlib
 import logging
+import math
 import os
 import re
 import time
@@ -35,6 +36,7 @@ log = logging.getLogger(__name__)
 MAX_TOMBSTONES = 200_000
 DISK_THREADS = 4
 UNLINK_RETRY_S = 1.0
+UNLINK_RETRY_MOST = 30  # times that
 
 # `part`: arriving. `new`: checked, but power loss may tear it. `ok`: checked and fsynced.
 _NAME = re.compile(r"(\d+)-(\d+)-(\d+)-(\d+)\.(part|new|ok)")
@@ -51,6 +53,7 @@ class Entry:
     reason: str = "broken"  # for the event log, once it is gone
     sequence: int = 0  # likewise
     unlinked_at: float = 0
+    unwritten: bool = False  # it was admitted, and has never been staged
     batched: bool = False  # it is small, and is written and unlinked with others
     deadline: asyncio.Timeout | None = None  # ends the stream that writes it
     # For a staged copy that a leader has ordered away: whether that order still holds.
@@ -70,6 +73,8 @@ class Buffer:
     ) -> None:
         self.most_bytes = most_bytes
         self.used_bytes = 0
+        self.disk_bytes = math.inf  # the most that its disk has room for, whatever its share
+        self._arriving_bytes = 0
         self._read_floor = 0  # no copy with a lower number is admitted
         self.removals = Removals()
         self._share_bytes: int | None = None  # none until the leader has spoken
@@ -98,6 +103,10 @@ class Buffer:
     @property
     def share_bytes(self) -> int:
         return self._share_bytes or 0
+
+    @property
+    def written_bytes(self) -> int:
+        return self.used_bytes - self._arriving_bytes
 
     def set_share(self, share_bytes: int) -> None:
         self._share_bytes = min(share_bytes, self.most_bytes)
@@ -129,8 +138,16 @@ class Buffer:
                 self.used_bytes += entry.size
                 self._settle_later(entry)
             else:
-                os.unlink(self._path(entry))
-                self._note("removed", entry, "broken" if entry.suffix == "part" else "torn", 0)
+                self._clear_away(entry)
+
+    def _clear_away(self, entry: Entry) -> None:
+        try:
+            os.unlink(self._path(entry))
+        except OSError as error:
+            log.error("a broken copy cannot be unlinked, and counts against the share: %s", error)
+            self.used_bytes += entry.size
+        else:
+            self._note("removed", entry, "broken" if entry.suffix == "part" else "torn", 0)
 
     async def close(self) -> None:
         """Unlinks under way finish. Copies not yet fsynced are checked at the next start."""
@@ -323,6 +340,8 @@ class Buffer:
                 f"copy {copy} needs {size} bytes, and {self.used_bytes} of the node's share of "
                 f"{self._share_bytes} are taken"
             )
+        if self.used_bytes + size > self.disk_bytes:
+            return NoRoom(f"the storage node's disk is too full for {size} more staged bytes")
         return None
 
     def _admit(self, entry: Entry) -> Entry | None:
@@ -334,6 +353,8 @@ class Buffer:
             raise refusal
         self._entries[entry.copy] = entry
         self.used_bytes += entry.size
+        self._arriving_bytes += entry.size
+        entry.unwritten = True
         self._note("begin", entry)
         return entry
 
@@ -353,7 +374,8 @@ class Buffer:
         entry.adler32, entry.suffix = adler32, suffix
 
     def _stage(self, entry: Entry) -> None:
-        entry.state = "staged"
+        self._arriving_bytes -= entry.size
+        entry.state, entry.unwritten = "staged", False
         self._note("staged", entry)
         self._flush_soon()
         self._staged.append(Copy(entry.copy, entry.file, entry.size))
@@ -445,6 +467,8 @@ class Buffer:
             self._gone(entry, entry.unlinked_at)
 
     async def _unlink(self, entry: Entry) -> None:
+        """No barrier waits for one that fails. Its copy is never served, and keeps its room."""
+        pause_s = UNLINK_RETRY_S
         while True:
             try:
                 at = await self._loop.run_in_executor(
@@ -454,7 +478,9 @@ class Buffer:
                 return self._keep(entry)
             except OSError as error:
                 log.error("copy %d cannot be unlinked, and keeps its space: %s", entry.copy, error)
-                await asyncio.sleep(UNLINK_RETRY_S)
+                self.removals.end(entry.copy)
+                await asyncio.sleep(pause_s)
+                pause_s = min(2 * pause_s, UNLINK_RETRY_MOST * UNLINK_RETRY_S)
             else:
                 return self._gone(entry, at)
 
@@ -471,6 +497,7 @@ class Buffer:
     def _gone(self, entry: Entry, at: float) -> None:
         del self._entries[entry.copy]
         self.used_bytes -= entry.size
+        self._arriving_bytes -= entry.size * entry.unwritten
         self._events.add(
             "removed", at, entry.copy, entry.file, entry.size, entry.reason, entry.sequence
         )

@@ -22,6 +22,7 @@ from collections.abc import (
     Iterator,
     Sequence,
 )
+from dataclasses import dataclass
 from functools import partial
 from io import FileIO
 from pathlib import Path
@@ -71,6 +72,7 @@ LEAST_RANGE_BYTES, MOST_RANGES = 64 << 20, 4
 RETRY = Backoff(0.02, 1)
 WARN_EVERY_S = 60.0
 READ_LAST_FACTOR = 20  # a node that wasted a reader's time comes last for this many times as long
+TIGHT_S = 60.0  # from a refusal for want of room: small outputs ask for theirs first too
 SHUN_S = 2.0  # a node that failed to store an output is the last choice for this long
 
 
@@ -99,6 +101,14 @@ class Stored(msgspec.Struct):
     receipts: list[Receipt]
 
 
+@dataclass(slots=True)
+class _Misses:
+    """Why an output is not stored yet."""
+
+    unfit: dict[str, CarouselError]  # the nodes that never will take it
+    cause: CarouselError
+
+
 class StorageClient:
     """Create it inside the event loop. Until `update`, it knows the nodes of `cluster.toml`."""
 
@@ -116,7 +126,7 @@ class StorageClient:
         self._patience = Patience()
         races = Races(self._is_busy, self._lap)
         self.lookout = Lookout(lambda node: self._channel(node).probe(), races.loses)
-        self._quiet_until = 0.0
+        self._quiet_until = self._tight_until = 0.0
         # Each is called with an output and its size, again and again while it waits for room.
         self.on_cramped: list[Callable[[OutputKey, int], None]] = []
         self._random = random.Random()
@@ -453,40 +463,77 @@ class StorageClient:
     ) -> list[Receipt]:
         receipts: list[Receipt] = []
         holders = [receipt.node for receipt in earlier]
-        unfit: dict[str, CarouselError] = {}
+        misses = _Misses({}, Unavailable("too few storage nodes are up"))
         pause_s = RETRY.first_s
-        cause: CarouselError = Unavailable("too few storage nodes are up")
         while True:
-            skipped = {receipt.node for receipt in receipts} | unfit.keys()
-            names = self._choose(COPIES - len(receipts), holders, skipped)
-            puts = [self._put(name, key, size, sha256, body, name in holders) for name in names]
-            self._storing[id(puts)] = time.monotonic(), names, puts
+            skipped = {receipt.node for receipt in receipts} | misses.unfit.keys()
+            asked: list[str] = []  # for room
             try:
-                for name, put in zip(names, puts, strict=True):
-                    try:
-                        receipts.append(Receipt(name, (await put).incarnation))
-                    except (Unavailable, NoRoom) as error:
-                        cause = error
-                        self._shunned_until[name] = time.monotonic() + SHUN_S
-                    except (TooLarge, Conflict, Corrupt) as error:
-                        unfit[name] = error
-                    except asyncio.CancelledError:
-                        if (task := asyncio.current_task()) and task.cancelling():
-                            raise
-                        cause = Unavailable(f"storage node {name} has fallen silent")
+                careful = size > SMALL_BYTES or time.monotonic() < self._tight_until
+                if careful and not (receipts or holders):
+                    names = await self._find_room(key, size, asked, misses)
+                else:
+                    names = self._choose(COPIES - len(receipts), holders, skipped)
+                puts = [self._put(name, key, size, sha256, body, name in holders) for name in names]
+                receipts += await self._answers(names, puts, misses)
             finally:
-                del self._storing[id(puts)]
-                for put in puts:
-                    if not put.cancel() and not put.cancelled():
-                        put.exception()
+                for name in asked and set(asked) - {receipt.node for receipt in receipts}:
+                    self._give_room_back(name, key)
             if len(receipts) == COPIES:
                 return receipts
-            if unfit and len(self._nodes.keys() - unfit.keys()) < COPIES:
-                raise next(iter(unfit.values()))
+            if misses.unfit and len(self._nodes.keys() - misses.unfit.keys()) < COPIES:
+                raise next(iter(misses.unfit.values()))
             if pause_s == RETRY.last_s:
-                self._tell_of_wait(key, size, cause)
+                self._tell_of_wait(key, size, misses.cause)
             await asyncio.sleep(pause_s * self._random.uniform(0.5, 1))
             pause_s = RETRY.following(pause_s)
+
+    async def _find_room(
+        self, key: OutputKey, size: int, asked: list[str], misses: _Misses
+    ) -> list[str]:
+        """Two nodes that hold room for it, or none: a lone copy would keep others waiting."""
+        found: list[str] = []
+        while lacking := COPIES - len(found):
+            names = self._choose(lacking, [], {*asked, *misses.unfit})
+            if len(names) < lacking:
+                return []
+            asked += names
+            holds = [self._ask(name, wire.HoldRoom(key, size)) for name in names]
+            found += [granted.node for granted in await self._answers(names, holds, misses)]
+        return found
+
+    def _give_room_back(self, node: str, key: OutputKey) -> None:
+        if (channel := self._channels.get(node)) and not channel.closed:
+            reply = channel.ask(wire.HoldRoom(key, None))
+            reply.add_done_callback(lambda _: reply.cancelled() or reply.exception())
+
+    async def _answers(
+        self, names: list[str], calls: list[asyncio.Future[wire.Reply]], misses: _Misses
+    ) -> list[Receipt]:
+        """Of those nodes that have done as they were asked."""
+        receipts = []
+        self._storing[id(calls)] = time.monotonic(), names, calls
+        try:
+            for name, call in zip(names, calls, strict=True):
+                try:
+                    receipts.append(Receipt(name, (await call).incarnation))
+                except (Unavailable, NoRoom) as error:
+                    misses.cause = error
+                    self._shunned_until[name] = time.monotonic() + SHUN_S
+                    if isinstance(error, NoRoom):
+                        self._tight_until = time.monotonic() + TIGHT_S
+                except (TooLarge, Conflict, Corrupt) as error:
+                    misses.unfit[name] = error
+                except asyncio.CancelledError:
+                    if (task := asyncio.current_task()) and task.cancelling():
+                        raise
+                    misses.cause = Unavailable(f"storage node {name} has fallen silent")
+        finally:
+            del self._storing[id(calls)]
+            for call in calls:
+                if not call.cancel() and not call.cancelled():
+                    call.exception()
+        return receipts
 
     def _tell_of_wait(self, key: OutputKey, size: int, cause: CarouselError) -> None:
         for tell in self.on_cramped if isinstance(cause, NoRoom) else ():
@@ -519,7 +566,8 @@ class StorageClient:
         held: bool,
     ) -> asyncio.Future[wire.Reply]:
         if isinstance(body, bytes) and size <= SMALL_BYTES:
-            return self._ask(node, wire.PutOutput(key, size, sha256, body))
+            reply = self._ask(node, wire.PutOutput(key, size, sha256, body))
+            return asyncio.create_task(self._or_held(reply, node, key, sha256)) if held else reply
 
         async def upload() -> wire.Reply:
             if held:
@@ -529,6 +577,17 @@ class StorageClient:
             return await self._move(node, partial(Call.upload, request=put, body=body))
 
         return asyncio.create_task(upload())
+
+    async def _or_held(
+        self, put: Awaitable[wire.Reply], node: str, key: OutputKey, sha256: bytes
+    ) -> wire.Reply:
+        """A node that has a small output already needs no room to renew its receipt."""
+        try:
+            return await put
+        except NoRoom:
+            with contextlib.suppress(NotFound, Corrupt):
+                return await self._request(node, wire.CheckOutput(key, sha256))
+            raise
 
 
 async def _patiently(call: Callable[[], Awaitable[T]], patience_s: float) -> T:

@@ -10,7 +10,7 @@ from collections.abc import Awaitable, Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
-from carousel.errors import CarouselError
+from carousel.errors import CarouselError, NoRoom
 from carousel.protocol.storage import OutputKey
 from carousel.storage.output_index import Layout, OutputIndex
 
@@ -58,5 +58,8 @@ class Collector:
             run = asyncio.get_running_loop().run_in_executor
             stuck = await run(self._thread, self._layout.free, large)
             attempts = [attempt for attempt in attempts if attempt not in stuck]
-        if attempts:
-            await self._write(lambda shelf: shelf.remove(attempts))
+        try:
+            if attempts:
+                await self._write(lambda shelf: shelf.remove(attempts))
+        except NoRoom:
+            await self._write(lambda shelf: shelf.remove_on_full_disk(attempts))

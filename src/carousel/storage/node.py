@@ -27,6 +27,7 @@ from carousel.storage.export import Exporter
 from carousel.storage.output_index import Layout
 from carousel.storage.outputs import UNREADABLE_S, Damaged, Outputs
 from carousel.storage.readers import Readers
+from carousel.storage.space import Space
 from carousel.storage.wire import SMALL_BYTES, Reply
 
 log = logging.getLogger(__name__)
@@ -110,12 +111,15 @@ class StorageNode:
             stack.push_async_callback(self.outputs.close)
             stack.push_async_callback(self.buffer.close)
             await self.buffer.open()
+            space = Space(self._data / "buffer", self.buffer, self.outputs)
+            await space.measure()
             await stack.enter_async_context(
                 port_demux.serve(app, self._site, self._config, plane.carry)
             )
             stack.push_async_callback(self._stop, plane)
             self._spawn(self._link.run())
             self._spawn(self.outputs.watch())
+            self._spawn(space.watch())
             for chore in (scrub.scrub_for_ever, scrub.patrol_for_ever, scrub.look_again_for_ever):
                 self._spawn(chore(self.outputs))
             self._spawn(self._exporter.tidy_for_ever())

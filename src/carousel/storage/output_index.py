@@ -31,6 +31,8 @@ FOLDERS = 256
 PAGE_BYTES = 1024  # a commit writes every page that it touches, and most hold only a row or two
 CACHE_KIB = 16 * 1024
 WAL_LIMIT_BYTES = 16 << 20
+BALLAST_STEP_BYTES = 256 << 10
+ROWS_ON_FULL_DISK = 4
 
 # Attempts are numbered in the order in which they start, so inserts touch only the last pages.
 _SCHEMA = f"""
@@ -103,6 +105,19 @@ class Layout:
         self.folder = folder
         self.database = folder / "outputs.sqlite"
         self.pending = folder / "pending"
+        self._ballast = folder.with_suffix(".ballast")
+
+    def keep_ballast(self) -> None:
+        """A file to give up on a full disk, where SQLite can neither open nor delete without."""
+        used_bytes = sum(path.stat().st_size for path in self.folder.glob("outputs.sqlite*"))
+        size_bytes = min(used_bytes - used_bytes % -BALLAST_STEP_BYTES, WAL_LIMIT_BYTES)
+        if not self._ballast.exists() or self._ballast.stat().st_size < size_bytes:
+            with self._ballast.open("ab") as file:
+                os.posix_fallocate(file.fileno(), 0, size_bytes)
+
+    def drop_ballast(self) -> None:
+        with contextlib.suppress(OSError):
+            self._ballast.unlink()
 
     def file(self, attempt: int) -> Path:
         return self.folder / "large" / f"{attempt % FOLDERS:02x}" / str(attempt)
@@ -302,6 +317,14 @@ class OutputIndex:
         stuck = self._layout.free([a for a in large if os.path.lexists(self._layout.file(a))])
         freed = [attempt for attempt in attempts if attempt not in stuck]
         self._db.execute(f"DELETE FROM outputs WHERE {among}", (_json(freed),))
+
+    def remove_on_full_disk(self, attempts: Sequence[int]) -> None:
+        """Each small transaction uses the log's blocks again, and makes the database shorter."""
+        self._layout.drop_ballast()
+        for start in range(0, len(attempts), ROWS_ON_FULL_DISK):
+            self._db.execute("PRAGMA wal_checkpoint(RESTART)")
+            self.remove(attempts[start : start + ROWS_ON_FULL_DISK])
+        self._db.execute("PRAGMA wal_checkpoint(RESTART)")
 
     def matching(self, keys: Sequence[OutputKey]) -> list[list[int]]:
         """The attempts that match in campaign and task too, and the large ones among them."""

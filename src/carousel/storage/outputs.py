@@ -9,6 +9,7 @@ import contextlib
 import hashlib
 import itertools
 import logging
+import math
 import os
 import shutil
 import sqlite3
@@ -36,7 +37,7 @@ from carousel.protocol.storage import OutputKey, OutputsFound, OutputsLost, Outp
 from carousel.storage import disk, output_index
 from carousel.storage.batcher import Batcher, Done
 from carousel.storage.collector import Collector
-from carousel.storage.output_index import ROW_BYTES, Layout, Output, OutputIndex
+from carousel.storage.output_index import ROW_BYTES, WAL_LIMIT_BYTES, Layout, Output, OutputIndex
 from carousel.storage.pacing import Pacing
 from carousel.storage.wire import SMALL_BYTES
 
@@ -47,7 +48,8 @@ T = TypeVar("T")
 # Dispatch stops at the first. What is left is for attempts that are running, and for repairs.
 FULL_FRACTION = 0.9
 FREE_AGAIN_FRACTION = 0.85
-LEAST_FREE_DISK_BYTES = 256 << 20
+HOLD_S = 60.0
+CRAMPED_S = 10.0  # from a refusal for want of room
 MAX_LOSSES_TOLD = 10_000  # to a new leader, whose check finds the rest
 REPORT_S = 1.0
 UNREADABLE_S = 600.0  # what gives read errors for so long is taken to have a bad sector
@@ -68,7 +70,9 @@ class Outputs:
         self._loop = asyncio.get_running_loop()
         self._reserved_bytes = 0
         self.pacing = Pacing()
+        self._holds: dict[OutputKey, tuple[int, asyncio.TimerHandle]] = {}
         self._full = self._disk_full = False
+        self._disk_free_bytes, self._cramped_until = math.inf, 0.0
         self._told: OutputSpace | None = None
         self._small = Batcher[Output](lambda rows: self.write(lambda shelf: shelf.add_small(rows)))
         self._collector = Collector(self.layout, self.write)
@@ -78,6 +82,8 @@ class Outputs:
         # One thread writes, in order. Another reads, so that no listing holds up a receipt.
         self._write_thread = ThreadPoolExecutor(1, "write")
         self._read_thread = ThreadPoolExecutor(1, "read")
+        if folder.is_dir() and shutil.disk_usage(folder).free < WAL_LIMIT_BYTES:
+            self.layout.drop_ballast()
         try:
             with contextlib.ExitStack() as on_failure:
                 self._writer = on_failure.enter_context(
@@ -126,7 +132,12 @@ class Outputs:
         self._unreadable_since.pop(attempt, None)
 
     def space(self) -> OutputSpace:
-        return OutputSpace(self.used_bytes, self.limit_bytes, self._full)
+        cramped = time.monotonic() < self._cramped_until
+        return OutputSpace(self.used_bytes, self.limit_bytes, self._full, cramped)
+
+    def set_disk(self, free_bytes: int, full: bool) -> None:
+        self._disk_free_bytes, self._disk_full = free_bytes, full
+        self._judge_space()
 
     def tell_space(self) -> OutputSpace:
         self._told = self.space()
@@ -138,9 +149,36 @@ class Outputs:
         campaigns = [campaign for family in order.families for campaign in family]
         return self.write(lambda shelf: shelf.count_apart(campaigns, order.excused))
 
-    def check_share(self, key: OutputKey, size: int) -> None:
-        """For a worker's output. A repair adds nothing that was not allowed before."""
-        self.pacing.check(key.campaign, size, self.used_bytes, self.limit_bytes)
+    def hold(self, key: OutputKey, size: int | None) -> None:
+        """A worker gets room on both its nodes before it stores on either. Or else every area could
+        fill with first copies, each of which waits for the room that another has.
+        """
+        self._end_hold(key)
+        if size is not None:
+            self._admit(key, size, new=True, free_bytes=self._disk_free_bytes)
+            self._holds[key] = size, self._loop.call_later(HOLD_S, self._end_hold, key)
+
+    def _end_hold(self, key: OutputKey) -> int | None:
+        if key not in self._holds:
+            return None
+        size, expiry = self._holds.pop(key)
+        expiry.cancel()
+        self._reserve(key, -size - ROW_BYTES)
+        return size
+
+    def _admit(self, key: OutputKey, size: int, new: bool, free_bytes: float = math.inf) -> None:
+        """Only a worker's output is `new`, and is paced: a repair adds nothing to its campaign."""
+        if self._end_hold(key) != size:
+            try:
+                self._check_room(key, size)
+                if new:
+                    self.pacing.check(key.campaign, size, self.used_bytes, self.limit_bytes)
+                if self._reserved_bytes + size > free_bytes:
+                    raise NoRoom(f"the storage node's disk has no room for {size} more bytes")
+            except NoRoom:
+                self._cramped_until = time.monotonic() + CRAMPED_S
+                raise
+        self._reserve(key, size + ROW_BYTES)
 
     def _reserve(self, key: OutputKey, more_bytes: int) -> None:
         self._reserved_bytes += more_bytes
@@ -156,15 +194,16 @@ class Outputs:
         if not fits and key.attempt not in self.bad:  # whose room it takes over
             raise NoRoom(f"the output area of {self.limit_bytes} bytes has no room for {size} more")
 
-    def put(self, key: OutputKey, sha256: bytes, data: bytes, done: Done) -> None:
+    def put(
+        self, key: OutputKey, sha256: bytes, data: bytes, done: Done, *, new: bool = False
+    ) -> None:
         """Store a small output, with all the others that arrive during the previous fsync."""
         if len(data) > SMALL_BYTES:
             raise TooLarge(f"an output of more than {SMALL_BYTES} bytes must be streamed")
         if hashlib.sha256(data).digest() != sha256:
             raise _corrupt(key)
         self._small.check_room()
-        self._check_room(key, len(data))
-        self._reserve(key, len(data) + ROW_BYTES)
+        self._admit(key, len(data), new)
 
         def ended(error: CarouselError | None) -> None:
             self._reserve(key, -len(data) - ROW_BYTES)
@@ -187,10 +226,7 @@ class Outputs:
         """Store a large output."""
         if size <= SMALL_BYTES:
             raise BadInput(f"an output of up to {SMALL_BYTES} bytes must come in a batch")
-        self._check_room(key, size)
-        if new:
-            self.check_share(key, size)
-        self._reserve(key, size + ROW_BYTES)
+        self._admit(key, size, new)
         draft = self.layout.pending / f"{key.attempt}.{uuid.uuid4().hex}"
         digest = hashlib.sha256()
         try:
@@ -315,7 +351,6 @@ class Outputs:
         """Keep the leader told of the space. Raises if the database turns out to be damaged."""
         while not self._broken.done():
             self._look_at_disk()
-            self._judge_space()
             if self._told != self.space():
                 self.tell_space()
             await asyncio.wait([self._broken], timeout=REPORT_S)
@@ -325,7 +360,6 @@ class Outputs:
         """An open database outlasts its file, and hides that the disk was emptied or swapped."""
         try:
             same = os.path.samestat(self._opened, self.layout.database.stat())
-            self._disk_full = shutil.disk_usage(self.layout.folder).free < LEAST_FREE_DISK_BYTES
         except OSError as error:  # any other fails the callers' probes too
             same = not isinstance(error, FileNotFoundError)
         if not same:

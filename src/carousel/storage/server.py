@@ -51,7 +51,14 @@ MAX_ID = 2**63 - 1
 # The tape service and other storage nodes share the role `node`.
 _MAY_ASK: dict[Role, tuple[type, ...]] = {
     "node": (wire.PutCopy, wire.PullCopy, wire.Trust, wire.GetOutput, wire.CheckOutput),
-    "worker": (wire.GetCopy, wire.CheckCopy, wire.PutOutput, wire.GetOutput, wire.CheckOutput),
+    "worker": (
+        wire.GetCopy,
+        wire.CheckCopy,
+        wire.HoldRoom,
+        wire.PutOutput,
+        wire.GetOutput,
+        wire.CheckOutput,
+    ),
     "operator": (wire.GetOutput, wire.CheckOutput),
 }
 _ALL_MAY_ASK = (wire.Probe, wire.IsBusy, wire.Lap, wire.Ping)
@@ -176,8 +183,10 @@ class Server:
     def _answer(self, number: int, request: wire.Request, outbox: Outbox) -> None:
         stored = partial(self._stored, number, outbox)
         if isinstance(request, wire.PutOutput):
-            self._outputs.check_share(request.key, len(request.data))
-            self._outputs.put(request.key, request.sha256, request.data, stored)
+            self._outputs.put(request.key, request.sha256, request.data, stored, new=True)
+        elif isinstance(request, wire.HoldRoom):
+            self._outputs.hold(request.key, request.size)
+            stored(None)
         elif isinstance(request, wire.GetCopy):
             outbox.add(number, wire.Reply(*self._buffer.get(request.copy)))
         elif isinstance(request, wire.PutCopy):

@@ -75,6 +75,13 @@ class PutOutput(_Request):
     data: bytes = b""
 
 
+class HoldRoom(_Request):
+    """Set room aside for an output that is about to come, for a minute. No size gives it back."""
+
+    key: OutputKey
+    size: Number | None
+
+
 class GetOutput(_Request):
     key: OutputKey
     sha256: bytes = b""  # a worker must know it
@@ -115,7 +122,7 @@ class Ping(_Request):
     """Answered as soon as it is read, and so after all earlier requests have been."""
 
 
-Request = PutCopy | Trust | GetCopy | PutOutput | GetOutput | Probe | IsBusy | Ping
+Request = PutCopy | Trust | GetCopy | PutOutput | HoldRoom | GetOutput | Probe | IsBusy | Ping
 StreamRequest = PullCopy | GetCopy | PutOutput | GetOutput | CheckCopy | CheckOutput | Lap
 
 

@@ -24,6 +24,7 @@ from carousel.protocol.worker import Result
 
 MAX_LOST_EARLY = 100_000  # past it, the routine pass finds them
 MAX_COLLECTED_BY_NAME = 50_000  # more are found by listing the nodes, a page at a time
+_VOIDING = (r.Phase.CANCELLED, r.Phase.SUSPENDED)
 _ANY_NEED = (Need.MOVE, Need.COPY, Need.STRANDED, Need.LOST)
 
 
@@ -140,7 +141,7 @@ class OutputKeeper:
             self._nodes_changed(record)
         elif isinstance(record, r.Absent):
             self._needs.review_nodes()
-        elif isinstance(record, r.PhaseChanged) and record.phase == r.Phase.CANCELLED:
+        elif isinstance(record, r.PhaseChanged) and record.phase in _VOIDING:
             self._list_all()
 
     def advance(self) -> None:
@@ -168,7 +169,7 @@ class OutputKeeper:
         if context.now >= self._routine_at:
             self._routine_at = context.now + context.durations.routine_check_s
             self._list_all(check=True)
-        if any(node.output_full for node in nodes):
+        if any(node.output_full or node.output_cramped for node in nodes):
             self._tidy_full_nodes()
         self._repair.advance()
         self.deliveries.advance()
@@ -250,7 +251,7 @@ class OutputKeeper:
         if context.now >= self._tidy_at:
             self._tidy_at = context.now + context.durations.garbage_check_s
             for peer, node in context.node_at.items():
-                if node.output_full:
+                if node.output_full or node.output_cramped:
                     self._reconciler.start(peer, check=False)
         context.wake(self._tidy_at)
 

@@ -74,7 +74,7 @@ class Roster:
         node = self._context.node_at[peer]
         self._changed |= node.output_full != space.full
         node.output_bytes, node.output_limit_bytes = space.output_bytes, space.output_limit_bytes
-        node.output_full = space.full
+        node.output_full, node.output_cramped = space.full, space.cramped
 
     def barrier_passed(self, peer: Peer, passed: BarrierPassed) -> None:
         node = self._context.node_at[peer]

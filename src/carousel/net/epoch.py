@@ -1,0 +1,27 @@
+"""The file in which a node keeps the epoch of the newest leader that it has seen. It all blocks."""
+
+import os
+from pathlib import Path
+
+from carousel import files
+from carousel.errors import Corrupt
+
+
+def read(path: Path | None) -> int:
+    if path is None or not path.exists():
+        return 0
+    try:
+        return int(path.read_bytes())
+    except ValueError:
+        raise Corrupt(f"{path} should hold the last leader's epoch, a number") from None
+
+
+def write(path: Path, epoch: int) -> None:
+    """In place, which a full disk allows. It lies in one sector, and never gets shorter."""
+    text = b"%d\n" % epoch
+    try:
+        with path.open("r+b", buffering=0) as file:
+            file.write(text)
+            os.fdatasync(file)
+    except FileNotFoundError:
+        files.write_atomic(path, text)
