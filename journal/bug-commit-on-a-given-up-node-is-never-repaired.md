@@ -12,3 +12,6 @@ assumed to have two good copies, and the later write-off changed nothing that wo
 holds, with its trigger and without.
 
 **Cost.** Nothing that we know of.
+
+**On the way.** That rerun came before workers [held room on both nodes first](bug-half-stored-outputs-fill-the-areas.md). The script
+needs lone first copies, and since then cannot set its scene up.
