@@ -197,7 +197,9 @@ class Engine(Generic[S]):
             if isinstance(command, TokenCommand):
                 self._carry_out(request, self.tokens.change(command), command.dry_run)
             elif isinstance(command, HookCommand):
-                self._carry_out(request, self.notices.change(command), command.dry_run)
+                by_owner = self.signer.current and self.signer.current.by_owner
+                change = self.notices.change(command, "owner" if by_owner else "operator")
+                self._carry_out(request, change, command.dry_run)
             else:
                 self._controls.command(request, command, tasks)
 

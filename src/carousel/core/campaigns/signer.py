@@ -22,6 +22,7 @@ class Signature:
     what: str
     reason: str = ""
     campaign: str | None = None
+    by_owner: bool = False  # and not by an operator
     call: str = ""  # an id that its copies share, if the caller gave one
     copy_number: int = 1
     require_right: Callable[[], None] = lambda: None  # raises unless they may ask for it now

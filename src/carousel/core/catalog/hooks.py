@@ -15,6 +15,7 @@ class Hook(msgspec.Struct):
     ended: list[str] = []  # campaigns whose present end is no news
     alarms: list[Alarm] = []  # that were raised, and have not been cleared
     queue: list[Notice] = []
+    maker: r.HookMaker = "unknown"
 
 
 class Hooks(msgspec.Struct):
@@ -28,6 +29,7 @@ class Hooks(msgspec.Struct):
                     hook.spec = spec  # a mended address gets what the wrong one missed
                 else:
                     self.by_name[spec.name] = Hook(spec, record.ended.copy())
+                self.by_name[spec.name].maker = record.maker
             case r.HookRemoved():
                 del self.by_name[record.hook]
             case r.NoticesQueued():

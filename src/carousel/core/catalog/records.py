@@ -464,9 +464,13 @@ class DeleteEnded(Record):
     through: int
 
 
+HookMaker = Literal["operator", "owner", "unknown"]
+
+
 class HookSet(Record):
     spec: SetHook
     ended: list[str]  # campaigns of whose end it need not be told
+    maker: HookMaker = "unknown"
 
 
 class HookRemoved(Record):

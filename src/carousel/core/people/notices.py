@@ -47,11 +47,11 @@ class Notices:
             raise NotFound(f"no hook is named {name!r}: `carousel notify list` has the names")
         return self.hooks[name]
 
-    def change(self, command: HookCommand) -> Change:
+    def change(self, command: HookCommand, maker: r.HookMaker = "operator") -> Change:
         now, name = self._context.now, command.name
         match command:
             case c.SetHook():
-                return self._set(replace(command, dry_run=False, on=sorted(set(command.on))))
+                return self._set(replace(command, dry_run=False, on=sorted(set(command.on))), maker)
             case c.RemoveHook():
                 return f"the hook {name} is gone", [r.HookRemoved(now, name)] * (name in self.hooks)
             case c.TestHook():
@@ -61,7 +61,7 @@ class Notices:
                 notice = self._notice(event="test", text=f"This is a test of the hook {name}")
                 return what, [r.NoticesQueued(now, name, [notice])]
 
-    def _set(self, spec: c.SetHook) -> Change:
+    def _set(self, spec: c.SetHook, maker: r.HookMaker) -> Change:
         catalog, known = self._context.catalog, self.hooks.get(spec.name)
         if (spec.url is None) == (spec.program is None):
             raise BadInput("a hook is either a webhook's URL or a command")
@@ -71,7 +71,7 @@ class Notices:
             raise TooLarge(f"there are {MAX_HOOKS} hooks, which is the limit: remove one")
         about = "every campaign" if spec.campaign is None else catalog.campaign(spec.campaign).name
         what = f"{spec.name} is told of {' and '.join(spec.on)}, for {about}"
-        if known and known.spec == spec:
+        if known and known.spec == spec and known.maker in (maker, "unknown"):
             return what, []
         # One that is named is told of its end even if it has come already: it may have been quick.
         ended = [
@@ -79,7 +79,7 @@ class Notices:
             for campaign in (catalog.campaigns if spec.campaign is None else ())
             if all(member.ended and not self._owed(member) for member in _account(campaign))
         ]
-        return what, [r.HookSet(self._context.now, spec, ended)]
+        return what, [r.HookSet(self._context.now, spec, ended, maker)]
 
     def review(self, status: Status) -> None:
         """Call this every second or so, with a status in which redos are folded."""

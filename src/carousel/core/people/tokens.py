@@ -30,7 +30,8 @@ class Tokens:
 
     def greet(self, peer: Peer) -> None:
         """Tell a storage node whose tokens may read outputs."""
-        if self._people.tokens:
+        # A restored catalog may have forgotten every token that the node knows.
+        if self._people.tokens or self._context.catalog.site.restored_floor:
             self._context.send(peer, Readers(list(self._people.valid())))
 
     def applied(self, record: r.Record) -> None:
