@@ -120,13 +120,13 @@ async def write_manifest(
     await _hear_from_nodes(leading)
     wanted = None
     if part == "remainder" and campaign.step:
-        wanted, campaign = await steps.remainder(campaign), head_of(campaign)
+        wanted, campaign = await steps.remainder(leading.catalog, campaign), head_of(campaign)
     books = manifest.Books.of(
         leading.catalog, campaign, leading.engine.outputs.doubted(), leading.blobs.path
     )
     books = replace(books, wanted=wanted)
     source = head_of(campaign) if campaign.step else campaign
-    members, tasks = deletion.scope(campaign).copy(), leading.blobs.path(source.blob)
+    members, tasks = deletion.scope(campaign).copy(), leading.blobs.path(source.listed_blob)
     await leading.leader.confirm()
     pages = leading.ledger.pages(members)
     inventory = leading.inventory_paths(moves=False) if with_inputs else []
@@ -219,6 +219,8 @@ def _readers(campaign: Campaign, file: int) -> list[int]:
 
 def _task_now(leading: LeaderContext, campaign: Campaign, task: int) -> str:
     state = TaskState(campaign.state_at[task])
+    if campaign.flags[task] & TaskFlag.DISSOLVED:
+        return "dissolved after a redo: other tasks read those outputs now"
     if state < TaskState.COMMITTED:
         scheduler = leading.leader.engine_now().scheduler
         return f"{state.name.lower()}; {scheduler.task_story(campaign, task)}"

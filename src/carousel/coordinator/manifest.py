@@ -43,14 +43,14 @@ class Books:
     def of(
         cls, catalog: Catalog, campaign: Campaign, doubted: set[int], path: Callable[[str], Path]
     ) -> "Books":
-        """`path` says where a blob is."""
-        is_redo = campaign is not campaign.root
+        """`path` says where a blob is. The task list to go with them is `listed_blob`."""
+        is_redo, waiting = campaign is not campaign.root, campaign.listed - campaign.tasks.count
         return cls(
             campaign.id,
             campaign.facts.phase == Phase.CANCELLED,
-            campaign.state.copy(),
-            campaign.flags.copy(),
-            campaign.holders.copy(),
+            np.pad(campaign.state, (0, waiting)),  # those are OPEN
+            np.pad(campaign.flags, (0, waiting)),
+            np.pad(campaign.holders, ((0, waiting), (0, 0))),
             [node.name if node.standing == "good" else None for node in catalog.site.nodes],
             doubted,
             campaign.name,
@@ -68,7 +68,7 @@ class Books:
 
     def rows(self, part: ManifestPart) -> NDArray[np.bool_]:
         if self.wanted is not None:
-            return self.wanted
+            return np.pad(self.wanted, (0, len(self.state) - len(self.wanted)), constant_values=1)
         committed, superseded = (
             self.state == s for s in (TaskState.COMMITTED, TaskState.SUPERSEDED)
         )

@@ -13,7 +13,9 @@ from numpy.typing import NDArray
 from carousel.coordinator import tables
 from carousel.coordinator.ledger import Pages
 from carousel.core.catalog.campaign import Campaign, Step
+from carousel.core.catalog.claims import lost
 from carousel.core.catalog.records import Phase, TaskState
+from carousel.core.catalog.state import Catalog
 from carousel.core.catalog.steps import Ints, any_in_runs, ranges
 from carousel.core.steps.cascade import SLICE
 from carousel.core.steps.selection import Selection
@@ -88,7 +90,7 @@ def rows_named(campaign: Campaign, step: Step, names: list[str]) -> NDArray[np.i
     return np.asarray(step.row.values[[int(name) for name in names]])
 
 
-async def remainder(step: Campaign) -> NDArray[np.bool_]:
+async def remainder(catalog: Catalog, step: Campaign) -> NDArray[np.bool_]:
     """Which tasks at the head of its production have outputs that have not got through a step.
 
     An output that no task reads is through only if every step before has taken all that it will.
@@ -101,7 +103,9 @@ async def remainder(step: Campaign) -> NDArray[np.bool_]:
             keys = np.arange(start, min(start + SLICE, len(through)), dtype=np.int32)
             read, tasks, counts = link.readers_of(keys)
             done = campaign.versions.states(tasks) == TaskState.COMMITTED
-            if before is not None:
+            if before is None:  # an earlier step's output may be lost once it has been read
+                done &= ~lost(catalog, campaign, link.row.values[tasks])
+            else:
                 done &= (tasks < len(before)) & before.take(tasks, mode="clip")
             part = through[start : start + SLICE]
             part[:] = complete & (link.parent.versions.states(keys) == TaskState.COMMITTED)

@@ -560,6 +560,8 @@ class Catalog:
         newly = np.uint8(record.flags) & ~campaign.flags[tasks]
         campaign.facts.delivered += int(np.count_nonzero(newly & np.uint8(TaskFlag.DELIVERED)))
         campaign.facts.destination_untried &= not record.flags & TaskFlag.DELIVERED
+        if record.flags & TaskFlag.DELIVERED and campaign.facts.finished_at:
+            campaign.facts.finished_at = record.at
         campaign.flags[tasks] |= np.uint8(record.flags)
         campaign.touch(tasks)
 

@@ -129,6 +129,10 @@ class Deliveries:
         elif alarms and status.why.limit == "outputs" and route.destination.drop:
             status.why.message += f"; {trouble}"
             status.why.commands = cures + status.why.commands
+        elif alarms and status.why.limit in ("none", "drives", "slots", "buffer"):
+            status.why = Why(limit="delivery", message=trouble, commands=cures)
+        if alarms and not status.ended:
+            status.forecast_at, status.no_forecast = None, "its destination does not take outputs"
 
 
 def _alarms(route: Route) -> list[Alarm]:

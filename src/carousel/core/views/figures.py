@@ -14,6 +14,7 @@ from carousel.core.catalog.records import Phase, TaskState
 from carousel.core.context import Context
 from carousel.core.forecast.forecaster import Forecaster
 from carousel.core.interface import Job
+from carousel.core.outputs.deletion import scope
 from carousel.core.peers.node import LiveNode
 from carousel.core.plan.demand import Ints, sums
 from carousel.core.plan.progress import Progress
@@ -139,7 +140,10 @@ class Figures:
                 of.queues.all[c].campaign.name: min(total, staged_bytes)
                 for c, total in count.staged_by_campaign.items()
             },
-            committed={queue.campaign.name: committed(queue) for queue in of.queues.all},
+            committed={  # as in its account
+                campaign.name: sum([m.facts.counts[TaskState.COMMITTED] for m in scope(campaign)])
+                for campaign in self._catalog.campaigns
+            },
         )
 
     def cartridge_map(self) -> s.CartridgeMap:
