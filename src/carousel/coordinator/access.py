@@ -52,7 +52,8 @@ def check_submission(request: web.Request, catalog: Catalog, spec: c.CampaignSpe
     """Where outputs leave the nodes, a step that reads them decides when, and paces its parent."""
     if spec.outputs_of and spec.outputs_of.campaign in catalog.campaign_ids:
         parent = catalog.campaign(spec.outputs_of.campaign).root
-        if parent.spec.intermediate or (parent.destination and parent.destination.drop):
+        drops = any(member.destination and member.destination.drop for member in parent.family)
+        if parent.spec.intermediate or drops:
             _require_owner(request, catalog, parent.name)
 
 

@@ -17,6 +17,7 @@ from carousel.core.catalog.records import Phase, TaskState
 from carousel.core.context import Context, Scheduling
 from carousel.core.outputs.delivery import Deliveries
 from carousel.core.outputs.redirect import change_destination
+from carousel.core.steps.removals import foresee
 from carousel.errors import BadInput, Conflict, NotFound
 from carousel.protocol import commands as c
 from carousel.protocol.commands import Outcome
@@ -134,6 +135,8 @@ class Controls:
             outcome.message += (
                 f"; this frees {size(outcome.freed_bytes)} in {count(len(freed), 'staged file')}"
             )
+        outcome.removed_outputs, words = foresee(self._catalog, change.records)
+        outcome.message += words
         if dry_run:
             outcome.message = f"dry run: {outcome.message}"
         return outcome
@@ -182,6 +185,7 @@ class Controls:
         if named is None:
             tasks = np.flatnonzero(np.isin(campaign.state, by_default, kind="table"))
         else:
+            named = named[campaign.flags[named] & np.uint8(r.TaskFlag.DISSOLVED) == 0]
             tasks = np.unique(named[np.isin(campaign.state[named], by_name)])
         if not len(tasks):
             states = " or ".join(s.name.lower() for s in (by_default if named is None else by_name))

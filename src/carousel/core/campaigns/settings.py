@@ -50,6 +50,11 @@ def reconfigure(
     """It holds for the campaign's later redos too. Another environment may give other outputs, so
     it makes a new revision, which takes in any new command.
     """
+    if change.intermediate and not (campaign is campaign.root or campaign.root.spec.intermediate):
+        raise BadInput(
+            f"{campaign.name} is a redo, whose outputs are intermediate only if its root's are: "
+            f"`carousel amend {campaign.root.name} --intermediate`"
+        )
     given = {key: x for key, x in asdict(change).items() if x is not None and key != "env"}
     if given.get("time_limit_s") == 0:
         given["time_limit_s"] = None

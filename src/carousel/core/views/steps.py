@@ -26,6 +26,8 @@ def waiting_for_parent(production: Production, queue: TaskQueue) -> Why:
         return _for_its_owner(campaign, parent)
     if queue.runs and not campaign.facts.growing:
         return Why(limit="none", message="its last tasks are running")
+    if not (reader.starved or queue.runs or queue.ready_tasks()):
+        return Why(limit="none", message=f"it is making tasks ready from the outputs of {parent}")
     message = f"it goes at the pace of {parent}, whose outputs it reads"
     if gathered := reader.former.gathered:
         message += f"; {gathered:,} of them wait for others of their datasets"
@@ -70,7 +72,7 @@ def _for_its_owner(campaign: Campaign, parent: str) -> Why:
     return Why(limit="held", message=message, commands=commands, blocked=True)
 
 
-def waiting_for_readers(queue: TaskQueue) -> Why | None:
+def waiting_for_readers(production: Production, queue: TaskQueue) -> Why | None:
     """For a campaign that has tasks ready, and may not start them."""
     if queue.allowance is None or queue.allowance > 0 or not queue.ready_tasks():
         return None
@@ -81,6 +83,16 @@ def waiting_for_readers(queue: TaskQueue) -> Why | None:
         return Why(
             limit="none", message="it starts few tasks until the size of its outputs is known"
         )
+    leftovers, example = production.leftovers(root)
+    if leftovers and not queue.runs and all(production.readers[c.id].starved for c in readers):
+        message = (
+            f"{count(leftovers, 'intermediate output')} of it fill their part of the output area, "
+            f"and stay for files that no step reads, such as {example!r}"
+        )
+        commands = [
+            f"carousel amend {root.name} --{x}" for x in ("discard-unread", "no-intermediate")
+        ]
+        return Why(limit="outputs", message=message, commands=commands, blocked=True)
     if not readers:
         message = (
             "its outputs are intermediate, and fill their part of the output area: submit the step "
