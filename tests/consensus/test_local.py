@@ -1,8 +1,9 @@
 """The local log: what it acknowledges is there after a restart, and damage is never silent."""
 
 import hashlib
+import shutil
 from collections.abc import AsyncIterator
-from contextlib import asynccontextmanager
+from contextlib import AsyncExitStack, asynccontextmanager
 
 import pytest
 
@@ -11,13 +12,17 @@ from carousel.consensus import blobs, room
 from carousel.consensus.interface import MAX_ENTRY_BYTES, Checkpoint, Entry, Log, Lost, Term
 from carousel.consensus.open import bootstrap, open_log
 from carousel.errors import Conflict, Corrupt, NotFound, TooLarge, VersionMismatch
+from tests.consensus.rig import serve_witness
 from tests.support.sites import running
 
 
 @asynccontextmanager
 async def leading(site: Site) -> AsyncIterator[tuple[Log, list, Term]]:
     log = open_log(site, "c1", site.data("c1"))
-    async with running(log.run()):
+    async with AsyncExitStack() as stack:
+        for name in site.cluster.witnesses:
+            await stack.enter_async_context(running(serve_witness(site, name)))
+        await stack.enter_async_context(running(log.run()))
         *items, term = [item async for item in log.follow(0)]
         yield log, items, term
 
@@ -70,6 +75,8 @@ async def test_a_checkpoint_replaces_what_is_behind_it(site: Site) -> None:
 async def test_a_torn_last_append_is_dropped(site: Site) -> None:
     entries = await fill(site, 3)
     segment(site).write_bytes(segment(site).read_bytes()[:-7])
+    for name in site.cluster.witnesses:  # an append that is torn is never marked
+        shutil.rmtree(site.data(name))
     async with leading(site) as (_, items, term):
         assert items == entries[:2]
         await term.append(Entry(3, b"another"))

@@ -14,13 +14,13 @@ from carousel.consensus.witness import SLOT_BYTES, Ask, Witness
 from carousel.errors import Conflict, VersionMismatch
 
 
-def chain(datas: list[bytes], epoch: int = 1) -> list[bytes]:
+def chain(datas: list[bytes], epoch: int = 1, generation: int = 1) -> list[bytes]:
     """For each entry, its link and then its head."""
     found, digest = [], GENESIS
     for sequence, data in enumerate(datas, 1):
         link = frames.encode_link(digest, Entry(sequence, data))
         digest = frames.digest_of(link)
-        found += [link, frames.encode_head(Head(1, epoch, sequence, digest, ""))]
+        found += [link, frames.encode_head(Head(generation, epoch, sequence, digest, ""))]
     return found
 
 
@@ -46,9 +46,14 @@ def test_users_text_never_passes_for_a_frame() -> None:
     assert datas_in(b"".join(chain([forged]))) == [forged]
 
 
-def test_a_fenced_leaders_longer_log_loses_to_a_later_epoch() -> None:
-    fenced, later = chain([b"a", b"x", b"y"], epoch=1), chain([b"a", b"b"], epoch=2)
-    assert datas_in(b"".join(later), b"".join(fenced)) == [b"a", b"b"]
+def test_a_fenced_leaders_last_entry_loses_to_a_later_epoch() -> None:
+    """It has one append in flight at most. A later generation beats a log of any length."""
+    for last in (b"x", b"y", b"z"):
+        fenced, later = chain([b"a", last], epoch=1), chain([b"a", b"b"], epoch=2)
+        assert datas_in(b"".join(later), b"".join(fenced)) == [b"a", b"b"]
+        assert datas_in(b"".join(fenced), b"".join(later)) == [b"a", b"b"]
+    longer, later = chain([b"a", b"x", b"y"], epoch=3), chain([b"a", b"b"], 2, generation=2)
+    assert datas_in(b"".join(longer), b"".join(later)) == [b"a", b"b"]
 
 
 def test_a_frame_of_another_format_is_refused(monkeypatch) -> None:

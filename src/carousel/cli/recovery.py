@@ -45,13 +45,18 @@ def backup(
         raise BadInput("--data goes with --from-disk")
     if from_disk:
         name = site.coordinator(from_disk).name
-        manifest = asyncio.run(copy_from_disk(site, name, data or site.data(name), file))
+        manifest, left_out = asyncio.run(copy_from_disk(site, name, data or site.data(name), file))
     else:
-        manifest = asyncio.run(download(site, file))
+        manifest, left_out = asyncio.run(download(site, file)), 0
     size = units.size(file.stat().st_size)
     text = (
         f"Saved the catalog up to entry {manifest.sequence:,} in {file} ({size}), and checked it."
     )
+    if left_out:
+        text += (
+            f"\nThe log goes on to entry {manifest.sequence + left_out:,}, but this disk has no "
+            "good copy of a bulk file that the next entry names. Another disk may have it."
+        )
     common.emit(manifest, as_json, text)
 
 
@@ -96,7 +101,8 @@ def _losses(report: "Report") -> str:
         return f"{held} The witnesses know of no later entry, so nothing is lost."
     count = f"{report.lost_entries:,} later entries are lost"
     if not report.exact:
-        count = f"At least {count} (no witnesses could vouch for the number)"
+        count = f"At least {count}" if report.lost_entries else "Whatever came later is lost"
+        count += " (no witnesses could vouch for the number, or the log has been restored since)"
     return (
         f"{held} {count}.\n"
         "Tasks that were committed since will run again, and their first outputs stay on the "

@@ -6,10 +6,10 @@ import io
 import os
 import tarfile
 import time
-from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable, Iterator, Mapping
-from contextlib import ExitStack, aclosing
+from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable, Generator, Iterator
+from contextlib import aclosing, closing
 from pathlib import Path
-from typing import IO, Any, BinaryIO, cast
+from typing import IO, Any, cast
 
 import msgspec
 from aiohttp import web
@@ -18,7 +18,7 @@ from carousel import files
 from carousel.config import Site
 from carousel.consensus.blobs import BlobStore
 from carousel.consensus.folder import Folder
-from carousel.consensus.frames import FORMAT
+from carousel.consensus.frames import FORMAT, decode_link
 from carousel.consensus.history import History, piece_together
 from carousel.consensus.interface import BACKUP_PATH
 from carousel.errors import BadInput, Conflict, Corrupt, NotFound, Unavailable, VersionMismatch
@@ -72,16 +72,36 @@ async def download(site: Site, target: Path) -> Manifest:
     raise Unavailable(f"no coordinator gave a backup ({'; '.join(failures)})")
 
 
-async def copy_from_disk(site: Site, name: str, data: Path, target: Path) -> Manifest:
-    """From a stopped coordinator's folder. It may lack what the others acknowledged."""
+async def copy_from_disk(site: Site, name: str, data: Path, target: Path) -> tuple[Manifest, int]:
+    """From a stopped coordinator's folder. It may lack what the others acknowledged.
+
+    Also returns how many of its last entries had to be left out, for want of a blob.
+    """
     if not data.is_dir():
         raise NotFound(f"{data} does not exist")
     folder = Folder(site, name, data)
     with files.locked(folder.path):
-        history = (await in_thread(folder.salvage)).history
-        if history is None:
+        found, blobs = await in_thread(folder.salvage), BlobStore(folder.blobs)
+        if found.history is None:
             raise NotFound(f"{folder.path} holds no log")
-        return await _save(site, _stream(site.cluster.id, history, BlobStore(folder.blobs)), target)
+        parts = [part for one in found.histories if (part := await _with_blobs(one, blobs))]
+        history = max(parts, key=lambda part: part.head.sequence, default=found.history)
+        manifest = await _save(site, _stream(site.cluster.id, history, blobs), target)
+        return manifest, found.history.head.sequence - manifest.sequence
+
+
+async def _with_blobs(history: History, blobs: BlobStore) -> History | None:
+    """As much of the log as this disk has the blobs for. Only a majority needs to have each."""
+
+    async def has_all(names: list[str]) -> bool:
+        return all([await blobs.has(name) for name in names])
+
+    if history.base and not await has_all(history.base.checkpoint.blobs):
+        return None
+    for link in map(decode_link, history.links):
+        if not await has_all(link.blobs):
+            return history.through(link.item.sequence - 1)
+    return history
 
 
 def read(
@@ -139,19 +159,16 @@ async def _stream(cluster: str, history: History, blobs: BlobStore) -> AsyncGene
     head = history.head
     manifest = Manifest(FORMAT, cluster, time.time(), head.sequence, head.epoch)
     names = await asyncio.to_thread(history.blobs)
-    paths = [blobs.path(name) for name in names]
-    with ExitStack() as stack:
-        # All are opened first, since a checkpoint may drop them while a slow reader is served.
-        opened = {}
-        for path in paths:
-            await blobs.obtain(path.name)
-            opened[path.name] = stack.enter_context(path.open("rb"))
-        pieces = _tar(manifest, history, opened)
-        while (piece := await in_thread(lambda: next(pieces, None))) is not None:
-            yield piece
+    with blobs.keeping(names):  # a checkpoint may drop them while a slow reader is served
+        for name in names:
+            await blobs.obtain(name)
+        pieces = _tar(manifest, history, [blobs.path(name) for name in names])
+        with closing(pieces):
+            while (piece := await in_thread(lambda: next(pieces, None))) is not None:
+                yield piece
 
 
-def _tar(manifest: Manifest, history: History, blobs: Mapping[str, BinaryIO]) -> Iterator[bytes]:
+def _tar(manifest: Manifest, history: History, blobs: list[Path]) -> Generator[bytes, None, None]:
     def member(name: str, size_bytes: int, read: Callable[[int], bytes]) -> Iterator[bytes]:
         info = tarfile.TarInfo(name)
         info.size, info.mtime = size_bytes, int(manifest.taken_at)
@@ -165,6 +182,7 @@ def _tar(manifest: Manifest, history: History, blobs: Mapping[str, BinaryIO]) ->
         (LOG, b"".join(history.frames())),
     ):
         yield from member(name, len(data), io.BytesIO(data).read)
-    for name, file in blobs.items():
-        yield from member(BLOBS + name, os.fstat(file.fileno()).st_size, file.read)
+    for path in blobs:
+        with path.open("rb") as file:
+            yield from member(BLOBS + path.name, os.fstat(file.fileno()).st_size, file.read)
     yield bytes(2 * tarfile.BLOCKSIZE)

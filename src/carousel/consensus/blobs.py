@@ -7,7 +7,9 @@ import re
 import secrets
 import shutil
 import time
-from collections.abc import AsyncIterable, Iterable
+from collections import Counter
+from collections.abc import AsyncIterable, AsyncIterator, Iterable, Iterator
+from contextlib import contextmanager
 from pathlib import Path
 
 from carousel import files
@@ -21,6 +23,7 @@ log = logging.getLogger(__name__)
 
 READ_GRACE_S = 60  # for whoever asked for a path to open it; an open file outlives its name
 PUBLISH_GRACE_S = 24 * 3_600  # for the log to name a published file
+NAMES_PER_TURN = 200
 _NAME = re.compile("[0-9a-f]{64}")
 
 
@@ -30,10 +33,11 @@ class BlobStore:
     def __init__(self, folder: Path) -> None:
         self._folder = folder
         self._scratch = folder / "scratch"
-        self._good: dict[str, bool] = {}  # of the files that this process has read through
+        self._good: set[str] = set()  # of the files that this process has read through
         self._holds: dict[str, int] = {}  # kept until a checkpoint reaches this sequence number
         self._read_at: dict[str, float] = {}
         self._published_at: dict[str, float] = {}  # until the log names it
+        self._kept = Counter[str]()
         files.make_folder(folder)
 
     def clear_scratch(self) -> None:
@@ -57,7 +61,7 @@ class BlobStore:
 
     async def secure(self, names: Iterable[str], sequence: int) -> None:
         """See that these blobs will be there when the record at `sequence` names them."""
-        for name in names:
+        async for name in in_turns(names):
             self.hold(name, sequence)
             await self.obtain(name)
             self._published_at.pop(name, None)
@@ -70,6 +74,14 @@ class BlobStore:
     def hold(self, name: str, sequence: int) -> None:
         self._holds[name] = max(sequence, self._holds.get(name, 0))
 
+    @contextmanager
+    def keeping(self, names: list[str]) -> Iterator[None]:
+        self._kept += Counter(names)
+        try:
+            yield
+        finally:
+            self._kept -= Counter(names)
+
     def hold_all(self, sequence: int) -> None:
         """Holds do not survive a restart, so one may have been promised on any blob."""
         for name in self.names():
@@ -79,18 +91,24 @@ class BlobStore:
         return [path.name for path in self._folder.iterdir() if _NAME.fullmatch(path.name)]
 
     async def has(self, name: str) -> bool:
-        """Whether a good copy is here. Each file is read through once in a process's life."""
+        """Whether a good copy is here. A good one is not read through again."""
         path = self._place(name)
         if name in self._good:
-            return self._good[name] and path.exists()
+            return path.exists()
         try:
             good = (await asyncio.to_thread(sha256_of, path)).hex() == name
         except FileNotFoundError:
             return False
+        except OSError as error:
+            if error.errno not in room.DAMAGE:
+                raise
+            log.error("a bulk file cannot be read", extra={"path": path, "cause": error})
+            return False
         if not good:
             log.error("a bulk file does not match its checksum", extra={"path": path})
-        # A good copy may have taken its place meanwhile.
-        return self._good.setdefault(name, good)
+            return name in self._good  # a good copy may have taken its place meanwhile
+        self._good.add(name)
+        return True
 
     async def receive(self, name: str, chunks: AsyncIterable[bytes]) -> None:
         draft, digest = self.scratch(), hashlib.sha256()
@@ -109,11 +127,11 @@ class BlobStore:
         self._holds = {name: s for name, s in self._holds.items() if s > checkpoint.sequence}
         self._read_at = _since(self._read_at, now - READ_GRACE_S)
         self._published_at = _since(self._published_at, now - PUBLISH_GRACE_S)
-        needed = {*checkpoint.blobs, *self._holds, *self._read_at, *self._published_at}
+        needed = {*checkpoint.blobs, *self._holds, *self._read_at, *self._published_at, *self._kept}
         # Renamed with no pause after the decision, so that no hold can come in between.
         with room.writing(self._folder):
             doomed = [self._place(one).replace(self.scratch()) for one in {*self.names()} - needed]
-        self._good = {name: good for name, good in self._good.items() if name in needed}
+        self._good = self._good & needed
         for path in doomed:
             await asyncio.to_thread(path.unlink)
 
@@ -123,12 +141,20 @@ class BlobStore:
                 await in_thread(lambda: files.move(path, self._place(name)))
         except FileNotFoundError as error:  # the scratch folder was cleared to make room
             raise room.DiskFull(self._folder) from error
-        self._good[name] = True
+        self._good.add(name)
 
     def _place(self, name: str) -> Path:
         if not _NAME.fullmatch(name):
             raise BadInput(f"{name!r} is not the name of a bulk file")
         return self._folder / name
+
+
+async def in_turns(names: Iterable[str]) -> AsyncIterator[str]:
+    """A checkpoint names so many that the heartbeats must have their turns in between."""
+    for number, name in enumerate(names, 1):
+        yield name
+        if number % NAMES_PER_TURN == 0:
+            await asyncio.sleep(0)
 
 
 def _since(times: dict[str, float], start: float) -> dict[str, float]:

@@ -4,17 +4,23 @@ founder    left by `init`, until the cluster has been founded
 generation the greatest that this coordinator has started a member of
 seed       the whole log, as it stood when this coordinator last started or was restored
 live/      what has been written since: etcd's data, or the local log's segments
+damaged/   a seed and a live/ that could not be read to their end, until a member serves again
+unsealed   left by a restore of which too few witnesses have heard
 blobs/     bulk files
 probe      written to time the disk
 """
 
 import shutil
+from collections.abc import Iterable
 from pathlib import Path
+
+import msgspec
 
 from carousel import files
 from carousel.config import Site
-from carousel.consensus.frames import FORMAT
-from carousel.consensus.history import History, Salvage, salvage
+from carousel.consensus.frames import FORMAT, Base
+from carousel.consensus.history import Salvage, salvage
+from carousel.consensus.rules import Disk, Unsealed
 from carousel.errors import Corrupt
 
 
@@ -25,6 +31,8 @@ class Folder:
         self.live = self.path / "live"
         self.blobs = self.path / "blobs"
         self.etcd_log = self.path / "etcd.log"
+        self._damaged = self.path / "damaged"
+        self._unsealed = self.path / "unsealed"
         self._founder = self.path / "founder"
         self._generation = self.path / "generation"
         files.check_format(self.path, "consensus", FORMAT, f"{name} of {site.cluster.id}")
@@ -50,17 +58,61 @@ class Folder:
     def record_generation(self, generation: int) -> None:
         files.write_atomic(self._generation, b"%d\n" % generation)
 
+    def record_unsealed(self, note: Unsealed | None) -> None:
+        if note:
+            files.write_atomic(self._unsealed, msgspec.json.encode(note))
+        else:
+            self._unsealed.unlink(missing_ok=True)
+
     def salvage(self) -> Salvage:
         """Only while nothing writes to the folder."""
-        paths = {self.seed, *self.live.rglob("*")} - {*self._drafts()}
-        return salvage(path for path in sorted(paths) if path.is_file())
 
-    def settle(self, history: History | None) -> None:
-        """Keep this log as the seed, and clear the way for a new member or a new segment."""
+        def at_hand(base: Base) -> bool:
+            return all((self.blobs / name).exists() for name in base.checkpoint.blobs)
+
+        paths = {self.seed, *self.live.rglob("*"), *self._damaged.rglob("*")} - {*self._drafts()}
+        return salvage((path for path in sorted(paths) if path.is_file()), at_hand)
+
+    def describe(self, found: Salvage) -> Disk:
+        history = found.history
+        head = history.head if history else None
+        unsealed = None
+        if head and self._unsealed.exists():
+            try:
+                note = msgspec.json.decode(self._unsealed.read_bytes(), type=Unsealed)
+            except msgspec.DecodeError as error:
+                raise Corrupt(f"{self._unsealed} cannot be read: {error}") from None
+            unsealed = note if note.generation == head.generation else None
+        generation = self.generation()
+        return Disk(
+            head,
+            history.base_sequence if history else 0,
+            generation,
+            self.is_founder,
+            found.epoch,
+            self._generation.stat().st_mtime if generation else 0,
+            unsealed,
+        )
+
+    def set_aside(self) -> None:
+        """What could not be read now may be read later, and may be the only copy."""
+        if self._damaged.exists():
+            return
+        files.make_folder(self._damaged, 0o700)
+        for path in (self.seed, self.live):
+            if path.exists():
+                path.rename(self._damaged / path.name)
+        files.sync(self._damaged)
+
+    def drop_damaged(self) -> None:
+        shutil.rmtree(self._damaged, ignore_errors=True)
+
+    def settle(self, frames: Iterable[bytes] | None) -> None:
+        """Keep these as the seed, and clear the way for a new member or a new segment."""
         self.clear_drafts()
-        if history:
+        if frames:
             with files.replacing(self.seed) as file:
-                file.writelines(history.frames())
+                file.writelines(frames)
         if self.live.exists():
             shutil.rmtree(self.live)
         files.make_folder(self.live, 0o700)

@@ -33,14 +33,31 @@ class Kind(IntEnum):
     HEAD = 4
 
 
-class Head(msgspec.Struct, array_like=True, frozen=True, order=True):
-    """The end of a log. One that compares greater holds all that was acknowledged of a lesser."""
+class Head(msgspec.Struct, array_like=True, frozen=True):
+    """The end of a log. One that compares greater holds all that was acknowledged of a lesser.
+
+    etcd writes a request to its disks before it judges it, so they also hold heads that the log
+    never had: a bid for the lead that lost, and a deposed leader's last append. But a generation
+    has one log, and a head is sent only on it or one entry past it. So the length decides, and the
+    epoch only tells a refused entry from the one that took its place.
+    """
 
     generation: int  # rises each time the coordinators form their etcd cluster anew
     epoch: int
     sequence: int
     digest: bytes  # of the link at `sequence`, and so of every one before it
     roster: str  # who the coordinators and the witnesses were
+    origin: int = 0  # the log has not been restored since this generation; 0 if it is not known
+
+    @property
+    def rank(self) -> tuple[int, int, int]:
+        return self.generation, self.sequence, self.epoch
+
+    def __lt__(self, other: "Head") -> bool:
+        return self.rank < other.rank
+
+    def __le__(self, other: "Head") -> bool:
+        return self.rank <= other.rank
 
 
 class Base(msgspec.Struct, array_like=True):

@@ -33,8 +33,9 @@ from carousel.consensus.peers import (
 )
 from carousel.consensus.rules import Disk
 from carousel.consensus.spread import ReplicatedBlobs
+from carousel.consensus.witness import Testimony
 from carousel.errors import Conflict, Unavailable
-from carousel.waits import in_thread
+from carousel.waits import first, in_thread
 
 log = logging.getLogger(__name__)
 
@@ -42,9 +43,11 @@ POLL_S = 0.1
 # Without it, two that each see a different majority arrive form rival generations. That is safe,
 # but each undoes the other.
 SETTLE_S = 0.5
+TURN_S = 5  # that each who may form the cluster is given, before the next tries too
 # etcd's database ends in a hole of up to 16 MiB. On a full tmpfs, to map that is to die of SIGBUS.
 READING_ROOM_BYTES = 20 * 10**6
 INVITE_PATH = ROUTES_PREFIX + "invite"
+INVITED = "the generation that it has been invited to"
 
 
 class Invitation(msgspec.Struct):
@@ -74,11 +77,13 @@ class Gate:
         self.obstacle = "its disk to be read"
         self._name, self._folder, self._peers, self._blobs = name, folder, peers, blobs
         self._address = peers.url(name)
-        self._history: History | None = None
+        self.failures = 0
+        self._histories: list[History] = []
         self._invited = asyncio.Event()
         self._objections: list[str] = []
         self._company: set[str] = set()  # who was last seen at the gate, and since when
         self._company_at = 0.0
+        self._turns_at: float | None = None  # since when this company has lacked nothing
 
     def routes(self) -> list[web.RouteDef]:
         return [
@@ -102,7 +107,7 @@ class Gate:
             others = await self.survey()
             ticket = await self._try(before, others)
             before = others
-        self._history = None
+        self._histories = []
         return ticket
 
     async def survey(self) -> dict[str, Standing]:
@@ -140,6 +145,7 @@ class Gate:
         }
         if present.keys() != self._company:
             self._company, self._company_at = {*present}, time.monotonic()
+            self._turns_at = None
         try:
             return await self._form(present)
         except Unavailable as error:
@@ -153,25 +159,22 @@ class Gate:
         minors = {name: one.etcd for name, one in present.items()} | {self._name: self._etcd()}
         if clash := versions.clash(minors):
             raise Unavailable(f"another version of etcd: {clash}")
-        roster, disks = self._peers.roster, {name: one.disk for name, one in present.items()}
+        roster = self._peers.roster
+        disks = rules.without_overtaken({name: one.disk for name, one in present.items()})
         heard = await self._peers.testimonies() if len(disks) >= roster.majority else {}
-        if obstacle := rules.obstacle(roster, disks, heard):
-            raise Unavailable(obstacle)
-        if (freshest := rules.freshest(disks)) != self._name:
-            raise Unavailable(f"{freshest}, whose log is the freshest, to form the cluster")
-        if len(disks) < len(roster.coordinators) and time.monotonic() - self._company_at < SETTLE_S:
-            raise Unavailable("any others that are starting")
-        history = self._history or History(None, [], Head(0, 0, 0, GENESIS, ""))
-        await self._blobs.secure(await in_thread(history.blobs), history.head.sequence + 1)
+        self._await_turn(present, disks, heard)
+        history = await first(self._secure(), self._unless_invited())
 
         if self.standing.generation:
-            raise Unavailable("the generation that it has been invited to")
+            raise Unavailable(INVITED)
         # After the seal, no earlier leader can acknowledge an entry past the mark that is read.
         number = rules.next_generation(disks.values(), heard.values())
         sealed = await self._peers.testimonies(seal=number)
         heard = {name: said for name, said in sealed.items() if name in heard}
-        if obstacle := rules.obstacle(roster, disks, heard):
-            raise Unavailable(obstacle)
+        if self._name not in rules.founders(roster, disks, heard):
+            raise Unavailable(rules.obstacle(roster, disks, heard) or "a fresher log than its own")
+        if history.head.roster not in ("", roster.digest):
+            await self._peers.bystanders(seal=number)  # or a former witness would vouch for ever
         generation = Generation(number, secrets.token_hex(8))
 
         async def invite(name: str) -> None:
@@ -180,10 +183,48 @@ class Gate:
             await self._peers.call(url, invitation, type(None), ANSWER_TIMEOUT_S)
 
         await self._accept(Invitation(generation, self.standing.visit))
+        self.failures += 1  # until it serves
         await poll(present.keys() - {self._name}, invite)
-        head = replace(history.head, generation=number, roster=roster.digest)
+        old = history.head
+        epoch = rules.last_epoch(disks.values(), heard.values())
+        origin = old.origin or old.generation
+        head = Head(number, epoch, old.sequence, old.digest, roster.digest, origin)
         log.info("forming the cluster", extra={"generation": number, "sequence": head.sequence})
         return Ticket(generation, history=History(history.base, history.links, head))
+
+    def _await_turn(
+        self, present: dict[str, Standing], disks: dict[str, Disk], heard: dict[str, Testimony]
+    ) -> None:
+        """One that is sick, and cannot form the cluster, must not stop those that can."""
+        roster, now = self._peers.roster, time.monotonic()
+        if obstacle := rules.obstacle(roster, disks, heard):
+            self._turns_at = None
+            raise Unavailable(obstacle)
+        self._turns_at = self._turns_at or now
+        failures = {name: one.failures for name, one in present.items()}
+        failures[self._name] = self.failures
+        queue = sorted(rules.founders(roster, disks, heard), key=failures.__getitem__)
+        if self._name not in queue:
+            raise Unavailable(f"{queue[0]}, whose log is fresher, to form the cluster")
+        if now - self._turns_at < TURN_S * queue.index(self._name):
+            raise Unavailable(f"{queue[0]} to form the cluster")
+        if len(disks) < len(roster.coordinators) and now - self._company_at < SETTLE_S:
+            raise Unavailable("any others that are starting")
+
+    async def _secure(self) -> History:
+        """This disk's log, from the newest checkpoint whose blobs are still to be had."""
+        failures = []
+        for history in self._histories or [History(None, [], Head(0, 0, 0, GENESIS, ""))]:
+            try:
+                await self._blobs.secure(await in_thread(history.blobs), history.head.sequence + 1)
+                return history
+            except Unavailable as error:
+                failures.append(error)
+        raise failures[0]
+
+    async def _unless_invited(self) -> History:
+        await self._invited.wait()
+        raise Unavailable(INVITED)
 
     async def _accept(self, invitation: Invitation) -> None:
         if (self.standing.phase, self.standing.visit) != (Phase.GATE, invitation.visit):
@@ -199,7 +240,9 @@ class Gate:
         names = self._peers.roster.coordinators
         addresses = {name: self._peers.url(name) for name in names}
         leading, etcd = self._leading(), self._etcd()
-        return replace(self.standing, addresses=addresses, leading=leading, etcd=etcd)
+        return replace(
+            self.standing, addresses=addresses, leading=leading, etcd=etcd, failures=self.failures
+        )
 
     async def _standing_of(self, name: str) -> Standing:
         standing = await self._peers.standing(name)
@@ -217,12 +260,10 @@ class Gate:
     def _read_disk(self) -> Disk:
         self._folder.clear_drafts()
         room.require(self._folder.path, READING_ROOM_BYTES)
-        self._history = history = self._folder.salvage().history
-        self._folder.settle(history)
+        found = self._folder.salvage()
+        if found.unreadable or found.greatest != (found.history and found.history.head):
+            self._folder.set_aside()
+        self._histories = found.histories
+        self._folder.settle(found.frames() if found.history else None)
         room.require(self._folder.path, member.ROOM_BYTES)
-        return Disk(
-            history.head if history else None,
-            history.base_sequence if history else 0,
-            self._folder.generation(),
-            self._folder.is_founder,
-        )
+        return self._folder.describe(found)

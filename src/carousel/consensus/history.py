@@ -1,18 +1,25 @@
 """A whole log, and how to piece one together from files that hold its frames."""
 
+import logging
 import mmap
+import os
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import ExitStack, suppress
 from dataclasses import dataclass
 from pathlib import Path
-from typing import TypeVar
+from typing import BinaryIO, TypeVar
 
-from carousel.consensus import frames
+from msgspec.structs import replace
+
+from carousel.consensus import frames, room
 from carousel.consensus.frames import GENESIS, Base, Head, Kind, Sighting
 from carousel.errors import Corrupt
 
+log = logging.getLogger(__name__)
 T = TypeVar("T")
+
+CHUNK_BYTES, SECTOR_BYTES = 2**20, 4_096
 
 
 @dataclass(frozen=True, slots=True)
@@ -35,38 +42,108 @@ class History:
         names = set(self.base.checkpoint.blobs if self.base else ())
         return sorted(names.union(*(frames.decode_link(link).blobs for link in self.links)))
 
+    def digest_at(self, sequence: int) -> bytes | None:
+        """None before the base, and past the end."""
+        if not self.base_sequence <= sequence <= self.head.sequence:
+            return None
+        if sequence > self.base_sequence:
+            return frames.digest_of(self.links[sequence - self.base_sequence - 1])
+        return self.base.digest if self.base else GENESIS
+
+    def through(self, sequence: int) -> "History":
+        digest = self.digest_at(sequence)
+        assert digest is not None
+        head = replace(self.head, sequence=sequence, digest=digest)
+        return History(self.base, self.links[: sequence - self.base_sequence], head)
+
 
 @dataclass(frozen=True, slots=True)
 class Salvage:
-    history: History | None  # the greatest that is whole
+    # The greatest log that is whole: from its newest checkpoint, and then from earlier ones, back
+    # to one whose blobs are at hand. One that etcd refused is true, but nobody keeps its blobs.
+    histories: list[History]
     greatest: Head | None  # whole or not
+    epoch: int  # the greatest of any head
+    unreadable: tuple[Path, ...] = ()  # in part
+
+    @property
+    def history(self) -> History | None:
+        return self.histories[0] if self.histories else None
+
+    def frames(self) -> Iterator[bytes]:
+        """From which the same is found again."""
+        if not self.histories:
+            return
+        *later, longest = self.histories
+        yield from (frames.encode_base(one.base) for one in later if one.base)
+        yield from longest.frames()
+        if self.epoch > longest.head.epoch:
+            yield frames.encode_head(Head(0, self.epoch, 0, b"", ""))  # of no log
 
 
-def salvage(paths: Iterable[Path]) -> Salvage:
+def salvage(paths: Iterable[Path], at_hand: Callable[[Base], bool]) -> Salvage:
     """Find the greatest head in these files from which links lead back to a base. It blocks.
 
     etcd keeps each value in one piece, both in its write-ahead log and in its database. So this
     finds all that a member ever acknowledged, whether or not it learned of the commit.
     """
     with ExitStack() as stack:
-        views = []
+        views: list[bytes | mmap.mmap] = []
+        unreadable = []
         for path in paths:
-            if path.stat().st_size:
+            if size_bytes := path.stat().st_size:
                 with path.open("rb") as file:
-                    view = mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ)
-                views.append(stack.enter_context(view))
-        return piece_together(views)
+                    # To touch a bad sector through a map is to die of SIGBUS.
+                    if all(
+                        _read(file, at, CHUNK_BYTES) for at in range(0, size_bytes, CHUNK_BYTES)
+                    ):
+                        view = mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ)
+                        views.append(stack.enter_context(view))
+                        continue
+                    log.error("a file of the log cannot be read in full", extra={"path": path})
+                    unreadable.append(path)
+                    views.append(b"".join(_sectors(file, size_bytes)))
+        found = piece_together(views, at_hand)
+        return Salvage(found.histories, found.greatest, found.epoch, tuple(unreadable))
 
 
-def piece_together(contents: Iterable[bytes | mmap.mmap]) -> Salvage:
+def _sectors(file: BinaryIO, size_bytes: int) -> Iterator[bytes]:
+    for at in range(0, size_bytes, SECTOR_BYTES):
+        yield _read(file, at, SECTOR_BYTES) or bytes(SECTOR_BYTES)
+
+
+def _read(file: BinaryIO, at: int, size_bytes: int) -> bytes | None:
+    """None unless all can be read that the file has there."""
+    data = b""
+    try:
+        while piece := os.pread(file.fileno(), size_bytes - len(data), at + len(data)):
+            data += piece
+    except OSError as error:
+        if error.errno not in room.DAMAGE:
+            raise
+        return None
+    return data
+
+
+def piece_together(
+    contents: Iterable[bytes | mmap.mmap], at_hand: Callable[[Base], bool] = lambda _: True
+) -> Salvage:
     pile = _Pile()
     for content in contents:
         pile.add(content)
-    heads = sorted(pile.each(Kind.HEAD, frames.decode_head), reverse=True)
+    heads = sorted(pile.each(Kind.HEAD, frames.decode_head), key=lambda h: h.rank, reverse=True)
     bases = {base.digest: base for base in pile.each(Kind.BASE, frames.decode_base)}
     broken: set[bytes] = set()
-    whole = (found for head in heads if (found := pile.trace(head, bases, broken)))
-    return Salvage(next(whole, None), heads[0] if heads else None)
+    history = next((found for head in heads if (found := pile.trace(head, bases, broken))), None)
+    histories = []
+    while history:
+        histories.append(history)
+        if history.base is None or at_hand(history.base):
+            break
+        del bases[history.base.digest]
+        history = pile.trace(history.head, bases, broken)
+    epoch = max((head.epoch for head in heads), default=0)
+    return Salvage(histories, heads[0] if heads else None, epoch)
 
 
 class _Pile:

@@ -52,7 +52,9 @@ class Blobs(Protocol):
 
 
 class Term(Protocol):
-    """One spell as the leader."""
+    """One spell as the leader. Append before doing anything that cannot be undone: until then, a
+    restart of all the coordinators may yet take up an earlier leader's last, unacknowledged entry.
+    """
 
     epoch: int  # above every earlier leader's, across restores too; below 2**23
 

@@ -5,7 +5,7 @@ import logging
 import os
 import threading
 from collections.abc import AsyncIterator, Iterator
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager
 from pathlib import Path
 
 from aiohttp import web
@@ -13,16 +13,18 @@ from msgspec.structs import replace
 
 from carousel import files
 from carousel.config import Site
-from carousel.consensus import backup, frames, lone_marks, room
+from carousel.consensus import backup, frames, lone_marks, room, rules
 from carousel.consensus.blobs import BlobStore
 from carousel.consensus.calls import Scribe
 from carousel.consensus.folder import Folder
 from carousel.consensus.frames import GENESIS, Base, Head
-from carousel.consensus.history import History
+from carousel.consensus.history import History, Salvage
 from carousel.consensus.interface import Checkpoint, Entry, Restored, Term
+from carousel.consensus.marks import RETRY_S, Sealed
 from carousel.consensus.peers import Peers
 from carousel.consensus.term import BaseTerm
-from carousel.errors import CarouselError, Corrupt, NotFound, Unavailable
+from carousel.consensus.witness import Testimony
+from carousel.errors import Corrupt, NotFound, Unavailable
 from carousel.waits import first, in_thread
 
 log = logging.getLogger(__name__)
@@ -36,7 +38,7 @@ class LocalLog:
         self.blobs = BlobStore(folder.blobs)
         self._cluster, self._name, self._folder = site.cluster.id, name, folder
         self._peers = Peers(site)
-        self._terms: asyncio.Queue[tuple[_LocalTerm, Head]] = asyncio.Queue()  # and their starts
+        self._terms: asyncio.Queue[tuple[_LocalTerm, dict[str, History | None]]] = asyncio.Queue()
         self._segments = _Segments(folder)
         self._running = asyncio.Event()
         self._term: _LocalTerm | None = None
@@ -50,33 +52,53 @@ class LocalLog:
             self.blobs.clear_scratch()
             try:
                 async with self._peers:
-                    await self._watch_disk()
+                    self._running.set()
+                    await self._mark_terms()
             finally:
                 self._running.clear()
                 if self._term:
                     await self._term.resign()
                 await in_thread(self._segments.close)
 
-    async def _watch_disk(self) -> None:
-        """Let terms begin, and keep their marks, unless the disk proves to be an old copy."""
+    async def _mark_terms(self) -> None:
         try:
-            with suppress(CarouselError):  # `follow` meets the same damage, and reports it
-                head = (await in_thread(self._segments.read)).head
-                for name, said in (await self._peers.testimonies()).items():
-                    lone_marks.check(head, name, said)
-            self._running.set()
             while True:
-                term, began = await self._terms.get()
-                names = self._peers.roster.witnesses
-                marking = [lone_marks.keep(self._peers, name, term, began) for name in names]
-                await first(term.lost(), *marking)
+                term, unchecked = await self._terms.get()
+                marking = [term.marks.keep(n, unchecked.pop(n)) for n in list(unchecked)]
+                try:
+                    await first(term.lost(), *marking)
+                except Sealed as error:  # the next term begins with a look at why
+                    term.end(str(error))
         except lone_marks.OldDisk as error:
-            log.error("waiting for %s", error)
-            self._obstacle = str(error)
-            self._running.clear()
-            if self._term:
-                self._term.end("its disk is an old copy")
+            self._condemn(error)
             await asyncio.Future()
+
+    def _condemn(self, error: lone_marks.OldDisk) -> None:
+        log.error("waiting for %s", error)
+        self._obstacle = str(error)
+        self._running.clear()
+        if self._term:
+            self._term.end("its disk is an old copy")
+
+    async def _hear_witnesses(self, history: History) -> dict[str, Testimony]:
+        """No term begins before half of them have found no fault with this log."""
+        roster, usual = self._peers.roster, self._obstacle
+        while True:
+            heard = await self._peers.testimonies()
+            try:
+                for name, said in heard.items():
+                    lone_marks.check(history, name, said)
+            except lone_marks.OldDisk as error:
+                self._condemn(error)
+                await asyncio.Future()
+            if len(heard) >= roster.marks_needed:
+                self._obstacle = usual
+                return heard
+            obstacle = rules.too_few_witnesses(roster, heard)
+            if obstacle != self._obstacle:
+                log.info("waiting for %s", obstacle)
+            self._obstacle = obstacle
+            await asyncio.sleep(RETRY_S)
 
     def waiting_for(self) -> str | None:
         return None if self._term and not self._term.over else self._obstacle
@@ -91,7 +113,9 @@ class LocalLog:
         await self._running.wait()
         if self._term:
             await self._term.resign()
-        history = await self._open()
+        found = await in_thread(self._segments.read)
+        heard = await self._hear_witnesses(found)
+        history = await self._open([*heard.values()])
         if history.base and history.base_sequence > after:
             await self.blobs.secure(history.base.checkpoint.blobs, history.base_sequence)
             yield history.base.checkpoint
@@ -99,18 +123,20 @@ class LocalLog:
             await self.blobs.secure(link.blobs, link.item.sequence)
             if link.item.sequence > after:
                 yield link.item
-        self._term = _LocalTerm(history, self.blobs, self._segments, self._folder.path)
-        self._terms.put_nowait((self._term, history.head))
+        await self._running.wait()  # a late witness may have condemned the disk meanwhile
+        marks = lone_marks.LoneMarks(self._peers, history.head)
+        self._term = _LocalTerm(history, self.blobs, self._segments, self._folder.path, marks)
+        witnesses = self._peers.roster.witnesses
+        self._terms.put_nowait((self._term, {n: None if n in heard else found for n in witnesses}))
         yield self._term
 
-    async def _open(self) -> History:
+    async def _open(self, heard: list[Testimony]) -> History:
         usual = self._obstacle
         try:
             while True:
                 try:
-                    room.require(self._folder.path, ROOM_BYTES)
                     with room.writing(self._folder.path):
-                        return await in_thread(self._segments.open)
+                        return await in_thread(lambda: self._segments.open(heard))
                 except room.DiskFull as error:
                     if self._obstacle == usual:
                         log.error("waiting for %s", error)
@@ -128,15 +154,21 @@ class LocalLog:
 
 class _LocalTerm(BaseTerm):
     def __init__(
-        self, history: History, blobs: BlobStore, segments: "_Segments", folder: Path
+        self,
+        history: History,
+        blobs: BlobStore,
+        segments: "_Segments",
+        folder: Path,
+        marks: lone_marks.LoneMarks,
     ) -> None:
         super().__init__(history.head, history.base_sequence, blobs)
-        self._segments, self._folder = segments, folder
+        self._segments, self._folder, self.marks = segments, folder, marks
         self._scribe = Scribe()
 
     async def _store_link(self, entry: Entry, link: bytes, head: Head) -> None:
         with self._writing():
             await self._scribe.do(lambda: self._segments.append(link, head))
+        await self.marks.move(head)
 
     async def _store_base(self, base: Base) -> None:
         with self._writing():
@@ -163,21 +195,31 @@ class _Segments:
         self._path = folder.seed
         self._closed: dict[Path, int] = {}  # with the last sequence number in each
 
-    def open(self) -> History:
+    def open(self, heard: list[Testimony]) -> History:
         """Begin a term, whose epoch is on the disk before anyone hears of it."""
         with self._trimming, self._writing:
-            history = self._read()
-            self._head = replace(history.head, epoch=history.head.epoch + 1)
-            history = History(history.base, history.links, self._head)
-            self._folder.settle(history)
+            found = self._read()
+            history = found.histories[-1]
+            # A seal with no mark is that of a restore which was never started, and so is dropped.
+            generation = history.head.generation
+            sealed = max((said.sealed for said in heard), default=0)
+            generation = sealed + 1 if sealed > generation else generation
+            epoch = max(found.epoch, rules.last_epoch((), heard)) + 1
+            head = replace(history.head, generation=generation, epoch=epoch)
+            seed = [*found.frames(), frames.encode_head(head)]
+            # The log is written anew before the old files go.
+            room.require(self._folder.path, ROOM_BYTES + sum(map(len, seed)))
+            self._folder.settle(seed)
+            self._head, history = head, History(history.base, history.links, head)
             self._folder.unmark_founder()
+            self._folder.record_unsealed(None)
             self._path, self._closed = self._folder.seed, {}
             self._roll(history.base_sequence)
             return history
 
     def read(self) -> History:
         with self._trimming:
-            return self._read()
+            return self._read().histories[-1]
 
     def append(self, link: bytes, head: Head) -> None:
         with self._writing:
@@ -198,11 +240,16 @@ class _Segments:
         with self._writing:
             self._close()
 
-    def _read(self) -> History:
+    def _read(self) -> Salvage:
         found, path = self._folder.salvage(), self._folder.path
+        if found.unreadable:
+            raise Corrupt(
+                f"the disk cannot read all of {found.unreadable[0]}: save the rest with "
+                "`carousel backup --from-disk`, and bring the catalog back with `carousel restore`"
+            )
         if found.greatest is None:
             if self._folder.is_founder:
-                return History(None, [], self._head)
+                return Salvage([History(None, [], self._head)], self._head, self._head.epoch)
             raise NotFound(
                 f"{path} holds no log, and `carousel init` did not make it: "
                 "bring the catalog back with `carousel restore`"
@@ -213,7 +260,7 @@ class _Segments:
                 f"the log in {path} is damaged before entry {found.greatest.sequence}: "
                 "bring the catalog back with `carousel restore`"
             )
-        return found.history
+        return found
 
     def _roll(self, base_sequence: int) -> None:
         path = self._folder.live / f"{base_sequence:020}"

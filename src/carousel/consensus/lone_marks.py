@@ -1,48 +1,66 @@
 """A single coordinator's marks on the witnesses, by which an old copy of its disk is told.
 
-Its one disk is the catalog, so appends do not wait for these marks.
+Its one disk is the catalog, so appends go on without the marks while too few witnesses answer.
 """
 
 import asyncio
 from contextlib import suppress
-from typing import NoReturn
 
 from carousel.consensus.frames import Head
+from carousel.consensus.history import History
+from carousel.consensus.marks import RETRY_S, Marks
 from carousel.consensus.peers import Peers
-from carousel.consensus.term import BaseTerm
 from carousel.consensus.witness import Ask, Testimony
 from carousel.errors import CarouselError
 
-MARK_PAUSE_S = 0.1
+PATIENCE_S = 1  # of an append, for witnesses that had kept up until then
 
 
 class OldDisk(Exception):
     """A witness has the mark of an entry that the disk lacks."""
 
 
-def check(head: Head, name: str, said: Testimony) -> None:
+def check(history: History, name: str, said: Testimony) -> None:
     """A restore starts a new generation, which the marks of earlier ones do not bind."""
-    mark = said.mark
-    if mark and mark.generation >= head.generation and mark.sequence > head.sequence:
-        raise OldDisk(
-            f"its current data folder: this one ends at entry {head.sequence:,}, and the witness "
-            f"{name} has seen entry {mark.sequence:,}. To go on without those entries, run "
-            "`carousel backup --from-disk` and `carousel restore`"
-        )
+    head, mark = history.head, said.mark
+    if mark is None or mark.generation < head.generation:
+        return
+    if mark.generation > head.generation:
+        seen = "a log that has been restored or formed anew since"
+    elif mark.sequence > head.sequence:
+        seen = f"entry {mark.sequence:,}"
+    elif history.digest_at(mark.sequence) not in (None, mark.digest):
+        seen = f"another entry {mark.sequence:,}"
+    else:
+        return
+    raise OldDisk(
+        f"its current data folder: this one ends at entry {head.sequence:,}, and the witness "
+        f"{name} has seen {seen}. To go on without those entries, run "
+        "`carousel backup --from-disk` and `carousel restore`"
+    )
 
 
-async def keep(peers: Peers, name: str, term: BaseTerm, began: Head) -> NoReturn:
-    """Raises OldDisk if the witness, which may start late, knows more than the term began with."""
-    said = await _ask(peers, name, Ask())
-    check(began, name, said)
-    while True:
-        if said.mark is None or said.mark < term.head:
-            said = await _ask(peers, name, Ask(mark=term.head, incarnation=said.incarnation))
-        await asyncio.sleep(MARK_PAUSE_S)
+class LoneMarks:
+    def __init__(self, peers: Peers, head: Head) -> None:
+        self._peers = peers
+        self._marks = Marks(peers, head, lambda: asyncio.sleep(0))  # it has no rival to ask about
+        self._keeping_up = True
 
+    async def move(self, head: Head) -> None:
+        patient = self._keeping_up or self._marks.enough.is_set()
+        self._marks.move(head)
+        if patient:
+            with suppress(TimeoutError):
+                async with asyncio.timeout(PATIENCE_S):
+                    await self._marks.enough.wait()
+        self._keeping_up = self._marks.enough.is_set()
 
-async def _ask(peers: Peers, name: str, ask: Ask) -> Testimony:
-    while True:
-        with suppress(CarouselError):
-            return await peers.ask(name, ask)
-        await asyncio.sleep(MARK_PAUSE_S)
+    async def keep(self, name: str, unchecked: History | None) -> None:
+        """Raises OldDisk if a witness that starts late knows more than the log that was found."""
+        while unchecked:
+            try:
+                check(unchecked, name, await self._peers.ask(name, Ask()))
+                unchecked = None
+            except CarouselError:
+                await asyncio.sleep(RETRY_S)
+        await self._marks.keep(name)

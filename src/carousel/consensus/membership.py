@@ -198,18 +198,22 @@ class Membership:
 
     async def _take_seat(self, remote: Store) -> int:
         """One joins at a time, so that etcd's quorum is always a majority of all coordinators."""
-        seen_at = time.monotonic()
+        rival, first_try, seen_at, working_at = "", 0, 0.0, 0.0
         while True:
             holder, revision = await remote.take_seat(self._name)
             if holder == self._name:
                 return revision
             self.gate.wait_for(f"{holder} to finish joining")
-            # One that answers may have given up, as with a full disk.
-            if (other := (await self.gate.survey()).get(holder)) and other.generation:
-                seen_at = time.monotonic()
-            elif time.monotonic() - seen_at > ABANDONED_S:
+            if holder != rival:
+                rival, first_try = holder, revision
+                seen_at = working_at = time.monotonic()
+            # One that answers may have given up, as with a full disk, or fail time after time.
+            other = (await self.gate.survey()).get(holder)
+            if other and other.phase == Phase.LEARNER and revision == first_try:
+                working_at = min(time.monotonic(), seen_at + CATCH_UP_S)
+            if time.monotonic() - working_at > ABANDONED_S:
                 await remote.close()
-                raise Unavailable(f"a new generation, since {holder} went away while joining")
+                raise Unavailable(f"a new generation, since {holder} has not managed to join")
             await asyncio.sleep(HEALTH_POLL_S)
 
     async def _replace_member(self, remote: Gateway) -> tuple[str, Members]:
@@ -275,9 +279,11 @@ class Membership:
             log.info("voting", extra={"generation": local.generation.number})
             self._blobs.hold_all(view.head.sequence + 1)
             self._folder.unmark_founder()
+            self._folder.drop_damaged()
+            self.gate.failures = 0
             if (seed := self.gate.standing.disk.head) and seed > view.head:
                 # A restore that the running cluster has overtaken must not come to life later.
-                self._folder.seed.unlink()
+                self._folder.seed.unlink(missing_ok=True)
         self.store, self.leader = local, view.claim.name or None
         self.gate.standing.phase, self._stuck_s = Phase.SERVING, STUCK_S
 

@@ -16,7 +16,8 @@ SIZES = (1, 3, 5, 7)
 def open_log(site: Site, name: str, data: Path) -> Log:
     site.coordinator(name)
     folder = Folder(site, name, data)
-    if site.cluster.consensus == "local":
+    # Also where the file says "etcd": early releases of it answer before the fsync when alone.
+    if len(site.cluster.coordinator) == 1:
         return LocalLog(site, name, folder)
     if len(site.cluster.coordinator) not in SIZES:
         raise BadInput(f"with etcd, the number of coordinators must be one of {SIZES}")

@@ -55,6 +55,7 @@ class Standing(msgspec.Struct):
     addresses: dict[str, str] = {}  # of the coordinators, as it knows them
     format: int = FORMAT
     etcd: int = 0  # its minor version, if it says
+    failures: int = 0  # the generations that it has formed since it last served
 
 
 class Refused(Unavailable):
@@ -137,6 +138,12 @@ class Peers:
 
     async def testimonies(self, seal: int = 0) -> dict[str, Testimony]:
         answers, _ = await poll(self.roster.witnesses, lambda name: self.ask(name, Ask(seal)))
+        return answers
+
+    async def bystanders(self, seal: int = 0) -> dict[str, Testimony]:
+        """The storage nodes that are no witnesses, but may have been, or be so in another file."""
+        names = {node.name for node in self.site.cluster.storage} - {*self.roster.witnesses}
+        answers, _ = await poll(names, lambda name: self.ask(name, Ask(seal)))
         return answers
 
     async def call(self, url: str, body: object, answer: type[T], timeout_s: float | None) -> T:

@@ -1,12 +1,15 @@
 """Making a backup the seed of one coordinator, from which the cluster then forms anew."""
 
+import asyncio
 import shutil
 import time
 from contextlib import suppress
+from dataclasses import dataclass
 from pathlib import Path
 from typing import IO
 
 import msgspec
+from msgspec.structs import replace
 
 from carousel import files
 from carousel.config import Site
@@ -16,6 +19,7 @@ from carousel.consensus.frames import Head
 from carousel.consensus.history import History
 from carousel.consensus.interface import Restored
 from carousel.consensus.peers import Peers, poll
+from carousel.consensus.rules import Unsealed
 from carousel.errors import Conflict, Corrupt
 from carousel.waits import in_thread
 
@@ -28,8 +32,19 @@ class Report(msgspec.Struct):
     taken_at: float
     sequence: int  # the backup's last entry
     lost_entries: int  # that are known to have followed it
-    exact: bool  # whether the witnesses vouch that no more did
+    exact: (
+        bool  # whether the witnesses vouch that no more did, and the backup is a part of their log
+    )
     epoch: int  # of the first leader to come
+
+
+@dataclass(frozen=True, slots=True)
+class _Evidence:
+    heads: list[Head]  # that are to be found anywhere
+    mark: Head | None  # the last, if the witnesses vouch that it is
+    floor: int  # above every generation that is known to have begun
+    epoch: int  # the greatest that is known
+    knew: int  # the generation that an earlier restore, never started, was meant to replace
 
 
 async def restore(
@@ -40,44 +55,76 @@ async def restore(
     with files.locked(folder.path):
         manifest, history = await in_thread(lambda: backup.read(site, path))
         async with Peers(site) as peers:
-            heads, floor, exact = await _evidence(peers, folder)
-            latest = max([history.head, *heads])
+            known = await _evidence(peers, folder)
+            heads = [history.head, *known.heads]
             age_minutes = max(0, int(time.time() - manifest.taken_at) // 60)
-            skip = 0 if exact else BLIND_SKIP + age_minutes
-            epoch = max(head.epoch for head in [history.head, *heads]) + skip
-            lost_entries = max(0, latest.sequence - manifest.sequence)
+            skip = 0 if known.mark else BLIND_SKIP + age_minutes
+            epoch = max(known.epoch, history.head.epoch) + skip
+            lost_entries = max(0, (known.mark or max(heads)).sequence - manifest.sequence)
+            exact = known.mark is not None and _descends(known.mark, history.head)
             report = Report(manifest.taken_at, manifest.sequence, lost_entries, exact, epoch + 1)
             if dry_run:
                 return report
-            generation = max(floor, latest.generation) + 1 + skip
-            link = frames.encode_link(
-                history.head.digest, Restored(manifest.sequence + 1, epoch + 1)
-            )
+            generation = max(known.floor, history.head.generation) + 1 + skip
+            sequence, roster = manifest.sequence + 1, peers.roster
+            link = frames.encode_link(history.head.digest, Restored(sequence, epoch + 1))
             digest = frames.digest_of(link)
-            head = Head(generation, epoch, manifest.sequence + 1, digest, peers.roster.digest)
+            head = Head(generation, epoch, sequence, digest, roster.digest, origin=generation)
             seed = History(history.base, [*history.links, link], head)
-            await in_thread(lambda: _plant(site, folder, path, seed))
-            if site.cluster.consensus == "etcd":
-                await peers.testimonies(seal=generation)
+            note = Unsealed(generation, max(known.knew, max(heads).generation), time.time())
+            await in_thread(lambda: _plant(site, folder, path, seed, note))
+            sealed = await peers.testimonies(seal=generation)
+            if len(roster.witnesses) - len(sealed) < roster.marks_needed:
+                folder.record_unsealed(None)  # whoever forms a generation will hear of this one
     return report
 
 
-async def _evidence(peers: Peers, folder: Folder) -> tuple[list[Head], int, bool]:
-    """The heads to be found anywhere, the last generation begun, and whether none is missing."""
+def _descends(mark: Head, saved: Head) -> bool:
+    """Whether the backup is a part of the marked log. A restore in between may have forked it."""
+    if mark.sequence == saved.sequence:
+        return mark.digest == saved.digest
+    if mark.generation == saved.generation:
+        return True
+    return 0 < mark.origin <= saved.generation < mark.generation and saved.sequence < mark.sequence
+
+
+async def _evidence(peers: Peers, folder: Folder) -> _Evidence:
     standings, _ = await poll(peers.roster.coordinators, peers.standing)
     if running := sorted(name for name, one in standings.items() if one.generation):
         raise Conflict(f"{', '.join(running)} must be stopped before a restore")
     disks = [one.disk for one in standings.values()]
     with suppress(Corrupt):
-        disks.append(rules.Disk((await in_thread(folder.salvage)).greatest, 0, folder.generation()))
-    heard = await peers.testimonies()
-    heads = [*(disk.head for disk in disks), *(said.mark for said in heard.values())]
-    floor = rules.next_generation(disks, heard.values())
-    exact = peers.site.cluster.consensus == "etcd" and rules.vouch(peers.roster, heard)
-    return [head for head in heads if head], floor, exact
+        found = await in_thread(folder.salvage)
+        disks.append(replace(folder.describe(found), head=found.greatest))
+    several = len(peers.roster.coordinators) > 1
+    heard, others = await asyncio.gather(peers.testimonies(), peers.bystanders())
+    testimonies = [*heard.values(), *others.values()]
+    marks = [said.mark for said in testimonies if said.mark]
+    logs = [disk.head for disk in disks if disk.head]
+    if several:  # the seed of a restore that was never started is no log that could be lost
+        logs = [head for head in logs if head.generation != head.origin]
+    floor = rules.next_generation(disks, testimonies)
+    mark = max(marks, default=None)
+    # A seal past the mark may be that of a generation with other witnesses, unless it is the work
+    # of an earlier restore here.
+    planted = max((disk.head.origin for disk in disks if disk.head), default=0)
+    vouched = (
+        several
+        and mark is not None
+        and mark.roster == peers.roster.digest
+        and rules.vouch(peers.roster, heard)
+        and all(said.sealed <= max(mark.generation, planted) for said in testimonies)
+    )
+    return _Evidence(
+        [*logs, *marks],
+        mark if vouched else None,
+        floor,
+        rules.last_epoch(disks, testimonies),
+        max((disk.unsealed.knew for disk in disks if disk.unsealed), default=0),
+    )
 
 
-def _plant(site: Site, folder: Folder, path: Path, seed: History) -> None:
+def _plant(site: Site, folder: Folder, path: Path, seed: History, note: Unsealed) -> None:
     """The seed goes last, so a restore that is cut short leaves the old log in force."""
 
     def keep(name: str, blob: IO[bytes]) -> None:
@@ -86,5 +133,7 @@ def _plant(site: Site, folder: Folder, path: Path, seed: History) -> None:
 
     files.make_folder(folder.blobs)
     backup.read(site, path, keep)
-    folder.settle(seed)
+    folder.record_unsealed(note)
+    folder.settle(seed.frames())
+    folder.drop_damaged()
     folder.record_generation(seed.head.generation)

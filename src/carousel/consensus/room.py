@@ -12,6 +12,7 @@ from carousel.errors import Unavailable
 
 POLL_S = 1
 FULL_BYTES = 2**20
+DAMAGE = (errno.EIO, errno.EBADMSG, errno.EUCLEAN)  # a bad sector, or a file system's checksum
 FULL_POLLS = 5  # in a row, since an upload that does not fit fills the disk for a moment
 
 

@@ -16,6 +16,14 @@ from carousel.consensus.frames import Head
 from carousel.consensus.witness import Testimony
 
 
+class Unsealed(msgspec.Struct, frozen=True):
+    """A restore that others may overtake in a generation with a lower number than its own."""
+
+    generation: int  # of its seed
+    knew: int  # the greatest generation whose log it was meant to replace
+    made_at: float
+
+
 class Disk(msgspec.Struct, frozen=True):
     """What a coordinator found on its disk when it came to the gate."""
 
@@ -23,6 +31,9 @@ class Disk(msgspec.Struct, frozen=True):
     base_sequence: int = 0
     generation: int = 0  # the greatest that it ever started a member of
     founder: bool = False
+    epoch: int = 0  # the greatest that it has heard of, which need not be the head's
+    formed_at: float = 0  # when it started that member, by its own clock
+    unsealed: Unsealed | None = None
 
 
 @dataclass(frozen=True)
@@ -46,19 +57,86 @@ class Roster:
 
 
 def freshest(disks: Mapping[str, Disk]) -> str:
-    """Who forms the cluster. Only the newest checkpoint is sure to have its blobs still."""
+    return _by_freshness(disks)[0]
 
-    def rank(name: str) -> tuple[object, ...]:
-        disk = disks[name]
-        return (disk.head, disk.base_sequence) if disk.head else (disk.founder,)
 
-    holders = [name for name, disk in disks.items() if disk.head]
-    return max(sorted(holders or disks), key=rank)
+def founders(
+    roster: Roster, disks: Mapping[str, Disk], testimonies: Mapping[str, Testimony]
+) -> list[str]:
+    """Who may form the cluster, the freshest first. One with a fresher log is as good as absent,
+    unless that log has been restored since.
+    """
+
+    def may(mine: Disk) -> bool:
+        rest = {name: disk for name, disk in disks.items() if _level(disk) <= _level(mine)}
+        origins = {
+            disk.head.origin for name, disk in disks.items() if disk.head and name not in rest
+        }
+        restored = origins - {mine.head.origin if mine.head else None}
+        return not restored and not obstacle(roster, rest, testimonies)
+
+    return [name for name in _by_freshness(disks) if may(disks[name])]
+
+
+def _level(disk: Disk) -> tuple[int, ...]:
+    return (1, *disk.head.rank) if disk.head else (0, disk.founder)
+
+
+def _by_freshness(disks: Mapping[str, Disk]) -> list[str]:
+    def rank(name: str) -> tuple[tuple[int, ...], int]:
+        return _level(disks[name]), disks[name].base_sequence
+
+    return sorted(sorted(disks), key=rank, reverse=True)
+
+
+def without_overtaken(disks: Mapping[str, Disk]) -> dict[str, Disk]:
+    """A restore is dropped once others have formed a cluster without it. Clocks are believed only
+    to that end, since it loses nothing: `_doubted_restore` waits in the other cases.
+    """
+
+    def overtaken(note: Unsealed | None) -> bool:
+        return note is not None and any(
+            _unknown_to(note, disk.head) and disk.formed_at > note.made_at
+            for disk in disks.values()
+        )
+
+    return {
+        name: Disk(generation=max(disk.generation, disk.head.generation), epoch=disk.epoch)
+        if disk.head and overtaken(disk.unsealed)
+        else disk
+        for name, disk in disks.items()
+    }
+
+
+def _unknown_to(note: Unsealed, head: Head | None) -> bool:
+    """Another restore's seed does not count: it has acknowledged nothing."""
+    if head is None or head.generation == head.origin:
+        return False
+    return note.knew < head.generation < note.generation
+
+
+def _doubted_restore(disks: Mapping[str, Disk], mark: Head | None, absent: str) -> str | None:
+    name = freshest(disks)
+    if (note := disks[name].unsealed) is None:
+        return None
+    heads = [*(disk.head for disk in disks.values()), mark if absent else None]
+    if not any(_unknown_to(note, head) for head in heads):
+        return None
+    return (
+        f"{absent + ', or ' if absent else ''}a decision: {name} was restored while no witnesses "
+        f"answered, and there is a later log than it knew of. To replace that log, stop {name} and "
+        f"restore again while the storage nodes run. To keep it, start {name} on an empty disk"
+    )
 
 
 def next_generation(disks: Iterable[Disk], testimonies: Iterable[Testimony]) -> int:
     seen = [max(disk.generation, disk.head.generation if disk.head else 0) for disk in disks]
     return 1 + max(*seen, 0, *(testimony.sealed for testimony in testimonies))
+
+
+def last_epoch(disks: Iterable[Disk], testimonies: Iterable[Testimony]) -> int:
+    marked = [said.mark.epoch for said in testimonies if said.mark]
+    return max([0, *marked, *(disk.epoch for disk in disks)])
 
 
 def obstacle(
@@ -78,8 +156,10 @@ def obstacle(
             f"a coordinator whose log reaches entry {mark.sequence} of epoch {mark.epoch}, which "
             f"the witnesses have marked (the best here ends at {have}): {cure}"
         )
+    if doubt := _doubted_restore(disks, mark, absent):
+        return doubt
     if len(testimonies) < roster.marks_needed:
-        return f"{roster.marks_needed} of the witnesses ({silent} not answering)"
+        return too_few_witnesses(roster, testimonies)
     if best.head is None:
         return _first_start(roster, best, absent, silent, len(testimonies))
     if not absent:
@@ -93,6 +173,11 @@ def obstacle(
             "Start a coordinator whose disk is gone for good on an empty one, or replace it"
         )
     return None
+
+
+def too_few_witnesses(roster: Roster, testimonies: Mapping[str, Testimony]) -> str:
+    silent = _names(name for name in roster.witnesses if name not in testimonies)
+    return f"{roster.marks_needed} of the witnesses ({silent} not answering)"
 
 
 def vouch(roster: Roster, testimonies: Mapping[str, Testimony]) -> bool:

@@ -9,7 +9,7 @@ import aiohttp
 import msgspec
 from aiohttp import web
 
-from carousel.consensus.blobs import BlobStore
+from carousel.consensus.blobs import BlobStore, in_turns
 from carousel.consensus.calls import procedure
 from carousel.consensus.interface import ROUTES_PREFIX
 from carousel.consensus.peers import Peers, poll
@@ -135,7 +135,7 @@ class ReplicatedBlobs(BlobStore):
     async def _hold(self, hold: Hold) -> list[str]:
         for name in hold.names:
             self.hold(name, hold.sequence)
-        return [name for name in hold.names if not await self.has(name)]
+        return [name async for name in in_turns(hold.names) if not await self.has(name)]
 
     async def _put(self, request: web.Request) -> web.Response:
         try:

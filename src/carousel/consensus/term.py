@@ -12,7 +12,7 @@ from carousel.consensus.interface import MAX_ENTRY_BYTES, Checkpoint, Entry, Los
 from carousel.errors import TooLarge, Unavailable
 from carousel.waits import first
 
-MAX_NAMED_BLOBS = 20_000  # with MAX_ENTRY_BYTES, what fits in one request to etcd
+MAX_NAMED_BLOBS = 60_000  # with MAX_ENTRY_BYTES, what fits in one request to etcd
 
 
 class BaseTerm(ABC):

@@ -2,12 +2,12 @@
 
 import asyncio
 import time
-from contextlib import aclosing
+from contextlib import aclosing, suppress
 from typing import Any, cast
 
 import msgspec
 
-from carousel.consensus.interface import Blobs, Checkpoint, Entry, Log, Restored, Term
+from carousel.consensus.interface import Blobs, Checkpoint, Entry, Log, Lost, Restored, Term
 from carousel.coordinator import batches, tables
 from carousel.coordinator.batches import Batch, Segment
 from carousel.coordinator.ledger import Ledger, campaigns_in
@@ -55,7 +55,7 @@ class Replica:
         self.span_sequences: dict[int, list[int]] = {}
 
     async def follow(self, log: Log) -> Term:
-        """Apply the log until this coordinator is elected."""
+        """Apply the log until this coordinator is elected. After Lost, this replica is no use."""
         assembler, turn_began = batches.Assembler(), time.monotonic()
         async with aclosing(cast(Any, log.follow(self.sequence))) as items:
             async for item in items:
@@ -68,6 +68,7 @@ class Replica:
                     case Restored():
                         self.catalog.apply(r.RestoredFromBackup(0, first_id(item.epoch)))
                     case _:
+                        await self._begin(item)
                         return cast(Term, item)
                 self.sequence = item.sequence
                 if time.monotonic() - turn_began > MAX_TURN_S:
@@ -89,6 +90,15 @@ class Replica:
         for segment in batch.sealed:
             self.ledger.seal(segment)
             self.checkpointed = segment.through
+
+    async def _begin(self, term: Term) -> None:
+        """An empty batch, which settles for good what earlier leaders did and did not append."""
+        batch = Batch()
+        data = batches.encode(batch)
+        (entry,) = batches.to_entries(batch, data, self.sequence)
+        with suppress(Lost):  # the term is over, as its leader finds at once
+            await term.append(entry)
+            self.note_durable(entry.sequence, batch, data, set())
 
     async def _apply(self, sequence: int, data: bytes) -> None:
         batch = batches.decode(data)

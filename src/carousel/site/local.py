@@ -103,7 +103,10 @@ class LocalCluster:
                 time.sleep(2 * POLL_S)
 
     def has_majority(self) -> bool:
-        members = self.site.cluster.coordinator
+        """Of the coordinators, and the half of the witnesses that they need."""
+        members, witnesses = self.site.cluster.coordinator, self.site.cluster.witnesses
+        if 2 * sum(self.pid(name) is not None for name in witnesses) < len(witnesses):
+            return False
         return 2 * sum(self.pid(node.name) is not None for node in members) > len(members)
 
     def check(self) -> None:

@@ -1,0 +1,117 @@
+"""A single coordinator on an old copy of its folder, and the witnesses that tell it."""
+
+import shutil
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from carousel.consensus import lone_marks, room
+from carousel.consensus.witness import Ask, Witness
+from carousel.site import init
+from tests.consensus.rig import Rig, rig, started
+from tests.consensus.test_recovery import carousel
+
+OLD = "its current data folder"
+
+
+async def leave_old_copy(cluster: Rig) -> None:
+    await cluster.stop("c1")
+    cluster.copy_disk("c1")
+    cluster.start("c1")
+    await cluster.write(5)
+    await cluster.stop("c1")
+    cluster.roll_back("c1")
+
+
+async def test_it_begins_no_term_until_half_of_the_witnesses_have_answered(tmp_path: Path) -> None:
+    async with started(tmp_path, 1) as cluster:
+        await cluster.stop("s3")
+        await leave_old_copy(cluster)
+        await cluster.stop("s1", "s2")
+        cluster.start("c1", "s3")
+        await cluster.all_wait_for("2 of the witnesses (s1, s2 not answering)")
+        cluster.start("s1")
+        await cluster.all_wait_for(OLD)
+
+
+async def test_a_fork_that_has_grown_longer_is_still_an_old_copy(tmp_path: Path) -> None:
+    async with started(tmp_path, 1) as cluster:
+        await leave_old_copy(cluster)
+        folder, whole = cluster.site.folder, cluster.site.cluster
+        init.save(folder, replace(whole, witnesses=[]))
+        cluster.start("c1")
+        await cluster.write(20)
+        await cluster.stop("c1")
+        init.save(folder, whole)
+        cluster.start("c1")
+        await cluster.all_wait_for("has seen another entry 6")
+
+
+async def test_a_longer_log_from_before_a_restore_is_an_old_copy(tmp_path: Path) -> None:
+    path = tmp_path / "backup.tar"
+    async with started(tmp_path, 1) as cluster:
+        await carousel(cluster.site, "backup", path)
+        await cluster.write(20)
+        await cluster.stop("c1")
+        cluster.copy_disk("c1")
+        await carousel(cluster.site, "restore", path, "--yes")
+        cluster.start("c1")
+        await cluster.write(1)
+        await cluster.stop("c1")
+        cluster.roll_back("c1")
+        cluster.start("c1")
+        await cluster.all_wait_for("has been restored")
+
+
+async def test_a_restore_that_is_left_aside_is_dropped(tmp_path: Path) -> None:
+    path, aside = tmp_path / "backup.tar", tmp_path / "aside"
+    async with started(tmp_path, 1) as cluster:
+        await carousel(cluster.site, "backup", path)
+        await cluster.stop("c1")
+        await carousel(cluster.site, "restore", path, "--data", aside, "--yes")
+        cluster.start("c1")
+        await cluster.settled()
+        await cluster.stop("c1")
+        cluster.wipe("c1")
+        aside.rename(cluster.site.data("c1"))
+        cluster.start("c1")
+        await cluster.all_wait_for(OLD)
+
+
+async def test_an_entry_is_marked_before_it_is_acknowledged(tmp_path: Path, monkeypatch) -> None:
+    monkeypatch.setattr(lone_marks, "PATIENCE_S", 60, raising=False)
+    async with started(tmp_path, 1) as cluster:
+        for _ in range(5):
+            head = (await cluster.write(1)).term.head
+            folders = [cluster.site.data(name) / "witness" for name in cluster.witnesses]
+            witnesses = [Witness(folder, cluster.site.cluster.id) for folder in folders]
+            assert [(await one.answer(Ask())).mark for one in witnesses].count(head) >= 2
+
+
+async def test_it_goes_on_while_the_witnesses_are_down(tmp_path: Path) -> None:
+    async with started(tmp_path, 1) as cluster:
+        await cluster.stop(*cluster.witnesses)
+        await cluster.write(200)
+        await cluster.settled()
+
+
+async def test_it_runs_no_etcd_whatever_the_file_says(tmp_path: Path) -> None:
+    async with rig(tmp_path, 1) as cluster:
+        init.save(cluster.site.folder, replace(cluster.site.cluster, consensus="etcd"))
+        cluster.start("c1", *cluster.witnesses)
+        await cluster.settled()
+        assert not list(cluster.site.data("c1").rglob("*.wal"))
+
+
+async def test_it_names_the_room_that_its_log_needs(tmp_path, monkeypatch) -> None:
+    async with started(tmp_path, 1) as cluster:
+        leader = await cluster.leader()
+        for _ in range(8):
+            await leader.append(bytes(10**6))
+        await cluster.stop("c1")
+        usage = shutil.disk_usage(tmp_path)._replace(free=20 * 10**6)
+        with monkeypatch.context() as patch:
+            patch.setattr(room.shutil, "disk_usage", lambda _: usage)
+            cluster.start("c1")
+            await cluster.all_wait_for("it needs 24 MB free")
+        await cluster.settled()

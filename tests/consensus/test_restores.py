@@ -1,0 +1,171 @@
+"""A restore among other logs: which one wins, and what the report may claim."""
+
+import os
+import resource
+from pathlib import Path
+
+import pytest
+from msgspec.structs import replace
+
+from carousel.consensus import gate
+from carousel.errors import Unavailable
+from carousel.site import init
+from tests.consensus.rig import Rig, needs_etcd, started
+from tests.consensus.test_recovery import carousel
+
+
+async def restart(cluster: Rig) -> None:
+    await cluster.kill(*cluster.keepers)
+    cluster.start(*cluster.coordinators)
+    await cluster.settled()
+
+
+async def restore_unheard(cluster: Rig, path: Path) -> None:
+    await cluster.stop(*cluster.witnesses)
+    await carousel(cluster.site, "restore", path, "--name", "c1", "--yes")
+    cluster.start(*cluster.witnesses)
+
+
+@needs_etcd
+@pytest.mark.parametrize("overtaken", [True, False])
+async def test_a_restore_that_no_witness_heard_of_holds_unless_it_is_overtaken(
+    tmp_path: Path, overtaken: bool
+) -> None:
+    path = tmp_path / "backup.tar"
+    async with started(tmp_path) as cluster:
+        await carousel(cluster.site, "backup", path)
+        await cluster.write(3)
+        await cluster.settled()
+        await cluster.kill(*cluster.coordinators)
+        await restore_unheard(cluster, path)
+        if overtaken:
+            cluster.start("c2", "c3")
+            await cluster.write(5)
+            await cluster.kill("c2", "c3")
+        else:
+            del cluster.acknowledged[-4:]
+        cluster.start("c1")
+        await cluster.all_wait_for("a majority")
+        cluster.start("c2", "c3")
+        await cluster.settled()
+        await restart(cluster)
+        assert (b"restored" in (await cluster.leader()).catalog) != overtaken
+
+
+@needs_etcd
+async def test_a_restore_that_knew_nothing_of_a_later_log_waits_for_a_decision(tmp_path) -> None:
+    path = tmp_path / "backup.tar"
+    async with started(tmp_path) as cluster:
+        await carousel(cluster.site, "backup", path)
+        await restart(cluster)
+        await cluster.kill(*cluster.coordinators)
+        cluster.wipe("c1")
+        await restore_unheard(cluster, path)
+        cluster.start("c1")
+        await cluster.all_wait_for("a majority")
+        cluster.start("c2", "c3")
+        await cluster.all_wait_for("restore again while the storage nodes run")
+        await cluster.stop("c1", "c2", "c3")
+        report = await carousel(cluster.site, "restore", path, "--name", "c1", "--yes")
+        assert (report["lost_entries"], report["exact"]) == (1, True)
+        del cluster.acknowledged[-1:]
+        await restart(cluster)
+        assert b"restored" in (await cluster.leader()).catalog
+
+
+@needs_etcd
+async def test_a_restored_coordinator_that_is_slow_is_not_passed_over(tmp_path, monkeypatch):
+    path, tries, secure = tmp_path / "backup.tar", [], gate.Gate._secure
+
+    async def slow(self):
+        tries.append(self._name)
+        if self._name == "c1" and len(tries) < 20:
+            raise Unavailable("its bulk files to spread")
+        return await secure(self)
+
+    async with started(tmp_path) as cluster:
+        await carousel(cluster.site, "backup", path)
+        await cluster.kill(*cluster.coordinators)
+        await carousel(cluster.site, "restore", path, "--name", "c1", "--yes")
+        monkeypatch.setattr(gate.Gate, "_secure", slow)
+        monkeypatch.setattr(gate, "TURN_S", 0, raising=False)
+        cluster.start("c1")
+        await cluster.all_wait_for("a majority")
+        cluster.start("c2", "c3")
+        await cluster.settled()
+        assert b"restored" in (await cluster.leader()).catalog
+
+
+@needs_etcd
+async def test_the_count_is_exact_only_for_a_backup_of_the_same_log(tmp_path: Path) -> None:
+    early, late, since = (tmp_path / f"{name}.tar" for name in ("early", "late", "since"))
+
+    async def losses(path: Path) -> tuple[int, bool]:
+        report = await carousel(cluster.site, "restore", path, "--dry-run")
+        return report["lost_entries"], report["exact"]
+
+    async with started(tmp_path) as cluster:
+        await carousel(cluster.site, "backup", early)
+        await cluster.write(20)
+        await carousel(cluster.site, "backup", late)
+        await cluster.kill(*cluster.coordinators)
+        await carousel(cluster.site, "restore", early, "--yes")
+        assert await losses(late) == (0, True)  # that restore has not been started
+        del cluster.acknowledged[-20:]
+        await restart(cluster)
+        await carousel(cluster.site, "backup", since)
+        await restart(cluster)
+        await cluster.kill(*cluster.coordinators)
+        for name in cluster.coordinators:
+            cluster.wipe(name)
+        assert await losses(late) == (0, False)
+        assert await losses(since) == (1, True)
+
+
+@needs_etcd
+@pytest.mark.parametrize("named", [2, 4], ids=["the new ones were added later", "all are named"])
+async def test_former_witnesses_vouch_for_nothing(tmp_path: Path, named: int) -> None:
+    path = tmp_path / "backup.tar"
+    async with started(tmp_path, storage=4) as cluster:
+        folder, whole = cluster.site.folder, cluster.site.cluster
+        for witnesses in (["s1", "s2"], ["s3", "s4"]):
+            await cluster.kill(*cluster.coordinators)
+            cluster.site = init.save(folder, replace(whole, witnesses=witnesses))
+            await restart(cluster)
+            if not path.exists():
+                await carousel(cluster.site, "backup", path)
+        epoch = (await cluster.leader()).term.epoch
+        await cluster.kill(*cluster.coordinators)
+        cluster.wipe("c1")
+        saved = replace(whole, witnesses=["s1", "s2"], storage=whole.storage[:named])
+        report = await carousel(init.save(folder, saved), "restore", path, "--dry-run")
+        assert not report["exact"] and report["epoch"] > epoch
+
+
+async def test_a_disk_that_lacks_a_bulk_file_is_a_backup_up_to_there(tmp_path: Path) -> None:
+    path = tmp_path / "backup.tar"
+    async with started(tmp_path, 1) as cluster:
+        leader = await cluster.write(3)
+        saved, blob = list(leader.catalog), await leader.publish(b"a task list")
+        await leader.append(b"named", (blob,))
+        await leader.append(b"later")
+        await cluster.stop("c1")
+        leader.log.blobs.path(blob).unlink()
+        assert (await carousel(cluster.site, "backup", path, "--from-disk", "c1"))["sequence"] == 4
+        assert (await carousel(cluster.site, "restore", path, "--yes"))["lost_entries"] == 2
+        cluster.start("c1")
+        assert (await cluster.leader()).catalog == [*saved, b"restored"]
+
+
+async def test_a_backup_opens_one_bulk_file_at_a_time(tmp_path: Path) -> None:
+    async with started(tmp_path, 1) as cluster:
+        leader = await cluster.leader()
+        await leader.append(b"named", tuple([await leader.publish(b"%d" % n) for n in range(150)]))
+        await cluster.stop("c1")
+        soft, hard = resource.getrlimit(resource.RLIMIT_NOFILE)
+        resource.setrlimit(resource.RLIMIT_NOFILE, (len(os.listdir("/proc/self/fd")) + 100, hard))
+        try:
+            saved = await carousel(cluster.site, "backup", tmp_path / "b.tar", "--from-disk", "c1")
+        finally:
+            resource.setrlimit(resource.RLIMIT_NOFILE, (soft, hard))
+        assert saved["sequence"] == 2
