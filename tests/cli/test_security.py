@@ -22,7 +22,7 @@ from carousel.net import http, security
 from carousel.storage import node as storage
 from carousel.worker.warden import children_of
 from tests.cli.test_machines import archive, needs_etcd, run_campaign
-from tests.support.sites import make_site, running, until
+from tests.support.sites import make_site, running, until, without_witnesses
 
 ANYONE = {*ROLES, "stranger"}
 READERS, OPERATORS, NODES = {"operator", "viewer"}, {"operator"}, {"node"}
@@ -111,7 +111,7 @@ async def test_an_operator_past_the_limits_is_refused_too(site, monkeypatch):
             await http.check(response)
 
     async with (
-        running(node.run(site, "c1", folder)),
+        running(node.run(without_witnesses(site), "c1", folder)),
         AsyncClient(site) as client,
         http.session(site, "operator") as session,
     ):

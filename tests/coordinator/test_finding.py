@@ -16,17 +16,17 @@ from carousel.errors import Unavailable
 from carousel.net import http, ports, wire
 from carousel.protocol.status import CoordinatorStatus
 from tests.consensus.rig import needs_etcd, serve_witness
-from tests.support.sites import PATIENCE_S, make_site, running, until
+from tests.support.sites import PATIENCE_S, make_site, running, until, without_witnesses
 
 
 async def test_a_few_probes_are_held_until_this_coordinator_leads(tmp_path, monkeypatch):
-    site, elected, real = make_site(tmp_path / "cluster"), asyncio.Event(), LocalLog._open
-    standing = []
+    site = without_witnesses(make_site(tmp_path / "cluster"))
+    standing, elected, real = [], asyncio.Event(), LocalLog._open
 
-    async def open_late(log):
+    async def open_late(log, heard):
         standing.append(log)
         await elected.wait()
-        return await real(log)
+        return await real(log, heard)
 
     monkeypatch.setattr(LocalLog, "_open", open_late)
     monkeypatch.setattr(node, "MAX_WAITING_PROBES", 2)

@@ -18,7 +18,7 @@ from carousel.errors import Conflict
 from carousel.inputs import inventory, selection
 from carousel.protocol.commands import CampaignSpec, ChangeCampaign
 from carousel.protocol.forecast import Forecast
-from tests.support.sites import PATIENCE_S, make_site, running, until
+from tests.support.sites import PATIENCE_S, make_site, running, until, without_witnesses
 
 FILES = 3_000
 
@@ -26,7 +26,8 @@ FILES = 3_000
 class Rig:
     def __init__(self, folder):
         self.folder = folder
-        self.site = make_site(folder / "cluster", cap_bytes=300 * 10**9, pools=["grid"])
+        site = make_site(folder / "cluster", cap_bytes=300 * 10**9, pools=["grid"])
+        self.site = without_witnesses(site)
         self.tape = players.Tape(self.site, np.arange(FILES) % 100 * 10**9)
         self.team = players.Workers(self.site, 0, [30, 20], task_s=0.01, seed=1)
 

@@ -8,6 +8,8 @@ from contextlib import asynccontextmanager, contextmanager, suppress
 from pathlib import Path
 from typing import Any, TypeVar
 
+from msgspec.structs import replace
+
 from carousel.config import Site
 from carousel.net import http, wire
 from carousel.net.hub import LINK_ROLES, Hub
@@ -23,6 +25,11 @@ def make_site(folder: Path, **options: Any) -> Site:
     return init.create(
         folder, **{"cap_bytes": 10**9, "coordinators": 1, "free_ports": True} | options
     )
+
+
+def without_witnesses(site: Site) -> Site:
+    """For a coordinator whose storage nodes are played, or never started."""
+    return init.save(site.folder, replace(site.cluster, witnesses=[]))
 
 
 async def until(condition: Callable[[], T], timeout_s: float = PATIENCE_S) -> T:
