@@ -7,7 +7,7 @@ import os
 import tarfile
 import time
 from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable, Generator, Iterator
-from contextlib import aclosing, closing
+from contextlib import aclosing, closing, suppress
 from pathlib import Path
 from typing import IO, Any, cast
 
@@ -16,6 +16,7 @@ from aiohttp import web
 
 from carousel import files
 from carousel.config import Site
+from carousel.consensus import checked
 from carousel.consensus.blobs import BlobStore
 from carousel.consensus.folder import Folder
 from carousel.consensus.frames import FORMAT, decode_link
@@ -161,6 +162,8 @@ async def _stream(cluster: str, history: History, blobs: BlobStore) -> AsyncGene
     names = await asyncio.to_thread(history.blobs)
     with blobs.keeping(names):  # a checkpoint may drop them while a slow reader is served
         for name in names:
+            with suppress(checked.Damaged):  # `obtain` then gets a good copy, if there is one
+                await asyncio.to_thread(checked.check, blobs.path(name))
             await blobs.obtain(name)
         pieces = _tar(manifest, history, [blobs.path(name) for name in names])
         with closing(pieces):

@@ -3,28 +3,30 @@
 import asyncio
 import hashlib
 import logging
-import re
+import os
 import secrets
 import shutil
 import time
 from collections import Counter
 from collections.abc import AsyncIterable, AsyncIterator, Iterable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 from carousel import files
-from carousel.consensus import room
+from carousel.consensus import checked, room
 from carousel.consensus.interface import Checkpoint
-from carousel.errors import BadInput, Corrupt
+from carousel.errors import BadInput, CarouselError, Corrupt
 from carousel.streams import consume, sha256_of
-from carousel.waits import in_thread
+from carousel.waits import first, in_thread
 
 log = logging.getLogger(__name__)
 
 READ_GRACE_S = 60  # for whoever asked for a path to open it; an open file outlives its name
 PUBLISH_GRACE_S = 24 * 3_600  # for the log to name a published file
 NAMES_PER_TURN = 200
-_NAME = re.compile("[0-9a-f]{64}")
+MEND_S = 1
+# Every blob is read again, so that copies do not go bad one after another unseen.
+SCRUB_BYTES_PER_S, SCRUB_FILES_PER_S, SCRUB_REST_S = 10 * 10**6, 20, 3_600
 
 
 class BlobStore:
@@ -34,6 +36,7 @@ class BlobStore:
         self._folder = folder
         self._scratch = folder / "scratch"
         self._good: set[str] = set()  # of the files that this process has read through
+        self._damaged: set[str] = set()  # of those, the ones that have gone bad since
         self._holds: dict[str, int] = {}  # kept until a checkpoint reaches this sequence number
         self._read_at: dict[str, float] = {}
         self._published_at: dict[str, float] = {}  # until the log names it
@@ -88,27 +91,71 @@ class BlobStore:
             self.hold(name, sequence)
 
     def names(self) -> list[str]:
-        return [path.name for path in self._folder.iterdir() if _NAME.fullmatch(path.name)]
+        return [path.name for path in self._folder.iterdir() if checked.NAME.fullmatch(path.name)]
 
     async def has(self, name: str) -> bool:
-        """Whether a good copy is here. A good one is not read through again."""
+        """Whether a good copy is here. One that has passed is trusted until it is suspected."""
         path = self._place(name)
-        if name in self._good:
+        if name in self._good and not checked.note(path).exists():
             return path.exists()
+        if name in self._good:
+            self._doubt(name)
         try:
             good = (await asyncio.to_thread(sha256_of, path)).hex() == name
+            cause = "it does not match its checksum"
         except FileNotFoundError:
             return False
         except OSError as error:
             if error.errno not in room.DAMAGE:
                 raise
-            log.error("a bulk file cannot be read", extra={"path": path, "cause": error})
-            return False
-        if not good:
-            log.error("a bulk file does not match its checksum", extra={"path": path})
-            return name in self._good  # a good copy may have taken its place meanwhile
+            good, cause = False, str(error)
+        if good:
+            self._trust(name)
+        elif name not in self._damaged:
+            log.error("a bulk file is damaged", extra={"path": path, "cause": cause})
+        return name in self._good  # a good copy may have taken its place meanwhile
+
+    async def maintain(self) -> None:
+        """Replace the copies that go bad, until cancelled."""
+        await first(self._mend(), self._scrub())
+
+    async def _mend(self) -> None:
+        while True:
+            await asyncio.sleep(MEND_S)
+            with suppress(OSError):
+                for note in list((self._folder / checked.NOTES).iterdir()):
+                    if note.name in self._good:
+                        self._doubt(note.name)
+                    note.unlink()
+            for name in sorted(self._damaged):
+                began = time.monotonic()
+                with suppress(CarouselError, OSError):
+                    await self.obtain(name)
+                if name in self._damaged:
+                    await asyncio.sleep(10 * (time.monotonic() - began))
+
+    async def _scrub(self) -> None:
+        while True:
+            await asyncio.sleep(SCRUB_REST_S)
+            for name in sorted(self._good):
+                size_bytes = 0
+                try:
+                    size_bytes = await asyncio.to_thread(_check_on_disk, self._place(name))
+                except (checked.Damaged, OSError):
+                    if name in self._good:
+                        self._doubt(name)
+                await asyncio.sleep(1 / SCRUB_FILES_PER_S + size_bytes / SCRUB_BYTES_PER_S)
+
+    def _doubt(self, name: str) -> None:
+        log.error("a bulk file seems to have gone bad", extra={"path": self._place(name)})
+        self._good.discard(name)
+        self._damaged.add(name)
+
+    def _trust(self, name: str) -> None:
         self._good.add(name)
-        return True
+        self._damaged.discard(name)
+        with suppress(OSError):
+            checked.note(self._place(name)).unlink()
 
     async def receive(self, name: str, chunks: AsyncIterable[bytes]) -> None:
         draft, digest = self.scratch(), hashlib.sha256()
@@ -131,7 +178,8 @@ class BlobStore:
         # Renamed with no pause after the decision, so that no hold can come in between.
         with room.writing(self._folder):
             doomed = [self._place(one).replace(self.scratch()) for one in {*self.names()} - needed]
-        self._good = self._good & needed
+        self._good &= needed
+        self._damaged &= needed
         for path in doomed:
             await asyncio.to_thread(path.unlink)
 
@@ -141,10 +189,10 @@ class BlobStore:
                 await in_thread(lambda: files.move(path, self._place(name)))
         except FileNotFoundError as error:  # the scratch folder was cleared to make room
             raise room.DiskFull(self._folder) from error
-        self._good.add(name)
+        self._trust(name)
 
     def _place(self, name: str) -> Path:
-        if not _NAME.fullmatch(name):
+        if not checked.NAME.fullmatch(name):
             raise BadInput(f"{name!r} is not the name of a bulk file")
         return self._folder / name
 
@@ -155,6 +203,14 @@ async def in_turns(names: Iterable[str]) -> AsyncIterator[str]:
         yield name
         if number % NAMES_PER_TURN == 0:
             await asyncio.sleep(0)
+
+
+def _check_on_disk(path: Path) -> int:
+    """Returns its size."""
+    with path.open("rb") as file:
+        os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+    checked.check(path)
+    return path.stat().st_size
 
 
 def _since(times: dict[str, float], start: float) -> dict[str, float]:

@@ -48,7 +48,9 @@ class Blobs(Protocol):
         """Take the file over, and return its name once a majority has fsynced it."""
 
     def path(self, name: str) -> Path:
-        """Where a blob is that was published or that `follow` named. Open it within a minute."""
+        """Where a blob is that was published or that `follow` named. Open it within a minute,
+        and through `checked`.
+        """
 
 
 class Term(Protocol):

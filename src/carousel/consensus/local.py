@@ -53,7 +53,7 @@ class LocalLog:
             try:
                 async with self._peers:
                     self._running.set()
-                    await self._mark_terms()
+                    await first(self._mark_terms(), self.blobs.maintain())
             finally:
                 self._running.clear()
                 if self._term:

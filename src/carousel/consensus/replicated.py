@@ -99,7 +99,9 @@ class ReplicatedLog:
             self.blobs.clear_scratch()
             async with self._peers:
                 try:
-                    await first(self.membership.run(), self._peers.keep_in_touch())
+                    await first(
+                        self.membership.run(), self._peers.keep_in_touch(), self.blobs.maintain()
+                    )
                 finally:
                     await self._end_term()
                     await self.blobs.close()

@@ -9,11 +9,12 @@ import aiohttp
 import msgspec
 from aiohttp import web
 
+from carousel.consensus import checked
 from carousel.consensus.blobs import BlobStore, in_turns
 from carousel.consensus.calls import procedure
 from carousel.consensus.interface import ROUTES_PREFIX
 from carousel.consensus.peers import Peers, poll
-from carousel.errors import CarouselError, NotFound, Unavailable
+from carousel.errors import CarouselError, Corrupt, NotFound, Unavailable
 from carousel.net import http
 from carousel.streams import read_files
 
@@ -129,6 +130,9 @@ class ReplicatedBlobs(BlobStore):
         try:
             async with self._peers.session.put(url, data=read_files([path])) as response:
                 await http.check(response)
+        except Corrupt:
+            checked.suspect(path)
+            raise
         except http.UNREACHABLE as error:
             raise http.explain(url, error) from None
 

@@ -7,6 +7,7 @@ from typing import NamedTuple
 
 import polars as pl
 
+from carousel.consensus import checked
 from carousel.consensus.interface import Blobs
 from carousel.coordinator import batches
 from carousel.coordinator.batches import Segment
@@ -71,12 +72,16 @@ class Pages:
 
     def commits(self) -> pl.LazyFrame:
         """The columns of COMMITS, and `files`: a list of name, size and sha256."""
-        sealed = [pl.scan_parquet(path, glob=False) for path, _ in self.segments]
+        sealed = self._scan([path for path, _ in self.segments])
         return pl.concat([*sealed, _commits(self.tail, self.only).lazy()])
 
     def failures(self) -> pl.LazyFrame:
-        sealed = [pl.scan_parquet(path, glob=False) for _, path in self.segments]
+        sealed = self._scan([path for _, path in self.segments])
         return pl.concat([*sealed, _failures(self.tail).lazy()])
+
+    def _scan(self, paths: list[Path]) -> list[pl.LazyFrame]:
+        checked.check_many(paths, often=self.only is not None)
+        return [pl.scan_parquet(path, glob=False) for path in paths]
 
 
 class Ledger:

@@ -2,11 +2,12 @@
 
 import asyncio
 import time
-from contextlib import aclosing, suppress
+from contextlib import aclosing
 from typing import Any, cast
 
 import msgspec
 
+from carousel.consensus import checked
 from carousel.consensus.interface import Blobs, Checkpoint, Entry, Log, Lost, Restored, Term
 from carousel.coordinator import batches, tables
 from carousel.coordinator.batches import Batch, Segment
@@ -56,6 +57,12 @@ class Replica:
 
     async def follow(self, log: Log) -> Term:
         """Apply the log until this coordinator is elected. After Lost, this replica is no use."""
+        try:
+            return await self._follow(log)
+        except checked.Damaged as error:  # the log gets a good copy before it names it again
+            raise Lost(str(error)) from error
+
+    async def _follow(self, log: Log) -> Term:
         assembler, turn_began = batches.Assembler(), time.monotonic()
         async with aclosing(cast(Any, log.follow(self.sequence))) as items:
             async for item in items:
@@ -96,9 +103,8 @@ class Replica:
         batch = Batch()
         data = batches.encode(batch)
         (entry,) = batches.to_entries(batch, data, self.sequence)
-        with suppress(Lost):  # the term is over, as its leader finds at once
-            await term.append(entry)
-            self.note_durable(entry.sequence, batch, data, set())
+        await term.append(entry)
+        self.note_durable(entry.sequence, batch, data, set())
 
     async def _apply(self, sequence: int, data: bytes) -> None:
         batch = batches.decode(data)
@@ -118,7 +124,7 @@ class Replica:
         head = msgspec.msgpack.decode(checkpoint.data, type=CheckpointHead)
         batches.check_format(head.format, f"the checkpoint at {checkpoint.sequence}")
         self.catalog = Catalog()  # the old one goes first, so that two are never in memory
-        data = await asyncio.to_thread(path(head.body).read_bytes)
+        data = await asyncio.to_thread(checked.read, path(head.body))
         body = msgspec.msgpack.decode(data, type=CheckpointBody)
         pages = ((key, tables.read(path(blob))) for key, blob in body.pages)
         self.catalog = await asyncio.to_thread(

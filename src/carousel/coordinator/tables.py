@@ -1,6 +1,6 @@
-"""Tables as blobs: Arrow files, which are mapped rather than read."""
+"""Tables as blobs: Arrow files, which are checked whenever they are opened."""
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
@@ -9,6 +9,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.parquet as pq
 
+from carousel.consensus import checked
 from carousel.core.catalog import bulk
 from carousel.errors import BadInput, NotFound, TooLarge
 from carousel.inputs.values import MAX_FILE_NAME_BYTES
@@ -30,30 +31,54 @@ def write(table: pa.Table, path: Path, compression: str | None = None) -> None:
 
 
 def read(path: Path) -> pa.Table:
-    small = path.stat().st_size < MAPPED_BYTES
-    return pa.ipc.open_file(path.read_bytes() if small else pa.memory_map(str(path))).read_all()
+    """For the length of one job. A map shows whatever the disk gives later, so keep none."""
+    if not path.exists() or path.stat().st_size < MAPPED_BYTES:
+        return _in_memory(path)
+    checked.check(path)
+    return pa.ipc.open_file(pa.memory_map(str(path))).read_all()
+
+
+def _in_memory(path: Path) -> pa.Table:
+    return pa.ipc.open_file(checked.read(path)).read_all()
 
 
 class MappedTasks(bulk.TaskBatch):
-    """It goes to a bulk process as its path, to be mapped there too."""
+    """It is held in memory, and goes to a bulk process as its path, to be mapped there."""
 
-    def __init__(self, path: Path) -> None:
-        super().__init__(read(path))
+    def __init__(self, path: Path, table: pa.Table | None = None) -> None:
+        super().__init__(_in_memory(path) if table is None else table)
         self._path = path
 
-    def __reduce__(self) -> tuple[type["MappedTasks"], tuple[Path]]:
-        return MappedTasks, (self._path,)
+    def __reduce__(self) -> tuple[Callable[[Path], "MappedTasks"], tuple[Path]]:
+        return _mapped, (self._path,)
+
+
+def _mapped(path: Path) -> MappedTasks:
+    return MappedTasks(path, read(path))
 
 
 def load_files(path: Path) -> bulk.FileBatch:
-    """The catalog keeps only names and datasets. With a mapping of their own, the rest can go."""
-    batch = bulk.FileBatch(read(path))
-    batch.names, batch.datasets = read(path).select(["file", "dataset"]).columns
+    return _files(_in_memory(path))
+
+
+def _files(table: pa.Table) -> bulk.FileBatch:
+    """The catalog keeps only names and datasets. In a buffer of their own, the rest can go."""
+    batch, kept = bulk.FileBatch(table), table.select(["file", "dataset"])
+
+    def copy(sink: pa.NativeFile) -> pa.NativeFile:
+        with pa.ipc.new_stream(sink, kept.schema) as writer:
+            writer.write_table(kept)
+        return sink
+
+    buffer = pa.allocate_buffer(copy(pa.MockOutputStream()).size())
+    copy(pa.FixedSizeBufferWriter(buffer))
+    batch.names, batch.datasets = pa.ipc.open_stream(buffer).read_all().columns
     return batch
 
 
 def load(path: Path) -> bulk.Bulk:
-    return MappedTasks(path) if "files" in read(path).column_names else load_files(path)
+    table = _in_memory(path)
+    return MappedTasks(path, table) if "files" in table.column_names else _files(table)
 
 
 def inventory(paths: list[Path], schema: pa.Schema) -> pa.Table:
