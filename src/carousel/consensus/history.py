@@ -52,7 +52,8 @@ class History:
 
     def through(self, sequence: int) -> "History":
         digest = self.digest_at(sequence)
-        assert digest is not None
+        if digest is None:
+            raise ValueError(f"this log does not pass through {sequence}")
         head = replace(self.head, sequence=sequence, digest=digest)
         return History(self.base, self.links[: sequence - self.base_sequence], head)
 
