@@ -77,3 +77,37 @@ def test_status_answers_while_tasks_share_one_empty_file():
     site.until(lambda: site.runs)
     site.wait(60)
     assert site.status("scan").running == 4
+
+
+def test_a_step_that_was_stored_without_its_supplier_is_held_until_it_is_submitted_again():
+    site = Steered(tidy(2))
+    site.submit("reco", each([0]))
+    reading = c.Reading(campaign="reco", shared=["/raw/1"])
+    store(site, spec := c.CampaignSpec(name="merge", command=["merge"], outputs_of=reading), [])
+    site.wait(500)
+    assert site.status("merge").state == "held"
+    supplier = c.CampaignSpec(name="merge.shared", command=c.SUPPLY)
+    assert "is kept for" in str(site._answer(site._ask(site.engine.submit, *listed(supplier, [0]))))
+    site._answer(site._ask(site.engine.submit_supplied, listed(spec), listed(supplier, [1])))
+    assert site.catalog.campaign("merge.shared").supplies is site.catalog.campaign("merge")
+    assert site.status("merge").state == "running"
+
+
+def listed(spec, *tasks):
+    return spec, spec.name, TaskBatch(task_table(list(tasks)))
+
+
+def test_a_redo_can_be_finished_though_its_step_was_cancelled_half_way():
+    site = Steered(tidy(2))
+    site.submit("reco", each(range(2)), seconds=[20, 5_000])
+    store(
+        site, c.CampaignSpec(name="merge", command=["a"], outputs_of=c.Reading(campaign="reco")), []
+    )
+    site.until(lambda: valid(site, "merge"))
+    redos, redo = site.engine.redos, c.Redo(campaign="merge", name="fix", revision=1)
+    site._ask(site.engine.withdraw, redo)
+    site.tell("merge", "cancel")
+    assert redos.unfinished() == [redo]
+    redos.review(redo, parts := redos.select(redo, None), [])
+    answer = site._answer(site._ask(site.engine.redo_in_place, redo, parts))
+    assert (answer.message, redos.unfinished()) == ("merge loses 1 output", [])

@@ -53,7 +53,7 @@ def dead_ends(catalog: Catalog, redo: Redo, parts: Sequence[Part]) -> list[DeadE
     families: defaultdict[Campaign, list[Part]] = defaultdict(list)
     for part in parts:
         families[catalog.campaigns[part.campaign].root].append(part)
-    if not (len(catalog.files.retired) or any(map(_cancelled_step, families))):
+    if not (len(catalog.files.retired) or any(map(cancelled_step, families))):
         return []
     stuck: dict[Campaign, Flags] = {}  # this and the next are by key
     bad: dict[Campaign, Flags] = {}
@@ -78,13 +78,13 @@ def dead_ends(catalog: Catalog, redo: Redo, parts: Sequence[Part]) -> list[DeadE
     return list(ends.values())
 
 
-def _cancelled_step(root: Campaign) -> bool:
+def cancelled_step(root: Campaign) -> bool:
     return bool(root.step) and root.facts.phase == Phase.CANCELLED
 
 
 def _blocked(catalog: Catalog, root: Campaign, keys: Tasks) -> tuple[Flags, str]:
     """Which of these tasks cannot run for a reason of their own, and one such reason."""
-    if _cancelled_step(root):
+    if cancelled_step(root):
         return np.ones(len(keys), np.bool_), f"{root.name} was cancelled"
     tasks = ((root.step and root.step.supplier) or root).tasks
     retired = np.isin(tasks.inputs, catalog.files.retired, kind="table")

@@ -166,7 +166,7 @@ class Redos:
         named = self._catalog.campaign(redo.campaign)
         if named.root.supplies and redo.command not in (None, SUPPLY):
             raise Conflict(only_copies(named))
-        if named.step and named.facts.phase == Phase.CANCELLED:
+        if reach.cancelled_step(named) and redo.revision not in named.facts.half_redone:
             raise Conflict(
                 f"{named.name} was cancelled, and a step runs its tasks again only in place: "
                 "submit it under a new name"
@@ -309,8 +309,10 @@ class Redos:
         """For a redo that has no task to read from tape."""
         named = self._catalog.campaign(redo.campaign)
         tasks = sum(len(part.tasks) for part in parts if part.campaign == named.id)
-        message = f"{named.name} runs {count(tasks, 'task')} again{self._elsewhere(named, parts)}"
-        message += _new_command(named, redo)
+        message = f"{named.name} runs {count(tasks, 'task')} again"
+        if reach.cancelled_step(named):
+            message = f"{named.name} loses {count(tasks, 'output')}"
+        message += self._elsewhere(named, parts) + _new_command(named, redo)
 
         def supersede() -> Iterator[None]:
             yield from self._supersede_steps(redo, parts)

@@ -349,8 +349,10 @@ class Figures:
         if facts.paused:
             return "paused"
         if queue.campaign.step:  # it has no later sweep
-            shared = self._of.production.readers[queue.id].feeder.shared
-            if queue.open_tasks and not queue.runs and shared and shared.needs_owner:
+            feeder = self._of.production.readers[queue.id].feeder
+            unsupplied = feeder.lacks_shared and not queue.campaign.step.supplier
+            stuck = unsupplied or (feeder.shared and feeder.shared.needs_owner)
+            if stuck and queue.open_tasks and not queue.runs:
                 return "held"
             return "running" if queue.open_tasks or forming else "held"
         sweep_due = facts.counts[TaskState.DEFERRED] and not self._of.preemption.swept(queue)
