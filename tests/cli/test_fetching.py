@@ -97,3 +97,11 @@ def test_the_unknown_names_replace_neither_the_list_nor_a_pipe(carousel):
     ) as reader:
         carousel("submit", file, "--unknown-to", pipe, status=2)
         assert reader.read() == b"/raw/absent\n" and pipe.is_fifo()
+
+
+def test_a_file_where_another_needs_a_folder_is_refused_before_writing(carousel):
+    (carousel.folder / "t.csv").write_text("task,file\nrun,/raw/f000.dat\nrun/a/b,/raw/f001.dat\n")
+    command = ["cat", "{input}", ">", "out"]
+    carousel("submit", carousel.campaign("nested", command, {"tasks": "t.csv"}), "--wait")
+    said = carousel("outputs", "nested", "--fetch", "nested", "--path", "{task}", status=2)
+    assert "run and run/a/b would both be" in said and not (carousel.folder / "nested").exists()

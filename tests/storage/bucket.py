@@ -27,6 +27,7 @@ class Bucket:
         self.aborted: list[int] = []
         self.google = False
         self.unreadable: set[str] = set()  # keys
+        self.closed = False  # for maintenance, with a page whose status is 200
         self.bad_keys: set[str] = set()
         self.before: Callable[[str, str], Awaitable[object]] | None = None  # given method and key
 
@@ -66,6 +67,8 @@ class Bucket:
         stranger = self.google and request.headers.get("Authorization") != "Bearer made-up"
         if self.before:
             await self.before(request.method, key)
+        if self.closed:
+            return web.Response(text="<html>Back soon.</html>")
         if key in self.bad_keys:
             return web.Response(status=400, text="<Error><Code>KeyTooLongError</Code></Error>")
         closed = key in self.unreadable and request.method in ("GET", "HEAD")

@@ -213,6 +213,32 @@ async def test_a_part_goes_out_in_blocks_that_each_have_the_time_limit(rig, buck
     assert sum(sizes) > len(LARGE) and slowest_bytes_per_s < 1e6
 
 
+async def test_a_maintenance_page_is_an_outage_and_no_file_in_the_way(rig, bucket):
+    one, two = await apart(rig, 1, {"x": SMALL}), await apart(rig, 2, {"y": SMALL})
+    async with bucket.up():
+        assert (await deliver(rig, URL, one)).delivered == [1]
+        bucket.closed = True
+        answer = await deliver(rig, URL, two)
+    assert answer.outage and not (answer.refused or answer.delivered)
+
+
+async def test_a_stored_url_that_the_library_rejects_is_an_outage(rig, monkeypatch):
+    def reject(*_, **__):
+        raise ValueError("invalid port number")
+
+    monkeypatch.setattr("carousel.storage.export.azure.from_url", reject)
+    answer = await deliver(rig, "az://account:results", await parcel(rig, 1, {"x": SMALL}))
+    assert "invalid port number" in answer.outage
+
+
+async def test_a_name_outside_the_nodes_locale_is_refused_alone(rig, tmp_path, monkeypatch):
+    is_dir = Path.is_dir
+    monkeypatch.setattr(Path, "is_dir", lambda path: path.name.encode("latin-1") and is_dir(path))
+    parcels = await parcel(rig, 1, {"H\u03b1": SMALL}), await parcel(rig, 2, {"fine": SMALL})
+    answer = await deliver(rig, tmp_path / "out", *parcels)
+    assert answer.delivered == [2] and "locale" in answer.refused[0].cause
+
+
 def test_a_note_that_cannot_be_read_or_written_is_passed_over(tmp_path, monkeypatch):
     def fail(*_):
         raise OSError(errno.EIO, "Input/output error")
@@ -236,7 +262,13 @@ async def test_an_empty_folder_is_not_taken_for_one_that_has_had_deliveries(rig,
 
 
 @pytest.mark.parametrize(
-    ("url", "cause"), [("s3://b/pass#2", "%23"), ("s3://b/pass?", "%3F"), ("S3://b/x", "s3://")]
+    ("url", "cause"),
+    [
+        ("s3://b/pass#2", "%23"),
+        ("s3://b/pass?", "%3F"),
+        ("S3://b/x", "s3://"),
+        ("az://account:results/x", "no container"),
+    ],
 )
 def test_a_url_that_would_mean_another_place_is_refused(url, cause):
     with pytest.raises(BadInput, match=cause):

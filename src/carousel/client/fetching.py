@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import os
 import re
 from collections import defaultdict
 from collections.abc import Callable, Iterator, Sequence
@@ -149,15 +150,23 @@ class Fetch:
         self._result.removed = len(stale)
 
     def _refuse_clashes(self, manifest: Path) -> None:
+        """One file may not be where another needs a folder, either."""
         owners: dict[str, str] = {}
+
+        def claim(path: str, task: str) -> None:
+            if path in owners:
+                raise BadInput(
+                    f"outputs of tasks {owners[path]} and {task} would both be {path}: "
+                    "put {task} or {attempt}, and {file}, in the path"
+                )
+            owners[path] = task
+
         for row in _rows(manifest):
             for path in map(str, self._paths(row)):
-                if path in owners:
-                    raise BadInput(
-                        f"outputs of tasks {owners[path]} and {row['task']} would both be {path}: "
-                        "put {task} or {attempt}, and {file}, in the path"
-                    )
-                owners[path] = row["task"]
+                claim(path, row["task"])
+        for folder, task in {os.path.dirname(path): task for path, task in owners.items()}.items():
+            for needed in filter(owners.__contains__, map(str, (folder, *Path(folder).parents))):
+                claim(needed, task)
 
     async def _fetch(self, storage: StorageClient, row: Row, nodes: list[str]) -> None:
         paths = self._paths(row)

@@ -72,6 +72,10 @@ def _check_bucket(url: str) -> None:
         hint = ". An S3 server's address goes in the storage nodes' AWS_ENDPOINT_URL"
         hint *= parts.scheme in ("http", "https")
         raise BadInput(f"the destination {url!r} must be a folder, or one of {kinds}{hint}")
+    if url.startswith("az://") and not re.fullmatch(r"[\w$.-]+", parts.netloc):
+        raise BadInput(
+            f"{parts.netloc!r} is no container; the account goes in the nodes' environment"
+        )
 
 
 def render(template: str, **values: object) -> str:

@@ -82,6 +82,11 @@ class Exporter:
                 except Conflict as error:
                     superseded = isinstance(error, _SupersededInTheWay)
                     answer.refused.append(Refusal(attempt, str(error), superseded))
+                except UnicodeEncodeError as error:
+                    cause = (
+                        f"{error.object!r} cannot be named in this node's locale: use a UTF-8 one"
+                    )
+                    answer.refused.append(Refusal(attempt, cause))
                 except Exception as error:  # the stores' libraries raise all kinds
                     answer.outage = _cause(error)
                     answer.failed.append(attempt)
@@ -91,8 +96,11 @@ class Exporter:
             place, answer.mark = await loop.run_in_executor(threads, self._open_marked, order)
             job = _Job(order, place, answer.mark, lambda: wanted() and not self._stopping.is_set())
             await asyncio.gather(*(work(job) for _ in range(PARCELS_AT_ONCE)))
+            if answer.refused:  # a store's maintenance page looks like a file at every path
+                self._buckets.pop(order.url, None)
+                await loop.run_in_executor(threads, self._open_marked, order)
         except Exception as error:
-            answer.outage = _cause(error)
+            answer.outage, answer.refused = _cause(error), []
         finally:
             threads.shutdown(wait=False)
         if answer.outage:
