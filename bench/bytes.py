@@ -94,6 +94,8 @@ async def cluster(site: Site, names: list[str], unwanted):
                 hub.send(peer, m.Barrier(1))
             elif isinstance(message, m.BarrierPassed):
                 ready.put_nowait(peer)
+            elif isinstance(message, m.MayUnlink):
+                hub.send(peer, m.Unlink(message.turn))
             elif isinstance(message, m.Staged):
                 task = asyncio.create_task(delete(peer, [copy.copy for copy in message.copies]))
                 deleting.add(task)

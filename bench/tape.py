@@ -24,7 +24,7 @@ from carousel.config import LibraryConfig, Listener, Site
 from carousel.net import http, wire
 from carousel.net.hub import LINK_ROLES, Hub
 from carousel.net.ports import free_port
-from carousel.protocol.storage import Delete, SetShare, Staged, StorageHello
+from carousel.protocol.storage import Delete, MayUnlink, SetShare, Staged, StorageHello, Unlink
 from carousel.protocol.tape import Read, Recall, TapeHello, TapeReport
 from carousel.site import init
 from carousel.site.local import CAROUSEL, LocalCluster
@@ -53,6 +53,8 @@ class Feeder:
                 case StorageHello():
                     self.hub.send(peer, SetShare(CAP_BYTES // len(self.nodes)))
                     self.ready += 1
+                case MayUnlink(turn):
+                    self.hub.send(peer, Unlink(turn))
                 case TapeHello():
                     self.tape = peer
                 case Staged(copies):

@@ -7,6 +7,7 @@ import shutil
 import sqlite3
 import zlib
 from collections.abc import AsyncIterator
+from functools import partial
 from pathlib import Path
 
 from carousel import eventlog
@@ -63,6 +64,14 @@ class Rig(Nodes):
         super().__init__(site)
         self.leader = leader
         self._tokens = itertools.count(1)
+        self.confirms_deletes = True
+        leader.hub._received = partial(self._received, leader.hub._received)
+
+    def _received(self, record, peer: int, messages: list[m.Message]) -> None:
+        record(peer, messages)
+        for message in messages:
+            if isinstance(message, m.MayUnlink) and self.confirms_deletes:
+                self.leader.hub.send(peer, m.Unlink(message.turn))
 
     def peer(self, name: str) -> int | None:
         return max(

@@ -76,6 +76,7 @@ class Engine(Generic[S]):
             storage.OutOfReach: lambda peer, it: context.presences.miss(peer, it.coordinators),
             storage.Staged: self.scheduler.receive,
             storage.Removed: self.scheduler.receive,
+            storage.MayUnlink: lambda peer, it: context.send(peer, storage.Unlink(it.turn)),
             storage.Restarting: lambda peer, _: context.presences.await_restart(peer),
             storage.Silence: self._silence,
             storage.BarrierPassed: self._roster.barrier_passed,

@@ -13,10 +13,11 @@ from carousel.core.interface import Job, Lookup, Peer, Ready
 from carousel.errors import CarouselError
 from carousel.protocol.base import Message
 from carousel.protocol.commands import Outcome
-from carousel.protocol.storage import Delete
+from carousel.protocol.storage import Delete, Unlink
 
 Sends = list[tuple[Peer, Message]]
 Answer = Outcome | CarouselError
+_DELETES = (Delete, Unlink)
 
 
 @dataclass(slots=True)
@@ -63,7 +64,7 @@ class Outbox:
         for request, answer in ready.replies:
             self.when_durable(partial(self._answer, request, answer))
         # So does a delete: a successor may have accepted claims on the file.
-        if not self._next and any(type(message) is Delete for _, message in ready.sends):
+        if not self._next and any(type(message) in _DELETES for _, message in ready.sends):
             self._gathering()
         for lookup in ready.lookups:
             self.when_durable(partial(self._look_up, lookup))

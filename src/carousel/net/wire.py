@@ -48,6 +48,7 @@ SPEAKERS: dict[type[Message], tuple[Role, tuple[type[Message], ...]]] = {
         (
             storage.BarrierPassed,
             storage.CopyListing,
+            storage.MayUnlink,
             storage.OutOfReach,
             storage.OutputListing,
             storage.OutputsChecked,

@@ -109,6 +109,20 @@ class Delete(Message):
     unless_whole: bool = False
 
 
+class MayUnlink(Message):
+    """Staged copies have left the buffer for a Delete, and can still be put back."""
+
+    turn: int
+
+
+class Unlink(Message):
+    """The answer, which like a Delete waits for proof that its sender still leads. A leader that
+    does without a node's deletes closes its connection, and so never gives one too late.
+    """
+
+    turn: int  # and all earlier ones
+
+
 class Barrier(Message):
     """Answer once every earlier SetShare and Delete has taken effect and been answered."""
 

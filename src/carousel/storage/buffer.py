@@ -28,6 +28,7 @@ from carousel.protocol.base import NO_CHECKSUM, Message
 from carousel.protocol.storage import Copy, CopyListing, NewsPace, Removed, Staged
 from carousel.storage import disk
 from carousel.storage.batcher import Batcher, Done
+from carousel.storage.parting import Parting
 from carousel.storage.removals import Removals
 from carousel.storage.wire import SMALL_BYTES
 
@@ -39,7 +40,8 @@ UNLINK_RETRY_S = 1.0
 UNLINK_RETRY_MOST = 30  # times that
 
 # `part`: arriving. `new`: checked, but power loss may tear it. `ok`: checked and fsynced.
-_NAME = re.compile(r"(\d+)-(\d+)-(\d+)-(\d+)\.(part|new|ok)")
+# `leaving`: deleted, unless the leader fails to confirm that.
+_NAME = re.compile(r"(\d+)-(\d+)-(\d+)-(\d+)\.(part|new|ok|leaving)")
 
 
 @dataclass(slots=True)
@@ -61,7 +63,11 @@ class Entry:
 
     @property
     def name(self) -> str:
-        return f"{self.copy}-{self.file}-{self.size}-{self.adler32}.{self.suffix}"
+        return f"{self.stem}.{self.suffix}"
+
+    @property
+    def stem(self) -> str:
+        return f"{self.copy}-{self.file}-{self.size}-{self.adler32}"
 
 
 _Job = tuple[Entry, bytes | None]  # write these bytes, or else unlink
@@ -77,6 +83,7 @@ class Buffer:
         self._arriving_bytes = 0
         self._read_floor = 0  # no copy with a lower number is admitted
         self.removals = Removals()
+        self.parting = Parting[Entry](self._try_to_rename, send, self._free_later)
         self._share_bytes: int | None = None  # none until the leader has spoken
         self._folder = folder
         self._prefix = f"{folder}{os.sep}"
@@ -136,6 +143,8 @@ class Buffer:
                 entry.state, entry.batched = "staged", entry.size <= SMALL_BYTES
                 self._entries[entry.copy] = entry
                 self.used_bytes += entry.size
+                if entry.suffix == "leaving":
+                    self._try_to_rename(entry, "new")
                 self._settle_later(entry)
             else:
                 self._clear_away(entry)
@@ -179,6 +188,9 @@ class Buffer:
         found = CopyListing(token, [], [], [], 0)
         for entry in list(self._entries.values()):
             scanned_bytes = sizes.pop(entry.name, None)
+            if entry.state == "leaving":  # a thread may be renaming it
+                sizes.pop(f"{entry.stem}.leaving", None)
+                sizes.pop(f"{entry.stem}.new", None)
             if entry.state != "staged":
                 continue
             try:
@@ -297,7 +309,9 @@ class Buffer:
         unless_whole: bool = False,
         holds: Callable[[], bool] | None = None,
     ) -> None:
-        """`holds` is asked, on another thread, just before each unlink. If not, the copy stays."""
+        """With `holds`, a staged copy goes in two steps. That is asked on another thread, after
+        the leader's second word and just before the unlink. If not, the copy comes back.
+        """
         for copy in copies:
             entry = self._entries.get(copy)
             if entry is None:
@@ -373,6 +387,10 @@ class Buffer:
         os.rename(self._path(entry), self._path(renamed))
         entry.adler32, entry.suffix = adler32, suffix
 
+    def _try_to_rename(self, entry: Entry, suffix: str) -> None:
+        with contextlib.suppress(OSError):  # its name is of no use on a disk that fails
+            self._rename(entry, entry.adler32, suffix)
+
     def _stage(self, entry: Entry) -> None:
         self._arriving_bytes -= entry.size
         entry.state, entry.unwritten = "staged", False
@@ -431,6 +449,12 @@ class Buffer:
     def _remove(self, entry: Entry) -> None:
         entry.state = "leaving"
         self.removals.begin(entry.copy)
+        if entry.order_holds:
+            self.parting.begin(entry)
+        else:
+            self._free_later(entry)
+
+    def _free_later(self, entry: Entry) -> None:
         if entry.batched:  # and so after its own write, if that is still to come
             self._small.add((entry, None), 0, partial(self._unlinked, entry))
         elif entry.deadline is None:
@@ -489,7 +513,11 @@ class Buffer:
         return _free(self._path(entry))
 
     def _keep(self, entry: Entry) -> None:
+        self.parting.undo(entry, partial(self._kept, entry))
+
+    def _kept(self, entry: Entry) -> None:
         entry.state, entry.reason, entry.order_holds = "staged", "broken", None
+        self._settle_later(entry)
         self._flush_soon()
         self._staged.append(Copy(entry.copy, entry.file, entry.size))
         self.removals.end(entry.copy)

@@ -86,7 +86,7 @@ class StorageNode:
         events.add("start", time.time(), name, self.incarnation)
         self._readers = Readers()
         self._link = LeaderLink(
-            site, "node", self._hello, self._receive, data / "epoch", self._readers.cut_off
+            site, "node", self._hello, self._receive, data / "epoch", self._link_lost
         )
         self._link.heartbeat_ticks = 1
         self.buffer = Buffer(data / "buffer", self._config.buffer_bytes, events, self._link.send)
@@ -153,7 +153,12 @@ class StorageNode:
         self._tasks.add(task)
         task.add_done_callback(ended)
 
+    def _link_lost(self) -> None:
+        self._readers.cut_off()
+        self.buffer.parting.give_up()
+
     def _hello(self) -> m.StorageHello:
+        self.buffer.parting.give_up()
         space = self.outputs.tell_space()
         self.outputs.pacing.follow(m.PaceOutputs([], 1))
         self.outputs.tell_losses()
@@ -173,6 +178,8 @@ class StorageNode:
             case m.Delete(copies, reason, sequence, unless_whole):
                 holds = partial(self._order_holds, self._link.connection)
                 self.buffer.delete(copies, reason, sequence, unless_whole, holds)
+            case m.Unlink(turn):
+                self.buffer.parting.answered(turn)
             case m.Barrier(token):
                 self._barrier(token)
             case m.SetShare(share_bytes, read_floor):
