@@ -16,3 +16,6 @@ so it does when the new campaign reads that very file, with or without the failo
 
 **On the way.** We did not report the copy as gone: the leader would place another in its room, and the alarm about an unanswered
 delete would end.
+
+Since a delete [renames the copy first](bug-r02-delayed-link-deletes-after-claim.md), the script's fault misses the file, and it cannot set
+its scene up. With the fault on both names it holds.
