@@ -1,11 +1,15 @@
 """What a named token, a link, a hook or a careless copy must not give away."""
 
+import threading
+from http.server import BaseHTTPRequestHandler, HTTPServer
+
 import pytest
 
 from carousel.config import Site
 from carousel.consensus.interface import BACKUP_PATH
 from carousel.net import http, security, wire
 from tests.support.clusters import GZIP, Shell, write_files
+from tests.support.sites import eventually
 
 FORBIDDEN = 5
 
@@ -50,3 +54,47 @@ def test_a_key_or_token_that_others_can_read_is_not_used(tmp_path):
         (secrets / name).chmod(0o644)
         assert f"{name}: run `chmod" in " ".join(carousel(*words.split(), status=FORBIDDEN).split())
     assert (secrets / "c1/tls.pem").read_bytes() == before and not (tmp_path / "w").exists()
+
+
+def test_only_the_clusters_own_token_adds_a_command_hook(carousel):
+    words = "shift", "--campaign", "reco", "--only", "alarms"
+    assert "secrets" in carousel("notify", "add", *words, "-c", "carol", "--", "cat", status=5)
+    assert "shift" not in carousel("notify", "list")
+
+
+@pytest.mark.parametrize("how", [["--", "cat"], ["--url", "http://127.0.0.1:9/"]])
+def test_an_owner_leaves_an_operators_hook_alone(carousel, how):
+    about = "--campaign", "reco", "--only", "alarms"
+    carousel("notify", "add", "shift", *about, *how)
+    before = carousel.json("notify", "list")
+    for verb, *rest in ["add", *about, "--url", "http://127.0.0.1:9/"], ["remove"], ["test"]:
+        said = carousel("notify", verb, "shift", *rest, "-c", "bob", status=FORBIDDEN)
+        assert "an operator's" in said and "loopback" not in said
+    assert carousel.json("notify", "list") == before
+    carousel("notify", "remove", "shift")
+
+
+def test_an_owners_webhook_does_not_reach_the_leaders_own_machine(carousel):
+    class Handler(BaseHTTPRequestHandler):
+        def do_POST(self):
+            heard.append(self.path)
+            self.send_response(204)
+            self.end_headers()
+
+    def add(host: str, *who: str, status: int = 0) -> str:
+        url = f"http://{host}:{server.server_port}/inside"
+        words = "mine", "--campaign", "reco", "--only", "alarms", "--url", url
+        return carousel("notify", "add", *words, *who, status=status)
+
+    heard = []
+    with HTTPServer(("127.0.0.1", 0), Handler) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        assert "loopback" in add("127.0.0.1", "-c", "bob", status=FORBIDDEN)
+        add("0x7f000001", "-c", "bob")  # a name for the same server, until it is resolved
+        carousel("notify", "test", "mine", "-c", "bob")
+        eventually(lambda: "loopback" in carousel.json("notify", "list")[0]["trouble"])
+        assert not heard
+        add("127.0.0.1")
+        assert eventually(lambda: heard) == ["/inside"]
+        server.shutdown()
+    carousel("notify", "remove", "mine")

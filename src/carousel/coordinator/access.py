@@ -9,6 +9,7 @@ import msgspec
 import numpy as np
 from aiohttp import web
 
+from carousel.coordinator import webhooks
 from carousel.core.campaigns.signer import Signature
 from carousel.core.catalog.claims import gone
 from carousel.core.catalog.state import Catalog
@@ -25,6 +26,11 @@ _SUBJECTS = ("campaign", "name", "node", "cartridge", "host")
 def check_command(request: web.Request, catalog: Catalog, command: c.Command) -> None:
     """An owner may steer their own campaigns, and nothing else."""
     identity = request[http.IDENTITY]
+    if identity.person and getattr(command, "program", None):
+        raise Forbidden(
+            "a hook's command runs on the coordinators, where it can read the cluster's secrets, "
+            "so it takes the cluster's own operator token"
+        )
     if identity.role == "operator":
         return
     who, campaigns = identity.person, [getattr(command, "campaign", None)]
@@ -32,12 +38,14 @@ def check_command(request: web.Request, catalog: Catalog, command: c.Command) ->
         hook = catalog.site.hooks.by_name.get(command.name)
         campaigns = campaigns * isinstance(command, c.SetHook)
         campaigns += [hook.spec.campaign] if hook else []
-        if getattr(command, "program", None):
-            raise Forbidden("a hook's command runs on the coordinators, so it takes an operator")
+        if hook and (hook.spec.program or hook.maker == "operator"):
+            raise Forbidden(f"the hook {command.name} is an operator's")
     if None in campaigns or isinstance(command, c.SetOwner):
         raise Forbidden(f"{who} may steer their own campaigns only: this takes an operator")
     for name in filter(None, campaigns):
         _require_owner(request, catalog, name)
+    if isinstance(command, c.SetHook) and command.url:
+        webhooks.require_elsewhere(command.url)
     if not isinstance(command, c.Redo):
         return
     root = catalog.campaign(command.campaign).root
@@ -77,7 +85,8 @@ def signature(request: web.Request, what: str, campaign: str | None = None) -> S
         raise BadInput(f"a reason may have {MAX_REASON_CHARACTERS} characters at most")
     if len(what) > MAX_WHAT_CHARACTERS:
         what = what[: MAX_WHAT_CHARACTERS - 3] + "..."
-    return Signature(request[http.IDENTITY].person, what, reason, campaign)
+    identity = request[http.IDENTITY]
+    return Signature(identity.person, what, reason, campaign, by_owner=identity.role != "operator")
 
 
 def command_signature(request: web.Request, command: c.Command) -> Signature:

@@ -21,6 +21,7 @@ from msgspec.structs import replace
 
 from carousel.backoff import Backoff
 from carousel.consensus import die_with_parent
+from carousel.coordinator import webhooks
 from carousel.coordinator.leader import Leader
 from carousel.errors import BadInput, Unavailable
 from carousel.protocol.alarms import Alarm
@@ -83,18 +84,12 @@ class Notifier:
         self._tried = {hook.queue[0].id for hook in self._notices.hooks.values() if hook.queue}
 
     async def run(self) -> NoReturn:
-        # A session of its own: the cluster's would show its token to the webhook.
-        timeout = aiohttp.ClientTimeout(total=TIME_LIMIT_S)
-        jar, connector = aiohttp.DummyCookieJar(), aiohttp.TCPConnector(limit=0)
-        async with (
-            aiohttp.ClientSession(timeout=timeout, cookie_jar=jar, connector=connector) as session,
-            asyncio.TaskGroup() as group,
-        ):
+        async with asyncio.TaskGroup() as group:
             while True:
                 await asyncio.sleep(REVIEW_EVERY_S)
                 if self._notices.hooks:
                     await self._review()
-                self._keep_senders(group, session)
+                self._keep_senders(group)
         raise Unavailable("the notifier has stopped")
 
     async def _review(self) -> None:
@@ -102,7 +97,7 @@ class Notifier:
             status = await self._status()
             self._leader.feed(lambda _: self._notices.review(status))
 
-    def _keep_senders(self, group: asyncio.TaskGroup, session: aiohttp.ClientSession) -> None:
+    def _keep_senders(self, group: asyncio.TaskGroup) -> None:
         hooks = self._notices.hooks
         for name, (spec, task) in list(self._senders.items()):
             if task.done() or name not in hooks or hooks[name].spec != spec:
@@ -111,9 +106,9 @@ class Notifier:
                 self._leader.engine.context.clear_alarm("hook_failing", name)
         for name, hook in hooks.items():
             if hook.queue and name not in self._senders:
-                self._senders[name] = hook.spec, group.create_task(self._send(hook.spec, session))
+                self._senders[name] = hook.spec, group.create_task(self._send(hook.spec))
 
-    async def _send(self, spec: SetHook, session: aiohttp.ClientSession) -> None:
+    async def _send(self, spec: SetHook) -> None:
         leader, name, pause_s = self._leader, spec.name, 0.0
         while (hook := self._notices.hooks.get(name)) and hook.spec == spec and hook.queue:
             notice = replace(hook.queue[0], maybe_repeat=hook.queue[0].id in self._tried)
@@ -123,7 +118,7 @@ class Notifier:
                 return
             self._tried.add(notice.id)
             try:
-                await (self._run(spec, notice) if spec.program else _post(session, spec, notice))
+                await self._give(spec, notice, hook.maker == "owner")
             except _Refused as refusal:
                 message = f"the hook {name} takes no notices, and is being tried again: {refusal}"
                 way_out = (f"carousel notify remove {shlex.quote(name)}",)
@@ -134,6 +129,14 @@ class Notifier:
                 leader.engine.context.clear_alarm("hook_failing", name)
                 self._tried.discard(notice.id)
                 pause_s = 0
+
+    async def _give(self, spec: SetHook, notice: Notice, by_owner: bool) -> None:
+        try:
+            await (self._run(spec, notice) if spec.program else _post(spec, notice, by_owner))
+        except _Refused:
+            raise
+        except Exception as error:  # its words might quote the hook
+            raise _Refused(f"the leader failed with {type(error).__name__}") from None
 
     async def _run(self, spec: SetHook, notice: Notice) -> None:
         """It ends with this coordinator, since the next leader will run it again."""
@@ -186,7 +189,7 @@ async def _feed(process: asyncio.subprocess.Process, data: bytes) -> int:
                 os.killpg(process.pid, signal.SIGKILL)
 
 
-async def _post(session: aiohttp.ClientSession, spec: SetHook, notice: Notice) -> None:
+async def _post(spec: SetHook, notice: Notice, by_owner: bool) -> None:
     """No error quotes the URL, whose path is often a secret."""
     headers, host = (
         {"Content-Type": "application/json", "Idempotency-Key": notice.id},
@@ -194,9 +197,12 @@ async def _post(session: aiohttp.ClientSession, spec: SetHook, notice: Notice) -
     )
     body = msgspec.json.encode(notice)
     try:
-        async with session.post(
-            spec.url or "", data=body, headers=headers, allow_redirects=False
-        ) as reply:
+        async with (
+            webhooks.session(TIME_LIMIT_S, by_owner) as session,
+            session.post(
+                spec.url or "", data=body, headers=headers, allow_redirects=False
+            ) as reply,
+        ):
             if not 200 <= reply.status < 300:
                 raise _Refused(f"{host} answers {reply.status}")
     except aiohttp.ClientConnectorError as error:
