@@ -196,6 +196,14 @@ class Site:
     def secrets(self) -> Path:
         return self.folder / "secrets"
 
+    @property
+    def own_paths(self) -> list[Path]:
+        """What the cluster itself keeps in its folder."""
+        names = [FILE_NAME, "secrets", "data", "logs", "run"]
+        if isinstance(self.cluster.tape, LibraryConfig):
+            names.append(self.cluster.tape.path)
+        return [self.folder / name for name in names]
+
     def data(self, node: str) -> Path:
         """Where a node keeps its files, unless it is started with another folder."""
         return self.folder / "data" / node

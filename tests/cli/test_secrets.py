@@ -5,9 +5,11 @@ from http.server import BaseHTTPRequestHandler, HTTPServer
 
 import pytest
 
+from carousel.client import AsyncClient
 from carousel.config import Site
 from carousel.consensus.interface import BACKUP_PATH
 from carousel.net import http, security, wire
+from carousel.storage.client import StorageClient
 from tests.support.clusters import GZIP, Shell, write_files
 from tests.support.sites import eventually
 
@@ -98,3 +100,33 @@ def test_an_owners_webhook_does_not_reach_the_leaders_own_machine(carousel):
         assert eventually(lambda: heard) == ["/inside"]
         server.shutdown()
     carousel("notify", "remove", "mine")
+
+
+@pytest.mark.parametrize(("folder", "role"), [("cluster", "operator"), ("carol", "personal")])
+async def test_a_storage_node_is_shown_no_token_that_steers(carousel, monkeypatch, folder, role):
+    site, shown, read = Site(carousel.folder / folder), [], security.token
+    session = http.session
+    async with AsyncClient(site) as client:
+        assert not (await client.fetch("reco", carousel.folder / f"out-{role}")).problems
+    monkeypatch.setattr(http, "session", lambda *asked: shown.append(asked[1]) or session(*asked))
+    async with StorageClient(site, role):
+        assert read(site, role) not in read(site, shown[0])
+    assert await status_of(site, shown[0], "/v1/status") == 403
+
+
+@pytest.mark.parametrize("url, path", [("{buffer}", "{file}"), ("{here}", "link/{file}")])
+def test_no_output_is_delivered_into_the_clusters_own_folders(carousel, url, path):
+    buffer, here = carousel.site.data("s1") / "buffer", carousel.folder / "results"
+    if not here.exists():
+        here.mkdir()
+        (here / "link").symlink_to(buffer)
+    name, destination = (
+        f"into{len(path)}",
+        {"url": url.format(buffer=buffer, here=here), "path": path},
+    )
+    carousel(
+        "submit", carousel.campaign(name, GZIP, {"datasets": ["raw"]}, destination=destination)
+    )
+    eventually(lambda: "cluster's own files" in " ".join(carousel.json("status")["alarms"]), 90)
+    assert not list(buffer.glob("*.gz"))
+    carousel("amend", name, "--no-destination")

@@ -45,7 +45,7 @@ from carousel.errors import (
 from carousel.lane import Lane
 from carousel.net import http
 from carousel.net.process_pool import ProcessPool
-from carousel.net.security import Credential
+from carousel.net.security import Credential, for_storage
 from carousel.protocol.storage import Address, Directory, OutputKey
 from carousel.protocol.tape import Read
 from carousel.protocol.worker import Input, OutputFile, OutputPart, Receipt
@@ -114,6 +114,7 @@ class StorageClient:
 
     def __init__(self, site: Site, role: Credential, pool: ProcessPool | None = None) -> None:
         """With a `pool`, files are fetched, hashed and stored there, and not in threads."""
+        role = for_storage(role)
         self._session = http.session(site, role, DIAL_S)
         self._caller, self._pool = Caller(Access.of(site, role)), pool
         self._urls = {node.name: site.url(node) for node in site.cluster.storage}

@@ -84,14 +84,14 @@ class StorageNode:
         self._site, self._data, self._config = site, data, site.storage(name)
         self.incarnation = secrets.randbits(INCARNATION_BITS)
         events.add("start", time.time(), name, self.incarnation)
-        self._readers = Readers()
+        self._readers = Readers(site)
         self._link = LeaderLink(
             site, "node", self._hello, self._receive, data / "epoch", self._link_lost
         )
         self._link.heartbeat_ticks = 1
         self.buffer = Buffer(data / "buffer", self._config.buffer_bytes, events, self._link.send)
         self.outputs = Outputs(data / "outputs", self._config.output_bytes, self._link.send)
-        self._exporter = Exporter(name, self.outputs, data / "deliveries")
+        self._exporter = Exporter(name, self.outputs, data / "deliveries", [data, *site.own_paths])
         self._client = StorageClient(site, "node")
         self._large_copies = asyncio.Semaphore(LARGE_COPIES_AT_ONCE)
         self._tasks: set[asyncio.Task[None]] = set()

@@ -1,8 +1,13 @@
-"""The named tokens that may read outputs, as the leader last gave them."""
+"""Who may read outputs: the operator, and the holders of the named tokens that are valid.
+
+They show a stand-in for their token, which is good for nothing else.
+"""
 
 import math
 import time
+from collections.abc import Iterable
 
+from carousel.config import Site
 from carousel.errors import Forbidden, Unavailable
 from carousel.net import security
 from carousel.net.security import Identity
@@ -11,22 +16,30 @@ from carousel.net.security import Identity
 LAPSE_S = 60
 
 
+def _stand_ins(digests: Iterable[str]) -> frozenset[str]:
+    return frozenset(security.digest(security.fetch_token(digest)) for digest in digests)
+
+
 class Readers:
-    def __init__(self) -> None:
+    def __init__(self, site: Site) -> None:
+        known = security.roles_by_digest(site)
+        self._operator = _stand_ins(key for key, role in known.items() if role == "operator")
         self._digests: frozenset[str] = frozenset()
         self._lapse_at = -math.inf
 
     def update(self, digests: list[str]) -> None:
-        self._digests, self._lapse_at = frozenset(digests), math.inf
+        self._digests, self._lapse_at = _stand_ins(digests), math.inf
 
     def cut_off(self) -> None:
         self._lapse_at = min(self._lapse_at, time.monotonic() + LAPSE_S)
 
     def identify(self, token: str) -> Identity:
         """On a storage node, reading outputs is all that an operator may do."""
+        digest = security.digest(token)
+        if digest in self._operator:
+            return Identity("operator")
         if time.monotonic() > self._lapse_at:
             raise Unavailable("the storage node has not heard from a leader whose tokens are valid")
-        digest = security.digest(token)
         if digest not in self._digests:
             raise Forbidden("the token has been revoked, or is not one of this cluster's")
         return Identity("operator", digest)

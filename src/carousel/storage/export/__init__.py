@@ -5,7 +5,7 @@ import contextlib
 import logging
 import os
 import threading
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from functools import partial
@@ -53,7 +53,8 @@ class _Job:
 
 
 class Exporter:
-    def __init__(self, node: str, outputs: Outputs, notes: Path) -> None:
+    def __init__(self, node: str, outputs: Outputs, notes: Path, own: Sequence[Path] = ()) -> None:
+        self._own = [path.resolve() for path in own]
         self._node, self._outputs, self._drafts = node, outputs, Drafts(notes)
         self._buckets: dict[str, Bucket] = {}
         self._opening: dict[str, threading.Lock] = {}  # by URL: probes of one node share a name
@@ -157,7 +158,7 @@ class Exporter:
 
     def _open(self, url: str, first: bool) -> Place:
         if folder := destination.folder_of(url):
-            return Folder(folder, first)
+            return Folder(folder, first, self._own)
         with self._opening.setdefault(url, threading.Lock()):
             bucket = self._buckets[url] = self._buckets.get(url) or Bucket(_store(url), self._node)
         return bucket

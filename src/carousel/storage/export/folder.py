@@ -8,6 +8,7 @@ import hashlib
 import os
 import secrets
 import shlex
+from collections.abc import Sequence
 from io import FileIO
 from pathlib import Path
 
@@ -33,7 +34,11 @@ _PATH_ERRORS = (
 class Folder:
     """Its mark tells it from a bare mount point, and from a folder that was made in its absence."""
 
-    def __init__(self, root: Path, first: bool) -> None:
+    def __init__(self, root: Path, first: bool, own: Sequence[Path] = ()) -> None:
+        """Nothing is written or removed within `own`: the cluster's folders, resolved."""
+        self._own = own
+        if self._is_own(root):
+            raise Unavailable(f"{root} is among the cluster's own files: name another destination")
         if first:
             files.make_folder(root)
         if not root.is_dir():
@@ -55,6 +60,14 @@ class Folder:
         if not (self._marks / mark).is_dir():
             raise self._strange("is not the folder that earlier outputs went to", mark)
 
+    def _is_own(self, path: Path) -> bool:
+        return any(map(Path(os.path.realpath(path)).is_relative_to, self._own))
+
+    def _target(self, path: str) -> Path:
+        if self._is_own(target := self._root / path):
+            raise Conflict(f"{target} is among the cluster's own files")
+        return target
+
     def _strange(self, what: str, mark: str) -> Unavailable:
         return Unavailable(
             f"{self._root} {what}: is its share mounted? If the folder was replaced on purpose, "
@@ -62,7 +75,7 @@ class Folder:
         )
 
     def add(self, write: Write, replace: Found | None) -> bool:
-        draft, target = write.draft, self._root / write.draft.path
+        draft, target = write.draft, self._target(write.draft.path)
         try:
             folder = self._root
             for name in Path(draft.path).parts[:-1]:
@@ -109,20 +122,20 @@ class Folder:
 
     def find(self, path: str) -> Found | None:
         try:
-            return Found(*streams.read_back(self._root / path))
+            return Found(*streams.read_back(self._target(path)))
         except OSError as error:
             if error.errno in (errno.ENOENT, *_PATH_ERRORS):
                 return None
             raise
 
     def remove(self, path: str) -> None:
-        target = self._root / path
+        target = self._target(path)
         target.unlink(missing_ok=True)
         files.sync(target.parent)
 
     def clear_for(self, path: str) -> None:
         """Remove the folders at a file's path, as far as they are empty."""
-        for folder, _, _ in os.walk(self._root / path, topdown=False):
+        for folder, _, _ in os.walk(self._target(path), topdown=False):
             with contextlib.suppress(OSError):
                 os.rmdir(folder)
 
