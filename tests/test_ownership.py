@@ -20,7 +20,11 @@ PRIVATE = {"Copy": "buffer/copies", "Store": "buffer/copies", "Backlog": "tasks/
 # Any part may add to the step's instructions, and draw ids.
 SHARED = {"records", "eager", "sends", "replies", "drops", "jobs", "lookups", "wake_at", "next_id"}
 # The context holds these for all to read, on behalf of their owners.
-HELD_FOR = {"engine": ["now", "observers"], "peers": ["nodes", "node_at", "new_barriers"]}
+HELD_FOR = {
+    "engine": ["now", "observers"],
+    "peers": ["nodes", "node_at", "new_barriers"],
+    "outputs": ["backed_up"],
+}
 # Variables for a record or a message that is still being made, which is nobody's state yet.
 UNDER_WAY = {"record", "outcome", "hello", "report", "status", "row"}
 CHANGING = {

@@ -424,7 +424,7 @@ def test_a_long_bar_ends_when_no_other_host_is_left(fault):
     assert sum(site.fates[f"c{number}", "committed"] for number in range(5)) > before
 
 
-def test_a_drain_removes_no_copy_on_the_word_of_a_holder_that_is_away():
+def test_a_drain_does_without_no_copy_on_the_word_of_a_holder_that_is_away():
     site = four_nodes(40)
     site.submit("all", each(range(40)))
     site.finish()
@@ -434,8 +434,10 @@ def test_a_drain_removes_no_copy_on_the_word_of_a_holder_that_is_away():
     nodes["s2"].outputs.clear()
     site.command(ChangeNode(node="s1", verb="drain"))
     site.wait(GRACE_S / 2)
-    assert shared and nodes["s1"].outputs.keys() == shared
-    site.until(lambda: not nodes["s1"].outputs)
+    campaign, s1 = site.catalog.campaign("all"), site.catalog.node_ids["s1"]
+    assert shared and set(campaign.attempt[(campaign.holders == s1).any(axis=1)].tolist()) == shared
+    assert shared <= nodes["s1"].outputs.keys()
+    site.until(lambda: not site.engine.outputs.holds_outputs(s1))
     assert len(nodes["s3"].outputs) == len(nodes["s4"].outputs) == 40
 
 

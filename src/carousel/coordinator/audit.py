@@ -21,7 +21,6 @@ SECOND_LOOK_S = 1.0  # a copy that is on its way out has this long to go
 # Past either, a node's outputs are only looked for. Its own scrub reads them through.
 DEEP_LIMIT_BYTES = 4 << 30
 DEEP_LIMIT_OUTPUTS = 1_000_000
-ROW_BYTES = 64  # a node counts this beside each output
 SLOWEST_BYTES_PER_S = 10e6
 EXAMPLES = 3
 
@@ -32,7 +31,7 @@ async def audit(leading: LeaderContext) -> Audit:
     found = Audit(problems=[], notes=[], staged_files=0, buffer_bytes=0, outputs=0)
     found.outputs = sum(int(kept(c, slice(None)).sum()) for c in campaigns)
     present = [node for node in context.nodes if node.facts.standing != "destroyed"]
-    most_bytes = DEEP_LIMIT_BYTES + ROW_BYTES * found.outputs
+    most_bytes = DEEP_LIMIT_BYTES + m.ROW_BYTES * found.outputs
     deep = [n.output_bytes <= most_bytes and found.outputs <= DEEP_LIMIT_OUTPUTS for n in present]
     if not all(deep):
         names = ", ".join(n.facts.name for n, read in zip(present, deep, strict=True) if not read)

@@ -100,6 +100,8 @@ class Context:
         self.next_id = first_id(epoch) + 1  # of a copy, an attempt, a visit or a token
         self.new_barriers: list[Wait] = []  # for the roster to send
         self.alarms: dict[AlarmKey, Alarm] = {}  # those that cannot be read off the state
+        # Roots whose outputs wait to be delivered and dropped, and fill their part of the area.
+        self.backed_up: set[Campaign] = set()
         self.timers = Timers()
 
     def new_id(self) -> int:

@@ -10,6 +10,10 @@ from carousel.protocol.worker import OutputFile
 
 SILENT_S = 1.0  # a node that has sent not even a heartbeat for longer is silent
 OUTPUT_COPIES = 2
+ROW_BYTES = 64  # what an output takes on a node's disk beside its own bytes
+# Dispatch stops at the first. What is left is for attempts that are running, and for repairs.
+FULL_FRACTION = 0.9
+FREE_AGAIN_FRACTION = 0.85
 
 
 def is_most(count: int, of: int) -> bool:

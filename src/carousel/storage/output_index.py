@@ -21,12 +21,11 @@ import msgspec
 
 from carousel import files, streams
 from carousel.errors import CarouselError, Conflict
-from carousel.protocol.storage import OutputKey
+from carousel.protocol.storage import ROW_BYTES, OutputKey
 from carousel.storage import disk
 
 log = logging.getLogger(__name__)
 
-ROW_BYTES = 64  # what an output takes on disk beside its own bytes
 FOLDERS = 256
 PAGE_BYTES = 1024  # a commit writes every page that it touches, and most hold only a row or two
 CACHE_KIB = 16 * 1024

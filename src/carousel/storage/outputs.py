@@ -33,11 +33,20 @@ from carousel.errors import (
     Unavailable,
 )
 from carousel.protocol.base import Message
-from carousel.protocol.storage import OutputKey, OutputsFound, OutputsLost, OutputSpace, PaceOutputs
+from carousel.protocol.storage import (
+    FREE_AGAIN_FRACTION,
+    FULL_FRACTION,
+    ROW_BYTES,
+    OutputKey,
+    OutputsFound,
+    OutputsLost,
+    OutputSpace,
+    PaceOutputs,
+)
 from carousel.storage import disk, output_index
 from carousel.storage.batcher import Batcher, Done
 from carousel.storage.collector import Collector
-from carousel.storage.output_index import ROW_BYTES, WAL_LIMIT_BYTES, Layout, Output, OutputIndex
+from carousel.storage.output_index import WAL_LIMIT_BYTES, Layout, Output, OutputIndex
 from carousel.storage.pacing import Pacing
 from carousel.storage.wire import SMALL_BYTES
 
@@ -45,9 +54,6 @@ log = logging.getLogger(__name__)
 
 T = TypeVar("T")
 
-# Dispatch stops at the first. What is left is for attempts that are running, and for repairs.
-FULL_FRACTION = 0.9
-FREE_AGAIN_FRACTION = 0.85
 HOLD_S = 60.0
 CRAMPED_S = 10.0  # from a refusal for want of room
 MAX_LOSSES_TOLD = 10_000  # to a new leader, whose check finds the rest

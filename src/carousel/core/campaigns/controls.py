@@ -17,6 +17,7 @@ from carousel.core.catalog.records import Phase, TaskState
 from carousel.core.context import Context, Scheduling
 from carousel.core.outputs.delivery import Deliveries
 from carousel.core.outputs.redirect import change_destination
+from carousel.core.outputs.room import review_drain
 from carousel.core.steps.removals import foresee
 from carousel.errors import BadInput, Conflict, NotFound
 from carousel.protocol import commands as c
@@ -309,6 +310,7 @@ class Controls:
                 raise Conflict(f"outputs need two nodes: add one before draining {name}")
             left_bytes = sum(other.most_bytes for other in others)
             self._scheduler.review_buffer_limit(min(left_bytes, context.settings.cap_bytes))
+            review_drain(context, node)
         return _Change(what, [r.NodeDraining(context.now, facts.id, draining)])
 
 

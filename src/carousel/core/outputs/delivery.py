@@ -5,18 +5,22 @@ owed is derived from the catalog, so a new leader needs nothing from the old one
 """
 
 import shlex
+from collections import defaultdict
 
 from carousel.core.catalog import records as r
 from carousel.core.catalog.campaign import Campaign
 from carousel.core.context import Context
 from carousel.core.outputs.needs import Need, Needs
 from carousel.core.outputs.replacing import Turns
+from carousel.core.outputs.room import fills_its_part, mean_bytes
 from carousel.core.outputs.route import Route
 from carousel.core.peers.node import LiveNode
 from carousel.protocol.alarms import Alarm
 from carousel.protocol.status import CampaignStatus, Why
 from carousel.protocol.storage import OutputsDelivered
 from carousel.units import count
+
+_MILD = ("none", "drives", "slots", "buffer")  # limits that trouble with a destination goes before
 
 
 class Deliveries:
@@ -27,6 +31,7 @@ class Deliveries:
         self._former: list[Route] = []
         self._stirred: dict[Route, None] = {}
         self._turns = Turns()
+        self._owing: set[Route] = set()  # with `drop`, and perhaps with outputs to deliver
         for campaign in context.catalog.campaigns:
             self._open(campaign)
 
@@ -89,8 +94,27 @@ class Deliveries:
         stirred, self._stirred = self._stirred, {}
         for route in stirred:
             route.advance()
+            if route.destination.drop:
+                self._owing.add(route)
+        if self._owing:
+            self._review_backlogs()
         if self._stirred:
             self._context.wake(self._context.now)
+
+    def _review_backlogs(self) -> None:
+        context, waiting = self._context, defaultdict[Campaign, float](float)
+        self._owing = {
+            route
+            for route in self._owing
+            if route.owed and self._routes.get(route.campaign.id) is route
+        }
+        for route in self._owing:
+            gone = self._needs.count(route.campaign.id, Need.STRANDED, Need.LOST)
+            waiting[route.campaign.root] += max(route.owed - gone, 0) * mean_bytes(route.campaign)
+        backed_up = {root for root, its in waiting.items() if fills_its_part(context, its)}
+        if backed_up != context.backed_up:
+            context.backed_up = backed_up
+            context.wake(context.now)
 
     def retry(self, campaign: Campaign) -> int:
         """Try the refused outputs again now, and count them."""
@@ -126,10 +150,16 @@ class Deliveries:
                 blocked=held,
             )
             status.keep_open("held" if held else "delivering", why)
+        elif route.campaign.root in self._context.backed_up and status.why.limit in _MILD:
+            message = (
+                f"its outputs fill their part of the output area until {route.destination.url} "
+                "has them" + f"; {trouble}" * bool(alarms)
+            )
+            status.why = Why(limit="outputs", message=message, commands=cures)
         elif alarms and status.why.limit == "outputs" and route.destination.drop:
             status.why.message += f"; {trouble}"
             status.why.commands = cures + status.why.commands
-        elif alarms and status.why.limit in ("none", "drives", "slots", "buffer"):
+        elif alarms and status.why.limit in _MILD:
             status.why = Why(limit="delivery", message=trouble, commands=cures)
         if alarms and not status.ended:
             status.forecast_at, status.no_forecast = None, "its destination does not take outputs"

@@ -22,6 +22,7 @@ from carousel.core.outputs.needs import (
     keys_of,
     stretches,
 )
+from carousel.core.outputs.room import mean_bytes
 from carousel.core.peers.node import LiveNode
 from carousel.protocol.storage import CollectOutputs, CopyOutputs, OutputsCopied
 
@@ -31,13 +32,8 @@ MAX_ORDER_BYTES = 256 << 20
 SLOWEST_BYTES_PER_S = 1e6
 
 
-def _mean_bytes(campaign: Campaign) -> float:
-    """The core knows no output's size."""
-    return max(1, campaign.facts.output_bytes) / max(1, campaign.tasks.count - campaign.unfinished)
-
-
 def _order_size(campaign: Campaign) -> int:
-    return min(MAX_ORDER_OUTPUTS, max(1, int(MAX_ORDER_BYTES / _mean_bytes(campaign))))
+    return min(MAX_ORDER_OUTPUTS, max(1, int(MAX_ORDER_BYTES / mean_bytes(campaign))))
 
 
 @dataclass(slots=True)
@@ -200,7 +196,7 @@ class Repair:
         context = self._context
         if target.peer is not None:
             token = context.new_id()
-            size_bytes = sum(_mean_bytes(campaign) * len(tasks) for campaign, tasks in bundle)
+            size_bytes = sum(mean_bytes(campaign) * len(tasks) for campaign, tasks in bundle)
             due_at = context.now + context.durations.repair_order_s
             due_at += size_bytes / SLOWEST_BYTES_PER_S
             self._orders[token] = _Order(

@@ -31,6 +31,7 @@ class Production:
         self._turnovers: dict[int, Turnover] = {}  # by root
         self._busy: dict[int, Reader] = {}  # those that may have work
         self._halts: Counter[Campaign] = Counter()  # by the campaign that reads tape
+        self._backed_up: set[Campaign] = set()  # roots that were last held back for a destination
         for campaign in self._campaigns:
             self._add(campaign)
             if campaign.step and campaign.active:
@@ -112,11 +113,22 @@ class Production:
         for turnover in paced:
             if not self._is_halted(turnover.root):
                 self._cancel(turnover.pace(len(paced)))
+        if self._backed_up or context.backed_up:
+            self._hold_back()
         if paced or self._told:
             self._tell_nodes(paced)
         for reader in self.readers.values() if self._halts else ():
             if self._is_halted(reader.campaign):
                 reader.queue.allow(0)
+
+    def _hold_back(self) -> None:
+        """One campaign's destination must not fill the output area for all."""
+        before, self._backed_up = self._backed_up, set(self._context.backed_up)
+        for root in before | self._backed_up:
+            for member in root.family if root.id not in self._turnovers else ():
+                self._queues.all[member.id].allow(0 if root in self._backed_up else None)
+        if before - self._backed_up:
+            self._context.wake(self._context.now)
 
     def _tell_nodes(self, paced: list[Turnover]) -> None:
         families = [[member.id for member in turnover.root.family] for turnover in paced]

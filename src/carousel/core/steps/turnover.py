@@ -19,6 +19,7 @@ from carousel.core.catalog.records import TaskFlag, TaskState
 from carousel.core.catalog.steps import Column, Ints
 from carousel.core.context import Context
 from carousel.core.interface import Commit
+from carousel.core.outputs.room import capacity_bytes
 from carousel.core.steps.listings import BATCH_OUTPUTS, Listings
 from carousel.core.steps.reader import Reader
 from carousel.core.tasks.attempts import Run
@@ -277,9 +278,7 @@ class Turnover:
             return FIRST_TASKS
         mean_bytes = sum([member.facts.output_bytes for member in family]) / made
         nodes = [node for node in self._context.nodes if node.accepting]
-        limits = sorted([node.output_limit_bytes for node in nodes])
-        # The second copy of an output is on another node, however large the largest is.
-        capacity = min(sum(limits) / COPIES, sum(limits[:-1]))
+        capacity = capacity_bytes(nodes)
         waiting_bytes = waiting * mean_bytes
         others = max(sum([node.output_bytes for node in nodes]) / COPIES - waiting_bytes, 0)
         room = WAITING_SHARE * (capacity - others) / sharers - waiting_bytes

@@ -1,0 +1,42 @@
+"""No destination, and no drain, may take the output area from all other campaigns."""
+
+from carousel.errors import Conflict
+from carousel.protocol import commands as c
+from carousel.protocol.storage import OutputSpace
+from tests.core.harness import Harness
+from tests.scheduler.productions import Works
+from tests.scheduler.rig import each
+
+EACH_BYTES = 65  # an output of one byte, on a node
+
+
+def test_a_campaign_whose_destination_takes_nothing_keeps_to_its_part_of_the_area():
+    site = Works(400)
+    for node in site.nodes.storage.values():
+        node.output_limit_bytes = 200 * EACH_BYTES * 2 // len(site.nodes.storage)
+        node.set_full(False)
+    site.submit("sick", each(range(380)), destination=c.Destination(url="/nowhere", drop=True))
+    site.wait(5_000)
+    assert 80 <= site.status("sick").committed < 150
+    site.submit("well", each(range(380, 400)))
+    site.until(lambda: site.status("well").committed == 20, within_s=5_000)
+    site.command(c.Amend(campaign="sick", destination=c.DestinationChange(remove=True)))
+    site.finish()
+
+
+def test_a_drain_is_refused_if_its_outputs_would_fill_the_other_nodes():
+    core = Harness()
+    core.submit("reco", [[0]] * 10)
+    core.offer(*(core.result(0, task) for task in range(10)))
+    held_bytes = core.catalog.campaigns[0].facts.output_bytes + 10 * 64
+
+    def drain(others_bytes: int):
+        for name in ("s1", "s2", "s3"):  # most of what s1 has are spares
+            used_bytes = 8 * held_bytes if name == "s1" else others_bytes
+            core.say(name, OutputSpace(used_bytes, 10 * held_bytes, False))
+        return core.command(c.ChangeNode(node="s1", verb="drain"))
+
+    refusal = drain(int(8.2 * held_bytes))
+    assert isinstance(refusal, Conflict) and "add a node" in str(refusal)
+    assert not core.catalog.site.nodes[0].draining
+    assert drain(7 * held_bytes).changed
