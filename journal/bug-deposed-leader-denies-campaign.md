@@ -13,3 +13,6 @@ tester's script now holds, with its trigger and without.
 
 **Cost.** An append for each such answer. `/metrics` and the charts' history are still not confirmed, since they must
 answer without a majority.
+
+A sibling: it also gave a 403 for a token that its successor had issued. It now confirms first, twice a second at most
+(`test_a_deposed_leader_does_not_deny_a_token_that_is_new_to_it`).

@@ -172,6 +172,18 @@ async def test_a_deposed_leader_gives_no_final_answer(tmp_path, monkeypatch, pat
             await client._transport.request("GET", url, aiohttp.ClientResponse.read)
 
 
+async def test_a_deposed_leader_does_not_deny_a_token_that_is_new_to_it(tmp_path, monkeypatch):
+    async def fenced(term, entry):
+        monkeypatch.undo()
+        raise Lost("another leads")
+
+    async with small(tmp_path) as (rig, _):
+        token = {"Authorization": f"Bearer {security.PERSONAL_PREFIX}0123"}
+        assert await post(rig, b"", token) == 403
+        monkeypatch.setattr(BaseTerm, "append", fenced)
+        assert await post(rig, b"", token) == 503
+
+
 async def test_a_repeated_redo_says_that_it_has_no_claims(tmp_path, monkeypatch):
     async with small(tmp_path) as (_, client):
         monkeypatch.setattr(Scheduler, "advance", lambda _: None)  # it lets no campaign in

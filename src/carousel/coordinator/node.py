@@ -4,12 +4,14 @@ import asyncio
 import gc
 import logging
 import sys
+import time
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
 
 import aiohttp
 from aiohttp import web
+from aiohttp.typedefs import Handler
 
 from carousel import files
 from carousel.config import Site
@@ -41,6 +43,7 @@ RESIGN_TIMEOUT_S = 2
 # Enough for commits to resume at once. The rest of a large cluster's nodes poll, and so spread out.
 MAX_WAITING_PROBES = 32
 PROBE_WAIT_S = 1
+VOUCH_EVERY_S = 0.5
 
 
 class Coordinator:
@@ -52,6 +55,7 @@ class Coordinator:
         self.leading: LeaderContext | None = None
         self._leading = asyncio.Event()
         self._waiting_probes = asyncio.Semaphore(MAX_WAITING_PROBES)
+        self._vouching, self._vouched_at = asyncio.Lock(), 0.0
         self._uploads, self._offload = Uploads(data / "uploads"), Offload()
         self._replica = Replica(self.log.blobs)
 
@@ -64,6 +68,29 @@ class Coordinator:
             detail=waiting or "",
             handicap=self.log.handicap(),
         )
+
+    @web.middleware
+    async def vouch(self, request: web.Request, handler: Handler) -> web.StreamResponse:
+        """Before it calls a named token unknown, a leader makes sure that no successor has issued
+        it. Such requests take turns, so that strangers cannot flood the log.
+        """
+        token, leading = http.token_of(request), self.leading
+        named = token.startswith(security.PERSONAL_PREFIX)
+        if leading and named and security.digest(token) not in leading.catalog.site.people.tokens:
+            try:
+                await self._confirm_in_turn(leading.leader)
+            except Unavailable as error:
+                return http.error_response(error)
+        return await handler(request)
+
+    async def _confirm_in_turn(self, leader: Leader) -> None:
+        arrived_at = time.monotonic()
+        async with self._vouching:
+            if self._vouched_at < arrived_at:
+                await asyncio.sleep(self._vouched_at + VOUCH_EVERY_S - time.monotonic())
+                began = time.monotonic()
+                await leader.confirm()
+                self._vouched_at = began
 
     def person(self, request: web.Request, token: str) -> Identity:
         """A follower may be behind, so it leaves to the leader a new token."""
@@ -129,6 +156,7 @@ async def _serve(site: Site, name: str, data: Path) -> None:
     async with http.session(site, "node") as session:
         coordinator = Coordinator(site, name, data, session)
         app = http.application(site, api.roles_for, coordinator.person)
+        app.middlewares.insert(0, coordinator.vouch)
         app.add_routes([*api.Api(coordinator).routes(), *coordinator.log.routes()])
         page.add_to(app, {node.name: site.url(node) for node in site.cluster.coordinator})
         async with http.serve(app, site, site.coordinator(name)):

@@ -36,13 +36,13 @@ async def redo(leading: LeaderContext, command: Redo, caller: Caller) -> Outcome
         named = None
         if command.tasks is not None:
             named = await caller.awaits(_find(leading, parent, command.tasks))
-        if repeat := redos.repeat(command, named):
-            if command.name in leading.catalog.campaign_ids and not command.dry_run:
-                answer = leading.engine.answer_when_claims_bind
-                return await leading.leader.ask(answer, command.name, repeat)
-            await leading.leader.confirm()
-            return repeat
-        return await _carry_out(leading, command, named)
+        if not (repeat := redos.repeat(command, named)):
+            return await _carry_out(leading, command, named)
+    if command.name in leading.catalog.campaign_ids and not command.dry_run:
+        answer = leading.engine.answer_when_claims_bind
+        return await leading.leader.ask(answer, command.name, repeat)
+    await leading.leader.confirm()
+    return repeat
 
 
 async def finish_redos(leading: LeaderContext) -> NoReturn:
@@ -205,20 +205,21 @@ async def delete(leading: LeaderContext, command: DeleteOutputs, caller: Caller)
     leader, latest = leading.leader, leading.leader.replica.sequence
     through = latest if command.through is None else command.through
     command, key = replace(command, through=through), (campaign.id, command.superseded, through)
-    if key in leading.catalog.site.people.deletes:
-        message = "nothing to change: this delete has been carried out. Another needs a new dry run"
-        return Outcome(changed=False, message=message, through=through)
     members = deletion.scope(campaign)
     pages, ids = leading.ledger.pages(members), [member.id for member in members]
     outputs = await caller.awaits(leading.offload.run(pages.rows, _outputs, pages, ids, through))
-    if command.at_most is not None:
-        effect = await _delete(leading, replace(command, dry_run=True), outputs)
-        require_at_most(command.at_most, effect.tasks, "output")
     async with leading.redo_lock:  # a redo counts on the inputs that it has found
-        outcome = await _delete(leading, command, outputs)
-    if not command.dry_run and through <= latest:  # one that lies ahead stands for "all, now"
-        leader.feed(lambda now: leading.engine.context.record(DeleteEnded(now, *key)))
-        await leader.confirm()
+        if key in leading.catalog.site.people.deletes:
+            message = "nothing to change: this delete was carried out. Another needs a new dry run"
+            outcome = Outcome(changed=False, message=message, through=through)
+        else:
+            if command.at_most is not None:
+                effect = await _delete(leading, replace(command, dry_run=True), outputs)
+                require_at_most(command.at_most, effect.tasks, "output")
+            outcome = await _delete(leading, command, outputs)
+            if not command.dry_run and through <= latest:  # one that lies ahead means "all, now"
+                leader.feed(lambda now: leading.engine.context.record(DeleteEnded(now, *key)))
+    await leader.confirm()
     return outcome
 
 
