@@ -109,13 +109,11 @@ def test_an_open_parent_may_be_closed_while_its_step_is_far_behind(monkeypatch):
     monkeypatch.setattr(former, "MAX_OPEN_TASKS", 1)
     site = Works(8)
     growing = Growing(site, each(range(8)), 3)
-    site.step("merge", "open", {"files_per_task": 2})
-    site.tell("merge", "pause")
     site.finish("open")
+    site.step("merge", "open", {"files_per_task": 2}, seconds=1_000)
+    site.wait(10)
     site._answer(growing.extend(8))
     site.tell("open", "close")
-    site.wait(500)
-    site.tell("merge", "resume")
     site.settle()
     assert len(site.read_by("merge")) == 8
 
