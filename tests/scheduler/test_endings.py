@@ -162,3 +162,13 @@ def test_the_charts_count_what_the_status_does():
     assert site.engine.scheduler.sample().committed == {"reco": 4, "merge": 4, "fix": 0}
     site.settle()
     assert site.engine.scheduler.sample().committed == {"reco": 6, "merge": 6, "fix": 2}
+
+
+def test_a_new_hook_hears_of_the_end_of_a_campaign_that_was_idle():
+    site = Told()
+    Growing(site, each(range(6)), 6)
+    site.finish("open")
+    site.command(c.RemoveHook(name="shift"))
+    site.command(c.SetHook(name="shift", program=["true"], on=["ends"]))
+    site.tell("open", "close")
+    assert site.heard("open") == [True]

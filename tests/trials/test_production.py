@@ -22,6 +22,10 @@ def test_each_output_is_read_once_under_faults_and_redos(first):
     assert seen["TasksFormed"] and seen["commits"]
 
 
+def test_no_output_goes_with_a_file_that_was_not_read():
+    assert sum(ProductionTrial(seed, discards=False).run()["commits"] for seed in range(10, 16))
+
+
 def test_a_redo_reaches_as_far_in_small_slices(monkeypatch):
     """The turns are far enough apart for faults to fall between them."""
     monkeypatch.setattr(cascade, "SLICE", 2)
