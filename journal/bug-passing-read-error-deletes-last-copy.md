@@ -23,4 +23,8 @@ the script's second form still failed: the outputs were `lost` meanwhile, and a 
 *last* copy in the catalog while it has given nothing but read errors for under ten minutes, and its output is degraded.
 
 We also first meant never to remove a bad copy. But the rows of files that had vanished would then count against the area for good.
-Staged copies are still removed at the first read error, which costs a recall and no data.
+
+**The same mistake in the buffer.** Staged copies were removed at the first read error too, which cost a recall. In a run of ours, 6 s of
+EIO removed 6 of 6 claimed copies. A node now answers that it cannot read the copy just now, and gives it up only if it still cannot after
+30 s. The same run then kept all 6, and with errors for 60 s they were recalled and the campaign ended. Tasks on a file with a bad sector
+wait 30 s longer. `tests/storage/test_unreadable_inputs.py` shows it.

@@ -36,6 +36,7 @@ log = logging.getLogger(__name__)
 
 MAX_TOMBSTONES = 200_000
 DISK_THREADS = 4
+UNREADABLE_S = 30.0  # a copy that gives read errors for so long is given up, and recalled again
 UNLINK_RETRY_S = 1.0
 UNLINK_RETRY_MOST = 30  # times that
 
@@ -55,6 +56,7 @@ class Entry:
     reason: str = "broken"  # for the event log, once it is gone
     sequence: int = 0  # likewise
     unlinked_at: float = 0
+    unreadable_since: float = math.inf
     unwritten: bool = False  # it was admitted, and has never been staged
     batched: bool = False  # it is small, and is written and unlinked with others
     deadline: asyncio.Timeout | None = None  # ends the stream that writes it
@@ -125,7 +127,7 @@ class Buffer:
             self.delete([copy for copy in self._entries if copy < floor], "lost", unless_whole=True)
 
     async def open(self) -> None:
-        """Count the disk again, and keep every copy that is provably whole."""
+        """Count the disk again, and keep every copy but those that are provably not whole."""
         self._folder.mkdir(parents=True, exist_ok=True)
         found = []
         for item in os.scandir(self._folder):
@@ -276,9 +278,10 @@ class Buffer:
             raise Conflict(f"copy {copy} has {entry.size} bytes, and must be streamed")
         with self._opened(entry) as file:
             try:
-                return file.readall(), entry.adler32
+                data, entry.unreadable_since = file.readall(), math.inf
             except OSError as error:
-                raise self._condemn(entry, f"cannot be read: {error.strerror}") from None
+                raise self._unreadable(entry, error) from None
+        return data, entry.adler32
 
     def reading(self, copy: int) -> tuple[FileIO, Entry]:
         """The caller closes the file."""
@@ -296,8 +299,9 @@ class Buffer:
             self._rechecks[copy] = future
         try:
             good = await asyncio.shield(self._rechecks[copy]) == entry.adler32
-        except OSError:
-            good = False
+        except OSError as error:
+            raise self._unreadable(self._find(copy), error) from None
+        entry.unreadable_since = math.inf
         if not good:
             raise self._condemn(self._find(copy), "fails its checksum")
 
@@ -338,7 +342,7 @@ class Buffer:
         except OSError as error:
             if not disk.is_damage(error):
                 raise
-            return False
+            return not isinstance(error, FileNotFoundError)  # whoever fetches it checks it
 
     def _refusal(self, copy: int, size: int) -> CarouselError | None:
         if copy in self._entries and self._entries[copy].state == "arriving":
@@ -413,12 +417,19 @@ class Buffer:
             file = FileIO(self._path(entry))
         except OSError as error:
             if disk.is_damage(error):
-                raise self._condemn(entry, f"cannot be read: {error.strerror}") from None
+                raise self._unreadable(entry, error) from None
             raise disk.failure(error) from None
         if os.fstat(file.fileno()).st_size != entry.size:
             file.close()
             raise self._condemn(entry, "has changed in size")
         return file
+
+    def _unreadable(self, entry: Entry, error: OSError) -> CarouselError:
+        """The error may pass, and the copy may be the only one of a file that is claimed."""
+        entry.unreadable_since = min(entry.unreadable_since, now := time.monotonic())
+        if isinstance(error, FileNotFoundError) or now >= entry.unreadable_since + UNREADABLE_S:
+            return self._condemn(entry, f"cannot be read: {error.strerror}")
+        return Unavailable(f"the staged copy cannot be read just now: {error.strerror}")
 
     def _condemn(self, entry: Entry, problem: str) -> Corrupt:
         error = Corrupt(f"the staged copy {problem}, and was removed")

@@ -2,6 +2,7 @@
 
 import asyncio
 import hmac
+import math
 import time
 from collections.abc import Collection, Coroutine
 from contextlib import suppress
@@ -328,6 +329,8 @@ class Server:
         try:
             with suppress(OSError):
                 if await pipe.run(send):
+                    if isinstance(request, wire.GetCopy) and head.size == entry.size:
+                        entry.unreadable_since = math.inf
                     return
         except Unavailable:
             pipe.line.shut()
@@ -335,7 +338,7 @@ class Server:
         finally:
             file.close()
         pipe.line.shut(SHUT_WR)  # or a reply could pass for the rest of a short file
-        # The disk failed half-way. If it does so again, the leader hears that the copy is gone.
+        # The disk failed half-way. If it does so again, the copy is bad, or may be.
         if isinstance(request, wire.GetCopy):
             await self._buffer.recheck(request.copy)
         else:
