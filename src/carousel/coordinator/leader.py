@@ -43,6 +43,8 @@ Arguments = TypeVarTuple("Arguments")
 SIGNATURE: ContextVar[Signature | None] = ContextVar("signature", default=None)
 
 JOB_THREADS = 2
+# For all terms: a job that has begun cannot be stopped, and a large plan takes gigabytes.
+_THREADS = ThreadPoolExecutor(JOB_THREADS, "core-job")
 MAX_ASSIGNED_INPUTS = 4_000  # in one message: with the longest names, a third of a frame
 # An append takes some turns of the loop for each reply. With a step in every turn, a busy leader's
 # appends took a second each.
@@ -84,7 +86,6 @@ class Leader:
         self._news: News = []
         self.alone = partial(troubles.alone, self.engine.context)
         self._checkpoints = Checkpoints(replica, term, offload, self._seal, self.alone)
-        self._threads = ThreadPoolExecutor(JOB_THREADS, "core-job")
         self._outbox = Outbox(
             store=self._store,
             send=self._send,
@@ -95,6 +96,7 @@ class Leader:
         )
         self._offload = offload
         self._lookups: set[asyncio.Task[Any]] = set()
+        self._jobs: set[asyncio.Future[Any]] = set()
         self._batch = Batch()  # the next to be appended
         self._batch_campaigns: set[int] = set()  # for the ledger
         self._append_due = asyncio.Event()
@@ -135,11 +137,10 @@ class Leader:
         finally:
             self.ended.cancel()
             tasks += self._lookups
-            for task in tasks:
-                task.cancel()
+            for work in (*tasks, *self._jobs):
+                work.cancel()
             if self._alarm:
                 self._alarm.cancel()
-            self._threads.shutdown(wait=False, cancel_futures=True)
             await self.hub.close()
             await asyncio.gather(*tasks, return_exceptions=True)
 
@@ -261,7 +262,9 @@ class Leader:
 
     def _start_job(self, job: Job) -> None:
         work = partial(troubles.refusing, job.work) if job.is_review else job.work
-        running = self._loop.run_in_executor(self._threads, work)
+        running = self._loop.run_in_executor(_THREADS, work)
+        self._jobs.add(running)
+        running.add_done_callback(self._jobs.discard)
         running.add_done_callback(partial(self._job_done, job))
 
     def _start_lookup(self, lookup: Lookup) -> None:

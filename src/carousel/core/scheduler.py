@@ -107,6 +107,7 @@ class Scheduler(Observed):
         if kept := self.buffer.count_on_spares():
             self._returned(kept)
         self._settle_failures()  # before dispatch, so that no hopeless task gets a slot
+        self.queues.advance()
         if context.now >= self._round_at:
             self._round()
         self.dispatcher.advance()  # before admission, whose budgets count what is still waiting

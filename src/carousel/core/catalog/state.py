@@ -21,7 +21,7 @@ from carousel.core.catalog.campaign import (
     FailureGroup,
     Step,
 )
-from carousel.core.catalog.files import Files, count_into, parts_of
+from carousel.core.catalog.files import PART_ROWS, Files, count_into, parts_of
 from carousel.core.catalog.hooks import HookRecord, Hooks
 from carousel.core.catalog.people import People, PeopleRecord
 from carousel.core.catalog.records import TaskFlag, TaskState
@@ -315,6 +315,8 @@ class Catalog:
     def _unclaim(self, inputs: NDArray[np.int32]) -> Unclaimed:
         claims = self.files.claims
         np.subtract.at(claims, inputs, np.int32(1))
+        if len(inputs) <= PART_ROWS:  # not worth a pass over the inventory
+            return np.unique(inputs[claims[inputs] == 0])
         unclaimed = np.zeros(len(claims), np.bool_)
         unclaimed[inputs[claims[inputs] == 0]] = True
         return np.flatnonzero(unclaimed).astype(np.int32)

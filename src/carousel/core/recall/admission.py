@@ -64,7 +64,9 @@ class Admission:
     def quiet(self) -> bool:
         """Whether the buffer holds only what will not leave without further reads, or a node."""
         queues = self._queues
-        if self._visits.open or any(
+        if self._visits.open or queues.searches:
+            return False
+        if any(
             queue.runs or (queue.id in queues.waiting and queue.open_tasks and not queue.stalled)
             for queue in queues.live.values()
         ):
@@ -206,8 +208,8 @@ class Admission:
                 visits.settle(copy, visit)
             if self.course and copy.file not in buffer.by_file and self._files.claims[copy.file]:
                 self.course.lost(copy.file, copy.size)
-        if not media.unreadable.keys().isdisjoint(media.cartridge(c.file) for c in buffer.lost):
-            media.recheck = True
+        if closed := media.unreadable.keys() & {media.cartridge(c.file) for c in buffer.lost}:
+            media.check_cartridges(closed)
             self._context.wake(self._context.now)
         self._review_due |= bool(buffer.lost)
         buffer.forget_losses()

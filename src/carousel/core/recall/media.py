@@ -1,7 +1,7 @@
 """Reads that fail: another mount, then the second copy, then the affected tasks are held."""
 
 from collections import OrderedDict
-from collections.abc import Container
+from collections.abc import Container, Iterable
 
 import numpy as np
 
@@ -12,6 +12,8 @@ from carousel.protocol.tape import ReadFailure
 
 MAX_MOUNTS = 3  # on which a file, or a whole cartridge, may fail before it is given up
 MAX_NOTES = 4_096  # lost copies whose cause may still be on its way from the library
+MAX_CARTRIDGES_CHECKED = 8  # in one step: each takes a pass over the inventory
+MAX_REASONS = 100  # in one step, each with its own records; further dead files share one
 
 
 class Media:
@@ -20,7 +22,8 @@ class Media:
         self.detours: dict[int, tuple[int, int]] = {}  # file: where its second copy is
         self.unreadable: dict[int, str] = {}  # cartridge: why
         self.rerouted = False  # since the planner last looked
-        self.recheck = True  # more tasks may now need an unreadable cartridge or a retired file
+        self._recheck = True  # more tasks may now need an unreadable cartridge or a retired file
+        self._unchecked: set[int] = set()  # unreadable cartridges that open tasks may need
         self._notes: OrderedDict[int, tuple[int, int, int]] = OrderedDict()  # by copy
         self._file_faults: dict[int, int] = {}
         self._cartridge_faults: dict[int, set[int]] = {}  # the visits that failed in a row
@@ -50,7 +53,8 @@ class Media:
             self._cartridge_faults.setdefault(cartridge, set()).add(visit)
             if len(self._cartridge_faults[cartridge]) >= MAX_MOUNTS:
                 self.unreadable[cartridge] = why
-                self.recheck = self.rerouted = True
+                self._unchecked.add(cartridge)
+                self.rerouted = True
         elif failure.cause in ("media", "missing"):
             faults = self._file_faults[file] = self._file_faults.get(file, 0) + 1
             if faults >= MAX_MOUNTS or failure.cause == "missing":
@@ -64,26 +68,36 @@ class Media:
 
     def check_again(self) -> None:
         """A campaign has started, and may need files that cannot be read."""
-        self.recheck = True
+        self._recheck = True
+
+    def check_cartridges(self, cartridges: Iterable[int]) -> None:
+        """Copies of files on these unreadable cartridges have been lost."""
+        self._unchecked.update(cartridges)
 
     def forget(self) -> None:
         """Something may have been mended, so every first copy gets another chance."""
         self.rerouted |= bool(self.detours or self.unreadable)
         for known in (self.detours, self.unreadable, self._file_faults, self._cartridge_faults):
             known.clear()
-        self.recheck = True
+        self._unchecked.clear()
+        self._recheck = True
 
     def hold_tasks(self, on_disk: Container[int]) -> None:
         """Hold the open tasks that need a file which is neither on disk nor to be had."""
-        if self.recheck and self._queues.readers:
-            self.recheck = False
+        if not self._queues.readers:
+            return
+        if self._recheck:
+            self._recheck = False
             self._doom_retired()
-            for cartridge, why in self.unreadable.items():
-                here = np.flatnonzero(self._files.cartridge == cartridge).tolist()
-                files = [file for file in here if file not in self.detours]
-                files += [file for file, place in self.detours.items() if place[0] == cartridge]
-                self._give_up(files, f"cartridge {self._name(cartridge)} is unreadable: {why}")
-        while self._dead and self._queues.readers:
+            self._unchecked.update(self.unreadable)
+        if self._unchecked:
+            self._check_some()
+        if len(self._dead) > MAX_REASONS:
+            rest = self._dead[MAX_REASONS - 1 :]
+            files = [file for its, _ in rest for file in its]
+            why = f"{len(files):,} files cannot be read, such as this: {rest[0][1]}"
+            self._dead[MAX_REASONS - 1 :] = [(files, why)]
+        while self._dead:
             files, why = self._dead.pop()
             missing = np.array([file for file in files if file not in on_disk], np.int32)
             for queue, tasks in self._queues.open_readers(missing):
@@ -91,6 +105,17 @@ class Media:
                 if queue.campaign.spec.out_of_retries == "defer":
                     self._context.set_tasks(queue.id, tasks, TaskState.DEFERRED, why)
                 self.rerouted = True
+
+    def _check_some(self) -> None:
+        for cartridge in sorted(self._unchecked)[:MAX_CARTRIDGES_CHECKED]:
+            self._unchecked.remove(cartridge)
+            here = np.flatnonzero(self._files.cartridge == cartridge).tolist()
+            files = [file for file in here if file not in self.detours]
+            files += [file for file, place in self.detours.items() if place[0] == cartridge]
+            why = self.unreadable[cartridge]
+            self._give_up(files, f"cartridge {self._name(cartridge)} is unreadable: {why}")
+        if self._unchecked:
+            self._context.wake(self._context.now)
 
     def _doom_retired(self) -> None:
         """A `retry`, a `redo` or a submission that was on its way can claim a retired file."""
@@ -109,7 +134,8 @@ class Media:
                 self.detours[file], self.rerouted = second, True
             else:
                 dead.append(file)
-        self._dead.append((dead, why))
+        if dead:
+            self._dead.append((dead, why))
 
     def _name(self, cartridge: int) -> str:
         return self._files.cartridge_names[cartridge]

@@ -79,11 +79,10 @@ class Dispatcher:
         """Give the tasks that have outlasted a worker to those that should stay longest."""
         pools = self._workforce.pools
         for queue in [queue for queue in self._queues.running.values() if queue.outlasting]:
-            workers = [w for name in sorted(queue.pools) for w in pools[name].workers.values()]
+            names = sorted(queue.pools & pools.keys())  # the site may no longer have them all
+            workers = [worker for name in names for worker in pools[name].workers.values()]
             for task in sorted(queue.outlasting, key=queue.least_s.__getitem__):
-                if queue.campaign.state_at[task]:
-                    self._queues.wake(queue, task)
-                elif not self._place(queue, task, workers):
+                if not self._place(queue, task, workers):
                     break
 
     def _place(self, queue: TaskQueue, task: int, workers: list[Worker]) -> bool:

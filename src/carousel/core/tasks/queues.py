@@ -2,10 +2,13 @@
 
 import math
 from bisect import bisect_left, bisect_right
+from collections import deque
+from typing import NamedTuple
 
 import numpy as np
 
 from carousel.core.buffer.copies import Buffer, Copy
+from carousel.core.catalog.files import parts_of
 from carousel.core.catalog.records import TaskFlag, TaskState
 from carousel.core.context import Context
 from carousel.core.plan.demand import Ints
@@ -21,6 +24,17 @@ WIDE_READERS = 64  # a file with more is handled with arrays rather than task by
 BULK_CHUNK = 1_024
 MAX_PREFETCHED = 96  # of the ready tasks of a queue
 MAX_READY = 2**18  # a campaign with this many ready tasks gets no more reads, however small
+MAX_INPUTS_SEARCHED = 2**20  # in one step, for tasks that have them all: about 20 ms
+FEW_HELD = 2**14  # tasks: more are weighed from the files on disk, if those are fewer
+
+
+class _Search(NamedTuple):
+    """Tasks that may have all their inputs."""
+
+    queue: TaskQueue
+    numbers: Ints  # each is a task plus `base`
+    base: int
+    at_once: int
 
 
 class TaskQueues:
@@ -34,6 +48,9 @@ class TaskQueues:
         self.waiting: dict[int, TaskQueue] = {}  # those with tasks in `ready` or `again`
         self.readers: Readers | None = None
         self.churn_bytes = math.inf  # backlog gained or lost since the budgets last looked
+        self.searches: deque[_Search] = deque()  # left for later steps
+        self._allowance = MAX_INPUTS_SEARCHED
+        self._unweighed: set[TaskQueue] = set()  # their held tasks have changed in this step
         self._indexed: list[TaskQueue] = []
         self.add_new()
 
@@ -49,6 +66,13 @@ class TaskQueues:
             self.all.append(queue)
             if not campaign.step:
                 self.on_tape.append(queue)
+
+    def advance(self) -> None:
+        """Once a step, before dispatch."""
+        self._search()
+        self._allowance = MAX_INPUTS_SEARCHED
+        while self._unweighed:
+            self.weigh_held(self._unweighed.pop())
 
     def use(self, readers: Readers) -> None:
         self.readers = readers
@@ -114,28 +138,60 @@ class TaskQueues:
     def scan(self, queues: list[TaskQueue]) -> None:
         """Queue every task of these campaigns whose inputs are staged already."""
         chosen = {queue.id: queue for queue in queues if queue.live}
-        if self.readers and chosen:
-            for campaign, _, tasks in self.readers.of(self._buffer.files_oldest_first()):
-                if campaign in chosen:
-                    queue = chosen[campaign]
-                    queue.missing.clear()
-                    tasks = tasks[~np.isin(tasks, np.fromiter(queue.runs, np.int32), kind="table")]
-                    if not queue.single:  # a task comes once for each input
-                        tasks = tasks[np.sort(np.unique(tasks, return_index=True)[1])]
-                    self.offer(queue, tasks, MAX_READY)
-
-    def offer(self, queue: TaskQueue, tasks: Ints, at_once: int = BULK_CHUNK) -> None:
-        """Queue those of these distinct tasks that are open and have their inputs."""
-        batch = queue.campaign.tasks
-        tasks = tasks[(queue.campaign.state[tasks] == TaskState.OPEN) & (queue.place[tasks] == 0)]
-        if not queue.live or not len(tasks):
+        if not (self.readers and chosen):
             return
-        servable = self._buffer.servable[batch.inputs_of(tasks)]
-        tasks = tasks[np.logical_and.reduceat(servable, _starts(queue, tasks))]
-        if len(tasks):
-            queue.push_bulk(tasks)
-            if at_once > BULK_CHUNK or len(queue.ready) < BULK_CHUNK:
-                self.refill(queue, at_once)
+        files = self._buffer.files_oldest_first()
+        wide = self.readers.counts(files) > WIDE_READERS
+        for campaign, _, tasks in self.readers.of(files[~wide]):
+            if queue := chosen.get(campaign):
+                queue.missing.clear()
+                if not queue.single:  # a task comes once for each input
+                    tasks = tasks[np.sort(np.unique(tasks, return_index=True)[1])]
+                self.offer(queue, tasks, MAX_READY)
+        for file in files[wide].tolist():
+            for campaign, numbers, base in self.readers.views(file):
+                if queue := chosen.get(campaign):
+                    queue.missing.clear()
+                    self.offer(queue, numbers, base=base)
+
+    def offer(
+        self, queue: TaskQueue, tasks: Ints, at_once: int = BULK_CHUNK, *, base: int = 0
+    ) -> None:
+        """Queue those of these distinct tasks that are open and have their inputs. If they are
+        very many, that takes several steps.
+        """
+        self.searches.append(_Search(queue, tasks, base, at_once))
+        self._search()
+
+    def _search(self) -> None:
+        """The searches take turns, so that a long one holds up no other."""
+        while self.searches and self._allowance > 0:
+            search = self.searches.popleft()
+            queue, batch = search.queue, search.queue.campaign.tasks
+            if not (queue.live and len(search.numbers)):
+                continue
+            count = max(MAX_INPUTS_SEARCHED * batch.count // len(batch.inputs), 1)
+            if len(rest := search.numbers[count:]):
+                self.searches.append(search._replace(numbers=rest))
+            if len(tasks := self._with_inputs(queue, search.numbers[:count] - search.base)):
+                queue.push_bulk(tasks)
+                if search.at_once > BULK_CHUNK or len(queue.ready) < BULK_CHUNK:
+                    self.refill(queue, search.at_once)
+        if self.searches:
+            self._context.wake(self._context.now)
+
+    def _with_inputs(self, queue: TaskQueue, tasks: Ints) -> Ints:
+        """Those that wait for nothing else. One input of each rules out most."""
+        batch, servable = queue.campaign.tasks, self._buffer.servable
+        self._allowance -= len(tasks)
+        tasks = tasks[servable[batch.inputs[batch.offsets[tasks]]]]
+        tasks = tasks[servable[batch.inputs[batch.offsets[tasks + 1] - 1]]]
+        tasks = tasks[(queue.campaign.state[tasks] == TaskState.OPEN) & (queue.place[tasks] == 0)]
+        if not len(tasks):
+            return tasks
+        self._allowance -= len(inputs := batch.inputs_of(tasks)) + len(queue.runs)
+        tasks = tasks[np.logical_and.reduceat(servable[inputs], _starts(queue, tasks))]
+        return tasks[~np.isin(tasks, np.fromiter(queue.runs, np.int32))]
 
     def refill(self, queue: TaskQueue, count: int = BULK_CHUNK) -> None:
         tasks = queue.bulk[0][:count]
@@ -184,7 +240,11 @@ class TaskQueues:
             queue.held.update(tasks.tolist())
         elif queue.held:
             queue.held.difference_update(tasks.tolist())
-        self.weigh_held(queue)
+        self._unweighed.add(queue)
+
+    def won_while_held(self, queue: TaskQueue, task: int) -> None:
+        queue.held.remove(task)
+        self._unweighed.add(queue)
 
     def reopen(self, queue: TaskQueue, tasks: Ints) -> None:
         queue.missing.clear()
@@ -222,12 +282,21 @@ class TaskQueues:
         return sum([size[file] for file in queue.campaign.inputs(task)])
 
     def weigh_held(self, queue: TaskQueue) -> None:
-        held = np.fromiter(queue.held if queue.live else (), np.int32)
-        inputs = queue.campaign.tasks.inputs_of(held)
+        inputs = self._held_inputs(queue)
         staged = np.unique(inputs[self._buffer.servable[inputs]])
         held_bytes = int(self._files.size[staged].sum())
         if held_bytes != queue.held_bytes:
             queue.held_bytes, self.churn_bytes = held_bytes, math.inf
+
+    def _held_inputs(self, queue: TaskQueue) -> Ints:
+        """With repeats, and at least those that are on disk."""
+        held = queue.held if queue.live else ()
+        if self.readers is None or len(held) <= max(FEW_HELD, len(self._buffer.by_file)):
+            return queue.campaign.tasks.inputs_of(np.fromiter(held, np.int32))
+        for campaign, files, tasks in self.readers.of(self._buffer.files(), WIDE_READERS):
+            if campaign == queue.id:
+                return files[np.isin(queue.campaign.state[tasks], HELD_STATES)]
+        return np.zeros(0, np.int32)
 
     def wanted(self, file: int) -> bool:
         """Whether an open task reads a claimed file. Held tasks stage nothing more."""
@@ -236,7 +305,12 @@ class TaskQueues:
         readers = self.readers
         first, end = readers.first_at[file], readers.first_at[file + 1]
         if end - first > WIDE_READERS:
-            return any(self.open_readers(np.array([file])))
+            return any(
+                (self.all[campaign].campaign.state[part - base] == TaskState.OPEN).any()
+                for campaign, numbers, base in readers.views(file)
+                if campaign in self.live
+                for part in parts_of(numbers.astype(np.int32, copy=False))
+            )
         for number in readers.task_at[first:end]:
             k = bisect_right(readers.bases, number) - 1
             queue = self._indexed[k]
@@ -282,9 +356,9 @@ class TaskQueues:
         self.waiting[queue.id] = queue
 
     def _staged_wide(self, readers: Readers, file: int) -> None:
-        for campaign, _, tasks in readers.of(np.array([file])):
+        for campaign, numbers, base in readers.views(file):
             self.all[campaign].missing.clear()
-            self.offer(self.all[campaign], tasks)
+            self.offer(self.all[campaign], numbers, base=base)
 
     def _count_down(self, queue: TaskQueue, task: int) -> int | None:
         """The task's input bytes, if all its inputs are staged."""

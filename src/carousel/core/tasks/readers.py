@@ -1,6 +1,6 @@
 """From a file to the tasks that read it."""
 
-from bisect import bisect_left
+from bisect import bisect_left, bisect_right
 from collections.abc import Iterator
 
 import numpy as np
@@ -43,6 +43,20 @@ class Readers:
         k, first, end = self.campaigns.index(campaign), self.first_at[file], self.first_at[file + 1]
         at = bisect_left(self.task_at, self.bases[k], first, end)
         return bool(at < end and self.task_at[at] < self.bases[k + 1])
+
+    def counts(self, files: Ints) -> Ints:
+        """How many readers each has."""
+        last = len(self.first) - 1
+        return self.first[np.minimum(files + 1, last)] - self.first[np.minimum(files, last)]
+
+    def views(self, file: int) -> Iterator[tuple[int, Ints, int]]:
+        """For each campaign that reads it: the numbers of those tasks, uncopied, and their base."""
+        first, end = self.first_at[file], self.first_at[file + 1]
+        while first < end:
+            k = bisect_right(self.bases, self.task_at[first]) - 1
+            stop = bisect_left(self.task_at, self.bases[k + 1], first, end)
+            yield self.campaigns[k], self.tasks[first:stop], self.bases[k]
+            first = stop
 
     def of(self, files: Ints, most: int | None = None) -> Iterator[tuple[int, Ints, Ints]]:
         """For each campaign, the pairs of a file and a task that reads it, as two columns.

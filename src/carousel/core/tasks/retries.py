@@ -69,16 +69,16 @@ class Retries:
         """Drop what is known of the tasks that are no longer open."""
         for campaign, tasks in list(self._setbacks.items()):
             queue = self._queues.all[campaign]
-            for task in [t for t in tasks if queue.campaign.state_at[t] or not queue.live]:
+            for task in [t for t in tasks if _closed(queue, t)]:
                 del tasks[task]
                 queue.least_s.pop(task, None)
             if not tasks:
                 del self._setbacks[campaign]
 
     def alarms(self) -> Iterator[Alarm]:
-        self.forget_closed()
-        for campaign, tasks in self._setbacks.items():
+        for campaign, known in self._setbacks.items():
             queue = self._queues.all[campaign]
+            tasks = {t: its for t, its in known.items() if not _closed(queue, t)}
             if alarm := outlasting_alarm(queue):
                 yield alarm
             if stuck := [task for task, its in tasks.items() if its.count >= ALARM_SETBACKS]:
@@ -129,6 +129,10 @@ def outlasting_alarm(queue: TaskQueue) -> Alarm | None:
         join(["carousel", "abandon", name, *names]),
     )
     return Alarm("tasks_outlast_workers", name, message, commands)
+
+
+def _closed(queue: TaskQueue, task: int) -> bool:
+    return bool(queue.campaign.state_at[task]) or not queue.live
 
 
 def _named(queue: TaskQueue, tasks: list[int]) -> str:

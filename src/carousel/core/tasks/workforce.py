@@ -161,9 +161,11 @@ class Workforce:
             if task in queue.tries:
                 del queue.tries[task]
             if queue.held and task in queue.held:
-                queue.held.remove(task)
-                self._queues.weigh_held(queue)
+                self._queues.won_while_held(queue, task)
                 was_held = True
+            if queue.resting and task in queue.resting:  # its worker had been given up
+                queue.end_rest(task)
+                self._queues.upset()
         return was_held
 
     def dismissed(self, results: list[Result]) -> None:
