@@ -26,7 +26,7 @@ class _Append:
 
     sends: Sends = field(default_factory=list)
     then: list[Callable[[], None]] = field(default_factory=list)
-    # Until it is durable, a file id could yet mean another file, or a campaign not have started.
+    # Until it is durable, a file id could yet mean other bytes, or a campaign not have started.
     holds_eager: bool = False
 
 
@@ -58,7 +58,8 @@ class Outbox:
         if ready.records:
             self._store(ready.records)
             self._gathering().holds_eager |= any(
-                isinstance(record, r.FilesAdded | r.Settled) for record in ready.records
+                isinstance(record, r.FilesAdded | r.FilesCorrected | r.Settled)
+                for record in ready.records
             )
         # Even an answer that changed nothing takes an append: a deposed leader's may be stale.
         for request, answer in ready.replies:

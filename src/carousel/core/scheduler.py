@@ -224,6 +224,7 @@ class Scheduler(Observed):
     def _recall(self) -> None:
         admission, lack = self.admission, self.admission.lack
         admission.advance()
+        self._preemption_due |= self.replanner.found_blockers
         if (self._preemption_due or admission.lack is not lack) and not self.awaits_workers:
             self._preemption_due = False
             self.preemption.review()  # after admission, which finds who keeps the drives idle

@@ -2,6 +2,7 @@
 given back only when its node says that the bytes are gone.
 """
 
+import math
 from collections import defaultdict
 from collections.abc import Container
 from enum import IntEnum, auto
@@ -91,6 +92,7 @@ class Buffer:
         self.lost: list[Copy] = []  # this and the next wait for the visits to take them
         self.unwanted: list[Copy] = []  # ordered, and no longer claimed
         self.packing = False
+        self._most_bytes = math.inf  # under the operator's limit, on the books of all nodes
         self._open: list[Store] = []
         self._turn = 0
         self._seen: object = None
@@ -100,7 +102,8 @@ class Buffer:
 
     @property
     def free_bytes(self) -> int:
-        return sum([max(store.room_bytes - store.used_bytes, 0) for store in self._open])
+        free_bytes = sum([max(store.room_bytes - store.used_bytes, 0) for store in self._open])
+        return int(max(min(free_bytes, self._most_bytes - self.used_bytes), 0))
 
     def files(self) -> Ints:
         """In rising order, in which a large buffer is many times quicker to list and to look up."""
@@ -133,10 +136,14 @@ class Buffer:
     def measure(self) -> bool:
         """Follow the nodes' shares and the operator's limit. Say whether anything has changed."""
         nodes, limit = self._context.nodes, self._context.catalog.site.buffer_limit_bytes
-        seen = (limit, [(n.usable_bytes, n.target_bytes, n.given_up) for n in nodes])
+        aside = [store.aside for store in self.stores] if limit is not None else []
+        rooms = [(n.usable_bytes, n.target_bytes, n.given_up) for n in nodes]
+        seen = (limit, rooms, list(map(len, aside)))
         if seen == self._seen:
             return False
         self._seen = seen
+        aside_bytes = sum([row.size for rows in aside for row in rows.values()])
+        self._most_bytes = math.inf if limit is None else limit - aside_bytes
         good = [node for node in nodes if not node.given_up and node.target_bytes]
         self.shares = under_limit([node.target_bytes for node in good], limit)
         self._open = []
@@ -167,7 +174,7 @@ class Buffer:
     def reserve(self, file: int, size: int) -> Copy | None:
         """On the emptier of the next two nodes, which spreads both the bytes and the traffic."""
         stores = self._open
-        if not stores:
+        if not stores or self.used_bytes + size > self._most_bytes:
             return None
         self._turn = turn = (self._turn + 1) % len(stores)
         store, other = stores[turn], stores[turn - 1]

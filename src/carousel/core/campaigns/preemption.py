@@ -88,11 +88,8 @@ class Preemption:
         waste_s = max(self._waste_s.get(queue.id, 0) + (idle_share - IDLE_SHARE) * elapsed_s, 0)
         self._waste_s[queue.id] = waste_s
         stuck = queue.stalled or (queue.id in admission.budgets.hard and not queue.runs)
-        queued = any(
-            o.campaign.facts.phase == Phase.QUEUED and o.slots for o in self._queues.on_tape
-        )
-        queued &= queue.stalled and bool(queue.open_tasks) and not self._replanner.busy
-        if (in_the_way and stuck) or queued or waste_s > IDLE_SHARE * self._fill_s():
+        keeps_out = self._replanner.keeps_out(queue)
+        if (in_the_way and stuck) or keeps_out or waste_s > IDLE_SHARE * self._fill_s():
             if queue.slots and not queue.campaign.facts.paused:  # nothing will tell when it is well
                 away_s = 2 * max(self._away_s.get(queue.id, 0), self._fill_s())
                 self._away_s[queue.id] = away_s

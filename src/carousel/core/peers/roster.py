@@ -147,7 +147,9 @@ class Roster:
         if facts.share_bytes < node.target_bytes and spare_bytes > 0:
             share_bytes = min(node.target_bytes, facts.share_bytes + spare_bytes)
             context.record(r.ShareChanged(context.now, facts.id, share_bytes))
-        order = SetShare(min(facts.share_bytes, node.target_bytes), context.catalog.site.read_floor)
+        # After the cap was lowered, the others may hold more than it leaves for them.
+        left_bytes = max(facts.share_bytes + min(spare_bytes, 0), 0)
+        order = SetShare(min(left_bytes, node.target_bytes), context.catalog.site.read_floor)
         if self._told.get(facts.id) != order:
             token = context.new_id()
             self._told[facts.id], self._unconfirmed[facts.id] = order, (token, order)

@@ -28,6 +28,7 @@ class Proposal:
     # needs beside the others, or 0 if it is a file that is too large.
     crowded_out: dict[int, int]
     drain: bool  # an emptier buffer would let in one that it leaves out, or might give it a proof
+    in_the_way: dict[int, frozenset[int]]  # for each that it leaves out: see `in_the_way`
 
 
 class Misfit(NamedTuple):
@@ -36,13 +37,18 @@ class Misfit(NamedTuple):
 
 
 def propose(
-    demand: Demand, waiting: list[Want], full_shares: tuple[int, ...], aside: Ints
+    demand: Demand,
+    waiting: list[Want],
+    full_shares: tuple[int, ...],
+    aside: Ints,
+    yielding: frozenset[int] = frozenset(),
 ) -> Proposal:
     """Plan for the active campaigns, and for as many of the waiting ones as fit beside them. One
     whose tasks each read a single file cannot gridlock the buffer, and so never waits.
 
     If the live nodes are too few for any plan, it is made for `full_shares`: following that as far
     as room allows leaves a way to finish once the other nodes are back, with the files `aside`.
+    The campaigns `yielding` would stand aside for one that they keep out.
     """
     # A repack writes to the column of cartridges.
     running = replace(demand, cartridge=demand.cartridge.copy())
@@ -73,7 +79,39 @@ def propose(
         [want.campaign for want in singles + joiners],
         {campaign: need for campaign, need in left_out.items() if need is not None},
         drain or None in left_out.values(),
+        {
+            want.campaign: in_the_way(including(joiners), want, yielding)
+            for want in waiting
+            if yielding and want.campaign in left_out
+        },
     )
+
+
+def in_the_way(demand: Demand, want: Want, yielding: frozenset[int]) -> frozenset[int]:
+    """The fewest of these running campaigns that must give up their claims for one that waits to
+    come in. None, if that would not help, or if it is enough that the others' files leave.
+    """
+    own = {each.campaign: each for each in demand.wants}
+    pinned = {
+        campaign: np.intersect1d(demand.on_disk, its.tasks.inputs_of(np.flatnonzero(its.open)))
+        for campaign, its in own.items()
+        if campaign in yielding and campaign != want.campaign
+    }
+    empty = replace(demand.emptied(), cartridge=demand.cartridge.copy())
+
+    def fits_without(gone: frozenset[int]) -> bool:
+        wants = [its for its in (own | {want.campaign: want}).values() if its.campaign not in gone]
+        staying = [files for campaign, files in pinned.items() if campaign not in gone]
+        on_disk = np.unique(np.concatenate([empty.on_disk, *staying]))
+        return _trial(replace(empty, wants=wants, on_disk=on_disk))[0] is not None
+
+    gone = frozenset(pinned)
+    if not (gone and fits_without(gone)):
+        return frozenset()
+    for campaign in pinned:
+        if fits_without(gone - {campaign}):
+            gone -= {campaign}
+    return gone
 
 
 def _trial(demand: Demand) -> tuple[Plan | None, int | None]:

@@ -51,6 +51,7 @@ class _Begun(NamedTuple):
     obstacles: Obstacles
     sure_bytes: int  # a plan for more counts on the room of a node that is away
     unheard: bool
+    yielding: frozenset[int]
 
 
 class Replanner:
@@ -65,6 +66,8 @@ class Replanner:
         # These two are of the last proposal, the first unless things have changed since.
         self.crowded_out: dict[int, int] = {}
         self.choice = Choice(0)
+        self._in_the_way: dict[int, frozenset[int]] = {}  # likewise
+        self._weighed: frozenset[int] = frozenset()  # the campaigns that might have been in it
         self.second_sweep: set[int] = set()  # campaigns whose deferred tasks are due
         self._retried: dict[int, Ints] = {}  # by campaign: tasks that wait to be open again
         self._answers: list[Callable[[], None]] = []  # to those retries, after the next plan
@@ -79,7 +82,7 @@ class Replanner:
         context.barrier(self._storage_is_known)
 
     def replan(self) -> None:
-        self._stale, self.crowded_out = True, {}
+        self._stale, self.crowded_out, self._in_the_way = True, {}, {}
         self._admission.review(recount=True)
 
     def advance(self) -> None:
@@ -92,6 +95,7 @@ class Replanner:
         self._copies_known |= self._visits.trusted
         self._tape_known |= self._visits.trusted
         self._stale |= admission.unsure
+        self._stale |= self._obstacles is not None and self._weighed != self._yielding()
         self._stale |= bool(admission.course and admission.course.links_outdated)
         if not (self._stale or self._obstacles_shrank()):
             if admission.frozen and admission.quiet and not self._blind:  # it drains no further
@@ -128,6 +132,27 @@ class Replanner:
             self._answers.append(then)
         else:
             then()
+
+    @property
+    def found_blockers(self) -> bool:
+        return any(self._in_the_way.values())
+
+    def keeps_out(self, queue: TaskQueue) -> bool:
+        """Whether it is stalled, and a plan has shown that a queued campaign lacks its room."""
+        if self.busy or self._stale or self._weighed != self._yielding():
+            return False
+        kept_out = (self._queues.all[c] for c, by in self._in_the_way.items() if queue.id in by)
+        return any(map(_could_start, kept_out))
+
+    def _yielding(self) -> frozenset[int]:
+        """The campaigns that may stand aside and are stalled, if any other is queued."""
+        queues = self._queues
+        found = frozenset(
+            queue.id
+            for queue in queues.live.values()
+            if queue.campaign.spec.may_step_aside and queue.stalled and queue.open_tasks
+        )
+        return found if found and any(map(_could_start, queues.on_tape)) else frozenset()
 
     def set_returning(self, queue: TaskQueue, returning: bool) -> None:
         """Whether a campaign that stands aside should come back, if there is room."""
@@ -279,7 +304,8 @@ class Replanner:
         joiners = [self._want(queue, joining=True) for queue in waiting]
         self.busy, self._stale = True, False
         full_shares = self._nominal_shares(draining=False)
-        work = partial(propose, demand, joiners, full_shares, aside)
+        yielding = self._yielding()
+        work = partial(propose, demand, joiners, full_shares, aside, yielding)
         additions = Additions(self._context, queues, [queue.campaign for queue in waiting])
         sharing = Sharing(self._context, self._buffer, demand, joiners)
         begun = _Begun(
@@ -288,6 +314,7 @@ class Replanner:
             self._count_obstacles(),
             0 if lent else sum(demand.shares),
             copy_snapshot.unheard(self._context),
+            yielding,
         )
         self._context.run(
             lambda: sharing.choose(additions.index_after(work)),
@@ -324,6 +351,7 @@ class Replanner:
     ) -> None:
         self.busy, self.crowded_out = False, {} if self._stale else proposal.crowded_out
         self.choice, self._obstacles = sharing.choice, None
+        self._in_the_way, self._weighed = proposal.in_the_way, begun.yielding
         admission, queues, plan = self._admission, self._queues, proposal.progress.plan
         on_disk = np.r_[self._buffer.files(), self._buffer.leaving()]
         counts_on_absent = bool(plan.starts) and sum(plan.demand.shares) > begun.sure_bytes
@@ -418,6 +446,10 @@ def _may_read(queue: TaskQueue) -> bool:
     facts = queue.campaign.facts
     unread = any(facts.counts[: TaskState.COMMITTED]) or queue.campaign.waiting is not None
     return facts.phase != Phase.CANCELLED and unread
+
+
+def _could_start(queue: TaskQueue) -> bool:
+    return queue.campaign.facts.phase == Phase.QUEUED and not queue.stalled
 
 
 def _stays_single(queue: TaskQueue) -> bool:

@@ -286,7 +286,7 @@ class Workforce:
         listed = {held.attempt for held in hello.attempts}
         for attempt in sorted(worker.runs.keys() - listed):
             self._lose(worker.runs[attempt])
-        hopeless = []
+        hopeless, waiting = [], []
         for held in hello.attempts:
             queue = self._queues.all[held.campaign]
             run = worker.runs.get(held.attempt)
@@ -298,7 +298,11 @@ class Workforce:
             if not queue.campaign.can_win(run.task, run.attempt):
                 hopeless.append(run)
                 self._unlist(run)
+            elif run.started == NOT_STARTED:
+                waiting.append(run)
         self.cancel(hopeless)
+        # It may have missed a pause, a new command or a drain, also under an earlier leader.
+        self.cancel(waiting, only_waiting=True)
 
     def _expire(self, worker: Worker) -> None:
         for run in list(worker.runs.values()):
