@@ -187,11 +187,11 @@ class TaskQueues:
         tasks = tasks[servable[batch.inputs[batch.offsets[tasks]]]]
         tasks = tasks[servable[batch.inputs[batch.offsets[tasks + 1] - 1]]]
         tasks = tasks[(queue.campaign.state[tasks] == TaskState.OPEN) & (queue.place[tasks] == 0)]
-        if not len(tasks):
-            return tasks
-        self._allowance -= len(inputs := batch.inputs_of(tasks)) + len(queue.runs)
-        tasks = tasks[np.logical_and.reduceat(servable[inputs], _starts(queue, tasks))]
-        return tasks[~np.isin(tasks, np.fromiter(queue.runs, np.int32))]
+        if len(tasks):
+            self._allowance -= len(inputs := batch.inputs_of(tasks)) + len(queue.runs)
+            tasks = tasks[np.logical_and.reduceat(servable[inputs], _starts(queue, tasks))]
+            tasks = tasks[~np.isin(tasks, np.fromiter(queue.runs, np.int32))]
+        return np.asarray(tasks)
 
     def refill(self, queue: TaskQueue, count: int = BULK_CHUNK) -> None:
         tasks = queue.bulk[0][:count]
