@@ -68,15 +68,16 @@ def _report_sample(client: "Client", name: str, as_json: bool) -> None:
     with Bars() as bars:
         (trial,) = client.wait([name], watch=bars.campaigns, breaker_patience_s=0)
     failures = [group for group in client.failures(name) if group.by in ("input", "cause")]
-    if trial.committed < trial.tasks:
-        # A trial must not keep files in the buffer until somebody remembers it.
+    worked = 0 < trial.committed == trial.tasks
+    if not (worked and trial.ended):
+        # A trial must not keep its claims until somebody remembers it.
         client.command(ChangeCampaign(campaign=name, verb="cancel"))
     rows = client.manifest(name, inputs=False).select(["seconds", "size"]).drop_null().to_pydict()
     answer = {"name": name, "tasks": trial.tasks, "committed": trial.committed}
     answer |= {"seconds": rows["seconds"], "output_bytes": rows["size"], "failures": failures}
     text = views.sample(trial, rows["seconds"], rows["size"])
     common.emit(answer, as_json, "\n\n".join([text, *map(views.failure, failures)]))
-    raise typer.Exit(Exit.OK if trial.committed == trial.tasks else Exit.INCOMPLETE)
+    raise typer.Exit(Exit.OK if worked else Exit.INCOMPLETE)
 
 
 def wait(

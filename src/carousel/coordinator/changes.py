@@ -121,8 +121,9 @@ async def submit(leading: LeaderContext, submission: Submission, caller: Caller)
         )
         answer.outcome.message += f". The campaign {supplier[0].name} stages its shared files"
     else:
+        rest = skipped, skipped_blob, patterns, bool(submission.sample)
         answer.outcome = await leading.leader.ask(
-            leading.engine.submit, submission.spec, blob, batch, skipped, skipped_blob, patterns
+            leading.engine.submit, submission.spec, blob, batch, *rest
         )
     if news:
         answer.outcome.message += f". {'Awaited' if patterns else 'Skipped'}: {news}"

@@ -17,7 +17,7 @@ from carousel import files
 from carousel.config import Site
 from carousel.consensus.interface import BACKUP_PATH, Lost, Term
 from carousel.consensus.open import open_log
-from carousel.coordinator import api, memory, superseding
+from carousel.coordinator import api, memory, samples, superseding
 from carousel.coordinator.context import LeaderContext
 from carousel.coordinator.leader import Leader
 from carousel.coordinator.notifier import Notifier
@@ -131,9 +131,9 @@ class Coordinator:
             self.leading = LeaderContext(self.site, leader, self._offload, self._uploads)
             self._leading.set()
             chores = self.watch.record_history(leader), self.leading.growth.follow()
-            redos = superseding.finish_redos(self.leading)
+            sequels = superseding.finish_redos(self.leading), samples.cancel_failed(self.leading)
             notifier = Notifier(leader, partial(self.watch.status, leader), self.site.folder)
-            await first(leader.run(), notifier.run(), *chores, redos, memory.keep_pages_huge())
+            await first(leader.run(), notifier.run(), *chores, *sequels, memory.keep_pages_huge())
         finally:
             self.leading = None
             self._leading.clear()

@@ -162,8 +162,10 @@ class Engine(Generic[S]):
         skipped: int = 0,
         skipped_blob: str | None = None,
         patterns: r.Patterns | None = None,
+        sample: bool = False,
     ) -> None:
         record = r.Declared(now, spec, blob, skipped, skipped_blob, patterns=patterns)
+        record.sample = sample
         with self._answering(now, request):
             self._intake.declare(request, record, tasks)
 

@@ -12,6 +12,7 @@ from carousel.core.catalog.claims import gone
 from carousel.core.catalog.records import Phase, TaskState
 from carousel.core.catalog.state import Catalog
 from carousel.core.catalog.steps import any_in_runs
+from carousel.core.steps.cascade import spent
 from carousel.errors import Conflict
 from carousel.protocol.commands import Redo
 from carousel.units import count
@@ -44,7 +45,7 @@ class DeadEnd:
 
     root: Campaign
     keys: Tasks
-    condemned: Flags  # of the bad revision, or made from an output that is called bad
+    condemned: Flags  # of the bad revision, made from an output that is called bad, or a trial's
     cause: str
 
 
@@ -53,7 +54,7 @@ def dead_ends(catalog: Catalog, redo: Redo, parts: Sequence[Part]) -> list[DeadE
     families: defaultdict[Campaign, list[Part]] = defaultdict(list)
     for part in parts:
         families[catalog.campaigns[part.campaign].root].append(part)
-    if not (len(catalog.files.retired) or any(map(cancelled_step, families))):
+    if not (len(catalog.files.retired) or any(map(spent, families))):
         return []
     stuck: dict[Campaign, Flags] = {}  # this and the next are by key
     bad: dict[Campaign, Flags] = {}
@@ -72,20 +73,22 @@ def dead_ends(catalog: Catalog, redo: Redo, parts: Sequence[Part]) -> list[DeadE
         if blocked.any():
             cause = cause or (ends[step.parent].cause if step else "")
             condemned = tainted | (named & (redo.revision is not None))
+            condemned |= bool(step) and root.is_sample
             ends[root] = DeadEnd(root, keys[blocked], condemned[blocked], cause)
         stuck[root], bad[root] = np.zeros((2, root.versions.count), np.bool_)
         stuck[root][keys], bad[root][keys] = blocked, named | tainted
     return list(ends.values())
 
 
-def cancelled_step(root: Campaign) -> bool:
-    return bool(root.step) and root.facts.phase == Phase.CANCELLED
+def why_spent(step: Campaign) -> str:
+    cancelled = step.facts.phase == Phase.CANCELLED
+    return f"{step.name} {'was cancelled' if cancelled else 'is a trial that has ended'}"
 
 
 def _blocked(catalog: Catalog, root: Campaign, keys: Tasks) -> tuple[Flags, str]:
     """Which of these tasks cannot run for a reason of their own, and one such reason."""
-    if cancelled_step(root):
-        return np.ones(len(keys), np.bool_), f"{root.name} was cancelled"
+    if spent(root):
+        return np.ones(len(keys), np.bool_), why_spent(root)
     tasks = ((root.step and root.step.supplier) or root).tasks
     retired = np.isin(tasks.inputs, catalog.files.retired, kind="table")
     if root.step:  # each task reads every shared file

@@ -166,9 +166,9 @@ class Redos:
         named = self._catalog.campaign(redo.campaign)
         if named.root.supplies and redo.command not in (None, SUPPLY):
             raise Conflict(only_copies(named))
-        if reach.cancelled_step(named) and redo.revision not in named.facts.half_redone:
+        if cascade.spent(named) and redo.revision not in named.facts.half_redone:
             raise Conflict(
-                f"{named.name} was cancelled, and a step runs its tasks again only in place: "
+                f"{reach.why_spent(named)}, and a step runs its tasks again only in place: "
                 "submit it under a new name"
             )
         others_too = redo.missing_inputs or redo.revision == named.revision
@@ -293,8 +293,8 @@ class Redos:
         message += _new_command(named, redo) + redo_warning(named, redo, delivered)
         for other in dict.fromkeys(campaigns[part.campaign].root for part in parts):
             new = self._destination(other, redo)
-            if other is not named.root and new and new != other.destination:
-                message += f". The superseded files of {other.name} at {new.url} are replaced too"
+            if other is not named.root and new and new.replace_superseded:
+                message += f". The superseded files of {other.name} at {new.url} are replaced"
         return Outcome(changed=True, message=message, tasks=tasks)
 
     def _elsewhere(self, named: Campaign, parts: Sequence[Part]) -> str:
@@ -310,7 +310,7 @@ class Redos:
         named = self._catalog.campaign(redo.campaign)
         tasks = sum(len(part.tasks) for part in parts if part.campaign == named.id)
         message = f"{named.name} runs {count(tasks, 'task')} again"
-        if reach.cancelled_step(named):
+        if cascade.spent(named):
             message = f"{named.name} loses {count(tasks, 'output')}"
         message += self._elsewhere(named, parts) + _new_command(named, redo)
 
@@ -327,9 +327,8 @@ class Redos:
         context, named = self._context, self._catalog.campaign(redo.campaign)
         source = cascade.source_of(named)
 
-        def replacing(step: Campaign) -> None:
-            if (destination := self._destination(step, redo)) != step.destination:
-                context.record(r.DestinationChanged(context.now, step.id, destination))
+        def replacing(step: Campaign) -> bool:
+            return self._destination(step, redo) != step.destination
 
         if _amends_step(named, redo):
             context.record(r.Amended(context.now, named.id, None, redo.command, context.next_id))

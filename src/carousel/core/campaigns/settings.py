@@ -47,7 +47,7 @@ def check_amendment(campaign: Campaign, amend: Amend) -> None:
 def reconfigure(
     context: Context, campaign: Campaign, amend: Amend, change: SettingsChange
 ) -> tuple[str, list[r.Record]]:
-    """It holds for the campaign's later redos too. Another environment may give other outputs, so
+    """It holds for the campaign's own redos too. Another environment may give other outputs, so
     it makes a new revision, which takes in any new command.
     """
     if change.intermediate and not (campaign is campaign.root or campaign.root.spec.intermediate):
@@ -62,7 +62,7 @@ def reconfigure(
     records: list[r.Record] = []
     revisions: dict[object, int] = {}
     latest = max(member.revision for member in campaign.family)
-    for member in campaign.family[campaign.family.index(campaign) :]:
+    for member in campaign.with_its_redos:
         env = {name: x for name, x in (member.spec.env | change.env).items() if x is not None}
         spec = replace(member.spec, env=env, **given)
         check(spec, context.settings.pools)

@@ -149,6 +149,20 @@ class Campaign:
         return not (self.unfinished or self.facts.growing or self.waiting)
 
     @property
+    def is_sample(self) -> bool:
+        reading = self.spec.outputs_of
+        return bool(reading.sample) if reading else self.facts.declared.sample
+
+    @property
+    def with_its_redos(self) -> list["Campaign"]:
+        """Itself, its redos, and theirs. Other redos of its root are not among them."""
+        found = {self.id: self}
+        for member in self.family:
+            if member.facts.declared.parent in found:
+                found[member.id] = member
+        return list(found.values())
+
+    @property
     def revision(self) -> int:
         return self.revisions[-1]
 

@@ -69,6 +69,7 @@ class TaskFlag(IntFlag):
     HANDED_ON = 16  # never committed by a cancelled redo, and taken over by a later one
     DISSOLVED = 32  # by the Cause of that name
     KEPT = 64  # it was owed to a destination that was removed, so it is no intermediate
+    REPLACEABLE = 128  # of a step: superseded by a redo that had `replace_superseded`
 
 
 def pack(ids: ArrayLike) -> bytes:
@@ -121,6 +122,7 @@ class Declared(Record):
     redone_revision: int | None = None  # for a redo: the one that made the outputs it supersedes
     needs_output: bool = False  # an empty one fails; a record without this field allows it
     patterns: Patterns | None = None  # it is open, and grows until it is Closed
+    sample: bool = False  # it is a trial on tape; a step's `Reading` says so itself
 
 
 class TasksListed(Record):

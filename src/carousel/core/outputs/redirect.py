@@ -17,7 +17,7 @@ DELIVERED = np.uint8(r.TaskFlag.DELIVERED)
 def change_destination(
     now: float, campaign: Campaign, change: DestinationChange
 ) -> tuple[str, list[r.Record]]:
-    """It holds for the campaign's later redos too, whose outputs belong beside its own."""
+    """It holds for the campaign's own redos too, whose outputs belong beside its own."""
     settings = {key: value for key, value in asdict(change).items() if value is not None}
     if settings.pop("remove") == bool(settings):
         raise BadInput("either give the destination's new settings, or remove it")
@@ -28,9 +28,9 @@ def change_destination(
         raise BadInput(f"{campaign.name} has no destination: give its URL")
     records: list[r.Record] = []
     anew = left_behind = waiting = 0
-    for member in campaign.root.family:
+    for member in campaign.with_its_redos:
         new = replace(member.destination or base, **settings) if base and settings else None
-        if member.id < campaign.id or new == member.destination:
+        if new == member.destination:
             continue
         waiting += len(due := np.flatnonzero(owed(member, slice(None))))
         if new is None and len(due):
@@ -69,7 +69,7 @@ def destination_of_redo(parent: Campaign, redo: Redo) -> Destination | None:
 
 def redo_warning(parent: Campaign, redo: Redo, delivered: int) -> str:
     """What becomes of the files of those `delivered` outputs that a redo supersedes."""
-    destination, name = destination_of_redo(parent, redo), redo.name
+    destination, name = destination_of_redo(parent, redo), parent.name if parent.step else redo.name
     if not delivered:
         return ""
     were = f". {delivered:,} of the superseded outputs had been delivered"

@@ -7,17 +7,34 @@ files may meet those takes in anything new.
 
 from collections.abc import Callable
 
+import numpy as np
+
 from carousel.core.catalog.campaign import Campaign
+from carousel.core.catalog.records import TaskFlag
 from carousel.core.catalog.state import Catalog
+from carousel.core.interface import Commit
 from carousel.protocol.commands import Destination
 from carousel.protocol.location import overlap, place_of, reach
 
 Wake = Callable[[], None]
+REPLACEABLE = np.uint8(TaskFlag.REPLACEABLE)
+
+
+def replaces(campaign: Campaign, now: Destination, commit: Commit) -> bool:
+    """Whether this output takes the place of those that it supersedes. A step is redone in place,
+    so there the word of the redo that superseded each task's latest output counts too.
+    """
+    if now.replace_superseded or not (campaign.step and commit.superseded):
+        return now.replace_superseded
+    rows = sorted(old.task for old in commit.superseded)
+    latest = dict(zip(campaign.step.key.values[rows].tolist(), rows, strict=True))
+    return bool((campaign.flags[list(latest.values())] & REPLACEABLE).all())
 
 
 def stale_at(campaign: Campaign, now: Destination) -> list[tuple[Campaign, Destination]]:
     """Where the files may be that this campaign's deliveries remove."""
-    if not now.replace_superseded:
+    asked = campaign.step and np.bitwise_or.reduce(campaign.flags) & REPLACEABLE
+    if not (now.replace_superseded or asked):
         return []
     redone = [campaign] if campaign.step and campaign.step.count > campaign.step.keys else []
     earlier = [member for member in campaign.root.family if member.id < campaign.id]

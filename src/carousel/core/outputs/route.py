@@ -445,11 +445,15 @@ class Route:
                 del sender.queue[task]
 
     def _order(self, node: LiveNode, sender: _Sender) -> None:
-        context, taken, size_bytes, listed_bytes = self._context, [], 0, 0
+        context, taken, size_bytes, listed_bytes = self._context, list[Commit](), 0, 0
         first = self._is_first  # it carries nothing, since all other orders wait for it
+        url, replace = self.destination.url, self.destination.replace_superseded
         for commit in islice(sender.queue.values(), 0 if first else MAX_ORDER_OUTPUTS):
             if size_bytes >= MAX_ORDER_BYTES or listed_bytes >= MAX_LISTED_BYTES:
                 break
+            if taken and self._replaces(commit) != replace:  # an order does so for all, or none
+                continue
+            replace = self._replaces(commit)
             taken.append(commit)
             size_bytes += sum(file.size for file in commit.files)
             listed_bytes += sum(map(_listed_bytes, (commit, *commit.superseded)))
@@ -470,10 +474,12 @@ class Route:
             self.campaign.tasks.names.take([commit.task for commit in commits]) if commits else []
         )
         parcels = [self._parcel(commit, name) for commit, name in zip(commits, names, strict=True)]
-        url, replace = self.destination.url, self.destination.replace_superseded
         new = first and self._is_new
         context.send(node.peer, DeliverOutputs(token, url, parcels, new, replace, self._mark))
         context.timers.set(overdue_at, self._overdue, node.facts.id, token)
+
+    def _replaces(self, commit: Commit) -> bool:
+        return replacing.replaces(self.campaign, self.destination, commit)
 
     def _overdue(self, node: int, token: int) -> None:
         sender = self._senders.get(node)
@@ -526,7 +532,7 @@ class Route:
         flags = SETTLED if self.destination.drop and not awaited else r.TaskFlag.DELIVERED
         context.record(r.OutputsFlagged(context.now, self.campaign.id, r.pack(tasks), flags))
         replaced: defaultdict[int, list[int]] = defaultdict(list)  # tasks, by campaign
-        for commit in commits if self.destination.replace_superseded else ():
+        for commit in filter(self._replaces, commits):
             for old in commit.superseded:
                 replaced[old.campaign].append(old.task)
         for campaign, its in replaced.items():

@@ -18,13 +18,13 @@ from carousel.core.catalog import records as r
 from carousel.core.catalog.bulk import extended
 from carousel.core.catalog.campaign import Campaign, Step
 from carousel.core.catalog.claims import gone
-from carousel.core.catalog.records import Phase, TaskState
+from carousel.core.catalog.records import Phase, TaskFlag, TaskState
 from carousel.core.catalog.steps import NONE, Column, Ints
 from carousel.core.context import Context
 
 Marks = dict[Campaign, NDArray[np.bool_]]  # by root, for each key: its output is to be superseded
 Seeds = Iterable[tuple[Campaign, Ints]]  # roots, and keys of theirs
-Replacing = Callable[[Campaign], None]  # called for a step before its first output is superseded
+Replacing = Callable[[Campaign], bool]  # whether a step's delivered files go with its outputs
 SLICE = 2**19  # outputs: about a tenth of a second of the loop
 
 
@@ -39,9 +39,15 @@ def source_of(campaign: Campaign) -> Campaign:
     return source_of(head.supplies) if head.supplies else head
 
 
+def spent(campaign: Campaign) -> bool:
+    """Whether it is a step that runs nothing again: one that was cancelled, or a finished trial."""
+    over = campaign.facts.phase == Phase.CANCELLED or (campaign.is_sample and campaign.ended)
+    return bool(campaign.step) and over
+
+
 def missing_inputs(context: Context, campaign: Campaign, keys: Ints) -> Seeds:
     """The outputs that these tasks of a step read, and that are gone."""
-    if campaign.step and campaign.facts.phase != Phase.CANCELLED:
+    if campaign.step and not spent(campaign):
         sources = campaign.step.sources_of(keys)[0]
         yield campaign.step.parent, sources[gone(context.catalog, campaign.step.parent, sources)]
 
@@ -100,11 +106,10 @@ def supersede(context: Context, seeds: Seeds, by: str, replacing: Replacing) -> 
         waiting += _readers(root, keys)
     for root in sorted(marks, key=lambda root: -root.id):  # a step is newer than its parent
         if root.step:
-            replacing(root)
             for start in range(0, len(marks[root]), SLICE):
                 keys = start + np.flatnonzero(marks[root][start : start + SLICE])
                 yield len(keys)
-                _repeat(context, root, root.step, keys, by)
+                _repeat(context, root, root.step, keys, by, replacing(root))
 
 
 def _slices(waiting: list[tuple[Campaign, Ints]]) -> Iterator[tuple[Campaign, Ints]]:
@@ -153,13 +158,17 @@ def _distinct(keys: Ints) -> Ints:
     return keys[np.diff(keys, prepend=-1) > 0]
 
 
-def _repeat(context: Context, campaign: Campaign, step: Step, keys: Ints, by: str) -> None:
+def _repeat(
+    context: Context, campaign: Campaign, step: Step, keys: Ints, by: str, replaced: bool
+) -> None:
     rows = step.row.values[keys]
     if len(rows := rows[campaign.state[rows] == TaskState.COMMITTED]):  # another redo may be ahead
         tasks, size_bytes = r.pack(rows), int(step.output_bytes.values[rows].sum())
         change = (campaign.id, tasks, TaskState.SUPERSEDED, 0, f"redone by {by}", size_bytes)
         context.record(r.TasksChanged(context.now, *change))
-        if campaign.facts.phase != Phase.CANCELLED:
+        if replaced:
+            context.record(r.OutputsFlagged(context.now, campaign.id, tasks, TaskFlag.REPLACEABLE))
+        if not spent(campaign):
             context.record(r.TasksRepeated(context.now, campaign.id, tasks))
 
 
