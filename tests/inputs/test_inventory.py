@@ -169,8 +169,8 @@ def test_a_folder_of_cta_listings_is_joined_to_its_paths(tmp_path, paths):
     (tmp_path / "T1.json").write_text(listing((1, "T1", 1, "1"), (2, "T1", 1, 2)))
     (tmp_path / "S1.json").write_text(listing((2, "S1", 2, "1")))
     assert rows(inventory.read(tmp_path, paths)) == [
-        ("/b", "T1", 100, 100, "", 0x12345678, "S1", 0),
-        ("/a", "T1", 0, 100, "", 0x12345678, None, -1),
+        ("/b", "T1", 100, 100, "", 0x12345678, "S1", 0, 2, 1),
+        ("/a", "T1", 0, 100, "", 0x12345678, None, -1, 1, None),
     ]
     (tmp_path / "U1.json").write_text(listing((1, "U1", 2, 1), (3, "U1", 1, 2)))
     with pytest.raises(BadInput, match=r"U1\.json, entry 2: disk id '3' has no path"):

@@ -186,7 +186,7 @@ async def file_story(leading: LeaderContext, name: str) -> Story:
         f"{files.cartridge_names[files.cartridge[file]]} at {files.position[file]:,}",
         leading.leader.engine_now().scheduler.file_story(file),
     ]
-    if files.floor[file]:
+    if files.corrected[file]:
         now.append(
             f"it was {'retired from' if file in files.retired else 'corrected in'} the inventory"
         )

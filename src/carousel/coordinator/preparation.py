@@ -23,7 +23,7 @@ MAX_SCANNED_NAMES = 10  # each takes a pass over the column; more are found by t
 
 def compare_inventory(known: list[Path], upload: Path, verb: str, paths: list[Path]) -> None:
     """Write each part of `inventory.Changes` that has any files."""
-    held, offered = tables.inventory(known, inventory.SCHEMA), tables.read_upload(upload)
+    held, offered = tables.inventory(known, inventory.WITH_ORDERS), tables.read_upload(upload)
     if verb == "retire":
         changes = inventory.retire(held, offered)
     else:

@@ -82,21 +82,29 @@ def load(path: Path) -> bulk.Bulk:
 
 
 def inventory(paths: list[Path], schema: pa.Schema) -> pa.Table:
-    """The inventory as it stands after these changes. If any file is retired, a column says so."""
-    tables = [read(path) for path in paths]
+    """The inventory as it stands after these changes. If any file is retired, a column says so.
+    It has those columns of `schema` that any change has.
+    """
+    tables, wanted = [read(path) for path in paths], {*schema.names, "id", "retired"}
+    tables = [table.select([x for x in table.column_names if x in wanted]) for table in tables]
     moves = [table for table in tables if "id" in table.column_names]
     added = [table for table in tables if "id" not in table.column_names]
-    whole = pa.concat_tables(added) if added else schema.empty_table()
+    whole = _joined(added) if added else schema.empty_table()
     if not moves:
         return _takable(whole)
-    moved = pa.concat_tables(moves, promote_options="default")
+    moved = _joined(moves)
     rows = np.arange(len(whole))
     np.maximum.at(rows, moved["id"].to_numpy(), len(whole) + np.arange(len(moved)))
-    latest = _takable(pa.concat_tables([whole, moved.select(schema.names)])).take(rows)
+    facts = moved.select([name for name in schema.names if name in moved.column_names])
+    latest = _takable(_joined([whole, facts])).take(rows)
     if "retired" not in moved.column_names:
         return latest
     retired = np.r_[np.zeros(len(whole), np.bool_), moved["retired"].fill_null(False)][rows]
     return latest.append_column("retired", pa.array(retired)) if retired.any() else latest
+
+
+def _joined(tables: list[pa.Table]) -> pa.Table:
+    return pa.concat_tables(tables, promote_options="default")
 
 
 def _takable(table: pa.Table) -> pa.Table:

@@ -29,6 +29,10 @@ SCHEMA = pa.schema(
         "second_position": pa.int64(),  # -1 for none
     }
 )
+# An estimated offset depends on what else was listed, so only the order tells one place from
+# another. A table has these columns, after the others, only if some file has a value there.
+ORDERS = ("order", "second_order")
+WITH_ORDERS = pa.schema([*SCHEMA, *(pa.field(name, pa.int64()) for name in ORDERS)])
 _ESTIMATED = {b"carousel.positions": b"estimated"}
 
 COLUMNS = Columns(
@@ -39,8 +43,8 @@ COLUMNS = Columns(
         "position": ("position", "offset", "positionbytes", "offsetbytes"),
         "order": ("order", "fseq", "seq", "sequence"),
         "dataset": ("dataset",),
-        "adler32": ("adler32", "adler"),
-        "checksum": ("checksum",),
+        "adler32": ("adler32", "adler", "adler32checksum", "checksumadler32", "adler32hex"),
+        "checksum": ("checksum", "cksum", "chksum", "csum", "checksumvalue", "filechecksum"),
         "checksum_type": (
             *("checksumtype", "checksumalgorithm", "checksumalgo", "checksumname", "cksumtype"),
             *("csumtype", "algorithm", "algo", "hashtype"),
@@ -83,7 +87,7 @@ def read(path: Path, paths: Path | None = None) -> pa.Table:
 
     source.refuse(layout.clashes(copies, ordinal), pl.lit(True), cause)
     if ordinal:
-        copies = copies.with_columns(layout.offsets_from_order(copies))
+        copies = copies.with_columns(layout.offsets_from_order(copies), order="at")
     table = _to_arrow(layout.one_row_a_file(copies))
     return table.replace_schema_metadata(_ESTIMATED) if ordinal else table
 
@@ -105,19 +109,32 @@ def _as_labelled(source: Source, cells: pl.DataFrame) -> pl.DataFrame:
             pl.col("unit").cast(pl.String).str.contains(r"(?i)^(?:[kmgtp]i?b?|blocks?)$"),
             lambda row: f"the unit is {shown(row['unit'])}; give each size in bytes, exactly",
         )
-    if "adler32" in cells.columns or "checksum" not in cells.columns:
+    if "checksum" not in cells.columns:
         return cells
+    foreign = pl.lit(False)
     if "checksum_type" in cells.columns:
         kind = pl.col("checksum_type").cast(pl.String)
+        foreign = ~kind.str.contains(r"(?i)^(?:ad|adler[-_ ]?(?:32)?|none)$").fill_null(True)
+    if "adler32" in cells.columns:
+        checksum = pl.col("checksum").cast(pl.String)
+        short = checksum.str.contains(r"(?i)^(?:ad(?:ler(?:32)?)?[=:])?(?:0x)?[0-9a-f]{1,10}$")
         source.refuse(
             cells,
-            pl.col("checksum").is_not_null()
-            & ~kind.str.contains(r"(?i)^(?:ad|adler[-_ ]?(?:32)?|none)$"),
+            pl.col("adler32").is_null() & short & ~foreign,
             lambda row: (
-                f"the checksum's type is {shown(row['checksum_type'])}, and only Adler-32 can be "
-                "checked. Empty that cell or delete the column, to check by size alone"
+                f"adler32 is empty, but the checksum is {shown(row['checksum'])}. If that is an "
+                "Adler-32, move it there. If not, delete its column"
             ),
         )
+        return cells
+    source.refuse(
+        cells,
+        pl.col("checksum").is_not_null() & foreign,
+        lambda row: (
+            f"the checksum's type is {shown(row['checksum_type'])}, and only Adler-32 can be "
+            "checked. Empty that cell or delete the column, to check by size alone"
+        ),
+    )
     return cells.rename({"checksum": "adler32"})
 
 
@@ -174,12 +191,21 @@ def _overlap(row: Row) -> str:
 def _to_arrow(files: pl.DataFrame) -> pa.Table:
     """It empties `files`, so that only one column at a time is in memory twice."""
     rows, columns = 2**31 // values.MAX_DATASET_BYTES - 1, []  # what fits 32-bit offsets
-    for field in SCHEMA:
+    orders = [x for x in ORDERS if x in files.columns and files[x].null_count() < files.height]
+    schema = pa.schema(map(WITH_ORDERS.field, [*SCHEMA.names, *orders]))
+    for field in schema:
         column = files.drop_in_place(field.name)
         pieces = (column.slice(start, rows) for start in range(0, len(column), rows))
         arrays = [piece.to_arrow().cast(field.type) for piece in pieces]
         columns.append(pa.chunked_array(arrays, field.type))
-    return pa.table(columns, schema=SCHEMA)
+    return pa.table(columns, schema=schema)
+
+
+def _frame(table: pa.Table) -> pl.DataFrame:
+    """With every column of `WITH_ORDERS`."""
+    files = pl.DataFrame(table.select([x for x in WITH_ORDERS.names if x in table.column_names]))
+    absent = {name: pl.lit(None, pl.Int64) for name in ORDERS if name not in files.columns}
+    return files.with_columns(**absent).select(WITH_ORDERS.names)
 
 
 class Changes(NamedTuple):
@@ -187,7 +213,9 @@ class Changes(NamedTuple):
 
     added: pa.Table
     moved: pa.Table  # the same content
-    corrected: pa.Table  # another content, or retired; with the column `retired`
+    # Another content, or retired, with the column `retired`. Also those that have gained a
+    # checksum, which their staged copies were not checked against: see the column `gained`.
+    corrected: pa.Table
 
 
 def listed(known: pa.Table) -> NDArray[np.bool_]:
@@ -215,7 +243,10 @@ def _with_ids(files: pl.DataFrame, retired: bool | None = None) -> pa.Table:
     table = _to_arrow(files).add_column(0, "id", files["id"].to_arrow())
     if retired is None:
         return table
-    return table.append_column("retired", pa.array(np.full(len(table), retired)))
+    table = table.append_column("retired", pa.array(np.full(len(table), retired)))
+    if "gained" in files.columns and files["gained"].any():
+        table = table.append_column("gained", files["gained"].to_arrow())
+    return table
 
 
 def compare(known: pa.Table, offered: pa.Table, correct: bool = False) -> Changes:
@@ -225,48 +256,64 @@ def compare(known: pa.Table, offered: pa.Table, correct: bool = False) -> Change
     # Estimates from different listings may well overlap, and do no harm.
     estimated = _ESTIMATED.items() <= (offered.schema.metadata or {}).items()
     offer = _checked(offered)
-    held = pl.DataFrame(known.select(SCHEMA.names))
+    held = _frame(known)
     ids = pl.Series("id", rows_of(offer["file"], held["file"]))
     new = offer.filter(ids == ABSENT)
     if held.height + new.height > MAX_FILES:
         raise TooLarge(f"an inventory holds {MAX_FILES:,} files at most")
     offer = offer.with_columns(ids).filter(ids != ABSENT)
-    both = offer.hstack(held.select(pl.col(SCHEMA.names[1:]).name.prefix("old_"))[offer["id"]])
+    both = offer.hstack(held.select(pl.exclude("file").name.prefix("old_"))[offer["id"]])
     both = both.with_columns(values.look(both["old_dataset"]))
     stays = listed(known)
     other = ~stays[both["id"].to_numpy()]
     if correct:
-        other |= both.select(_rewritten(estimated)).to_series().to_numpy()
+        other |= both.select(_rewritten()).to_series().to_numpy()
     dataset = pl.when(pl.col("dataset") != "").then("dataset").otherwise("old_dataset")
-    corrected = both.filter(other).with_columns(dataset).select("id", *SCHEMA.names)
+    corrected = both.filter(other).with_columns(dataset)
+    corrected = corrected.select("id", *WITH_ORDERS.names, gained=pl.lit(False))
     moved = _moves(both.filter(~other) if corrected.height else both, correct)
     del offered, offer, both
     if not estimated:
         stays[moved["id"]] = stays[corrected["id"]] = False
-        arriving = pl.concat([new, moved.drop("id"), corrected.drop("id")])
+        arriving = pl.concat(part.select(SCHEMA.names) for part in (new, moved, corrected))
         _refuse_overlaps(held.filter(stays), arriving)
+    corrected, moved = (
+        pl.concat([corrected, moved.filter("gained")]),
+        moved.filter(~moved["gained"]),
+    )
     return Changes(_to_arrow(new), _with_ids(moved), _with_ids(corrected, retired=False))
 
 
-def _rewritten(estimated: bool) -> pl.Expr:
-    """In a correction, only equal checksums show that a file at a new place has its old content."""
+def _rewritten() -> pl.Expr:
+    """In a correction, only equal checksums show that a file at a new place has its old content.
+    Nothing shows that what was read earlier had a checksum that is given only now.
+    """
 
     def differs(column: str) -> pl.Expr:
         return pl.col(column) != pl.col(f"old_{column}")
 
-    summed = (pl.col("adler32") != NO_CHECKSUM) & (pl.col("old_adler32") != NO_CHECKSUM)
-    elsewhere = differs("cartridge") | (differs("position") & (not estimated))
-    elsewhere &= pl.col("cartridge").ne_missing(pl.col("old_second_cartridge"))
+    elsewhere = ~(_same_place("", "old_") | _same_place("", "old_second_"))
+    summed = pl.col("adler32") != NO_CHECKSUM
     return differs("size") | pl.when(summed).then(differs("adler32")).otherwise(elsewhere)
+
+
+def _same_place(one: str, other: str) -> pl.Expr:
+    """Each is the prefix of a copy's columns. Offsets count unless both have an order."""
+
+    def same(column: str) -> pl.Expr:
+        return pl.col(one + column) == pl.col(other + column)
+
+    return (same("cartridge") & same("order").fill_null(same("position"))).fill_null(False)
 
 
 def _checked(offered: pa.Table) -> pl.DataFrame:
     """An upload need not have come from `read`."""
-    if not offered.schema.equals(SCHEMA):
+    names = [*SCHEMA.names, *(name for name in ORDERS if name in offered.column_names)]
+    if not offered.schema.equals(pa.schema(map(WITH_ORDERS.field, names))):
         wanted = ", ".join(f"{field.name} {field.type}" for field in SCHEMA)
         raise BadInput(f"an uploaded inventory must have exactly these columns: {wanted}")
     source = Source("the uploaded inventory", "row")
-    offer = pl.DataFrame(offered).with_row_index("line", offset=1)
+    offer = _frame(offered).with_row_index("line", offset=1)
     copies = _copies(source, offer, "position").head(offer.height)
     source.refuse(
         offer.filter(repeated(offer["file"])),
@@ -279,11 +326,19 @@ def _checked(offered: pa.Table) -> pl.DataFrame:
         copies["adler32"],
         pl.when(second).then("second_cartridge"),
         pl.when(second).then("second_position").otherwise(-1),
+        pl.when(second).then("second_order"),
     )
 
 
 def _moves(both: pl.DataFrame, correct: bool) -> pl.DataFrame:
-    facts, kept = SCHEMA.names[1:], []
+    facts, kept = WITH_ORDERS.names[1:], []
+    # A row that gives a known place by its offset, as `inventory list` does, leaves its order.
+    both = both.with_columns(
+        pl.col(f"{copy}order").fill_null(
+            pl.when(_same_place(copy, f"old_{copy}")).then(f"old_{copy}order")
+        )
+        for copy in ("", "second_")
+    )
     for column, absent in layout.FIXED.items():
         now, old = pl.col(column), pl.col(f"old_{column}")
         clash = both.filter((now != old) & (now != absent) & (old != absent))
@@ -300,12 +355,13 @@ def _moves(both: pl.DataFrame, correct: bool) -> pl.DataFrame:
     had_first = pl.col("old_cartridge").ne_missing(pl.col("old_second_cartridge"))
     no_second = pl.col("second_cartridge").is_null()
     for keep, columns in (
-        (only_second & had_first, ("cartridge", "position")),
-        (no_second, ("second_cartridge", "second_position")),
+        (only_second & had_first, ("cartridge", "position", "order")),
+        (no_second, ("second_cartridge", "second_position", "second_order")),
     ):
         kept += [pl.when(keep).then(f"old_{c}").otherwise(c).alias(c) for c in columns]
     changed = pl.any_horizontal(pl.col(c).ne_missing(pl.col(f"old_{c}")) for c in facts)
-    return both.with_columns(kept).filter(changed).select("id", *SCHEMA.names)
+    gained = pl.col("adler32") != pl.col("old_adler32")
+    return both.with_columns(kept).filter(changed).select("id", *WITH_ORDERS.names, gained=gained)
 
 
 def _refuse_overlaps(staying: pl.DataFrame, arriving: pl.DataFrame) -> None:

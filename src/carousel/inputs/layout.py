@@ -84,14 +84,11 @@ def one_row_a_file(copies: pl.DataFrame) -> pl.DataFrame:
     copies = copies.with_row_index("row")
     several = repeated(copies["file"])
     later = pl.col("copy") > 1
-    single = copies.filter(~several).with_columns(
-        second_cartridge=pl.when(later).then("cartridge"), second_at=pl.when(later).then("at")
-    )
+    place = pl.col("^(cartridge|at|order)$")
+    single = copies.filter(~several).with_columns(pl.when(later).then(place).name.prefix("second_"))
     ranked = copies.filter(several).sort(pl.col("copy").fill_null(1), "row")
     paired = ranked.with_columns(
-        pl.col("row").min().over("file"),
-        second_cartridge=pl.col("cartridge").shift(-1).over("file"),
-        second_at=pl.col("at").shift(-1).over("file"),
+        pl.col("row").min().over("file"), place.shift(-1).over("file").name.prefix("second_")
     ).filter(pl.col("file").is_first_distinct())
     files = pl.concat([single, paired]).sort("row") if paired.height else single
     return files.with_columns(position="at", second_position=pl.col("second_at").fill_null(-1))

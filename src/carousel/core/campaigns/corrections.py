@@ -2,7 +2,8 @@
 
 A plan's certificate rests on the files' sizes, and a running attempt on their bytes. So the tasks
 that claim such a file first give up their claims, which voids their attempts. If the file has a new
-content, they are then let in again as after a `retry`.
+content, they are then let in again as after a `retry`. A file that only gains a checksum loses its
+copies, which were not checked against it, and its tasks keep their claims.
 """
 
 from collections.abc import Callable
@@ -15,7 +16,7 @@ from numpy.typing import NDArray
 from carousel.core.campaigns.intake import Intake
 from carousel.core.catalog import records as r
 from carousel.core.catalog.bulk import FileBatch
-from carousel.core.catalog.campaign import LAST_CLAIMING, Campaign
+from carousel.core.catalog.campaign import Campaign
 from carousel.core.catalog.records import TaskState
 from carousel.core.catalog.state import Catalog
 from carousel.core.context import Context, Scheduling
@@ -40,6 +41,8 @@ class _Readers(NamedTuple):
 class Corrections:
     def __init__(self, context: Context, scheduler: Scheduling, intake: Intake) -> None:
         self._context, self._scheduler, self._intake = context, scheduler, intake
+        if any(isinstance(record, r.FilesCorrected) for record in context.catalog.site.inventory):
+            context.timers.set(context.now, self._resume)
 
     def review(self, batch: FileBatch) -> Outcome:
         """What `apply` would do. Raises if it may not."""
@@ -72,17 +75,26 @@ class Corrections:
             decided = partial(self._intake.when_claims_bind, campaign, partial(bound, campaign))
             self._scheduler.retry(campaign, tasks, decided)
 
+    def _resume(self) -> None:
+        """An earlier leader may have ended before it let a correction's tasks in again."""
+        catalog = self._context.catalog
+        for campaign in catalog.campaigns:
+            if campaign.facts.counts[TaskState.DEFERRED] and campaign.unfinished:
+                tasks, files = _corrected_inputs(catalog, campaign)
+                # Deferring a task raises its floor, so these have not been deferred since.
+                due = campaign.attempt[tasks] <= catalog.files.corrected[files]
+                if len(tasks := tasks[due & (campaign.state[tasks] == TaskState.DEFERRED)]):
+                    self._scheduler.retry(campaign, np.unique(tasks), lambda: None)
+
     def _readers(self, batch: FileBatch) -> list[_Readers]:
         catalog = self._context.catalog
         chosen = np.zeros(len(catalog.files), np.bool_)
-        chosen[batch.ids] = True
-        # A deferred task has neither a claim nor an attempt, and will read whatever is there then.
-        last = TaskState.DEFERRED if batch.retired else LAST_CLAIMING
+        chosen[_rewritten(batch)] = True
         found = []
         for campaign in catalog.campaigns:
             tasks = np.unique(campaign.tasks.tasks_at(chosen[campaign.tasks.inputs]))
             state = campaign.state[tasks]
-            unfinished = tasks[(state <= last) & bool(campaign.unfinished)]
+            unfinished = tasks[(state <= TaskState.DEFERRED) & bool(campaign.unfinished)]
             committed = int(np.count_nonzero(state == TaskState.COMMITTED))
             found.append(_Readers(campaign, unfinished, committed))
         return found
@@ -92,12 +104,16 @@ class Corrections:
         return [
             supplier.supplies
             for supplier in self._context.catalog.campaigns
-            if supplier.supplies and np.isin(supplier.tasks.inputs, np.asarray(batch.ids)).any()
+            if supplier.supplies and np.isin(supplier.tasks.inputs, _rewritten(batch)).any()
         ]
 
     def _review(self, batch: FileBatch, readers: list[_Readers]) -> Outcome:
         tasks = sum(len(x.unfinished) for x in readers)
-        parts = [f"{count(len(batch.size), 'file')} {'retired' if batch.retired else 'corrected'}"]
+        files, parts = len(_rewritten(batch)), []
+        if gained := len(batch.size) - files:
+            parts.append(f"{count(gained, 'file')} gained a checksum, so any staged are read again")
+        if files:
+            parts.append(f"{count(files, 'file')} {'retired' if batch.retired else 'corrected'}")
         if tasks:
             if not batch.retired:
                 self._refuse_too_large(batch)
@@ -119,18 +135,26 @@ class Corrections:
         shares = targets(settings, catalog, with_draining=True).values()
         most_bytes = max([*shares, *settings.storage_nodes.values()], default=settings.cap_bytes)
         most_bytes = min(most_bytes, settings.cap_bytes)
-        for row in np.flatnonzero(batch.size > most_bytes)[:1].tolist():
+        rows = np.arange(len(batch.size))[batch.rewritten]
+        for row in rows[batch.size[rows] > most_bytes][:1].tolist():
             raise NoRoom(
                 f"{batch.names[row].as_py()} would be {size(int(batch.size[row]))}, and no storage "
                 f"node stages more than {size(most_bytes)}: abandon the tasks that read it first"
             )
 
 
+def _rewritten(batch: FileBatch) -> NDArray[np.int32]:
+    return np.asarray(batch.ids)[batch.rewritten]
+
+
+def _corrected_inputs(catalog: Catalog, campaign: Campaign) -> Pairs:
+    touched = (catalog.files.corrected != 0)[campaign.tasks.inputs]
+    return campaign.tasks.tasks_at(touched), campaign.tasks.inputs[touched]
+
+
 def outdated(catalog: Catalog, campaign: Campaign) -> Pairs:
     """The committed tasks that read a file before it was corrected or retired, and those files."""
-    inputs, floor = campaign.tasks.inputs, catalog.files.floor
-    touched = (floor != 0)[inputs]
-    tasks, files = campaign.tasks.tasks_at(touched), inputs[touched]
+    (tasks, files), floor = _corrected_inputs(catalog, campaign), catalog.files.corrected
     old = (campaign.state[tasks] == TaskState.COMMITTED) & (campaign.attempt[tasks] < floor[files])
     return tasks[old], files[old]
 
@@ -145,7 +169,7 @@ def outdated_through(catalog: Catalog, step: Campaign, keys: Tasks, files: Tasks
     if supplier := step.step.supplier:
         copies = zip(supplier.tasks.inputs, shared_files.outdated(catalog, supplier), strict=True)
         for file, old_copy in copies:
-            if floor := catalog.files.floor[file]:
+            if floor := catalog.files.corrected[file]:
                 its = np.flatnonzero(old_copy | (step.attempt[step.step.row.values] < floor))
                 found.append((its.astype(np.int32), np.full(len(its), file)))
     keys, files = map(np.concatenate, zip(*found, strict=True))

@@ -105,6 +105,10 @@ class FileBatch:
         self.ids = _numbers(table["id"]) if "id" in table.column_names else None
         # One batch retires all its files or none.
         self.retired = "retired" in table.column_names and bool(table["retired"][0].as_py())
+        # The rows of a correction with another content. The others have only gained a checksum.
+        self.rewritten: NDArray[np.bool_] | slice = (
+            ~_numbers(table["gained"]) if "gained" in table.column_names else slice(None)
+        )
         self.size: NDArray[np.int64] = _numbers(table["size"])
         self.adler32: NDArray[np.int64] = _numbers(table["adler32"])
         self.first = Places(table["cartridge"], table["position"])

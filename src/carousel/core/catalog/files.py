@@ -44,8 +44,10 @@ class Files:
         self.position: NDArray[np.int64] = np.zeros(0, np.int64)
         self._second_cartridge: NDArray[np.int32] = np.zeros(0, np.int32)  # plus one; 0: none
         self._second_position: NDArray[np.int64] = np.zeros(0, np.int64)
-        # Copies and attempts numbered below this had a content that has since been corrected.
+        # Copies numbered below this were not checked against the entry as it is now.
         self.floor: NDArray[np.int64] = np.zeros(0, np.int64)
+        # Attempts numbered below this had a content that has since been corrected.
+        self.corrected: NDArray[np.int64] = np.zeros(0, np.int64)
         self.retired: NDArray[np.int32] = np.zeros(0, np.int32)  # ids, in rising order
         # How many tasks claim each file. It follows from the tasks' states and from nothing else.
         self.claims: NDArray[np.int32] = np.zeros(0, np.int32)
@@ -93,6 +95,7 @@ class Files:
         grown._second_cartridge = extended(self._second_cartridge, rows.stop)
         grown._second_position = extended(self._second_position, rows.stop)
         grown.floor = extended(self.floor, rows.stop)
+        grown.corrected = extended(self.corrected, rows.stop)
         grown.size[rows] = batch.size
         grown.total_bytes += int(batch.size.sum())
         grown.largest_bytes = int(batch.size.max(initial=self.largest_bytes))
@@ -124,6 +127,7 @@ class Files:
         self.total_bytes -= self.bytes_of(np.setdiff1d(ids, self.retired))
         self.size = self.size.copy()
         self.size[ids], self.floor[ids] = batch.size, floor
+        self.corrected[ids[batch.rewritten]] = floor
         self.retired = (np.union1d if batch.retired else np.setdiff1d)(self.retired, ids)
         self.total_bytes += 0 if batch.retired else int(batch.size.sum())
         listed = np.ones(len(self), np.bool_)

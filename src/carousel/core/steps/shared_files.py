@@ -31,7 +31,7 @@ class Supplied(NamedTuple):
 def outdated(catalog: Catalog, supplier: Campaign) -> NDArray[np.bool_]:
     """For each shared file, whether its copy is from before it was corrected or retired."""
     old = np.zeros(supplier.tasks.count, np.bool_)
-    floors = catalog.files.floor[supplier.tasks.inputs]
+    floors = catalog.files.corrected[supplier.tasks.inputs]
     for member, at, rows in supplier.versions.locate(np.arange(len(old))):
         old[at] = (member.state[rows] == TaskState.COMMITTED) & (member.attempt[rows] < floors[at])
     return old
