@@ -176,6 +176,14 @@ class SiteClient:
         except (*http.UNREACHABLE, BadInput):
             return Head(0)
 
+    async def serves_any_name(self, beside: str) -> bool:
+        """A door that is closed for maintenance, or wants a login, has one page for every name."""
+        try:
+            async with self.download(f"{beside}.{uuid.uuid4()}"):
+                return True
+        except SourceBroke:
+            return False
+
     @contextlib.asynccontextmanager
     async def download(self, path: str) -> AsyncIterator[tuple[AsyncIterator[bytes], int]]:
         """A file's bytes, and the site's adler32 for it. Both steps raise SourceBroke."""

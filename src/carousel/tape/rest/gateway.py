@@ -12,7 +12,7 @@ import math
 import time
 from collections import deque
 from collections.abc import Iterable
-from typing import Literal
+from typing import Literal, NamedTuple
 
 from carousel.config import RestConfig
 from carousel.errors import TooLarge
@@ -31,10 +31,11 @@ from carousel.tape.machine import timing_of
 from carousel.tape.rest import schema
 from carousel.tape.rest.client import Refused, ReplyLost, SiteClient
 from carousel.tape.rest.copying import Copier
-from carousel.tape.rest.health import Finding, Health
+from carousel.tape.rest.health import FAILURES_IN_A_ROW, Finding, Health
 from carousel.tape.rest.holds import Hold, Holds, by_request
 from carousel.tape.rest.record import Record
 from carousel.tape.rest.turns import Job, Turns, Visit
+from carousel.tape.rest.witness import Witness
 
 log = logging.getLogger(__name__)
 
@@ -43,9 +44,19 @@ MAX_UNLISTED_POLLS = 10  # a site may take a moment to list a new request; then 
 FULL_POLL_EVERY = 10  # the polls between stop at the oldest request that is still unfinished
 TOP_UP_SHARE = 0.25  # a short request waits until it would add this much to the site's queue
 INHERIT_S = 10.0  # from the first leader, until holds from before a restart are given up
+GRACE_POLLS = 2  # after a failure, in which another file may show that the site works
 OVERDUE_SHARE = 1 / 2  # of `staged_bytes`: overdue requests past this are cancelled
 
 _Cause = Literal["taken_back", "node", "drive", "media", "cartridge", "missing"]
+
+
+class _Charge(NamedTuple):
+    """A failure that counts against a file, unless the whole site turns out to be at fault."""
+
+    cause: _Cause
+    detail: str
+    download: bool  # or else it was not staged
+    in_doubt: bool  # the site was failing every file, so it takes proof that it works
 
 
 class Gateway:
@@ -67,6 +78,9 @@ class Gateway:
         self._turns = Turns(config, self._timing, send, self._begin)
         self._holds = Holds(client, record, config.staged_bytes, self._turns.wake_starved)
         self._health = Health(client, self._poll_s, self._health_changed)
+        self._witness = Witness(config, client, self._holds, self._abandon, tasks)
+        self._suspects: dict[Job, _Charge] = {}
+        self._accused = asyncio.Event()
         self._overdue: dict[Visit, None] = {}
         self._blocked: dict[Job, str] = {}  # staged, and their download has failed: why
         self._reported: list[Obstacle] = []
@@ -114,6 +128,8 @@ class Gateway:
         jobs = [self._jobs[copy] for copy in copies if copy in self._jobs]
         for job in jobs:
             job.unwanted = True
+            if self._suspects.pop(job, None):
+                self._fail(job, "taken_back")
         for visit in {job.visit for job in jobs}:
             self._drop_unwanted(visit)
             visit.wake.set()
@@ -125,6 +141,7 @@ class Gateway:
         await self._client.discover()
         self._discovered.set()
         self._tasks.create_task(self._expire_inherited())
+        self._tasks.create_task(self._judge())
         await self._holds.run(self._poll_s / 4, self._tasks)
 
     async def stop(self) -> None:
@@ -391,6 +408,7 @@ class Gateway:
             self._turns.served(visit, hold.size)
             self._health.seen(job.path)
             self._start_copy(job, hold, named=bool(file and file.state))
+            await self._close_cases(download=False)
             return
         self._let_go(hold, file)
         if cancelled:
@@ -434,7 +452,7 @@ class Gateway:
         """
         for tries in itertools.count(1):
             try:
-                self._copied(job, await self._copier.copy(job.read, job.path))
+                await self._copied(job, await self._copier.copy(job.read, job.path))
                 break
             except SourceBroke as error:
                 broke = error
@@ -452,20 +470,95 @@ class Gateway:
             elif found.verdict == "missing":
                 self._fail(job, "missing", f"{job.path}: {found.detail}")
             elif tries >= MAX_TRIES and not waits:
-                blamed = broke.status in (403, 404) and not self._health.failing
-                self._fail(job, "media" if blamed else "drive", str(broke))
+                if broke.status in (403, 404):
+                    await self._accuse(
+                        job, _Charge("media", str(broke), True, self._health.failing)
+                    )
+                else:
+                    self._fail(job, "drive", str(broke))
             else:
                 await asyncio.sleep(self._health.pause_s(tries))
                 continue
             break
         return True
 
-    def _copied(self, job: Job, failure: ReadFailure | None) -> None:
+    async def _copied(self, job: Job, failure: ReadFailure | None) -> None:
+        if failure and failure.cause in ("media", "missing"):
+            await self._came_wrong(job, failure)
+            return
         if failure and failure.cause == "drive":
             self._health.failed(failure.detail)
         else:
             self._health.served()
         self._finish(job, failure)
+        if not failure:
+            self._witness.served(job)
+            await self._close_cases(download=True)
+
+    async def _came_wrong(self, job: Job, failure: ReadFailure) -> None:
+        """Wrong entries may be any number, so these failures are not counted against the site."""
+        if await self._client.serves_any_name(job.path):
+            detail = f"it answers every download with some other page: {failure.detail}"
+            self._health.failed(detail, FAILURES_IN_A_ROW)
+            self._fail(job, "drive", detail)
+            return
+        if not self._witness.knows_any:
+            self._health.served()
+        await self._accuse(job, _Charge(failure.cause, failure.detail, True, in_doubt=False))
+
+    async def _accuse(self, job: Job, charge: _Charge) -> None:
+        if self._witness.knows_any and not job.unwanted:
+            self._suspects[job] = charge
+            self._accused.set()
+        else:
+            await self._sentence(job, charge, None)
+
+    async def _judge(self) -> None:
+        """Only if the site serves no other file meanwhile is it asked for a sound one."""
+        while await self._accused.wait():
+            self._accused.clear()
+            await self._pause(GRACE_POLLS * self._poll_s)
+            for download in (False, True):
+                await self._hear(
+                    {j: c for j, c in self._suspects.items() if c.download is download}
+                )
+
+    async def _hear(self, cases: dict[Job, _Charge]) -> None:
+        def is_open(job: Job) -> bool:
+            return self._suspects.get(job) is cases[job]
+
+        async def wait() -> bool:
+            await self._pause(self._poll_s)
+            return any(map(is_open, cases)) and not self._stopping.is_set()
+
+        if not cases or self._stopping.is_set():
+            return
+        first = next(iter(cases.values()))
+        self._busy += 1
+        works = await self._witness.ask(cases, first.download, wait)
+        self._busy -= 1
+        if works:
+            self._health.served()
+        elif any(map(is_open, cases)):
+            self._health.failed(first.detail, times=0)
+            self._health.set_proven(works is False)
+        for job in filter(is_open, cases):
+            await self._sentence(job, self._suspects.pop(job), works)
+
+    async def _close_cases(self, download: bool) -> None:
+        """The site has served another file since these failed."""
+        for job in [job for job, charge in self._suspects.items() if charge.download is download]:
+            if charge := self._suspects.pop(job, None):
+                await self._sentence(job, charge, None)
+
+    async def _sentence(self, job: Job, charge: _Charge, site_works: bool | None) -> None:
+        if site_works or (site_works is None and not charge.in_doubt):
+            self._fail(job, charge.cause, charge.detail)
+        elif charge.download:  # a copy that its node has begun needs a new number
+            self._fail(job, "drive", charge.detail)
+        else:
+            job.stages = 0
+            await self._stage_again(job, charge.detail)
 
     async def _inquire(self, path: str) -> Finding:
         return await self._health.inquire(path, (job.path for job in self._jobs.values()))
@@ -478,13 +571,17 @@ class Gateway:
             return
         if cause == "media" and found.verdict != "blind":
             self._health.failed(f"{job.path}: {detail}")
-        if self._health.failing:
+        if cause == "media" and not found.detail:
+            # Where the stage has not failed, a file may be unavailable for its disk server.
+            why = f"{job.path}: {detail}"
+            if found.locality == "UNAVAILABLE":
+                cause, why = "cartridge", f"{job.path} is {found.locality}: {detail}"
+            await self._accuse(job, _Charge(cause, why, False, self._health.failing))
+        elif self._health.failing:
             job.stages = 0
             await self._stage_again(job, detail)
         elif found.detail:  # its namespace has trouble
             self._fail(job, "drive", f"{job.path}: {found.detail}")
-        elif found.locality == "UNAVAILABLE" and cause == "media":  # else it may be a disk server
-            self._fail(job, "cartridge", f"{job.path} is {found.locality}: {detail}")
         else:
             self._fail(job, cause, f"{job.path}: {detail}")
 

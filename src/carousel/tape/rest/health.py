@@ -31,12 +31,13 @@ class Health:
         self.detail = ""  # of the last failure
         self.probe_at_s = 0.0
         self._failures = self._probes = 0
+        self._proven = False  # the site has failed a file that is known to be sound
         self._seen: deque[str] = deque(maxlen=CONTROLS)  # paths that the site has had
         self._denied: set[str] = set()  # while there are none of those
 
     @property
     def failing(self) -> bool:
-        return self._failures >= FAILURES_IN_A_ROW
+        return self._proven or self._failures >= FAILURES_IN_A_ROW
 
     def pause_s(self, tries: int) -> float:
         return self._poll_s * (1 << min(tries - 1, MAX_DOUBLINGS))
@@ -46,12 +47,24 @@ class Health:
 
     def served(self) -> None:
         was_failing, self._failures, self._probes = self.failing, 0, 0
+        self._proven = False
         if was_failing:
             self._changed()
 
     def failed(self, detail: str, times: int = 1) -> None:
-        was_failing, self._failures, self.detail = self.failing, self._failures + times, detail
-        if self.failing and not was_failing:
+        was_failing, self.detail = self.failing, detail
+        if not self._proven:  # the same few files are tried again and again then
+            self._failures += times
+        self._note(was_failing)
+
+    def set_proven(self, proven: bool) -> None:
+        was_failing, self._proven = self.failing, proven
+        if proven and self._failures < FAILURES_IN_A_ROW:
+            self._failures = 0
+        self._note(was_failing)
+
+    def _note(self, was_failing: bool) -> None:
+        if self.failing != was_failing:
             self.probe_at_s = time.monotonic() + self._poll_s
             self._changed()
 

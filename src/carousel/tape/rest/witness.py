@@ -1,0 +1,122 @@
+"""Before a file is blamed, asks the site for one that it is known to have served.
+
+Counting failures cannot tell an outage while few files are wanted from a few bad files, nor many
+bad files from an outage.
+"""
+
+import asyncio
+import time
+import zlib
+from collections import deque
+from collections.abc import Awaitable, Callable, Collection, Coroutine
+from typing import NamedTuple
+
+from carousel.config import RestConfig
+from carousel.errors import TooLarge
+from carousel.protocol.base import NO_CHECKSUM
+from carousel.storage.client import SourceBroke
+from carousel.tape.rest import schema
+from carousel.tape.rest.client import Refused, ReplyLost, SiteClient
+from carousel.tape.rest.holds import Hold, Holds
+from carousel.tape.rest.turns import FIRST_PATIENCE_POLLS, Job
+
+KEPT = 16  # of the first cartridges, whose files leave the site's disk soonest, and of the last
+SURE = 2  # one file alone may have gone bad itself, and so may those on a suspect's cartridge
+UNSURE_POLLS = 240  # for so long, their failures are put down to the site nonetheless
+
+
+class Served(NamedTuple):
+    path: str
+    size: int
+    adler32: int
+    cartridge: str
+
+
+class Witness:
+    def __init__(
+        self,
+        config: RestConfig,
+        client: SiteClient,
+        holds: Holds,
+        undo: Callable[[str, list[Hold]], Coroutine[None, None, None]],
+        tasks: asyncio.TaskGroup,
+    ) -> None:
+        self._client, self._holds, self._undo, self._tasks = client, holds, undo, tasks
+        self._poll_s = config.poll_s / config.time_scale
+        waits_s = ((config.mount_age_s or 0) + 2 * config.mount_s) / config.time_scale
+        self._patience_s = waits_s + FIRST_PATIENCE_POLLS * self._poll_s
+        self._first: list[Served] = []
+        self._last: deque[Served] = deque(maxlen=KEPT)
+        self._failed_at_s: float | None = None  # first, since the site last served a file
+        self._turn = 0
+
+    @property
+    def knows_any(self) -> bool:
+        return bool(self._last)
+
+    def served(self, job: Job) -> None:
+        self._failed_at_s = None
+        if job.read.size:
+            file = Served(job.path, job.read.size, job.read.adler32, job.visit.cartridge)
+            if len(self._first) < KEPT and all(x.cartridge != file.cartridge for x in self._first):
+                self._first.append(file)
+            self._last.append(file)
+
+    async def ask(
+        self, suspects: Collection[Job], download: bool, wait: Callable[[], Awaitable[bool]]
+    ) -> bool | None:
+        """Whether the site reads a sound file from tape, or lets one `download`. None if there
+        is no telling. `wait` pauses for a poll, and says whether the answer is still wanted.
+        """
+        file = await self._choose(suspects, download)
+        if file is None or file.size > self._holds.free_bytes:
+            return None
+        try:
+            (hold,) = await self._holds.stage([(file.path, file.size)])
+        except (Refused, ReplyLost, TooLarge):
+            return None
+        works = await self._staged(hold, wait)
+        if works and download:
+            works = await self._downloads(file)
+        self._tasks.create_task(self._undo(hold.request, [hold]))
+        if works:
+            self._failed_at_s = None
+        elif works is False:
+            self._turn += 1
+            self._failed_at_s = self._failed_at_s or time.monotonic()
+        return works
+
+    async def _choose(self, suspects: Collection[Job], download: bool) -> Served | None:
+        """A file that is still on the site's disk says nothing of its library."""
+        known = {file.path: file for file in (*self._first, *self._last)}
+        for job in suspects:
+            known.pop(job.path, None)
+        places = await self._client.locate(list(known)) if known else {}
+        fit = ("TAPE", "DISK", "DISK_AND_TAPE") if download else ("TAPE", "UNAVAILABLE")
+        files = [file for file in known.values() if places[file.path].locality in fit]
+        doubted = set() if download else {job.visit.cartridge for job in suspects}
+        others = [file for file in files if file.cartridge not in doubted]
+        failing_s = time.monotonic() - self._failed_at_s if self._failed_at_s else 0
+        if len(others) < SURE and failing_s > UNSURE_POLLS * self._poll_s:
+            return None
+        files = others or [file for file in files if places[file.path].locality == "TAPE"]
+        return files[self._turn % len(files)] if files else None
+
+    async def _staged(self, hold: Hold, wait: Callable[[], Awaitable[bool]]) -> bool | None:
+        give_up_s = time.monotonic() + self._patience_s
+        while await wait() and time.monotonic() < give_up_s:
+            files = await self._client.poll(hold.request) or {}
+            if (news := schema.news(files.get(hold.path))) in ("on_disk", "failed"):
+                return news == "on_disk"
+        return None
+
+    async def _downloads(self, file: Served) -> bool:
+        size_bytes, adler32 = 0, zlib.adler32(b"")
+        try:
+            async with self._client.download(file.path) as (chunks, sites_own):
+                async for chunk in chunks:
+                    size_bytes, adler32 = size_bytes + len(chunk), zlib.adler32(chunk, adler32)
+        except SourceBroke:
+            return False
+        wanted = sites_own if file.adler32 == NO_CHECKSUM else file.adler32
+        return size_bytes == file.size and wanted in (adler32, NO_CHECKSUM)
