@@ -15,7 +15,8 @@ from tests.support.sites import eventually
 ALL = {"datasets": ["raw"]}
 BESIDE = ["cp", "{input}", "copy"]
 LATE_CHILD = ["bash", "-c", "cat {input} > >(sleep 0.2; gzip > {output}/{input_name})"]
-KILLED_STAGE = ["sh", "-c", "sh -c 'head -c 1 {input}; kill -SEGV $$' | cat", ">", "half"]
+CRASHES = "sh -c 'head -c 1 {input}; kill -SEGV $$' | cat"
+KILLED_STAGE = ["bash", "+o", "pipefail", "-c", CRASHES, ">", "half"]
 
 
 def test_only_whole_outputs_are_committed(tmp_path):

@@ -251,7 +251,11 @@ def test_a_shell_s_syntax_is_refused(saved, words):
     "words",
     [
         *("cut  -d  |  -f1", "find  .  -exec  wc  {}  ;", "awk  {print $NF}", "grep  a|b  x$"),
-        *("bash  -lc  $HOME/run.sh", "sh  -c  a | b 2>&1", "select  >5  <run>  pt>20"),
+        *(
+            "bash  -lc  $HOME/run.sh",
+            "bash  -o  pipefail  -c  a | b 2>&1",
+            "select  >5  <run>  pt>20",
+        ),
     ],
 )
 def test_an_argument_that_only_resembles_it_stays(saved, words):

@@ -11,6 +11,7 @@ from unittest.mock import AsyncMock
 
 import pytest
 
+from carousel.errors import BadInput
 from carousel.worker import processes, spares
 from carousel.worker.command import payload_environment
 from tests.support.payloads import alive
@@ -125,13 +126,12 @@ async def test_a_killed_keeper_leaves_nothing_and_spares_other_attempts(bench, t
     assert await other == {"x": b"\n"}
 
 
-async def test_commands_run_where_an_attempt_to_hide_is_fatal(bench, tmp_path, monkeypatch, caplog):
-    with monkeypatch.context() as patch:
-        killed = AsyncMock(return_value=b"")
-        patch.setattr(processes._Lines, "answer", killed)
+async def test_a_worker_refuses_to_start_where_any_attempt_to_hide_is_fatal(
+    bench, tmp_path, monkeypatch
+):
+    monkeypatch.setattr(processes._Lines, "answer", AsyncMock(return_value=b""))
+    with pytest.raises(BadInput, match="--no-hide-secrets"):
         await bench.runner.hide(tmp_path)
-    assert "commands can read the cluster's secrets" in caplog.text
-    assert await bench.run("cat", "{input}", ">", "x") == {"x": b"data"}
 
 
 async def test_a_killed_warden_is_replaced(bench):

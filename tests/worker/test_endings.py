@@ -76,6 +76,7 @@ def no_notice(monkeypatch):
 def anywhere(request, bench):
     """Whether the machine allows ptrace."""
     bench.runner._processes._may_trace = request.param == "with ptrace"
+    bench.runner._processes._require_ptrace = False
     return request.param == "with ptrace"
 
 

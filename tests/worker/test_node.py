@@ -4,6 +4,7 @@ import asyncio
 import time
 from collections import defaultdict
 from contextlib import asynccontextmanager
+from unittest.mock import AsyncMock
 
 import pytest
 
@@ -11,6 +12,7 @@ from carousel import eventlog
 from carousel.errors import TooLarge, Unavailable
 from carousel.protocol.storage import Address, Directory
 from carousel.protocol.worker import (
+    AskLog,
     Assign,
     Cancel,
     Input,
@@ -220,10 +222,26 @@ async def test_only_the_tasks_own_faults_are_failures(site, error, outcome):
         assert await until(lambda: endings(leader)) == {1: outcome}
 
 
-async def test_a_bug_ends_the_worker(site):
+@pytest.mark.parametrize(
+    ("error", "outcome"),
+    [
+        (RecursionError(), "failed"),
+        (NoResult("failed", "\udcff", "\udcff"), "failed"),
+    ],
+)
+async def test_an_unforeseen_error_ends_only_its_attempt(site, error, outcome):
+    async with working(site, 1, 2, main=serve) as (leader, puppet, _, task):
+        puppet.endings[1].set_exception(error)
+        assert await until(lambda: task.done() or endings(leader)) == {1: outcome}
+        (await until(lambda: puppet.endings.get(2))).set_exception(TooLarge("x"))
+        await until(lambda: 2 in endings(leader))
+
+
+async def test_a_bug_outside_an_attempt_ends_the_worker(site, monkeypatch):
+    monkeypatch.setattr(Worker, "_show_log", AsyncMock(side_effect=ZeroDivisionError))
     with pytest.raises(ZeroDivisionError):
-        async with working(site, 1, main=serve) as (_, puppet, _, task):
-            puppet.endings[1].set_exception(ZeroDivisionError())
+        async with working(site, 1, main=serve) as (leader, _, _, task):
+            leader.broadcast(AskLog(1))
             await asyncio.wait([task])
 
 

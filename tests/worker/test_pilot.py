@@ -1,6 +1,7 @@
 """`carousel worker` as a process, with real storage nodes, and the signals of a batch system."""
 
 import asyncio
+import ctypes
 import hashlib
 import os
 import signal
@@ -24,7 +25,7 @@ from carousel.protocol.storage import (
 from carousel.protocol.tape import Read
 from carousel.protocol.worker import Assign, Input, Report, Verdicts, WorkerHello
 from carousel.storage import node
-from carousel.worker import strays
+from carousel.worker import hiding, strays
 from carousel.worker.command import CommandRunner
 from carousel.worker.warden import children_of
 from tests.support.payloads import alive, attempt, payload
@@ -52,6 +53,10 @@ CRASHES = "sh -c 'echo half; kill -SEGV $$' | cat"
 needs_namespaces = pytest.mark.skipif(
     subprocess.run([*AS_ROOT, "--mount", "true"]).returncode != 0,
     reason="this machine allows no user namespaces",
+)
+needs_landlock = pytest.mark.skipif(
+    ctypes.CDLL(None).syscall(hiding.CREATE_RULESET, None, ctypes.c_long(0), 1) < 2,
+    reason="this machine has no Landlock",
 )
 # Prints what each way to a file gives. $0 is the secrets' folder, $1 the worker's id.
 PRYING = """
@@ -200,34 +205,75 @@ async def test_a_command_dies_with_all_its_guards_and_its_daemon_at_the_next_sta
 
 
 @needs_namespaces
-@pytest.mark.parametrize("wrapper", [AS_USER])
-async def test_a_command_finds_no_way_to_the_secrets(pilot, site):
-    assert await pilot.output_of(PRYING, site.secrets, pilot.process.pid) == "1000\n"
+@pytest.mark.parametrize(
+    ("wrapper", "user"),
+    [
+        (AS_USER, 1000),
+        (AS_ROOT, 0),
+        ([], os.geteuid()),
+        pytest.param(WITHOUT_NAMESPACES, 0, marks=needs_landlock),
+    ],
+)
+async def test_a_command_finds_no_way_to_the_secrets(pilot, site, user):
+    assert await pilot.output_of(PRYING, site.secrets, pilot.process.pid) == f"{user}\n"
     assert security.token(site, "worker")
 
 
 @needs_namespaces
-@pytest.mark.parametrize("wrapper", [AS_ROOT])
-async def test_roots_command_sees_no_secrets_unless_it_lifts_the_cover(pilot, site):
-    script = 'ls "$0"; cat "$0/../elsewhere"; umount "$0"; cat "$0/worker.token"'
-    assert (await pilot.output_of(script, site.secrets)).split() == [security.token(site, "worker")]
+@pytest.mark.parametrize(
+    "wrapper", [AS_ROOT, pytest.param(WITHOUT_NAMESPACES, marks=needs_landlock)]
+)
+async def test_a_command_that_cannot_see_the_secrets_does_all_else(pilot, site):
+    script = (
+        "mkdir a b && echo own > a/x && ln a/x b/y && mv a b && rm -r b/a && chmod 0 b/y && cat b/y"
+    )
+    script += (
+        ' && echo piped | cat /dev/stdin && cat "$0" "$CAROUSEL_INPUT" > /dev/null && echo read'
+    )
+    found = await pilot.output_of(script, site.folder / "cluster.toml")
+    assert found.split() == ["own", "piped", "read"]
 
 
 @needs_namespaces
-@pytest.mark.parametrize(
-    ("wrapper", "flags"), [(WITHOUT_NAMESPACES, []), (AS_USER, ["--no-hide-secrets"])]
-)
-async def test_commands_run_unhidden_where_they_must(capfd, pilot, site, flags):
+def test_a_worker_that_cannot_hide_the_secrets_does_not_start(site, tmp_path):
+    lacking = FORBIDDING.replace("[101]", f"[{hiding.CREATE_RULESET}]")
+    command = [*WITHOUT_NAMESPACES, sys.executable, "-c", lacking, "", sys.executable, "-m"]
+    command += ["carousel", "worker", "--cluster", site.folder, "--scratch", tmp_path / "scratch"]
+    command += ["--idle-timeout", "1s"]
+    said = subprocess.run(command, capture_output=True, text=True, timeout=120)
+    assert said.returncode == 2 and "CAROUSEL_HIDE_SECRETS=0" in said.stderr
+    assert not list((tmp_path / "scratch").iterdir())
+    subprocess.run(
+        command, env=os.environ | {"CAROUSEL_HIDE_SECRETS": "0"}, timeout=120, check=True
+    )
+
+
+@needs_namespaces
+@pytest.mark.parametrize(("wrapper", "flags"), [(AS_USER, ["--no-hide-secrets"])])
+async def test_commands_run_unhidden_if_the_worker_is_told_so(pilot, site):
     found = await pilot.output_of('cat "$0/worker.token"', site.secrets)
     assert found.strip() == security.token(site, "worker")
-    assert ("commands can read the cluster's secrets" in capfd.readouterr().err) == (not flags)
+
+
+@on_x86
+@pytest.mark.parametrize("wrapper", [[sys.executable, "-c", FORBIDDING, "ptrace"]])
+@pytest.mark.parametrize("trace", [True, False])
+async def test_without_ptrace_a_traced_command_does_not_start_unasked(pilot, trace):
+    mark = pilot.folder / "ran"
+    pilot.assign("sh", "-c", f"touch {mark}; echo", ">", "x", trace_processes=trace)
+    await until(lambda: pilot.told("results") or pilot.told("ended"))
+    told = [(x.outcome, "--no-require-ptrace" in x.log_tail) for x in pilot.told("ended")]
+    assert told == [("worker", True)] * trace and mark.exists() != trace
 
 
 @on_x86
 @needs_namespaces
 @pytest.mark.parametrize(
     ("wrapper", "flags"),
-    [([sys.executable, "-c", FORBIDDING, "ptrace"], []), (AS_USER, ["--no-hide-secrets"])],
+    [
+        ([sys.executable, "-c", FORBIDDING, "ptrace"], ["--no-require-ptrace"]),
+        (AS_USER, ["--no-hide-secrets"]),
+    ],
 )
 @pytest.mark.parametrize("script", [CRASHES, "yes | head -n 1"])
 async def test_a_crash_is_seen_without_ptrace_and_without_hiding(pilot, script):
@@ -239,12 +285,20 @@ async def test_a_crash_is_seen_without_ptrace_and_without_hiding(pilot, script):
 
 @on_x86
 @pytest.mark.parametrize("wrapper", [[sys.executable, "-c", FORBIDDING, "seccomp"]])
+@pytest.mark.parametrize("flags", [["--no-require-ptrace"]])
 @pytest.mark.parametrize("trace", [True, False])
 async def test_a_machine_that_can_watch_nothing_runs_only_what_need_not_be(pilot, trace):
     pilot.assign("sh", "-c", CRASHES, ">", "x", trace_processes=trace)
     await until(lambda: pilot.told("results") or pilot.told("ended"))
     told = [(x.outcome, "trace_processes = false" in x.log_tail) for x in pilot.told("ended")]
     assert told == [("worker", True)] * trace
+
+
+@pytest.mark.parametrize("wrapper", [["env", "LC_ALL=C", "PYTHONUTF8=0", "PYTHONCOERCECLOCALE=0"]])
+async def test_names_are_utf_8_in_any_locale(pilot):
+    pilot.assign("cp", "{input}", "{output}/Hé")
+    await until(lambda: pilot.told("results") or pilot.told("ended"))
+    assert [file.name for result in pilot.told("results") for file in result.files] == ["Hé"]
 
 
 async def test_term_hands_work_back_even_if_the_command_gets_it_first(pilot):

@@ -3,6 +3,7 @@
 import asyncio
 import os
 import signal
+import subprocess
 import sys
 
 import pytest
@@ -143,7 +144,9 @@ async def test_secrets_are_hidden_anew_once_they_have_come_to_light(
 ):
     (secrets := tmp_path / "secrets").mkdir()
     await bench.runner.hide(secrets)
-    await keeper_of(bench, f"umount {secrets}" if change == "unmounted" else "true")
+    keeper = await keeper_of(bench, "true")
+    if change == "unmounted":
+        subprocess.run(["nsenter", "-m", "-t", str(keeper), "umount", secrets], check=True)
     if change == "replaced":
         secrets.rename(tmp_path / "old")
         secrets.mkdir()

@@ -33,6 +33,9 @@ IDLE_S = 60.0  # after which a process is let go, the next time that one is used
 # A batch system sends these to every process of a job. It is for the pool's owner to act on them.
 OWNERS_SIGNALS = (signal.SIGTERM, signal.SIGINT, signal.SIGHUP, signal.SIGUSR1)
 
+# Paths are passed as text, so both sides must encode them alike.
+PYTHON = (sys.executable, "-X", f"utf8={sys.flags.utf8_mode}")
+
 _LENGTH = struct.Struct("<Q")
 
 
@@ -83,7 +86,7 @@ class ProcessPool:
     def _start_template(self) -> None:
         self._control, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
         with theirs:
-            command = [sys.executable, "-P", "-m", __name__, self._module]
+            command = [*PYTHON, "-P", "-m", __name__, self._module]
             self._template = subprocess.Popen(command, stdin=theirs.fileno())
 
     async def _member(self) -> _Member:

@@ -21,6 +21,16 @@ _VARIABLE = re.compile(
     rf"|{_IN_PATH}(?:\$(?:[A-Z_][A-Z\d_]++(?![a-z])|\{{[A-Z_]\w*\}}){_IN_PATH})++"
 )
 _HOME = re.compile(r"~/\S*")
+# In a script: what is only text, and the patterns of a `case`.
+_TEXT = re.compile(
+    r"""\\.|'[^']*+'|"(?:\\.|[^"\\])*+"|(?<!\S)#[^\n]*+|\$\{[^{}]*+\}"""
+    r"""|(?:\bin|;;)\s++\(?[^\s()|;]++(?: ?\| ?[^\s()|;]++)++\)""",
+    re.DOTALL,
+)
+_CANNOT_FAIL = re.compile(
+    r"(?:^|(?<=[;&(\n`]))[ \t]*+(?:echo|printf|seq|yes)\b[^|;&()\n`]*+\|(?!\|)"
+)
+_PIPE = re.compile(r"(?<![|>])\|(?!\|)")
 
 
 def literal(word: str) -> str:
@@ -50,6 +60,31 @@ def check_words(words: Sequence[str]) -> None:
                 'the command runs without a shell, and may only end in "<", PATH and ">", NAME',
                 'use ["bash", "-eo", "pipefail", "-c", SCRIPT]',
             )
+
+
+def check_pipelines(words: Sequence[str]) -> None:
+    """A shell reports only a pipeline's last stage, so one whose first fails half-way exits 0."""
+    names = [PurePosixPath(word).name for word in words]
+    shells = [at for at, name in enumerate(names) if name in SHELLS and not name.endswith("csh")]
+    if not shells or any("pipefail" in word for word in words):
+        return
+    for at in range(shells[0] + 1, len(words)):
+        if re.fullmatch(r"-[a-z]*c[a-z]*", words[at]):
+            script = next((word for word in words[at:] if not word.startswith("-")), "")
+            if _PIPE.search(_CANNOT_FAIL.sub("_ ", _TEXT.sub(_code_in, script))):
+                raise BadInput(
+                    "the script has a pipeline, and a shell would hide the failure of any stage but"
+                    ' the last, so that a cut-off output would commit: use ["bash", "-eo",'
+                    ' "pipefail", "-c", SCRIPT]. If a stage is meant to fail, as before `head` or'
+                    ' as `grep` does with no match, say so with "+o" in place of "-eo"'
+                )
+            return
+
+
+def _code_in(text: re.Match[str]) -> str:
+    """Commands in double quotes are still run."""
+    runs = text[0].startswith('"') and ("$(" in text[0] or "`" in text[0])
+    return re.sub(r"'[^']*+'", "_", text[0]) if runs else "_"
 
 
 def _refusal(word: str, cause: str, advice: str) -> BadInput:

@@ -13,12 +13,18 @@ from carousel.protocol import shell
 NAMES = ("input_name", "input_stem", "task", "campaign", "attempt")
 PATHS = ("input", "inputs", "inputs_file", "output")
 NAME_LIMIT_BYTES = 255  # of one component of a path
+MOST_FOLDERS_DEEP = 500  # of a file in an output, so that any program can make its folders
 SPELLING_CUTOFF = 0.75  # `{inptu}` is a slip; awk's `{print}` is not
 
 # `${x}` belongs to a shell, and `{{x}}` stands for a literal `{x}`.
 _BRACES = re.compile(r"(?<!\$)(?:\{\{(?P<escaped>\w+)\}\}|\{(?P<key>\w+)\})")
 _NUMBERED = re.compile(r"input(\d{1,4})", re.ASCII)
 _SCRIPT = re.compile(r"""[\s;&|<>()$`'"]""")
+_INERT = re.compile(r"[\w./+,:@%=\x80-\U0010ffff-]*")
+
+
+class UnfitFolder(Exception):
+    """The command is sound, but not with this worker's paths in it."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -61,13 +67,17 @@ class Template:
         self._stdout = _output_name(redirects[">"]) if ">" in redirects else None
         self._required = [_output_name(name) for name in required_outputs]
         # Whatever reads such a word, `sh -c` or `python -c`, would run a name as code.
-        self._scripted = any(_SCRIPT.search(word) and _keys(word) for word in self._words)
+        in_script = {key for word in self._words if _SCRIPT.search(word) for key in _keys(word)}
+        self._scripted, self._paths_in_script = bool(in_script), bool(in_script - {*NAMES})
 
     def check_syntax(self) -> None:
         """For a new command. One that was accepted earlier runs as it is."""
         shell.check_words(self._words)
+        shell.check_pipelines(self._words)
         for target in filter(None, (self._stdin, self._stdout)):
             shell.check_value(target)
+        for name in filter(None, (self._stdout, *self._required)):
+            check_depth(name)
 
     def file_name(self, path: str) -> str:
         """What to call an input on the worker's disk."""
@@ -75,6 +85,13 @@ class Template:
         return name if len(name.encode()) <= NAME_LIMIT_BYTES else "input"
 
     def fill(self, values: Values) -> Invocation:
+        """Raises UnfitFolder rather than put a path where a script would take it apart."""
+        if self._paths_in_script and not _INERT.fullmatch(folder := str(values.output.parent)):
+            raise UnfitFolder(
+                f"the command has a path inside a script, where {folder!r} would not stay one word."
+                " Give this worker a --scratch with no space or punctuation in its path, or have"
+                ' the script use "$CAROUSEL_INPUT" and "$CAROUSEL_OUTPUT"'
+            )
         argv: list[str] = []
         for word in self._words:
             if word == "{inputs}":
@@ -96,7 +113,7 @@ class Template:
         if not name.strip("."):
             return "%2E" * len(name) or "_"
         if self._scripted:
-            return quote(name, safe="").replace("~", "%7E")
+            return re.sub("^-", "%2D", quote(name, safe="").replace("~", "%7E"))
         return name.replace("/", "%2F").replace("\0", "%00")
 
     def _fill(self, word: str, values: Values) -> str:
@@ -122,6 +139,11 @@ class Template:
 
 def check(command: Sequence[str], required_outputs: Sequence[str]) -> None:
     Template(command, required_outputs).check_syntax()
+
+
+def check_depth(name: str) -> None:
+    if name.count("/") > MOST_FOLDERS_DEEP:
+        raise BadInput(f"{name[:60]!r}... is more than {MOST_FOLDERS_DEEP} folders deep")
 
 
 def _known(key: str) -> bool:

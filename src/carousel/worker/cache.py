@@ -61,6 +61,13 @@ class Cache(Generic[T]):
             if entry.value is None and not entry.users:
                 self._drop(file)
 
+    def reject(self, wanted: Input, value: T) -> None:
+        """For one who holds it, and finds it gone or changed. The next user loads it again."""
+        entry = self._entries[wanted.file, wanted.path, wanted.edition]
+        if entry.value is value:
+            entry.value = None
+            self._evict(value)
+
     def _make_room(self, size: int) -> bool:
         excess, victims = self.size_bytes + size - self._limit_bytes, []
         for file, entry in self._entries.items():

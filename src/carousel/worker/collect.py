@@ -1,11 +1,14 @@
 """Turns what a command left in its output folder into the task's one output."""
 
+import contextlib
+import errno
 import os
 import stat
-from collections.abc import Collection
+from collections.abc import Collection, Iterator
 from itertools import islice
 from pathlib import Path
 
+from carousel.protocol.template import MOST_FOLDERS_DEEP
 from carousel.worker.job import NoResult
 
 MAX_OUTPUT_FILES = 10_000
@@ -22,13 +25,17 @@ def collect(folder: Path, required: list[str], log_tail: str) -> dict[str, int]:
                 state = "empty" if name in sizes else "missing"
                 raise _failure(f"required output {state}", name, log_tail)
         return sizes
-    except (PermissionError, FileNotFoundError) as error:
+    except OSError as error:
+        if error.errno == errno.ENAMETOOLONG:
+            raise _failure("output path too long", error.filename[:200], log_tail) from error
+        if not isinstance(error, PermissionError | FileNotFoundError):
+            raise
         raise _failure("output cannot be read", str(error), log_tail) from error
 
 
 def empty_output(attempt_folder: Path, ours: Collection[Path], log_tail: str) -> NoResult:
     """The failure of a command that left nothing. It names what the command wrote instead."""
-    found = (Path(parent, name) for parent, _, names in os.walk(attempt_folder) for name in names)
+    found = _files_under(attempt_folder)
     theirs = (str(path.relative_to(attempt_folder)) for path in found if path not in ours)
     names = ", ".join(map(repr, sorted(islice(theirs, NAMED_AT_MOST)))) or "no file"
     advice = (
@@ -37,6 +44,18 @@ def empty_output(attempt_folder: Path, ours: Collection[Path], log_tail: str) ->
         " allow_empty_output = true in the campaign's file"
     )
     return NoResult("failed", "empty output", f"{log_tail}\n{advice}".lstrip("\n"))
+
+
+def _files_under(folder: Path) -> Iterator[Path]:
+    """`os.walk` would recurse for each level."""
+    pending = [folder]
+    while pending:
+        with contextlib.suppress(OSError), os.scandir(pending.pop()) as entries:
+            for entry in entries:
+                if entry.is_dir(follow_symlinks=False):
+                    pending.append(Path(entry))
+                else:
+                    yield Path(entry)
 
 
 def _failure(cause: str, detail: str, log_tail: str) -> NoResult:
@@ -57,6 +76,8 @@ def _list(folder: Path, log_tail: str) -> dict[str, int]:
             raise _failure("output is not a regular file", name, log_tail)
         if name.encode(errors="replace") != os.fsencode(name):
             raise _failure("output name is not UTF-8", name, log_tail)
+        if name.count("/") > MOST_FOLDERS_DEEP:
+            raise _failure("output too deep", f"at most {MOST_FOLDERS_DEEP} folders", log_tail)
         if not os.access(path, os.R_OK):
             raise _failure("output cannot be read", name, log_tail)
         sizes[name] = info.st_size

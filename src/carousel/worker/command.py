@@ -2,21 +2,25 @@
 
 import asyncio
 import contextlib
+import errno
+import itertools
+import logging
 import tempfile
 from collections.abc import Iterator, Mapping
 from functools import partial
 from pathlib import Path
+from typing import NamedTuple
 
 from carousel import streams
 from carousel.errors import BadInput
 from carousel.net.process_pool import ProcessPool
-from carousel.protocol.template import Invocation, Template, Values
+from carousel.protocol.template import Invocation, Template, UnfitFolder, Values, check_depth
 from carousel.protocol.worker import Input, log_name
 from carousel.storage.client import StorageClient, Survey
 from carousel.waits import in_thread
 from carousel.worker.cache import Cache
 from carousel.worker.endings import judge
-from carousel.worker.folder import Expected, clear_up, lay_out, remove_all, spare_of
+from carousel.worker.folder import Expected, clear_up, copy_and_sum, lay_out, remove_all, spare_of
 from carousel.worker.inputs import fetch_each
 from carousel.worker.job import INPUT_PATIENCE_S, Job, NoResult, Output
 from carousel.worker.live_log import LiveLog
@@ -33,6 +37,13 @@ THREAD_COUNTS = (
 )  # fmt: skip
 PRIVATE_FILES = ("*.token", "*.key", "*/*.key")
 
+log = logging.getLogger(__name__)
+
+
+class _Cached(NamedTuple):
+    path: Path
+    adler32: int
+
 
 class CommandRunner:
     """An attempt's folder holds `in/N/NAME`, `inputs.json`, `work` (its start) and `out`."""
@@ -47,21 +58,24 @@ class CommandRunner:
         pool: ProcessPool | None = None,
     ) -> None:
         self._offload = pool.run if pool else in_thread
+        if not str(scratch.resolve()).isprintable():  # say, with bytes that are not UTF-8
+            raise BadInput(f"cannot use {str(scratch)!r} for scratch: its path is not plain text")
         with using_scratch(scratch):
             self._root = Path(tempfile.mkdtemp(prefix="carousel-", dir=scratch.resolve()))
         self._environment, self._slot_cores = dict(environment), slot_cores
-        self._cache: Cache[Path] = Cache(cache_bytes, lambda path: path.unlink(missing_ok=True))
+        self._cache = Cache[_Cached](cache_bytes, lambda old: old.path.unlink(missing_ok=True))
+        self._cache_names = (self._root / f"cached-{n}" for n in itertools.count())
         self._processes = Processes(self._root, cluster_id)
         self._spares = Spares(self._discard)
         self._fetches = SharedFetches(self._copy)
         self._discarded: list[Path] = []
         self._removals: set[asyncio.Future[None]] = set()
 
-    async def prepare(self, secrets: Path | None) -> None:
+    async def prepare(self, secrets: Path | None, require_ptrace: bool) -> None:
         """Hide `secrets` from commands. With none, those that are not traced can use setuid."""
         if secrets:
             await self.hide(secrets)
-        await self._processes.check_tracing()
+        await self._processes.check_tracing(require_ptrace)
 
     async def hide(self, secrets: Path) -> None:
         """The folder, and any token or key that a link in it leads to."""
@@ -81,6 +95,8 @@ class CommandRunner:
             stored = await store(known=output)
         except BadInput as error:
             raise NoResult("failed", "bad command", str(error)) from error
+        except UnfitFolder as error:
+            raise NoResult("worker", "scratch path unfit for a script", str(error)) from error
         finally:
             if stored is None:
                 await self._remove([folder])
@@ -109,9 +125,11 @@ class CommandRunner:
 
     async def _remove(self, folders: list[Path]) -> None:
         try:
-            await self._offload(partial(remove_all, folders))
+            left = await self._offload(partial(remove_all, folders))
         except OSError:  # the pool has lost a process, or cannot start one
-            await in_thread(partial(remove_all, folders))
+            left = await in_thread(partial(remove_all, folders))
+        for folder in left:
+            log.warning("%s stays, with a mount or a file that cannot be removed", folder)
 
     async def close(self) -> None:
         self._spares.close()
@@ -160,17 +178,22 @@ class CommandRunner:
     async def _fetch(self, wanted: Input, path: Path, storage: StorageClient) -> None:
         fetch = partial(storage.fetch_to, wanted, path, INPUT_PATIENCE_S)
 
-        async def load() -> Path:
+        async def load() -> _Cached:
             await fetch()
-            return path.rename(self._root / f"cached-{wanted.copy}")
+            adler32 = await self._offload(partial(streams.adler32_of, path))
+            return _Cached(path.rename(next(self._cache_names)), adler32)
 
         async with self._cache.hold(wanted, load) as cached:
-            # A site's cleaner may have removed a file that was not read for days.
-            if cached is not None and cached.exists():
-                # A copy rather than a link: a command may write to its inputs.
-                await self._copy(cached, path)
-            else:
-                await self._fetches.get(wanted, path, fetch)
+            if cached is not None:
+                # It may have rotted, or a site's cleaner may have removed it.
+                with contextlib.suppress(OSError):
+                    # A copy rather than a link: a command may write to its inputs.
+                    found = await self._offload(partial(copy_and_sum, cached.path, path))
+                    if found == (wanted.size, cached.adler32):
+                        return
+                log.warning("the cache has lost %r, which is fetched again", wanted.path)
+                self._cache.reject(wanted, cached)
+            await self._fetches.get(wanted, path, fetch)
 
     async def _copy(self, source: Path, path: Path) -> None:
         await self._offload(partial(streams.copy_over, source, path))
@@ -178,8 +201,8 @@ class CommandRunner:
     def _order(self, job: Job, call: Invocation, values: Values) -> Order:
         work = str(self._folder(job) / "work")
         stdout = None if call.stdout is None else values.output / call.stdout
-        if stdout is not None and stdout.parent != values.output:
-            stdout.parent.mkdir(parents=True)
+        if call.stdout is not None:
+            _make_folders_for(call.stdout, values.output)
         ours = {
             "CAROUSEL_CAMPAIGN": values.campaign,
             "CAROUSEL_REVISION": str(job.attempt.revision),
@@ -207,6 +230,17 @@ class CommandRunner:
         cores = str(job.payload.resources.cores or self._slot_cores)
         names = {THREAD_COUNTS[0], *self._environment.keys() & THREAD_COUNTS}
         return dict.fromkeys(names, cores)
+
+
+def _make_folders_for(name: str, output: Path) -> None:
+    check_depth(name)
+    try:
+        for folder in reversed(Path(name).parents[:-1]):
+            (output / folder).mkdir()
+    except OSError as error:
+        if error.errno == errno.ENAMETOOLONG:
+            raise BadInput(f"{name[:60]!r}... is too long for a file's name") from error
+        raise
 
 
 def payload_environment(environment: Mapping[str, str], token: str) -> dict[str, str]:

@@ -57,9 +57,9 @@ def _fault(answer: Answer) -> tuple[str, str] | None:
     if answer.left:
         names = ", ".join(answer.left)
         return "processes left running", f"{names} had to be killed: stop it, or `wait` for it"
-    if answer.outlived:
-        status, name = answer.outlived
-        return f"exit {status} after the command", f"{name} outlived the command, and then failed"
+    if answer.unheard:
+        status, name = answer.unheard
+        return f"exit {status} in the background", f"{name} failed, and nothing waited for it"
     return None
 
 

@@ -1,16 +1,19 @@
 """The work on an attempt's folder. It all blocks, and runs outside the worker's own process."""
 
 import contextlib
+import os
 from pathlib import Path
 
 import msgspec
 
+from carousel import streams
 from carousel.protocol.template import Values
 from carousel.protocol.worker import Input
 from carousel.storage.client import Survey, survey
+from carousel.worker import writeback
 from carousel.worker.collect import collect, empty_output
+from carousel.worker.removal import remove_tree
 from carousel.worker.spares import set_aside
-from carousel.worker.warden import remove_tree
 
 SPARE = "spare"
 
@@ -34,6 +37,12 @@ def lay_out(folder: Path, inputs: list[Input], values: Values, spare: Path | Non
     values.inputs_file.write_bytes(msgspec.json.encode(listing))
 
 
+def copy_and_sum(source: Path, path: Path) -> tuple[int, int]:
+    """The size and the Adler-32 of the copy."""
+    streams.copy_over(source, path)
+    return path.stat().st_size, streams.adler32_of(path)
+
+
 class Expected(msgspec.Struct):
     """What an output must hold."""
 
@@ -47,7 +56,11 @@ def clear_up(folder: Path, values: Values, expected: Expected, log_tail: str) ->
     """Leaves only the output. Returns its files in order, and the size of the file that is now
     in `spare_of(folder)`, if there is one. Raises NoResult.
     """
+    for path in values.inputs:
+        writeback.check(path)
     sizes = collect(values.output, expected.required, log_tail)
+    for name in sizes:
+        writeback.flush(values.output / name)
     for name in expected.logs:
         del sizes[name]
     allowed = expected.may_have_no_byte if sizes else expected.may_have_no_file
@@ -61,9 +74,11 @@ def clear_up(folder: Path, values: Values, expected: Expected, log_tail: str) ->
     return output, spare_bytes
 
 
-def remove_all(folders: list[Path]) -> None:
+def remove_all(folders: list[Path]) -> list[Path]:
+    """Returns those that could not be removed whole."""
     for folder in folders:
         remove_tree(folder)
+    return [folder for folder in folders if os.path.lexists(folder)]
 
 
 def spare_of(folder: Path) -> Path:

@@ -323,7 +323,9 @@ class Worker:
     async def _attempt(self, job: Job) -> Output:
         try:
             return await self._runner.run(job, self._storage)
-        except (CarouselError, OSError) as error:
+        except NoResult:
+            raise
+        except Exception as error:
             raise _blame(error) from error
 
     def _finished(self, running: _Running) -> None:
@@ -348,7 +350,10 @@ class Worker:
     def _end(self, attempt: Attempt, seconds: float, why: NoResult) -> None:
         if why.outcome in ("input", "worker"):
             log.warning("attempt %d: %s: %s", attempt.attempt, why.cause, why.log_tail)
-        ended = Ended(*_names(attempt), seconds, why.outcome, why.cause, why.log_tail)
+        # A file's name may hold bytes that no report could carry.
+        texts = (text.encode(errors="replace").decode() for text in (why.cause, why.log_tail))
+        ended = Ended(*_names(attempt), seconds, why.outcome)
+        ended.cause, ended.log_tail = texts
         ended.exit_code, ended.exceeded = why.exit_code, why.exceeded
         self._next_report().ended.append(ended)
 
@@ -386,7 +391,7 @@ class Worker:
         output, why = kept.output, NoResult("worker", "the output changed on the worker's disk")
         try:
             stored = await output.store_again(output.stored.receipts)
-        except (CarouselError, OSError) as error:
+        except Exception as error:
             stored, why = None, _blame(error)
         kept.storing = None
         if stored and stored.sha256 == output.stored.sha256:
@@ -438,7 +443,12 @@ def _within(needs: Resources, limits: Resources) -> bool:
     )
 
 
-def _blame(error: CarouselError | OSError) -> NoResult:
+def _blame(error: Exception) -> NoResult:
+    """An attempt shares no state with the others, so whatever it raises ends only itself."""
+    if not isinstance(error, CarouselError | OSError):
+        log.error("an attempt has met an unforeseen error", exc_info=error)
+        # It uses a retry: a task that draws it on every worker must be held in the end.
+        return NoResult("failed", f"{type(error).__name__} in the worker", repr(error)[:1_000])
     if isinstance(error, TooLarge):
         return NoResult("failed", "output too large", str(error))
     cause = error.code if isinstance(error, CarouselError) else error.strerror or str(error)

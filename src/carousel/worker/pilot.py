@@ -37,6 +37,7 @@ class Settings:
     idle_timeout_s: float | None = None
     journal: Path | None = None
     hide_secrets: bool = True
+    require_ptrace: bool = True
 
 
 async def run(site: Site, settings: Settings) -> None:
@@ -54,7 +55,9 @@ async def run(site: Site, settings: Settings) -> None:
             site.cluster.id, settings.scratch, settings.cache_bytes, environment, slot_cores, pool
         )
         stack.push_async_callback(runner.close)
-        await runner.prepare(site.secrets if settings.hide_secrets else None)
+        await runner.prepare(
+            site.secrets if settings.hide_secrets else None, settings.require_ptrace
+        )
         storage = StorageClient(site, "worker", pool)
         stack.push_async_callback(storage.close)
         scratch = stack.enter_context(contextlib.closing(OwnDisk(settings.scratch)))

@@ -4,15 +4,17 @@ import asyncio
 import contextlib
 import json
 import logging
+import signal
 import socket
 import subprocess
-import sys
 from collections.abc import Sequence
 from pathlib import Path
 
 import msgspec
 from msgspec.structs import replace
 
+from carousel.errors import BadInput
+from carousel.net.process_pool import PYTHON
 from carousel.waits import finish
 from carousel.worker import strays, warden
 from carousel.worker.live_log import LiveLog
@@ -52,7 +54,7 @@ class Answer(msgspec.Struct):
     # Each of these three is a number and the name of a process.
     signalled: tuple[int, str] | None = None  # a signal came from outside the attempt
     killed: tuple[int, str] | None = None  # a signal that the command did not send was fatal
-    outlived: tuple[int, str] | None = None  # an exit status but 0, after the command's own end
+    unheard: tuple[int, str] | None = None  # an exit status but 0, which no process waited for
     left: list[str] = []  # the processes that the keeper had to kill
     declined: bool = False  # the keeper is no longer as good as new, and has started nothing
 
@@ -63,29 +65,45 @@ class Processes:
     def __init__(self, scratch: Path, cluster_id: str) -> None:
         self._scratch, self._label = scratch, strays.label(cluster_id)
         self._hidden: list[str] = []
-        self._may_trace = True
+        self._landlock = False  # hides them, in place of mounts
+        self._may_trace = self._require_ptrace = True
         self._idle: dict[socket.socket, asyncio.TimerHandle] = {}
         self._start_warden()
 
-    async def check_tracing(self) -> None:
+    async def check_tracing(self, require_ptrace: bool) -> None:
         """Use `ptrace` on later commands only if this machine allows it."""
+        self._require_ptrace = require_ptrace
         try:
             self._may_trace = (await self.run(PROBE)).traced
         except ChildProcessError:  # a filter of system calls may kill rather than refuse
             self._may_trace = False
-        if not self._may_trace:
+        if not self._may_trace and require_ptrace:
+            log.warning(warden.UNTRACEABLE)
+        elif not self._may_trace:
             log.info("this machine forbids ptrace, so commands are watched through seccomp")
 
     async def hide(self, paths: Sequence[Path]) -> None:
-        """From every later command, if this machine allows it."""
+        """From every later command. Raises BadInput if this machine allows no way."""
         self._hidden = [str(path) for path in paths]
+        if not (no_mounts := await self._failure_to_hide()):
+            return
+        self._landlock = True
+        if no_rules := await self._failure_to_hide():
+            raise BadInput(
+                f"commands would be able to read the cluster's secrets ({no_mounts}; {no_rules})."
+                " If you trust them all, start the worker with --no-hide-secrets, or set"
+                " CAROUSEL_HIDE_SECRETS=0"
+            )
+        log.info("the secrets are hidden by Landlock", extra={"cause": no_mounts})
+
+    async def _failure_to_hide(self) -> str:
         try:
             answer = await self.run(replace(PROBE, trace=False))
         except ChildProcessError as error:  # a filter of system calls may kill rather than refuse
-            answer = Answer(str(error), errno=warden.CANNOT_HIDE)
-        if answer.errno == warden.CANNOT_HIDE:
-            self._hidden = []
-            log.warning("commands can read the cluster's secrets", extra={"cause": answer.tail})
+            return str(error)
+        if answer.status == -signal.SIGSYS:
+            return "a filter of system calls forbids it"
+        return answer.tail if answer.errno == warden.CANNOT_HIDE else ""
 
     def _start_warden(self) -> None:
         strays.sweep(self._label)
@@ -94,7 +112,7 @@ class Processes:
             # Its own session, so that it survives a kill of the worker's process group.
             packages = Path(warden.__file__).parents[2]
             self._warden = subprocess.Popen(
-                [sys.executable, "-I", "-S", "-c", START_WARDEN, packages, self._scratch],
+                [*PYTHON, "-I", "-S", "-c", START_WARDEN, packages, self._scratch],
                 stdin=theirs.fileno(),
                 stdout=subprocess.DEVNULL,
                 start_new_session=True,
@@ -164,7 +182,8 @@ class Processes:
 
     def _line(self, order: Order) -> bytes:
         fields = msgspec.structs.asdict(order) | {"hidden": self._hidden, "label": self._label}
-        fields |= {"ptrace": self._may_trace}
+        fields |= {"ptrace": self._may_trace, "require_ptrace": self._require_ptrace}
+        fields |= {"landlock": self._landlock}
         # The standard encoder, since an environment may hold bytes that are not UTF-8.
         return json.dumps(fields).encode() + b"\n"
 

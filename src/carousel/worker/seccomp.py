@@ -31,13 +31,16 @@ class Calls(NamedTuple):
     waitid: int
     exit_group: int
     ioprio_get: int
+    sigqueue: int
+    tkill: int
+    tgkill: int
     pidfd_send_signal: int = 424
 
 
 CALLS = {
-    "x86_64": Calls(0xC000_003E, 317, 62, 157, 128, 289, 0, 59, 61, 247, 231, 252),
-    "aarch64": Calls(0xC000_00B7, 277, 129, 167, 137, 74, 63, 221, 260, 95, 94, 31),
-    "ppc64le": Calls(0xC000_0015, 358, 37, 171, 176, 313, 3, 11, 114, 272, 234, 274),
+    "x86_64": Calls(0xC000_003E, 317, 62, 157, 128, 289, 0, 59, 61, 247, 231, 252, 129, 200, 234),
+    "aarch64": Calls(0xC000_00B7, 277, 129, 167, 137, 74, 63, 221, 260, 95, 94, 31, 138, 130, 131),
+    "ppc64le": Calls(0xC000_0015, 358, 37, 171, 176, 313, 3, 11, 114, 272, 234, 274, 177, 208, 250),
 }.get(os.uname().machine, Calls(*[-1] * len(Calls._fields)))
 
 _libc = ctypes.CDLL(None, use_errno=True)

@@ -4,35 +4,41 @@ An exit status does not tell: a shell reports only the last stage of a pipeline,
 exit with 0 on TERM. So a keeper traces its command. The kernel stops a traced process when it
 forks or gets a signal, and otherwise lets it run at full speed.
 
-A signal says who sent it, except KILL. A seccomp filter therefore shows the keeper each KILL that
-the command itself sends, and any other is the machine's. It also shows each `sigwait` and
-`signalfd`, which take a signal without a stop. This file imports only the standard library, as the
-warden does.
+A signal says who sent it, except KILL, one that is left pending, and one that `sigwait` takes
+without asking. A seccomp filter therefore shows the keeper the signals that the command itself
+sends, and any other is the machine's. It also shows each `sigwait` and `signalfd`, which take a
+signal without a stop. This file imports only the standard library, as the warden does.
 """
 
 import contextlib
 import ctypes
 import os
 import struct
-from collections import OrderedDict
+import time
+from collections import Counter, OrderedDict
 from signal import (
     SIGCHLD,
     SIGCONT,
     SIGHUP,
+    SIGINT,
     SIGKILL,
     SIGPIPE,
+    SIGQUIT,
     SIGSTOP,
+    SIGTERM,
     SIGTRAP,
     SIGTSTP,
     SIGTTIN,
     SIGTTOU,
     SIGURG,
+    SIGUSR1,
+    SIGUSR2,
     SIGWINCH,
     SIGXCPU,
 )
 
 from carousel.worker import seccomp
-from carousel.worker.seccomp import CALLS, PR_SET_PDEATHSIG, TRACE
+from carousel.worker.seccomp import ALLOW, CALLS, PR_SET_PDEATHSIG, TRACE
 
 PTRACE_CONT, PTRACE_GETEVENTMSG, PTRACE_GETSIGINFO = 7, 0x4201, 0x4202
 PTRACE_SEIZE, PTRACE_INTERRUPT, PTRACE_LISTEN = 0x4206, 0x4207, 0x4208
@@ -47,16 +53,23 @@ CALL_BEGINS = 1
 UNKNOWN_SIGNAL = 0
 # A batch system suspends and resumes a job with some of these. None asks a program to end.
 HARMLESS = {SIGCHLD, SIGCONT, SIGSTOP, SIGTSTP, SIGTTIN, SIGTTOU, SIGURG, SIGWINCH}
+# People and batch systems ask for an end with these. Others, of an unknown sender, are timers'.
+REQUESTS = (SIGHUP, SIGINT, SIGQUIT, SIGUSR1, SIGUSR2, SIGTERM, SIGXCPU)
 # A signal can be taken after its sender has ended, so this many of the ended are remembered.
 REMEMBERED = 1_024
+ID_UNUSED_S = 1.0  # after that, an ended process's id may be a stranger's
 
-# The calls that can kill take their signal second.
+# These calls take their signal second, except `tgkill`.
 FILTER = seccomp.program(
     (CALLS.sigtimedwait, (), TRACE),
     (CALLS.signalfd, (), TRACE),
-    (CALLS.kill, (None, SIGKILL), TRACE),
-    (CALLS.pidfd_send_signal, (None, SIGKILL), TRACE),
-    (CALLS.prctl, (PR_SET_PDEATHSIG, SIGKILL), TRACE),
+    *((CALLS.kill, (None, number), ALLOW) for number in (0, *HARMLESS)),
+    (CALLS.kill, (), TRACE),
+    (CALLS.sigqueue, (), TRACE),
+    (CALLS.pidfd_send_signal, (), TRACE),
+    (CALLS.prctl, (PR_SET_PDEATHSIG,), TRACE),
+    *((CALLS.tkill, (None, number), TRACE) for number in REQUESTS),
+    *((CALLS.tgkill, (None, None, number), TRACE) for number in REQUESTS),
 )
 
 _libc = ctypes.CDLL(None, use_errno=True)
@@ -82,12 +95,12 @@ def _ask(request: int, thread: int) -> bytes:
 
 
 def _call_of(thread: int) -> list[int]:
-    """The system call in which a thread has stopped, and its first two arguments."""
+    """The system call in which a thread has stopped, and its first three arguments."""
     with open(f"/proc/{thread}/syscall") as file:
         words = file.read().split()
-    if len(words) < 3:  # it has been killed meanwhile
+    if len(words) < 4:  # it has been killed meanwhile
         raise ProcessLookupError
-    return [int(word, 0) for word in words[:3]]
+    return [int(word, 0) for word in words[:4]]
 
 
 def _fields(path: str) -> dict[str, list[str]]:
@@ -127,7 +140,9 @@ class Tracer:
         self.signalled: tuple[int, str] | None = None  # the first signal from outside, and to whom
         self.killed: tuple[int, str] | None = None  # the first death that the command did not order
         self._live = {command}  # threads too
-        self._ended: OrderedDict[int, None] = OrderedDict()
+        self._ended: OrderedDict[int, float] = OrderedDict()  # and when
+        # By process: the signals that the command has sent it, and that it has not taken yet.
+        self._due: dict[int, Counter[int]] = {}
         self._dismissals: dict[int, set[int]] = {}  # by process: the signals that others sent it
         # By process: the parent with which it has asked to die, and of what signal.
         self._tied: dict[int, tuple[str, int]] = {}
@@ -144,12 +159,13 @@ class Tracer:
             if event in BIRTHS:
                 self._forked(thread)
             elif event == EVENT_SECCOMP:
-                call, first, second = _call_of(thread)
+                call, first, second, third = _call_of(thread)
                 waits = call == CALLS.sigtimedwait
                 if call == CALLS.signalfd:
                     self._opens_signalfd(thread, second)
                 elif not waits:
-                    self.sends(thread, call, ctypes.c_int(first).value, SIGKILL)
+                    sent = ctypes.c_int(third if call == CALLS.tgkill else second).value
+                    self._will_send(thread, call, ctypes.c_int(first).value, sent)
             elif number == RETURNED:
                 self._at_call(thread)
             elif not event and number not in HARMLESS:
@@ -178,16 +194,28 @@ class Tracer:
                 self._died(thread, -status)
         self._live.discard(thread)
         self._stepped.discard(thread)
-        self._ended[thread] = None
+        self._ended[thread] = time.monotonic()
         if len(self._ended) > REMEMBERED:
             self._forget(next(iter(self._ended)))
+
+    def look_for_pending(self, thread: int) -> None:
+        """Call before `ended`. A program may stop at a blocked signal, and never take it."""
+        if thread in self._ended:
+            return
+        with contextlib.suppress(OSError):
+            fields = describe(thread)
+            if (process := int(fields["Tgid"][0])) == thread:
+                pending = int(fields["ShdPnd"][0], 16) & int(fields["SigBlk"][0], 16)
+                for number in REQUESTS:
+                    if pending >> (number - 1) & 1 and not self._was_due(process, number):
+                        self._from_outside(number, fields)
 
     def dismissed(self, pid: int) -> bool:
         """Whether the command itself has told this process to go."""
         return pid in self._dismissals or pid in self._tied
 
     def _forget(self, pid: int) -> None:
-        for table in (self._ended, self._dismissals, self._tied):
+        for table in (self._ended, self._dismissals, self._tied, self._due):
             table.pop(pid, None)
 
     def _forked(self, parent: int) -> None:
@@ -226,10 +254,16 @@ class Tracer:
             return
         if value <= 0:
             return
-        call, first, address = _call_of(thread)
+        call, first, address, _ = _call_of(thread)
         taken = []
         if call == CALLS.sigtimedwait and address:
             taken = [_sent(_memory(thread, address, SIGINFO_BYTES))]
+        elif call == CALLS.sigtimedwait and value in REQUESTS:
+            fields = describe(thread)
+            if self._was_due(process := int(fields["Tgid"][0]), value):
+                self._dismissals.setdefault(process, set()).add(value)
+            else:
+                self._from_outside(value, fields)
         elif call == CALLS.read and "[signalfd]" in os.readlink(f"/proc/{thread}/fd/{first}"):
             taken = list(struct.iter_unpack("I4xiI112x", _memory(thread, address, value)))
         for number, code, sender in taken:
@@ -240,20 +274,44 @@ class Tracer:
         from_process = code in (SI_USER, SI_QUEUE, SI_TKILL)
         if not from_process and (code != SI_KERNEL or number not in (SIGHUP, SIGXCPU)):
             return  # a timer or a fault, which matters only if the process dies of it
-        if from_process and sender == thread and number != SIGPIPE:
-            return  # nor does one that it raises itself
         fields = describe(thread)
         name, process = " ".join(fields["Name"]), int(fields["Tgid"][0])
+        due = from_process and self._was_due(process, number)
+        if from_process and sender == thread and number != SIGPIPE:
+            return  # nor does one that it raises itself
+        ended_at = self._ended.get(sender)
+        ours = ended_at is not None and (due or time.monotonic() < ended_at + ID_UNUSED_S)
         # In a container's PID namespace, a sender outside it is 0.
         numbers = fields.get("NStgid", fields["Tgid"])
         contained = len(numbers) > 1 and sender
         if number == SIGXCPU and not from_process:
             self.killed = self.killed or (number, name)
-        elif not from_process or contained or sender in self._live or sender in self._ended:
+        elif not from_process or contained or sender in self._live or ours:
             if sender != int(numbers[-1]) or number == SIGPIPE:
                 self._dismissals.setdefault(process, set()).add(number)
-        elif not int(fields["SigIgn"][0], 16) >> (number - 1) & 1:
-            self.signalled = self.signalled or (number, name)
+        else:
+            self._from_outside(number, fields)
+
+    def _from_outside(self, number: int, fields: dict[str, list[str]]) -> None:
+        if not int(fields["SigIgn"][0], 16) >> (number - 1) & 1:
+            self.signalled = self.signalled or (number, " ".join(fields["Name"]))
+
+    def _was_due(self, process: int, number: int) -> bool:
+        """Whether the command has sent it this signal, which is then due no more."""
+        if not (due := self._due.get(process)) or not due[number]:
+            return False
+        due[number] -= 1
+        return True
+
+    def _will_send(self, thread: int, call: int, target: int, number: int) -> None:
+        if number == SIGKILL:  # which is never seen to arrive
+            self.sends(thread, call, target, number)
+            return
+        sender = describe(thread)
+        to_itself = call in (CALLS.prctl, CALLS.tkill)
+        victims = {int(sender["Tgid"][0])} if to_itself else self._victims(thread, call, target)
+        for victim in victims:
+            self._due.setdefault(victim, Counter())[number] += 1
 
     def sends(self, thread: int, call: int, target: int, number: int) -> None:
         """One of the command's processes is about to send a signal, or to ask for one."""
@@ -262,14 +320,18 @@ class Tracer:
         if call == CALLS.prctl:
             self._tied[process] = sender["PPid"][0], number
             return
+        to_group = call == CALLS.kill and target <= 0
+        for victim in self._victims(thread, call, target):
+            if to_group or victim != process:
+                self._dismissals.setdefault(victim, set()).add(number)
+
+    def _victims(self, thread: int, call: int, target: int) -> set[int]:
         if call == CALLS.pidfd_send_signal:
-            victims = pid_of_pidfd(thread, target) - {process}
-        elif target > 0:
-            victims = self.named(thread, target) - {process}
-        else:
-            victims = self.named(thread, -target or int(sender["NSpgid"][-1]), "NSpgid")
-        for victim in victims:
-            self._dismissals.setdefault(victim, set()).add(number)
+            return pid_of_pidfd(thread, target)
+        groups = describe(thread).get("NSpgid", [])  # which some kernels do not show
+        if target > 0:
+            return self.named(thread, target) if len(groups) > 1 else {target} & self._live
+        return self.named(thread, -target or int(groups[-1]), "NSpgid") if groups else {*self._live}
 
     def named(self, by: int, number: int, field: str = "NStgid") -> set[int]:
         """The processes whose id, or group, is `number` in the PID namespace of thread `by`."""

@@ -14,16 +14,17 @@ import errno
 import fcntl
 import json
 import os
+import resource
 import select
-import shutil
 import signal
 import socket
 import time
 from collections.abc import Iterator
 from typing import Any, NoReturn
 
-from carousel.worker import heritage, tracer, wait_watcher
+from carousel.worker import heritage, hiding, tracer, wait_watcher
 from carousel.worker.log import Log
+from carousel.worker.removal import remove_tree
 
 LOG_TAIL_BYTES = 4_096
 LIVE_TAIL_BYTES = 16_384  # as JSON it fits a socket's buffer, so a keeper never waits to send it
@@ -37,65 +38,21 @@ UNWATCHABLE = (
     "this machine allows neither ptrace nor a seccomp listener (Linux 5.19), so a crash inside the "
     "command would go unseen. Only campaigns with `trace_processes = false` can run here"
 )
+UNTRACEABLE = (
+    "this machine forbids ptrace, so a command that takes a signal and exits with 0 would commit "
+    "a cut-off output. To accept that, start the worker with --no-require-ptrace. Until then only "
+    "campaigns with `trace_processes = false` can run here"
+)
 PR_SET_CHILD_SUBREAPER = 36
-CLONE_NEWNS, CLONE_NEWUSER = 0x2_0000, 0x1000_0000
-MS_RDONLY, MS_BIND, MS_REC, MS_SLAVE = 0x1, 0x1000, 0x4000, 0x8_0000
 # A batch system sends these to every process of a job. It is for the worker to act on them.
 WORKERS_SIGNALS = (signal.SIGTERM, signal.SIGINT, signal.SIGHUP, signal.SIGUSR1)
 
 _libc = ctypes.CDLL(None, use_errno=True)
 
 
-def remove_tree(path: str | os.PathLike[str]) -> None:
-    """Remove a folder, also if a payload took away the right to write in parts of it."""
-    shutil.rmtree(path, ignore_errors=True)
-    if not os.path.isdir(path) or os.path.islink(path):
-        return
-    with contextlib.suppress(OSError):
-        os.chmod(path, 0o700)
-        for parent, folders, _ in os.walk(path):
-            for folder in (os.path.join(parent, name) for name in folders):
-                if not os.path.islink(folder):
-                    os.chmod(folder, 0o700)
-    shutil.rmtree(path, ignore_errors=True)
-
-
-def _check(result: int, what: str) -> None:
-    if result:
-        raise OSError(ctypes.get_errno(), f"cannot {what}: {os.strerror(ctypes.get_errno())}")
-
-
-def _mount(source: str, target: str, flags: int, options: bytes | None = None) -> None:
-    paths = os.fsencode(source), os.fsencode(target)
-    _check(_libc.mount(*paths, b"tmpfs", ctypes.c_ulong(flags), options), f"mount on {target}")
-
-
-def _hide(paths: list[str], label: str) -> None:
-    """Make these look empty to this process and its descendants.
-
-    Without root that takes a user namespace. The command has no capability in it, so it can
-    neither lift the mounts, nor reach the files or memory of a process outside through /proc.
-    """
-    if user := os.geteuid():
-        maps = {"setgroups": "deny", "uid_map": f"{user} {user} 1"}
-        maps["gid_map"] = f"{os.getegid()} {os.getegid()} 1"
-        _check(_libc.unshare(CLONE_NEWUSER), "make a user namespace")
-        for name, text in maps.items():
-            with open(f"/proc/self/{name}", "w") as file:
-                file.write(text)
-    _check(_libc.unshare(CLONE_NEWNS), "make a mount namespace")
-    # The machine's later mounts, such as an automounter's, still come in. Ours do not go out.
-    _mount("none", "/", MS_REC | MS_SLAVE)
-    for path in paths:
-        if os.path.isdir(path):
-            _mount(f"{label}{os.getpid()}", path, MS_RDONLY, b"mode=0")
-        elif os.path.exists(path):
-            _mount(os.devnull, path, MS_BIND)
-
-
 def _adopt_orphans() -> int:
     """Become a subreaper. Returns a descriptor that is readable once a child has ended."""
-    _check(_libc.prctl(PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0), "become a subreaper")
+    hiding.check(_libc.prctl(PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0), "become a subreaper")
     woken, wake = os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC)
     signal.set_wakeup_fd(wake, warn_on_full_buffer=False)
     # Handlers rather than SIG_IGN, which a payload would inherit.
@@ -133,6 +90,17 @@ def _kill_descendants() -> None:
                 os.waitpid(-1, 0)
 
 
+def _confine(order: dict[str, Any]) -> str:
+    """Returns why it could not."""
+    try:
+        hiding.disarm()
+        if order["landlock"]:
+            hiding.forbid(order["hidden"])
+    except OSError as error:
+        return str(error)
+    return ""
+
+
 def _become(order: dict[str, Any], log: int, keeper: socket.socket, errors: int) -> NoReturn:
     """The command's process until its exec. It waits for a byte that says if it is traced."""
     try:
@@ -143,7 +111,11 @@ def _become(order: dict[str, Any], log: int, keeper: socket.socket, errors: int)
         os.dup2(os.open(order["stdin"] or os.devnull, os.O_RDONLY), 0)
         os.dup2(os.open(order["stdout"], create, 0o666) if order["stdout"] else log, 1)
         os.dup2(log, 2)
-        if keeper.recv(1)[0]:
+        traced = keeper.recv(1)[0]
+        if order["hidden"] and (cause := _confine(order)):
+            os.write(errors, json.dumps({"errno": CANNOT_HIDE, "tail": cause}).encode())
+            os._exit(127)
+        if traced:
             tracer.show_own_kills()
         elif order["trace"]:
             wait_watcher.show_waits(keeper)
@@ -166,7 +138,7 @@ class _Attempt:
 
     def __init__(self, order: dict[str, Any], log: int) -> None:
         self.status: int | None = None  # the command's own
-        self.outlived: tuple[int, str] | None = None  # a bad end that came after the command's
+        self.unheard: tuple[int, str] | None = None  # a bad end that nobody else has waited for
         tripwire, self._taut = os.pipe()
         os.set_inheritable(tripwire, True)
         command, keeper = socket.socketpair()
@@ -183,6 +155,9 @@ class _Attempt:
         self.traced: bool = order["trace"] and order["ptrace"] and tracer.seize(self.pid)
         self.watcher: wait_watcher.WaitWatcher | None = None
         with contextlib.suppress(ConnectionError):  # it has failed to start
+            if order["trace"] and not self.traced and order["require_ptrace"]:
+                self.kill()
+                raise OSError(CANNOT_WATCH, UNTRACEABLE)
             command.send(bytes([self.traced]))
             if order["trace"] and not self.traced:
                 self._watch_waits(command)
@@ -196,7 +171,7 @@ class _Attempt:
             self.kill()
             raise OSError(CANNOT_WATCH, UNWATCHABLE)
 
-    def runs(self, *, after_command: bool) -> bool:
+    def runs(self) -> bool:
         """Deal with the processes that have stopped or ended. False once none is left."""
         if self.watcher:
             self.watcher.look()
@@ -208,7 +183,7 @@ class _Attempt:
                     self.tracer.stopped(info.si_pid, info.si_status)
                 else:
                     sign = 1 if info.si_code == os.CLD_EXITED else -1
-                    self._ended(info.si_pid, sign * info.si_status, after_command)
+                    self._ended(info.si_pid, sign * info.si_status)
         except ChildProcessError:
             if self.watcher:
                 self.watcher.look()
@@ -216,22 +191,23 @@ class _Attempt:
         signal.raise_signal(signal.SIGCHLD)  # to come back for the rest
         return True
 
-    def _ended(self, pid: int, status: int, after_command: bool) -> None:
+    def _ended(self, pid: int, status: int) -> None:
+        failed = None
         if self.status is None and pid == self.pid:
             self.status = status
-        elif after_command and status > 0 and not self.outlived and self._unanswered(pid, status):
-            self.outlived = status, tracer.name_of(pid)
+        elif status > 0 and status != 128 + signal.SIGPIPE and not self.tracer.dismissed(pid):
+            failed = status, tracer.name_of(pid)
+        if self.traced:
+            self.tracer.look_for_pending(pid)
         # Untraced, there is no telling who sent a signal. Commands dismiss their helpers with TERM.
         if self.traced or self.watcher or status != -signal.SIGTERM:
             self.tracer.ended(pid, status)
+        # A tracer's wait only passes a process on to its parent, unless it has become that parent,
+        # as it may at any moment. Only then is the process's usage added to its children's.
+        before = resource.getrusage(resource.RUSAGE_CHILDREN)
         os.waitpid(pid, 0)
-
-    def _unanswered(self, pid: int, status: int) -> bool:
-        """Whether no process of the command has asked for this exit status, or will see it."""
-        if self.tracer.dismissed(pid) or status == 128 + signal.SIGPIPE:
-            return False
-        fields = tracer.describe(pid)
-        return fields["PPid"] == [str(os.getpid())] and fields["Tgid"] == [str(pid)]
+        if not self.traced or resource.getrusage(resource.RUSAGE_CHILDREN) != before:
+            self.unheard = self.unheard or failed
 
     def kill(self) -> None:
         # The group goes at one stroke, which a tree that forks quickly cannot outrun.
@@ -264,7 +240,7 @@ def _watch(order: dict[str, Any], channel: socket.socket, woken: int) -> dict[st
         return {"errno": error.errno, "tail": error.strerror}
     deadline = time.monotonic() + (order["time_limit_s"] or float("inf"))
     printed, signals, lingering = Log(keep=bool(order["keep_log"])), set[int](), False
-    while (runs := attempt.runs(after_command=lingering)) and not attempt.status:
+    while (runs := attempt.runs()) and not attempt.status:
         if attempt.status == 0 and not lingering:
             lingering, deadline = True, min(deadline, time.monotonic() + order["linger_s"])
         if (left_s := deadline - time.monotonic()) <= 0:
@@ -301,7 +277,7 @@ def _watch(order: dict[str, Any], channel: socket.socket, woken: int) -> dict[st
         "traced": attempt.traced,
         "signalled": attempt.tracer.signalled or ((min(signals), "the job") if signals else None),
         "killed": attempt.tracer.killed,
-        "outlived": attempt.outlived,
+        "unheard": attempt.unheard,
         "left": (left[:NAMED_AT_MOST] or ["?"]) if runs else [],
     } | attempt.failure_to_start()
 
@@ -332,8 +308,8 @@ def _answers(channel: socket.socket) -> Iterator[dict[str, Any]]:
     if not (order := _next_order(channel)):
         return
     try:
-        if order["hidden"]:
-            _hide(order["hidden"], order["label"])
+        if order["hidden"] and not order["landlock"]:
+            hiding.cover(order["hidden"], order["label"])
     except OSError as error:
         yield {"errno": CANNOT_HIDE, "tail": str(error)}
         return

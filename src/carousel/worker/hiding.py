@@ -1,0 +1,100 @@
+"""Keeps the cluster's secrets from commands: under mounts, or else by Landlock's rules.
+
+This file imports only the standard library, as the warden does.
+"""
+
+import contextlib
+import ctypes
+import os
+import struct
+
+from carousel.worker.seccomp import PR_SET_NO_NEW_PRIVS
+
+CLONE_NEWNS, CLONE_NEWUSER = 0x2_0000, 0x1000_0000
+MS_RDONLY, MS_BIND, MS_REC, MS_SLAVE = 0x1, 0x1000, 0x4000, 0x8_0000
+CREATE_RULESET, ADD_RULE, RESTRICT_SELF, PATH_BENEATH = 444, 445, 446, 1  # on every architecture
+READ_FILE, REMOVE_DIR, REFER = 1 << 2, 1 << 4, 1 << 13  # the last two also govern renaming
+CAPABILITIES_V3 = 0x2008_0522
+# CHOWN, DAC_OVERRIDE, FOWNER, FSETID, NET_BIND_SERVICE, IPC_LOCK, SYS_NICE, SYS_RESOURCE, and
+# SETFCAP, without which root cannot enter a user namespace. None leads past a mount or a rule.
+KEPT_CAPABILITIES = sum(1 << number for number in (0, 1, 3, 4, 10, 14, 23, 24, 31))
+
+_libc = ctypes.CDLL(None, use_errno=True)
+
+
+def check(result: int, what: str) -> int:
+    if result < 0:
+        raise OSError(ctypes.get_errno(), f"cannot {what}: {os.strerror(ctypes.get_errno())}")
+    return result
+
+
+def _mount(source: str, target: str, flags: int, options: bytes | None = None) -> None:
+    paths = os.fsencode(source), os.fsencode(target)
+    check(_libc.mount(*paths, b"tmpfs", ctypes.c_ulong(flags), options), f"mount on {target}")
+
+
+def cover(paths: list[str], label: str) -> None:
+    """Make these look empty to this process and its descendants.
+
+    Without root that takes a user namespace.
+    """
+    if user := os.geteuid():
+        maps = {"setgroups": "deny", "uid_map": f"{user} {user} 1"}
+        maps["gid_map"] = f"{os.getegid()} {os.getegid()} 1"
+        check(_libc.unshare(CLONE_NEWUSER), "make a user namespace")
+        for name, text in maps.items():
+            with open(f"/proc/self/{name}", "w") as file:
+                file.write(text)
+    check(_libc.unshare(CLONE_NEWNS), "make a mount namespace")
+    # The machine's later mounts, such as an automounter's, still come in. Ours do not go out.
+    _mount("none", "/", MS_REC | MS_SLAVE)
+    for path in paths:
+        if os.path.isdir(path):
+            _mount(f"{label}{os.getpid()}", path, MS_RDONLY, b"mode=0")
+        elif os.path.exists(path):
+            _mount(os.devnull, path, MS_BIND)
+
+
+def disarm() -> None:
+    """For the command's process, before its exec. After it not even root can lift a cover, or
+    reach the files or memory of the worker through /proc.
+    """
+    header, sets = struct.pack("Ii", CAPABILITIES_V3, 0), (ctypes.c_uint32 * 6)()
+    check(_libc.capget(header, sets), "read the capabilities")
+    kept = sets[1] & KEPT_CAPABILITIES
+    check(_libc.capset(header, struct.pack("6I", kept, kept, 0, 0, 0, 0)), "drop capabilities")
+    # Or else root would get them all back at its exec.
+    check(_libc.prctl(PR_SET_NO_NEW_PRIVS, *map(ctypes.c_ulong, (1, 0, 0, 0))), "drop privileges")
+
+
+def forbid(paths: list[str]) -> None:
+    """For the command's process, after `disarm`. It needs no namespace.
+
+    Landlock can only allow, so this allows all that lies beside the way to these paths now.
+    """
+    rights = READ_FILE | REMOVE_DIR | REFER
+    rules = _call("use Landlock (Linux 5.19)", CREATE_RULESET, struct.pack("Q", rights), 8, 0)
+    above = {path[:at] or "/" for path in paths for at, letter in enumerate(path) if letter == "/"}
+    _allow(rules, "/", REFER)
+    for folder in above:
+        with contextlib.suppress(OSError), os.scandir(folder) as entries:
+            for entry in entries:
+                if entry.path not in above and entry.path not in paths and not entry.is_symlink():
+                    with contextlib.suppress(OSError):
+                        _allow(rules, entry.path, rights if entry.is_dir() else READ_FILE)
+    _call("apply Landlock's rules", RESTRICT_SELF, rules, 0)
+    os.close(rules)
+
+
+def _allow(rules: int, path: str, rights: int) -> None:
+    place = os.open(path, os.O_PATH | os.O_NOFOLLOW)
+    try:
+        _call(f"allow {path}", ADD_RULE, rules, PATH_BENEATH, struct.pack("=Qi", rights, place), 0)
+    finally:
+        os.close(place)
+
+
+def _call(what: str, *words: int | bytes) -> int:
+    return check(
+        _libc.syscall(*(ctypes.c_long(x) if isinstance(x, int) else x for x in words)), what
+    )
