@@ -17,3 +17,9 @@ holds, with its trigger and without.
 
 **On the way.** The obvious cure is to give the first copy back. But a request that removes an output would let any worker remove
 a committed one, and the bytes would be sent again and again.
+
+**The copies of lost attempts.** What an attempt has stored stays while it may win, even when its worker is gone, and could keep the
+output of its task's next attempt out for good. When an output waits for room, the leader now raises its task's floor to the oldest attempt
+that is still running (`AttemptsVoided`), and the earlier ones' copies are collected. Raising it when an attempt ends would also void an
+older duplicate that is well. In `tests/scheduler/test_output_room.py`,
+`what_a_lost_attempt_has_stored_makes_way_for_its_task_s_next_output` shows it.

@@ -2,10 +2,11 @@
 
 from carousel.errors import Conflict
 from carousel.protocol import commands as c
-from carousel.protocol.storage import OutputSpace
+from carousel.protocol.storage import OutputKey, OutputSpace
+from carousel.protocol.worker import Cramped, Report
 from tests.core.harness import Harness
 from tests.scheduler.productions import Works
-from tests.scheduler.rig import each
+from tests.scheduler.rig import Site, each, tidy
 
 EACH_BYTES = 65  # an output of one byte, on a node
 
@@ -40,3 +41,22 @@ def test_a_drain_is_refused_if_its_outputs_would_fill_the_other_nodes():
     assert isinstance(refusal, Conflict) and "add a node" in str(refusal)
     assert not core.catalog.site.nodes[0].draining
     assert drain(7 * held_bytes).changed
+
+
+def test_what_a_lost_attempt_has_stored_makes_way_for_its_task_s_next_output():
+    site = Site(tidy(1), pools={"grid": (2, 1)})
+    site.submit("one", each([0]), seconds=10_000)
+    site.until(lambda: site.runs)
+    first, node = site.runs[0], site.nodes.storage["s1"]
+    node.outputs[first.attempt.attempt] = OutputKey(0, 0, first.attempt.attempt)
+    first.worker.kill(site.now)
+    site.until(lambda: len(site.runs) == 2)
+    second = site.runs[1]
+    node.outputs[second.attempt.attempt] = OutputKey(0, 0, second.attempt.attempt)
+    node.send(OutputSpace(0, 10**9, False, True))
+    site.wait(200)
+    assert len(node.outputs) == 2
+    second.worker.send(Report(cramped=[Cramped(second.attempt.attempt, 10**9)]))
+    site.until(lambda: len(node.outputs) == 1, within_s=1_000)
+    site.finish()
+    assert site.catalog.campaign("one").attempt[0] == second.attempt.attempt in node.outputs

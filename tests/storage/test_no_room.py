@@ -14,10 +14,10 @@ import pytest
 
 from carousel import files
 from carousel.core.catalog import records as r
-from carousel.errors import NoRoom, Unavailable
+from carousel.errors import NoRoom, TooLarge, Unavailable
 from carousel.net import epoch
 from carousel.protocol import storage as m
-from carousel.protocol.commands import ChangeCampaign
+from carousel.protocol.commands import ChangeCampaign, ChangeNode
 from carousel.protocol.storage import OutputKey
 from carousel.storage import outputs
 from carousel.storage.output_index import ROW_BYTES, OutputIndex
@@ -182,3 +182,18 @@ async def test_outputs_that_can_no_longer_win_go_though_no_node_is_full(cluster,
         space = m.OutputSpace(0, 10**9, False, True)
         cluster.engine.receive(cluster.now, cluster.live("s1").peer, [space])
     await until(lambda: not cluster.on_disk("s1"))
+
+
+async def test_an_output_that_only_draining_nodes_could_take_fails(cluster, monkeypatch):
+    for name in ("s3", "s4"):
+        cluster.command(ChangeNode(node=name, verb="drain"))
+    roster = cluster.engine._roster
+    await until(lambda: sum(node.accepting for node in roster.directory.nodes) == 2)
+    cluster.worker.update(roster.directory)
+
+    def too_large(*_):
+        raise TooLarge("it exceeds the whole area")
+
+    monkeypatch.setattr(outputs.Outputs, "_check_room", too_large)
+    with pytest.raises(TooLarge):
+        await asyncio.wait_for(cluster.worker.store(KEY, "out", LARGE), 30)

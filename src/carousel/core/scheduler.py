@@ -20,6 +20,7 @@ from carousel.core.peers.presence import DOWN, EXPIRED, UP, Kind, Presence, Stat
 from carousel.core.peers.shares import MOVED_BY
 from carousel.core.tasks import silence, stranded
 from carousel.core.tasks.attempts import TaskQueue
+from carousel.core.tasks.voiding import void_forerunners
 from carousel.core.views.figures import Figures
 from carousel.core.views.observed import Observed
 from carousel.errors import CarouselError
@@ -426,6 +427,8 @@ class Scheduler(Observed):
             if queue.held:
                 self.queues.weigh_held(queue)
             queue.review_cramped()
+            if queue.cramped and not self.awaits_workers:
+                void_forerunners(self._context, queue)
         self._review_stranded()
         self.admission.review()
         self.figures.mark()

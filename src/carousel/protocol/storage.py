@@ -45,6 +45,7 @@ class Address(Row):
     accepting: bool = False  # reachable and not draining: if full, it has a reserve for results
     silent: bool = False  # not just restarting: a call to it is likely to hang
     doubted: bool = False  # some caller complains of it, so all should look
+    draining: bool = False
 
 
 class Directory(Message):

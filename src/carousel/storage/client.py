@@ -482,7 +482,8 @@ class StorageClient:
                     self._give_room_back(name, key)
             if len(receipts) == COPIES:
                 return receipts
-            if misses.unfit and len(self._nodes.keys() - misses.unfit.keys()) < COPIES:
+            staying = {node.name for node in self._nodes.values() if not node.draining}
+            if misses.unfit and len(staying - misses.unfit.keys()) < COPIES:
                 raise next(iter(misses.unfit.values()))
             if pause_s == RETRY.last_s:
                 self._tell_of_wait(key, size, misses.cause)

@@ -323,6 +323,26 @@ class NodeDraining(Record):
     draining: bool
 
 
+class NodeTidied(Record):
+    """Its outputs from before the latest restore may go, unless the catalog has their commits."""
+
+    node: int
+
+
+class AttemptsVoided(Record):
+    """Each of these unfinished tasks gets a higher floor, and is otherwise as it was."""
+
+    campaign: int
+    tasks: bytes
+    floors: list[int]
+
+
+class SupersededCounted(Record):
+    """Release 0.1.0 recorded no size for what a redo superseded. These are from the ledger."""
+
+    output_bytes: dict[int, int]  # by campaign
+
+
 class OutputsMoved(Record):
     campaign: int
     tasks: bytes  # no repeats
@@ -502,6 +522,7 @@ AnyRecord = (
     | NoticeSent | CallRepeated | DeleteEnded
     | Absent | DeletesWrittenOff | TapeRelieved
     | CopiesListed | SplitChosen | OrdersProven | LaterSweep | OutputsVouched
+    | NodeTidied | AttemptsVoided | SupersededCounted
 )  # fmt: skip
 
 
@@ -518,7 +539,13 @@ def tasks_of(record: Record) -> list[tuple[int, NDArray[np.int32]]]:
     """The tasks whose columns a record changes, by campaign."""
     if isinstance(
         record,
-        TasksChanged | Blamed | OutputsMoved | OutputsFlagged | OutputsDeleted | DeliveriesUndone,
+        TasksChanged
+        | Blamed
+        | OutputsMoved
+        | OutputsFlagged
+        | OutputsDeleted
+        | DeliveriesUndone
+        | AttemptsVoided,
     ):
         return [(record.campaign, unpack(record.tasks))]
     tasks = defaultdict(list)

@@ -55,6 +55,7 @@ class Node(msgspec.Struct):
     vouched: tuple[int, int] | None = None  # as in the latest OutputsVouched
     absent_s: float = 0
     deletes_written_off_at: float | None = None
+    tidied_floor: int = 0  # its outputs below this are collected, but for those that have won
 
 
 class SiteFacts(msgspec.Struct):
@@ -69,12 +70,13 @@ class SiteFacts(msgspec.Struct):
     notes: dict[str, bytes] = {}  # only in a stored checkpoint, until it has been opened
     people: People = msgspec.field(default_factory=People)
     hooks: Hooks = msgspec.field(default_factory=Hooks)
-    restored_floor: int = 0  # outputs of attempts below this are never collected
+    restored_floor: int = 0  # outputs of attempts below this are collected only if asked
     copies_listed: r.CopiesListed | None = None  # the latest
     in_fixed_order: list[int] = []  # campaigns
     split: dict[str, int] = {}  # as in the latest SplitChosen
     tape_service: str = ""  # the one on duty, unless that has always been the first
     read_floor: int = 0  # of its latest relief
+    superseded_counted: bool = False
 
 
 class Catalog:
@@ -116,6 +118,9 @@ class Catalog:
             r.DeletesWrittenOff: self._deletes_written_off,
             r.TapeRelieved: self._tape_relieved,
             r.NodeDraining: self._node_draining,
+            r.NodeTidied: self._node_tidied,
+            r.AttemptsVoided: self._attempts_voided,
+            r.SupersededCounted: self._superseded_counted,
             r.OutputsMoved: self._outputs_moved,
             r.OutputsFlagged: self._outputs_flagged,
             r.DestinationChanged: self._destination_changed,
@@ -551,6 +556,19 @@ class Catalog:
 
     def _node_draining(self, record: r.NodeDraining) -> None:
         self.site.nodes[record.node].draining = record.draining
+
+    def _node_tidied(self, record: r.NodeTidied) -> None:
+        self.site.nodes[record.node].tidied_floor = self.site.restored_floor
+
+    def _attempts_voided(self, record: r.AttemptsVoided) -> None:
+        campaign, tasks = self.campaigns[record.campaign], r.unpack(record.tasks)
+        campaign.attempt[tasks] = record.floors
+        campaign.touch(tasks)
+
+    def _superseded_counted(self, record: r.SupersededCounted) -> None:
+        self.site.superseded_counted = True
+        for number, output_bytes in record.output_bytes.items():
+            self.campaigns[number].facts.superseded_output_bytes = output_bytes
 
     def _outputs_moved(self, record: r.OutputsMoved) -> None:
         campaign, tasks = self.campaigns[record.campaign], r.unpack(record.tasks)

@@ -184,5 +184,12 @@ def _address(node: LiveNode) -> Address:
     silent = node.given_up or (presence.heard and presence.absent_from < math.inf)
     doubted = bool(presence.faulted_by) and presence.answers
     return Address(
-        facts.name, facts.url, facts.incarnation, node.writable, node.accepting, silent, doubted
+        facts.name,
+        facts.url,
+        facts.incarnation,
+        node.writable,
+        node.accepting,
+        silent,
+        doubted,
+        facts.draining,
     )
