@@ -3,12 +3,14 @@
 import os
 import resource
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
 
-from carousel.consensus import gate
+from carousel.consensus import backup, gate
 from carousel.errors import Unavailable
+from carousel.protocol.base import first_id
 from carousel.site import init
 from tests.consensus.rig import Rig, needs_etcd, started
 from tests.consensus.test_recovery import carousel
@@ -169,3 +171,16 @@ async def test_a_backup_opens_one_bulk_file_at_a_time(tmp_path: Path) -> None:
         finally:
             resource.setrlimit(resource.RLIMIT_NOFILE, (soft, hard))
         assert saved["sequence"] == 2
+
+
+async def test_a_wrong_clock_does_not_use_up_the_epochs(tmp_path: Path, monkeypatch) -> None:
+    path = tmp_path / "backup.tar"
+    async with started(tmp_path, 1) as cluster:
+        with monkeypatch.context() as patch:
+            patch.setattr(backup, "time", SimpleNamespace(time=lambda: 0.0))
+            await carousel(cluster.site, "backup", path)
+        await cluster.stop("c1")
+        epochs = [
+            (await carousel(cluster.site, "restore", path, "--yes"))["epoch"] for _ in range(20)
+        ]
+        assert epochs == sorted({*epochs}) and first_id(epochs[-1] + 10**6) < 2**63

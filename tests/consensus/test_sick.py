@@ -9,6 +9,7 @@ import pytest
 from msgspec.structs import replace
 
 from carousel.consensus import blobs, gate, membership
+from carousel.consensus.peers import Peers
 from carousel.errors import Unavailable
 from tests.consensus.rig import needs_etcd, started
 
@@ -128,3 +129,39 @@ async def test_a_log_that_is_misread_once_is_not_erased(tmp_path, monkeypatch, f
         cluster.start("c1")
         await cluster.settled()
         assert not (cluster.site.data("c1") / "consensus" / "damaged").exists()
+
+
+async def test_one_that_vanished_with_its_connections_open_is_not_replaced_at_once(
+    tmp_path: Path, monkeypatch
+) -> None:
+    """Its new process cannot know that, and to remove its old member would stall the others."""
+    standing, unanswered = Peers.standing, []
+
+    async def silent_c3(peers: Peers, name: str, *timeout_s: float):
+        if name == "c3":
+            unanswered.append(peers)
+            raise Unavailable("no answer")
+        return await standing(peers, name, *timeout_s)
+
+    async def counted(peers: Peers, name: str, *timeout_s: float):
+        answer = await standing(peers, name, *timeout_s)
+        if name == "c3" and answer.generation:
+            answered.add(peers)
+        return answer
+
+    answered = set()
+    monkeypatch.setattr(Peers, "standing", counted)
+    async with started(tmp_path) as cluster:
+        monkeypatch.setattr(membership, "LINGER_S", 1_000)
+        first = cluster.keepers["c1"].log
+        answered.clear()
+        await cluster.until(lambda: first._peers in answered)
+        before = await first.membership.store.gateway.members()
+        with monkeypatch.context() as patch:
+            patch.setattr(Peers, "standing", silent_c3)
+            await cluster.kill("c3")
+            await cluster.until(lambda: unanswered.count(first._peers) > 3)
+        cluster.start("c3")
+        await cluster.until(lambda: "its last etcd member" in (cluster.waiting()["c3"] or ""))
+        leader = await cluster.write(3)
+        assert await leader.log.membership.store.gateway.members() == before

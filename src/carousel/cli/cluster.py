@@ -147,7 +147,7 @@ def up(
     """Start every node on this machine that is not running, and wait until they work together."""
     from carousel.config import Site
     from carousel.errors import CarouselError
-    from carousel.site.local import RUN_FOLDER, LocalCluster
+    from carousel.site.local import RUN_FOLDER, LocalCluster, Stragglers
 
     site = Site(cluster)
     local = LocalCluster(site, detached=not foreground)
@@ -156,9 +156,11 @@ def up(
     try:
         # A few nodes alone may have no majority to join.
         status = None if nodes and not local.has_majority() else local.wait_ready()
-    except (CarouselError, KeyboardInterrupt):
-        if started:
-            local.stop(*started)
+    except (CarouselError, KeyboardInterrupt) as error:
+        if started and isinstance(error, Stragglers) and not foreground:
+            common.warn(f"The cluster has a leader, so these run on: {', '.join(started)}.")
+        elif started and (stopped := local.stop(*started)):
+            common.warn(f"Stopped again: {', '.join(stopped)}.")
         raise
     pids = {name: pid for name in local.names if (pid := local.pid(name))}
     lines = [f"Started {', '.join(started)}." if started else "Nothing needed starting."]
@@ -232,6 +234,8 @@ def renew(
     site = Site(cluster)
     common.confirm(f"The secret of {name} will be replaced, in this folder only.", yes)
     paths = credentials.renew(site, name)
+    if name not in ROLES and (kept := credentials.own_certificate(site, name)):
+        common.warn(kept)
     whom = "the coordinators and storage nodes, which refuse the new token until then"
     whom = whom if name in ROLES else name
     text = "\n  ".join(

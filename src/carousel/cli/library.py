@@ -18,10 +18,10 @@ from carousel.cli.common import (
     JsonOption,
 )
 from carousel.config import LibraryConfig, RestConfig, Site
-from carousel.errors import BadInput, CarouselError
+from carousel.errors import BadInput
 
 if TYPE_CHECKING:
-    from carousel.tape.ingest import Ingested
+    from carousel.tape.accession import Ingested
 
 SHOWN_SKIPS = 5
 MAX_GENERATED_FILES, MAX_GENERATED_BYTES = 10**6, 10**12
@@ -99,18 +99,12 @@ def _tell_of(done: "Ingested", as_json: bool) -> None:
 
 def verify(cluster: ClusterOption = DEFAULT_CLUSTER, as_json: JsonOption = False) -> None:
     """Read every simulated cartridge, and check it against the checksums it was written with."""
+    from carousel.tape.accession import audit
     from carousel.tape.cartridge import Shelf
 
     site = Site(cluster)
     shelf = Shelf(site.folder / _library(site).path)
-    sound, damaged = {}, {}
-    for label in shelf.labels():
-        try:
-            cartridge = shelf.open(label)
-            cartridge.verify()
-            sound[label] = cartridge.sha256.hex()
-        except CarouselError as error:
-            damaged[label] = str(error)
+    sound, damaged = audit(shelf)
     if not sound and not damaged:
         raise BadInput(f"{shelf.folder} has no cartridges: run `carousel library ingest`")
     lines = [

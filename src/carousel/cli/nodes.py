@@ -16,11 +16,14 @@ def coordinator(
     """Run a coordinator, with its etcd member."""
     common.spare_blas_threads()
     from carousel.config import Site
+    from carousel.consensus.open import move_founder
     from carousel.coordinator import node
     from carousel.net import process
 
     site = Site(cluster)
     site.coordinator(name)
+    if data:
+        move_founder(site, name, data)
     process.run(name, node.run(site, name, data or site.data(name)))
 
 

@@ -122,17 +122,24 @@ def replace_coordinator(
 ) -> None:
     """Give a coordinator a new address, in cluster.toml and in new certificates."""
     from carousel.config import FILE_NAME, Site
+    from carousel.site.credentials import own_certificate
     from carousel.site.relocate import relocate
 
     site = Site(cluster)
     node = relocate(site, name, host, port)
+    if kept := own_certificate(site, name):
+        common.warn(kept)
     text = (
         f"{name} is now at {site.url(node)}. Next:\n"
         f"  1. Stop the old {name}, if it still runs.\n"
         f"  2. Copy {site.folder / FILE_NAME} to every machine. Coordinators take it up as they "
         "run; restart the other nodes in turn.\n"
         f"  3. Give the new machine its folder with `carousel bundle`, and start {name} there. "
-        "It needs no data."
+        + (
+            "It needs no data."
+            if len(site.cluster.coordinator) > 1
+            else "First move its data folder there, or restore a backup: it has the only catalog."
+        )
     )
     common.emit(node, as_json, text)
 

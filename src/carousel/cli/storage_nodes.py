@@ -39,10 +39,13 @@ def node_add(
 ) -> None:
     """Add a storage node to cluster.toml, with a certificate. It joins when it starts."""
     from carousel.config import Site
+    from carousel.site.credentials import own_certificate
     from carousel.site.init import add_storage
 
     sizes = [None if text is None else units.parse_size(text) for text in (buffer, output_size)]
-    node = add_storage(Site(cluster), name, host, port, *sizes)
+    node = add_storage(site := Site(cluster), name, host, port, *sizes)
+    if kept := own_certificate(site, name):
+        common.warn(kept)
     next_step = f"up {name}" if node.on_loopback else f"bundle {name} --to DIR"
     common.emit(node, as_json, f"{name} is at {host}:{node.port}. Next: carousel {next_step}")
 

@@ -78,6 +78,7 @@ class Gate:
         self._name, self._folder, self._peers, self._blobs = name, folder, peers, blobs
         self._address = peers.url(name)
         self.failures = 0
+        self.silent_at: dict[str, float] = {}
         self._histories: list[History] = []
         self._invited = asyncio.Event()
         self._objections: list[str] = []
@@ -240,9 +241,9 @@ class Gate:
         names = self._peers.roster.coordinators
         addresses = {name: self._peers.url(name) for name in names}
         leading, etcd = self._leading(), self._etcd()
-        return replace(
-            self.standing, addresses=addresses, leading=leading, etcd=etcd, failures=self.failures
-        )
+        silent_s = {name: time.monotonic() - at for name, at in self.silent_at.items()}
+        standing = replace(self.standing, addresses=addresses, leading=leading, etcd=etcd)
+        return replace(standing, failures=self.failures, silent_s=silent_s)
 
     async def _standing_of(self, name: str) -> Standing:
         standing = await self._peers.standing(name)

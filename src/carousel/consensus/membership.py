@@ -16,7 +16,15 @@ from carousel.consensus.gate import Gate, Ticket
 from carousel.consensus.gateway import TIMEOUT_S, Gateway, Members, connect
 from carousel.consensus.history import History
 from carousel.consensus.leadership import ReplicatedTerm
-from carousel.consensus.peers import ANSWER_TIMEOUT_S, Generation, Peers, Phase, Standing, poll
+from carousel.consensus.peers import (
+    ANSWER_TIMEOUT_S,
+    Generation,
+    Peers,
+    Phase,
+    Refused,
+    Standing,
+    poll,
+)
 from carousel.consensus.spread import ReplicatedBlobs
 from carousel.consensus.store import CLOSED, OPEN, Store, View
 from carousel.errors import Corrupt, Unavailable
@@ -27,6 +35,7 @@ log = logging.getLogger(__name__)
 
 POLL_S = 0.05
 HEALTH_POLL_S = 0.25
+SILENCE_POLL_S = 0.5
 RETRY = Backoff(0.1, 3)
 TROUBLE_S = 2  # without a quorum for longer than an election of etcd's takes
 STUCK_S = 15  # without one, although a majority of the coordinators is in reach
@@ -104,7 +113,7 @@ class Membership:
         watches = self.alarms.watch(local.gateway), room.watch(self._folder.path), damaged()
         began = time.monotonic()
         try:
-            await first(self.process.watch(), work, *watches)
+            await first(self.process.watch(), work, *watches, self._note_silences(local.generation))
         except Corrupt as error:
             log.error("this etcd member is damaged, so it is rebuilt", extra={"cause": error})
             raise Unavailable(f"a new etcd member, since {error}") from error
@@ -190,11 +199,29 @@ class Membership:
             raise Unavailable(f"a new generation, since this one has left etcd 3.{mine} behind")
 
     async def _linger(self, generation: Generation) -> None:
-        if self._cut_off is None or self._cut_off[0] != generation:
-            return
-        if (left_s := self._cut_off[1] + LINGER_S - time.monotonic()) > 0:
+        """A process that has just started knows nothing of how the last ended. The others do."""
+        others = [
+            one for one in (await self.gate.survey()).values() if one.generation == generation
+        ]
+        ages_s = [one.silent_s[self._name] for one in others if self._name in one.silent_s]
+        if self._cut_off and self._cut_off[0] == generation:
+            ages_s.append(time.monotonic() - self._cut_off[1])
+        if (left_s := LINGER_S - min(ages_s, default=LINGER_S)) > 0:
             self.gate.wait_for("the others' connections to its last etcd member to close")
             await asyncio.sleep(left_s)
+
+    async def _note_silences(self, generation: Generation) -> None:
+        """Of members that vanish without closing their connections, as a killed process does."""
+        self.gate.silent_at, misses = {}, dict[str, int]()
+        names = [name for name in self._peers.roster.coordinators if name != self._name]
+        while True:
+            answers, failures = await poll(names, self._peers.standing)
+            misses |= {name: 0 for name, one in answers.items() if one.generation == generation}
+            for name in misses.keys() & failures.keys():
+                misses[name] = 0 if isinstance(failures[name], Refused) else misses[name] + 1
+                if misses[name] > 1:  # a call may break just as a process is killed
+                    self.gate.silent_at[name] = time.monotonic()
+            await asyncio.sleep(SILENCE_POLL_S)
 
     async def _take_seat(self, remote: Store) -> int:
         """One joins at a time, so that etcd's quorum is always a majority of all coordinators."""

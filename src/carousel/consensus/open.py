@@ -27,3 +27,14 @@ def open_log(site: Site, name: str, data: Path) -> Log:
 def bootstrap(site: Site, name: str, data: Path) -> None:
     """Mark a data folder as one that may found the cluster. An empty folder alone never does."""
     Folder(site, name, data).mark_founder()
+
+
+def move_founder(site: Site, name: str, data: Path) -> None:
+    """`init` and `bundle` leave the mark in the usual data folder, and know of no other."""
+    if not (site.data(name) / "consensus").is_dir():
+        return
+    usual, given = Folder(site, name, site.data(name)), Folder(site, name, data)
+    if usual.is_founder and not usual.path.samefile(given.path):
+        if not (given.seed.exists() or given.generation()):
+            given.mark_founder()
+        usual.unmark_founder()

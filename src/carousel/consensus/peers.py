@@ -55,6 +55,7 @@ class Standing(msgspec.Struct):
     addresses: dict[str, str] = {}  # of the coordinators, as it knows them
     format: int = FORMAT
     etcd: int = 0  # its minor version, if it says
+    silent_s: dict[str, float] = {}  # since each member was last gone with its connections open
     failures: int = 0  # the generations that it has formed since it last served
 
 

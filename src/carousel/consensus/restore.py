@@ -21,11 +21,14 @@ from carousel.consensus.interface import Restored
 from carousel.consensus.peers import Peers, poll
 from carousel.consensus.rules import Unsealed
 from carousel.errors import Conflict, Corrupt
+from carousel.protocol.base import EPOCH_SHIFT
 from carousel.waits import in_thread
 
 # If witnesses cannot say how far epochs went, skip this many, and one more for each minute of the
 # backup's age. The clock also tells two restores of one backup apart.
 BLIND_SKIP = 1_000
+LAST_EPOCH = 2 ** (63 - EPOCH_SHIFT) - 1  # or ids would not fit their columns
+MOST_OF_THE_REST = 1 / 16  # that a skip may take, whatever a wrong clock says
 
 
 class Report(msgspec.Struct):
@@ -58,8 +61,13 @@ async def restore(
             known = await _evidence(peers, folder)
             heads = [history.head, *known.heads]
             age_minutes = max(0, int(time.time() - manifest.taken_at) // 60)
-            skip = 0 if known.mark else BLIND_SKIP + age_minutes
-            epoch = max(known.epoch, history.head.epoch) + skip
+            epoch = max(known.epoch, history.head.epoch)
+            age_minutes = min(age_minutes, int((LAST_EPOCH - epoch) * MOST_OF_THE_REST))
+            skip = 0 if known.mark else BLIND_SKIP + max(0, age_minutes)
+            if (epoch := epoch + skip) >= LAST_EPOCH:
+                raise Conflict(
+                    f"this cluster has used up its {LAST_EPOCH:,} epochs: make a new one"
+                )
             lost_entries = max(0, (known.mark or max(heads)).sequence - manifest.sequence)
             exact = known.mark is not None and _descends(known.mark, history.head)
             report = Report(manifest.taken_at, manifest.sequence, lost_entries, exact, epoch + 1)

@@ -195,7 +195,10 @@ def _first_start(roster: Roster, best: Disk, absent: str, silent: str, heard: in
     if silent and len(roster.witnesses) - heard >= roster.marks_needed:
         return f"the witnesses {silent}, to show that this is the cluster's first start"
     if not best.founder:
-        return "`carousel restore`: no coordinator has a log or a data folder made by `init`"
+        return (
+            "`carousel restore`: no coordinator has a log or a data folder made by `init`. At a "
+            "first start, move what `bundle` put in data/NAME onto any disk that is mounted there"
+        )
     return None
 
 

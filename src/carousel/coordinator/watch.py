@@ -12,6 +12,7 @@ import msgspec
 from msgspec.structs import replace
 
 from carousel.config import CoordinatorConfig, Site
+from carousel.consensus.rules import Roster
 from carousel.coordinator import access, detours
 from carousel.coordinator.leader import Leader
 from carousel.core.catalog import account
@@ -75,6 +76,7 @@ class Watch:
             emptied = node.state == "draining" and not node.buffer_bytes
             if emptied and not engine.outputs.holds_outputs(leader.catalog.node_ids[node.name]):
                 node.state = "drained"
+        _keep_needed_witnesses(status, self._site.cluster.witnesses)
         me = CoordinatorStatus(name=self._name, role="leader", sequence=leader.replica.sequence)
         # One that led when it was last polled has been deposed since.
         others = [
@@ -183,3 +185,20 @@ async def _work_out(job: Job) -> None:
         log.exception("The forecast failed")
     finally:
         job.then(ends)
+
+
+def _keep_needed_witnesses(status: Status, witnesses: list[str]) -> None:
+    """A node is not `drained` while the cluster would stand fewer faults than its storage does."""
+    leaving = {x.name for x in status.storage if x.state != "up"}
+    spare_witnesses = len({*witnesses} - leaving) - Roster([], witnesses).marks_needed
+    spare_nodes = len(status.storage) - len(leaving) - 2  # an output needs two
+    if spare_witnesses >= max(0, min(1, spare_nodes)):
+        return
+    for node in status.storage:
+        if node.state == "drained" and node.name in witnesses:
+            node.state = "draining"
+            message = (
+                f"{node.name} is empty, but is needed as a witness. Keep it running until you have "
+                "changed `witnesses` in cluster.toml, and restarted all the coordinators together"
+            )
+            status.add_alarms([Alarm("witness_needed", node.name, message)])

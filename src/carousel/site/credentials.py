@@ -12,7 +12,7 @@ from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
 from carousel import files
 from carousel.config import ROLES, CoordinatorConfig, Listener, Role, Site
-from carousel.errors import BadInput, NotFound
+from carousel.errors import BadInput, Conflict, NotFound
 from carousel.net import security
 from carousel.net.security import TlsFiles
 
@@ -41,8 +41,9 @@ def renew(site: Site, name: str) -> list[Path]:
             return [security.token_path(site, role), security.digest_path(site, role)]
     for node in site.cluster.listeners:
         if node.name == name:
-            issue(site, node)
-            return sorted((site.secrets / name).iterdir())
+            if made := issue(site, node):
+                return made
+            raise Conflict(own_certificate(site, name))
     raise NotFound(f"no role, coordinator or storage node is named {name!r}")
 
 
@@ -53,18 +54,58 @@ def new_token(site: Site, role: Role) -> None:
     files.write_atomic(security.digest_path(site, role), digest, files.OWNER_ONLY)
 
 
-def issue(site: Site, node: Listener) -> None:
-    """Make, or make anew, the certificates of a coordinator or a storage node."""
-    wanted = {security.AUTHORITY: security.node_files(site, node.name)}
+def own_certificate(site: Site, name: str) -> str:
+    """What to tell the operator if the site, and not `init`, certifies this node. Else nothing."""
+    authority = security.authority_files(site, security.AUTHORITY)
+    paths = security.node_files(site, name)
+    if (ours := _certificate_of(authority)) and _is_replaceable(paths.certificate, ours):
+        return ""
+    return (
+        f"{name} uses the site's own certificates, so {paths.certificate} and its key are left to "
+        "you: the certificate must name its host"
+    )
+
+
+def _certificate_of(authority: TlsFiles) -> x509.Certificate | None:
+    """The one among the trusted that belongs to `init`'s key."""
+    key = _signer(authority).public_key()
+    try:
+        trusted = x509.load_pem_x509_certificates(authority.certificate.read_bytes())
+    except (OSError, ValueError):
+        raise BadInput(f"{authority.certificate} holds no certificate that can be read") from None
+    return next((one for one in trusted if one.public_key() == key), None)
+
+
+def _is_replaceable(path: Path, authority: x509.Certificate) -> bool:
+    try:
+        return x509.load_pem_x509_certificate(path.read_bytes()).issuer == authority.subject
+    except (FileNotFoundError, ValueError):
+        return True
+
+
+def _signer(authority: TlsFiles) -> ec.EllipticCurvePrivateKey:
+    if not authority.key.exists():
+        raise NotFound(f"{authority.key} is missing: run this where `carousel init` was run")
+    security.private(authority.key)
+    signer = serialization.load_pem_private_key(authority.key.read_bytes(), None)
+    if not isinstance(signer, ec.EllipticCurvePrivateKey):
+        raise BadInput(f"{authority.key} is not the key that `carousel init` made")
+    return signer
+
+
+def issue(site: Site, node: Listener) -> list[Path]:
+    """Make, or make anew, the certificates of a coordinator or a storage node. List the files."""
+    wanted = {}
+    if not own_certificate(site, node.name):
+        wanted[security.AUTHORITY] = security.node_files(site, node.name)
     if isinstance(node, CoordinatorConfig):
         wanted[security.ETCD_AUTHORITY] = security.etcd_files(site, node.name)
-    for key in (security.authority_files(site, name).key for name in wanted):
-        if not key.exists():
-            raise NotFound(f"{key} is missing: run this where `carousel init` was run")
-        security.private(key)
+    for name in wanted:
+        _signer(security.authority_files(site, name))  # so that a refusal changes nothing
     files.make_folder(site.secrets / node.name, OWNER_ONLY_FOLDER)
     for name, paths in wanted.items():
         _sign(security.authority_files(site, name), paths, node)
+    return sorted(path for paths in wanted.values() for path in (paths.certificate, paths.key))
 
 
 def _new_authority(paths: TlsFiles, name: str) -> None:
@@ -90,16 +131,16 @@ def _new_authority(paths: TlsFiles, name: str) -> None:
 
 
 def _sign(authority: TlsFiles, paths: TlsFiles, node: Listener) -> None:
-    signer = serialization.load_pem_private_key(authority.key.read_bytes(), None)
-    if not isinstance(signer, ec.EllipticCurvePrivateKey):
-        raise BadInput(f"{authority.key} is not the key that `carousel init` made")
+    signer, certificate = _signer(authority), _certificate_of(authority)
+    if certificate is None:
+        raise BadInput(f"{authority.key} is not the key of {authority.certificate}")
     key = ec.generate_private_key(ec.SECP256R1())
     hosts = dict.fromkeys([node.host, "127.0.0.1", "localhost"])
     purposes = [ExtendedKeyUsageOID.SERVER_AUTH, ExtendedKeyUsageOID.CLIENT_AUTH]
     issuer = x509.AuthorityKeyIdentifier.from_issuer_public_key(signer.public_key())
     draft = (
         _draft(node.name, key)
-        .issuer_name(x509.load_pem_x509_certificate(authority.certificate.read_bytes()).subject)
+        .issuer_name(certificate.subject)
         .add_extension(x509.BasicConstraints(ca=False, path_length=None), critical=True)
         .add_extension(x509.SubjectAlternativeName(map(_host_name, hosts)), critical=False)
         .add_extension(x509.ExtendedKeyUsage(purposes), critical=False)

@@ -33,6 +33,10 @@ class NodeDied(CarouselError):
     code = "node_died"
 
 
+class Stragglers(Unavailable):
+    """The cluster works, but some of its nodes have not joined."""
+
+
 class LocalCluster:
     """Nodes are known by pid files in `run/`, so one process may stop what another started.
 
@@ -86,20 +90,19 @@ class LocalCluster:
     def wait_ready(self, timeout_s: float = READY_TIMEOUT_S) -> Status:
         """Return once there is a leader, and every node that runs has joined it."""
         deadline = time.monotonic() + timeout_s
+        kind: type[Unavailable]
         with Client(self.site, patience_s=0) as client:
             while True:
                 self.check()
                 try:
                     status = client.status()
-                    missing = self._missing(status)
+                    missing, kind = self._missing(status), Stragglers
                 except Unavailable as error:
-                    missing = str(error)
+                    missing, kind = str(error), Unavailable
                 if not missing:
                     return status
                 if time.monotonic() > deadline:
-                    raise Unavailable(
-                        f"not ready after {timeout_s:g} s: {missing}. See {self.log('*')}"
-                    )
+                    raise kind(f"not ready after {timeout_s:g} s: {missing}. See {self.log('*')}")
                 time.sleep(2 * POLL_S)
 
     def has_majority(self) -> bool:

@@ -134,6 +134,10 @@ class Shelf:
         for label in self.labels():
             yield label, _read_index(self.path(label))[0].names
 
+    def sha256(self, label: str) -> bytes:
+        """As the cartridge itself says."""
+        return _read_index(self.path(label))[2]
+
     def _open(self, label: str) -> Cartridge:
         return Cartridge(self.path(label))
 

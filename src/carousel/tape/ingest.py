@@ -1,7 +1,6 @@
 """Lays a folder of files, or made-up ones, out on new cartridges, and writes their inventory."""
 
 import csv
-import itertools
 import os
 import random
 import tempfile
@@ -16,21 +15,13 @@ from zlib_ng import zlib_ng
 from carousel import files, streams
 from carousel.config import LibraryConfig
 from carousel.errors import BadInput, Conflict
-from carousel.tape import cartridge, recipe
+from carousel.tape import accession, cartridge, recipe
+from carousel.tape.accession import Ingested
 
 FULL_CARTRIDGE_BYTES = 6_666_666_666_667
 MAX_FILES_PER_CARTRIDGE = 50_000  # an index is read in one go, between two reads of other drives
 CARTRIDGES_PER_DRIVE = 4  # so that a small folder still exercises every drive
 COLUMNS = ["file", "cartridge", "position", "size", "dataset", "adler32"]
-
-
-class Ingested(msgspec.Struct):
-    inventory: str
-    dataset: str
-    files: int
-    bytes: int
-    cartridges: list[str]
-    skipped: list[str]  # neither files nor folders, or links to folders
 
 
 class _Source(NamedTuple):
@@ -93,18 +84,31 @@ def _put(
 ) -> Ingested:
     shelf = cartridge.Shelf(cluster_folder / library.path)
     inventory = inventory or cluster_folder / f"{quote(dataset, safe='')}.csv"
+    total_bytes = sum(source.size_bytes for source in sources)
+    done = Ingested(str(inventory), dataset, len(sources), total_bytes, [], [])
     try:
-        _refuse_known(shelf, sources)
-        if inventory.exists():
-            raise Conflict(f"{inventory} exists already: name another with --inventory")
-        total_bytes = sum(source.size_bytes for source in sources)
-        spread_bytes = -(-total_bytes // (CARTRIDGES_PER_DRIVE * library.drives))
-        limit_bytes = min(FULL_CARTRIDGE_BYTES // library.size_scale, spread_bytes)
-        loads = list(_pack(sources, limit_bytes if cartridge_bytes is None else cartridge_bytes))
-        labels = _lay_out(shelf, loads, library.size_scale, dataset, inventory)
+        with accession.alone(shelf):
+            for killed in accession.finish_killed(shelf):
+                if (killed.dataset, killed.files, killed.bytes) == (
+                    dataset,
+                    done.files,
+                    done.bytes,
+                ):
+                    return killed
+            _refuse_known(shelf, sources)
+            if inventory.exists():
+                raise Conflict(f"{inventory} exists already: name another with --inventory")
+            tempfile.TemporaryFile(dir=inventory.parent).close()  # to fail before the long part
+            spread_bytes = -(-total_bytes // (CARTRIDGES_PER_DRIVE * library.drives))
+            limit_bytes = min(FULL_CARTRIDGE_BYTES // library.size_scale, spread_bytes)
+            loads = [*_pack(sources, limit_bytes if cartridge_bytes is None else cartridge_bytes)]
+            done.cartridges = accession.new_labels(shelf, len(loads))
+            with accession.drafting(shelf) as drafts:
+                _lay_out(drafts, loads, library.size_scale, done)
+                accession.publish(shelf, drafts, done)
     except OSError as error:
         raise BadInput(f"{error.filename or shelf.folder}: {error.strerror}") from None
-    return Ingested(str(inventory), dataset, len(sources), total_bytes, labels, [])
+    return done
 
 
 def _survey(folder: Path, dataset: str, own: set[Path]) -> tuple[list[_Source], list[str]]:
@@ -151,21 +155,10 @@ def _pack(sources: list[_Source], limit_bytes: int) -> Iterator[list[_Source]]:
 
 
 def _lay_out(
-    shelf: cartridge.Shelf,
-    loads: list[list[_Source]],
-    scale: int,
-    dataset: str,
-    inventory: Path,
-) -> list[str]:
-    taken = set(shelf.labels())
-    free = (label for n in itertools.count(1) if (label := f"TC{n:04d}") not in taken)
-    labels = list(itertools.islice(free, len(loads)))
-    shelf.folder.mkdir(parents=True, exist_ok=True)
-    with (
-        tempfile.TemporaryDirectory(prefix=".ingest-", dir=shelf.folder) as scratch,
-        tempfile.NamedTemporaryFile("w", encoding="utf-8", newline="", dir=inventory.parent) as out,
-    ):
-        drafts = cartridge.Shelf(Path(scratch))
+    drafts: cartridge.Shelf, loads: list[list[_Source]], scale: int, done: Ingested
+) -> None:
+    labels, dataset = done.cartridges, done.dataset
+    with (drafts.folder / accession.LISTING).open("w", encoding="utf-8", newline="") as out:
         table = csv.writer(out, lineterminator="\n")
         table.writerow(COLUMNS)
         for label, load in zip(labels, loads, strict=True):
@@ -179,22 +172,7 @@ def _lay_out(
                 size = source.size_bytes
                 table.writerow([source.name, label, at // scale, size, dataset, f"{adler32:08x}"])
         out.flush()
-        os.fchmod(out.fileno(), 0o644)
         os.fsync(out.fileno())
-        _publish([(Path(out.name), inventory), *((drafts.path(n), shelf.path(n)) for n in labels)])
-    files.sync(shelf.folder)
-    return labels
-
-
-def _publish(drafts: list[tuple[Path, Path]]) -> None:
-    """All or none. A link, unlike a rename, never replaces what another ingest has just made."""
-    for done, (draft, path) in enumerate(drafts):
-        try:
-            os.link(draft, path)
-        except OSError:
-            for _, published in drafts[:done]:
-                published.unlink()
-            raise
 
 
 def _read(load: list[_Source], index: cartridge.Index, scale: int) -> Iterator[bytes]:
