@@ -10,6 +10,7 @@ Found by a model tester.
 
 **Tests.** `tests/consensus/test_lone.py`.
 
-**Rerun.** The tester's script holds, with its trigger and without.
+**Rerun.** The tester's script holds, with its trigger and without. That was with this fix alone: the script
+lengthens the log with long reasons, which another fix now refuses.
 
 **Cost.** It may ask for up to about 50 MB.

@@ -17,6 +17,7 @@ exist.
 
 **Tests.** `tests/consensus/test_refused.py`.
 
-**Rerun.** The tester's script holds, with its trigger and without.
+**Rerun.** The tester's script holds, with its trigger and without. That was with this fix alone: the script
+lengthens the log with long reasons, which another fix now refuses.
 
 **Cost.** A seed may be longer by the entries between two checkpoints.
