@@ -139,13 +139,13 @@ async def test_one_that_vanished_with_its_connections_open_is_not_replaced_at_on
 
     async def silent_c3(peers: Peers, name: str, *timeout_s: float):
         if name == "c3":
-            unanswered.append(peers)
+            unanswered.extend([] if timeout_s else [peers])  # with one, it asks who leads
             raise Unavailable("no answer")
         return await standing(peers, name, *timeout_s)
 
     async def counted(peers: Peers, name: str, *timeout_s: float):
         answer = await standing(peers, name, *timeout_s)
-        if name == "c3" and answer.generation:
+        if name == "c3" and answer.generation and not timeout_s:
             answered.add(peers)
         return answer
 
