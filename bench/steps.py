@@ -47,7 +47,7 @@ class Steps(Obliging):
 def merge_all(context, steps, queue):
     receipts = [Receipt(node.name, node.incarnation) for node in context.catalog.site.nodes[:2]]
     turns_s, inputs = [], 0
-    while not queue.campaign.ended or context.ready.wake_at <= context.now:
+    while not queue.campaign.ended or context.ready.wake_at <= context.now or context.ready.lookups:
         began, ready = time.perf_counter(), context.take_ready()
         for job in ready.jobs:
             job.then(job.work())

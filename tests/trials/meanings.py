@@ -154,6 +154,10 @@ class Meanings:
     def check_account(self, row: CampaignStatus) -> None:
         """Of a root, when nothing is on its way to the log."""
         states = [state for (state,) in self.standing(row.name).values()]
+        root = self._books.account(row.name)
+        if root.waiting and root.phase == Phase.CANCELLED:  # those that were never let in
+            listed = len(self._books.declarations[root.waiting].inputs)
+            states += [TaskState.OPEN] * (listed - len(root.states))
         deleted = sum(o.stands and o.attempt in self._books.deleted for o in self.outputs[row.name])
         wanted = states.count(TaskState.COMMITTED), row.tasks - len(states), deleted
         shown = row.committed, row.superseded, row.outputs_deleted
