@@ -10,6 +10,8 @@ So `Files` now has two floors, one for copies and one for contents. Restarting t
 
 **Cost.** Staged files that gain a checksum are read from tape again, even if they were right: at most one buffer. Comparing with the node's own sum would save that, and needs the sum in every listing of copies. `correct` with a listing that newly has checksums outdates all its outputs, after asking.
 
+**On the way.** The first test passed emptily, as did a check in `test_corrections.py`: a simulated run forgets its inputs once it has started. Both now note them beforehand.
+
 **Left.** After `add`, nothing checks what was made earlier, since no sum of an input is recorded.
 
 **Test.** `tests/scheduler/test_later_corrections.py` and `tests/inputs/test_places_and_sums.py`. The scripts hold, with their triggers and without.

@@ -105,3 +105,17 @@ def test_a_checksum_beside_an_empty_adler32_is_not_dropped_in_silence(stored):
         stored.read(head + "/a,T,1,5,ff,ff\n/b,T,2,5,,0a1b2c3d\n")
     md5 = stored.read(head + f"/a,T,1,5,,{'ab' * 16}\n")
     assert pl.DataFrame(md5)["adler32"].to_list() == [-1]
+
+
+def test_retiring_and_adding_marks_a_file_that_passed_for_a_repack(stored):
+    stored.offer(ORDERED + "/a,T,1,10,1\n")
+    assert stored.offer(ORDERED + "/a,U,1,10,1\n") == {"moved": ["/a"]}
+    stored.offer(pa.table({"file": ["/a"]}), "retire")
+    assert stored.offer(ORDERED + "/a,U,1,10,1\n") == {"corrected": ["/a"]}
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bug-r16-rewritten-file-passes-for-repack.md")
+def test_a_file_that_passed_for_a_repack_can_still_be_corrected(stored):
+    stored.offer(ORDERED + "/a,T,1,10,1\n")
+    stored.offer(ORDERED + "/a,U,1,10,1\n")
+    assert stored.offer(ORDERED + "/a,U,1,10,1\n", "correct") == {"corrected": ["/a"]}

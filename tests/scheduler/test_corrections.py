@@ -25,6 +25,13 @@ def correct(site, table, files, size=FILE_BYTES, retired=False):
 def start(files):
     site = Site(table := tidy(files))
     site.blobs = {"inventory": FileBatch(table)}
+    site.given, started = [], site.started
+
+    def note(run):  # a run forgets its inputs once it has started
+        site.given.append((run.start_s, run.attempt))
+        started(run)
+
+    site.started = note
     return site, table
 
 
@@ -47,9 +54,10 @@ def test_no_task_commits_with_the_old_content_after_the_correction(seed):
         assert campaign.facts.input_bytes == campaign.facts.committed_input_bytes
         readers = [t for t in range(campaign.tasks.count) if {*campaign.inputs(t)} & {*files}]
         assert {*outdated(site.catalog, campaign)[0]} == {t for t in readers if committed[t]}
-    for run in site.runs:
-        if run.attempt.attempt >= floor:
-            assert all(x.copy >= floor for x in run.attempt.inputs if x.file in files)
+    assert all(attempt.inputs for _, attempt in site.given)
+    for _, attempt in site.given:
+        if attempt.attempt >= floor:
+            assert all(x.copy >= floor for x in attempt.inputs if x.file in files)
 
 
 def test_the_next_leader_does_not_adopt_a_copy_that_the_last_had_no_time_to_delete():

@@ -8,6 +8,7 @@ import pytest
 from carousel.core.campaigns.corrections import outdated
 from carousel.core.catalog.bulk import FileBatch
 from carousel.core.catalog.records import TaskState
+from carousel.core.tasks.attempts import NOT_STARTED
 from tests.scheduler.rig import each, groups
 from tests.scheduler.test_corrections import correct, start
 
@@ -38,9 +39,29 @@ def test_a_copy_from_before_its_checksum_goes_to_no_later_attempt(seed):
     for campaign in site.catalog.campaigns:
         assert (campaign.state == TaskState.COMMITTED).all()
         assert not len(outdated(site.catalog, campaign)[0])
-    for run in site.runs:
-        if run.start_s > at + 1:
-            assert all(x.copy >= floor for x in run.attempt.inputs if x.file in files)
+    later = [x for start_s, attempt in site.given if start_s > at for x in attempt.inputs]
+    assert all(x.copy >= floor for x in later if x.file in files)
+
+
+def test_an_attempt_that_waits_with_a_copy_from_before_its_checksum_is_taken_back():
+    """Its worker could find that copy in its cache."""
+    site, table = start(200)
+    site.submit("each", each(range(200)), seconds=0.1)
+    site.tell("each", "pause")
+    site.wait(5_000)
+    site.tell("each", "resume")
+    queue = site.engine.scheduler.queues.all[0]
+
+    def waiting():
+        runs = [run for runs in queue.runs.values() for run in runs]
+        return {run.attempt for run in runs if run.started == NOT_STARTED}
+
+    site.until(waiting)
+    site.wait(0.01)
+    assert (before := waiting())
+    site._answer(gain_checksums(site, table, list(range(200))))
+    site.wait(0.01)
+    assert not before & waiting()
 
 
 def spent(width):

@@ -67,6 +67,18 @@ async def test_the_last_cartridge_is_blamed_while_others_can_be_read(tmp_path, m
         await it.leaves_nothing()
 
 
+@pytest.mark.xfail(strict=True, reason="journal/bug-bad-files-pass-for-an-outage.md")
+async def test_the_last_cartridge_is_blamed_at_a_site_that_evicts_nothing(tmp_path, monkeypatch):
+    async with scene(tmp_path, monkeypatch, cartridges=2) as it:
+        monkeypatch.setattr(it.remote, "evict", lambda path: None)
+        submit = await after_a_cartridge(it, FILES)
+        spoil(it, ["T1"], 3_600)
+        await submit()
+        await books(it, lambda more, alarms: not more.open or "fails every file" in alarms)
+        await asyncio.sleep(100 * POLL_S)
+        assert it.client.campaign("more").unreadable == FILES
+
+
 async def test_the_only_cartridge_is_blamed_in_the_end(tmp_path, monkeypatch):
     async with scene(tmp_path, monkeypatch, cartridges=1) as it:
         await it.submit()

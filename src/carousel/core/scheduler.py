@@ -314,6 +314,8 @@ class Scheduler(Observed):
                 self.replanner.replan()
             case r.FilesCorrected():
                 self.buffer.give_up_outdated()
+                for queue in self.queues.on_tape:  # a worker may have such a copy in its cache
+                    self.workforce.cancel_waiting(queue)
                 self.media.forget()
                 self.replanner.replan()
             case r.WrittenOff():
