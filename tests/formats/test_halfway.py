@@ -46,6 +46,8 @@ def test_held_deferred_redone_and_partly_delivered_tasks_all_finish(tmp_path, mo
         for name in ("main", "fix"):
             carousel("outputs", name, "--fetch", name, "--path", "{file}")
         eventually(lambda: not carousel.staged())
+        fixed_bytes = sum(map(len, contents(tmp_path / "fix").values()))
+        eventually(lambda: carousel.json("status", "bad")["output_bytes"] == fixed_bytes)
         assert carousel.json("audit")["problems"] == []
     names = sorted(raw)
     assert contents(tmp_path / "main") == contents(tmp_path / "delivered") == raw

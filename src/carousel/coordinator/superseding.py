@@ -21,7 +21,7 @@ from carousel.core.campaigns.controls import require_at_most
 from carousel.core.campaigns.reach import Part
 from carousel.core.campaigns.redo import Named
 from carousel.core.catalog.campaign import Campaign
-from carousel.core.catalog.records import DeleteEnded
+from carousel.core.catalog.records import DeleteEnded, SupersededCounted, TaskState
 from carousel.core.outputs import deletion
 from carousel.errors import BadInput, CarouselError, Conflict, TooLarge
 from carousel.inputs import lookup
@@ -48,6 +48,9 @@ async def redo(leading: LeaderContext, command: Redo, caller: Caller) -> Outcome
 async def finish_redos(leading: LeaderContext) -> NoReturn:
     """Those that lost their leader, or were refused, after they had withdrawn their revision."""
     redos = leading.engine.redos
+    async with leading.redo_lock:
+        with leading.leader.alone("counting the superseded outputs"):
+            await _count_superseded(leading)
     while True:
         await asyncio.sleep(LOOK_EVERY_S)
         async with leading.redo_lock:
@@ -58,6 +61,23 @@ async def finish_redos(leading: LeaderContext) -> NoReturn:
                         await _carry_out(leading, command, None)
             failed = bool(redos.unfinished())
         await asyncio.sleep(TRY_AGAIN_S * failed)
+
+
+async def _count_superseded(leading: LeaderContext) -> None:
+    """Once for each catalog, since any of its redos may have been given to release 0.1.0."""
+    catalog, superseded = leading.catalog, TaskState.SUPERSEDED
+    redone = [c for c in catalog.campaigns if c.facts.counts[superseded] and not c.step]
+    if catalog.site.superseded_counted or not redone:
+        return
+    await leading.leader.confirm()
+    sums = {}
+    for campaign in redone:
+        pages = leading.ledger.pages([campaign])
+        ((_, tasks, sizes),) = await leading.offload.run(
+            pages.rows, _outputs, pages, [campaign.id], None
+        )
+        sums[campaign.id] = int(sizes[campaign.state[tasks] == superseded].sum())
+    leading.leader.feed(lambda now: leading.engine.context.record(SupersededCounted(now, sums)))
 
 
 async def _carry_out(leading: LeaderContext, command: Redo, named: Named | None) -> Outcome:
