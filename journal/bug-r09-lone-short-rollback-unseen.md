@@ -10,7 +10,8 @@ Found by a model tester.
 s it goes on, and later ones do not wait until the witnesses have caught up.
 
 **What was tried.** Waiting without a limit would stop a running single coordinator, and its alarms, whenever two of
-three storage nodes are down. So a roll-back of only what was appended during such an outage still passes.
+three storage nodes are down. So a roll-back of only what was appended during such an outage still passes,
+as `tests/consensus/test_known_limits.py` shows.
 
 **Tests.** `tests/consensus/test_lone.py`. The test of a torn append tore one that had been marked, which cannot happen,
 so it now clears the marks.

@@ -107,6 +107,16 @@ def _losses(report: "Report") -> str:
         f"{held} {count}.\n"
         "Tasks that were committed since will run again, and their first outputs stay on the "
         "storage nodes.\nCampaigns, inventories and decisions since must be given again."
+    ) + _forgotten(report.forgotten_redos)
+
+
+def _forgotten(redos: list[str]) -> str:
+    from carousel.consensus.frames import KEPT_REDOS
+
+    names = ", ".join(redos) + ", and perhaps earlier ones" * (len(redos) >= KEPT_REDOS)
+    return bool(redos) * (
+        f"\nThese redos are forgotten: {names}. The outputs that they superseded count as good "
+        "again until you repeat them."
     )
 
 

@@ -17,6 +17,7 @@ from carousel.consensus.interface import Checkpoint, Entry, Restored
 from carousel.errors import Corrupt, VersionMismatch
 
 FORMAT = 1
+KEPT_REDOS = 8
 GENESIS = bytes(32)  # the digest of the empty log
 
 # Entries hold users' text, which must never pass for a frame. So the prefix is escaped inside one.
@@ -48,6 +49,8 @@ class Head(msgspec.Struct, array_like=True, frozen=True):
     digest: bytes  # of the link at `sequence`, and so of every one before it
     roster: str  # who the coordinators and the witnesses were
     origin: int = 0  # the log has not been restored since this generation; 0 if it is not known
+    # The last few, each with its entry. So the witnesses have them too.
+    redos: tuple[tuple[int, str], ...] = ()
 
     @property
     def rank(self) -> tuple[int, int, int]:

@@ -189,7 +189,7 @@ class Gate:
         old = history.head
         epoch = rules.last_epoch(disks.values(), heard.values())
         origin = old.origin or old.generation
-        head = Head(number, epoch, old.sequence, old.digest, roster.digest, origin)
+        head = replace(old, generation=number, epoch=epoch, roster=roster.digest, origin=origin)
         log.info("forming the cluster", extra={"generation": number, "sequence": head.sequence})
         return Ticket(generation, history=History(history.base, history.links, head))
 

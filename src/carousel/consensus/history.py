@@ -54,7 +54,8 @@ class History:
         digest = self.digest_at(sequence)
         if digest is None:
             raise ValueError(f"this log does not pass through {sequence}")
-        head = replace(self.head, sequence=sequence, digest=digest)
+        redos = tuple(redo for redo in self.head.redos if redo[0] <= sequence)
+        head = replace(self.head, sequence=sequence, digest=digest, redos=redos)
         return History(self.base, self.links[: sequence - self.base_sequence], head)
 
 

@@ -14,6 +14,7 @@ class Entry(msgspec.Struct, array_like=True):
     sequence: int
     data: bytes
     blobs: list[str] = []  # bulk files that `data` names
+    redos: list[str] = []  # that it begins. A restore that loses them must say so
 
 
 class Checkpoint(msgspec.Struct, array_like=True):

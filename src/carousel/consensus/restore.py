@@ -39,6 +39,7 @@ class Report(msgspec.Struct):
         bool  # whether the witnesses vouch that no more did, and the backup is a part of their log
     )
     epoch: int  # of the first leader to come
+    forgotten_redos: list[str] = []  # as far as they are known, and the last few only
 
 
 @dataclass(frozen=True, slots=True)
@@ -71,13 +72,17 @@ async def restore(
             lost_entries = max(0, (known.mark or max(heads)).sequence - manifest.sequence)
             exact = known.mark is not None and _descends(known.mark, history.head)
             report = Report(manifest.taken_at, manifest.sequence, lost_entries, exact, epoch + 1)
+            redos = (known.mark or max(heads)).redos
+            report.forgotten_redos = [one[1] for one in redos if one not in history.head.redos]
             if dry_run:
                 return report
             generation = max(known.floor, history.head.generation) + 1 + skip
             sequence, roster = manifest.sequence + 1, peers.roster
             link = frames.encode_link(history.head.digest, Restored(sequence, epoch + 1))
             digest = frames.digest_of(link)
-            head = Head(generation, epoch, sequence, digest, roster.digest, origin=generation)
+            head = Head(
+                generation, epoch, sequence, digest, roster.digest, generation, history.head.redos
+            )
             seed = History(history.base, [*history.links, link], head)
             note = Unsealed(generation, max(known.knew, max(heads).generation), time.time())
             await in_thread(lambda: _plant(site, folder, path, seed, note))

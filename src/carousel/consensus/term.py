@@ -37,6 +37,9 @@ class BaseTerm(ABC):
             raise ValueError(f"entry {entry.sequence} is out of turn after {self.head.sequence}")
         link = frames.encode_link(self.head.digest, entry)
         head = replace(self.head, sequence=entry.sequence, digest=frames.digest_of(link))
+        if entry.redos:
+            redos = (*head.redos, *((entry.sequence, name) for name in entry.redos))
+            head = replace(head, redos=redos[-frames.KEPT_REDOS :])
         self._appending = True
         try:
             await self._secure(entry)

@@ -5,7 +5,14 @@ from typing import Any
 import msgspec
 
 from carousel.consensus.interface import MAX_ENTRY_BYTES, Entry
-from carousel.core.catalog.records import AnyRecord, Committed, Record, blobs_of
+from carousel.core.catalog.records import (
+    AnyRecord,
+    Committed,
+    Declared,
+    Record,
+    StepRedone,
+    blobs_of,
+)
 from carousel.errors import VersionMismatch
 
 FORMAT = 1
@@ -48,7 +55,14 @@ def to_entries(batch: Batch, data: bytes, after: int) -> list[Entry]:
         *(blob for record in batch.records for blob in blobs_of(record)),
         *(blob for segment in batch.sealed for blob in (segment.commits, segment.failures)),
     ]
+    entries[-1].redos = [name for record in batch.records if (name := _redo_begun(record))]
     return entries
+
+
+def _redo_begun(record: Record) -> str | None:
+    if type(record) is Declared and record.parent is not None:
+        return record.spec.name
+    return record.name if type(record) is StepRedone else None
 
 
 class Assembler:
