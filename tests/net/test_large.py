@@ -2,8 +2,11 @@
 
 from types import SimpleNamespace
 
+import pytest
+
 from carousel.coordinator import leader as leading
 from carousel.net import wire
+from carousel.protocol.storage import Copy, StorageHello
 from carousel.protocol.worker import Assign, Input, OutputFile, Report, Verdicts
 from carousel.storage.client import Stored
 from carousel.worker.job import Output
@@ -69,3 +72,10 @@ def test_attempts_with_many_inputs_are_assigned_in_several_messages(monkeypatch)
     leading.Leader._send(SimpleNamespace(catalog=None, hub=hub), [(1, Assign(attempts))])
     assert [each for message in sent for each in message.attempts] == attempts
     assert max(len(wire._encode(message)) for message in sent) < wire.MAX_FRAME_BYTES / 2
+
+
+@pytest.mark.xfail(strict=True, reason="a storage node's hello lists every copy in one message")
+def test_a_storage_nodes_hello_fits_a_frame():
+    copies = [Copy(2**41, 2**24, 2**20)] * 4_000_000
+    hello = StorageHello("s1", "", 1, 0, 0, copies, [], 0, 0)
+    assert len(wire._encode(hello)) < wire.MAX_FRAME_BYTES
