@@ -27,3 +27,8 @@ a committed piece of the same output cannot be dissolved, and runs as it did.
 not tell whether it reads all its inputs. Adding pieces to a task would have mended this case alone. The seeded
 trials' checker took a dissolved task for an abandoned one, which excuses unread files, so it now forgets such
 tasks. It passed 300 further seeds.
+
+**Open in part.** Old files leave a destination only with a delivery, so those of a task with no successor stay.
+At first such a step then passed for complete, where the abandoned task had made it incomplete. It is incomplete
+again, and `why` names the task: `a_step_is_incomplete_while_a_file_that_was_to_be_replaced_has_no_successor`.
+Removing them needs an order that delivers nothing, which was not tried.

@@ -1,9 +1,10 @@
 """One account of a campaign and its redos, in which each task is counted once."""
 
+import numpy as np
 from msgspec.structs import replace
 
 from carousel.core.catalog.campaign import Campaign, Step
-from carousel.core.catalog.records import Phase
+from carousel.core.catalog.records import Phase, TaskFlag, TaskState
 from carousel.core.catalog.state import Catalog
 from carousel.protocol.alarms import Alarm
 from carousel.protocol.status import CampaignStatus, Status, Why
@@ -104,11 +105,33 @@ def _fold_step(step: Step, row: CampaignStatus, parent: CampaignStatus, campaign
         elif not row.inputs_missing:
             message = f"no output of {parent.name} had a file that matches its patterns"
         row.why = Why(limit="none", message=message, commands=[f"carousel outputs {parent.name}"])
+    if row.state == "done" and step.dissolved:
+        _show_unreplaced(step, row, campaign)
     if campaign.facts.growing and row.forecast_at is not None:
         row.forecast_at = parent.forecast_at and max(
             row.forecast_at, parent.forecast_at + (row.mean_task_s or 0)
         )
         row.no_forecast = "" if row.forecast_at else f"the end of {parent.name} is not known"
+
+
+def _show_unreplaced(step: Step, row: CampaignStatus, campaign: Campaign) -> None:
+    """Old files go as their successors arrive, and a dissolved task may have none."""
+    if not (destination := campaign.destination):
+        return
+    wanted = np.uint8(
+        TaskFlag.DELIVERED | TaskFlag.REPLACEABLE * (not destination.replace_superseded)
+    )
+    keys = step.key.values[
+        (campaign.state == TaskState.SUPERSEDED) & (campaign.flags & wanted == wanted)
+    ]
+    keys = keys[step.is_dissolved.values[keys]]
+    if len(keys):
+        row.unreplaced = len(keys)
+        message = (
+            f"{destination.url} still has {count(len(keys), 'superseded output')}, such as that of "
+            f"task {keys[0]}: what was made again has no file for it, so nothing took their place"
+        )
+        row.why = Why(limit="delivery", message=message, commands=[f"carousel outputs {row.name}"])
 
 
 def _hold_for_redo(campaign: Campaign, row: CampaignStatus, revision: int) -> Alarm:
