@@ -351,6 +351,8 @@ def _add_names(catalog: Catalog, sends: list[tuple[Peer, Message]]) -> None:
                 attempts[attempt.campaign].append(attempt)
                 if attempt.inputs[0].part is None:  # the core names a step's inputs itself
                     files += attempt.inputs
+                    for one in attempt.inputs:  # a restore may give an id and a name other bytes
+                        one.edition = max(one.edition, catalog.site.restored_floor)
         elif type(message) is Recall:
             files += message.reads
     for campaign, its in attempts.items():

@@ -57,7 +57,7 @@ class Input(Row):
     shared: bool = False  # many tasks read it, so it is worth caching
     path: str = ""  # the file's name in the inventory; the core leaves it to the coordinator
 
-    edition: int = 0  # changes when the inventory's entry is corrected
+    edition: int = 0  # changes when the inventory's entry is corrected, and at a restore
     part: OutputPart | None = None  # in place of a staged copy: `file` and `copy` are then -1
 
     @property
