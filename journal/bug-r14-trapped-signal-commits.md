@@ -19,3 +19,6 @@ before.
 **On the way.** Two ways to see the signal were thought through and dropped. A filter on
 `rt_sigreturn` shows only the handler's mask, which shells and Go fill. Faking `sigaction`, so that
 TERM kills, would change what sound programs do.
+
+The first version could take a command that failed to open its standard input, before it was traced,
+for a machine without `ptrace`. The command now waits for the keeper before it opens anything.

@@ -19,3 +19,7 @@ forbid namespaces need the option.
 **On the way.** Refusing alone would have stopped the README's example in a container. Any Landlock
 ruleset forbids links and renames between folders unless it grants them, which is why 5.19 is the
 least.
+
+The first version applied the rules after it had opened the redirects, so `"<", TOKEN` still read
+the token. Reading the change again showed that, and
+`test_a_secret_cannot_be_a_commands_standard_input` now does.

@@ -81,6 +81,12 @@ async def test_a_missing_program(bench):
     assert "no-such-program" in why.log_tail
 
 
+async def test_a_missing_standard_input_is_the_tasks_failure_however_soon_it_shows(bench):
+    for _ in range(30):
+        why = await bench.fail("cat", "<", "absent", ">", "x")
+        assert (why.outcome, why.cause) == ("failed", "cannot start: ENOENT")
+
+
 async def test_only_the_end_of_a_long_log_is_kept(bench):
     why = await bench.fail("sh", "-c", "seq 300000; exit 1")
     assert why.log_tail.endswith("299999\n300000\n")

@@ -235,6 +235,18 @@ async def test_a_command_that_cannot_see_the_secrets_does_all_else(pilot, site):
 
 
 @needs_namespaces
+@pytest.mark.parametrize(
+    "wrapper", [AS_USER, AS_ROOT, pytest.param(WITHOUT_NAMESPACES, marks=needs_landlock)]
+)
+@pytest.mark.parametrize("way", ["", "/proc/{}/root"])
+async def test_a_secret_cannot_be_a_commands_standard_input(pilot, site, way):
+    token = f"{way.format(pilot.process.pid)}{site.secrets}/worker.token"
+    pilot.assign("cat", "<", token, ">", "x")
+    await until(lambda: pilot.told("results") or pilot.told("ended"))
+    assert [ended.outcome for ended in pilot.told("ended")] == ["failed"]
+
+
+@needs_namespaces
 def test_a_worker_that_cannot_hide_the_secrets_does_not_start(site, tmp_path):
     lacking = FORBIDDING.replace("[101]", f"[{hiding.CREATE_RULESET}]")
     command = [*WITHOUT_NAMESPACES, sys.executable, "-c", lacking, "", sys.executable, "-m"]

@@ -152,3 +152,9 @@ def test_other_scripts_are_accepted(command):
 async def test_a_pipeline_may_end_in_head(bench):
     command = ("bash", "+o", "pipefail", "-c", "seq 1000000 | head -n 1", ">", "x")
     assert await bench.run(*command) == {"x": b"1\n"}
+
+
+@pytest.mark.xfail(strict=True, reason="a script's file is not read, and its status is believed")
+async def test_a_pipeline_in_a_scripts_file_does_not_hide_a_failure(bench, tmp_path):
+    (script := tmp_path / "run.sh").write_text("(echo half; exit 1) | cat")
+    await bench.fail("sh", str(script), ">", "x")

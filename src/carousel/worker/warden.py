@@ -107,14 +107,14 @@ def _become(order: dict[str, Any], log: int, keeper: socket.socket, errors: int)
         os.setsid()
         for number in (signal.SIGPIPE, signal.SIGXFSZ, *WORKERS_SIGNALS):
             signal.signal(number, signal.SIG_DFL)
+        traced = keeper.recv(1)[0]  # before all that can fail, since a zombie cannot be traced
+        if order["hidden"] and (cause := _confine(order)):
+            os.write(errors, json.dumps({"errno": CANNOT_HIDE, "tail": cause}).encode())
+            os._exit(127)
         create = os.O_WRONLY | os.O_CREAT | os.O_EXCL
         os.dup2(os.open(order["stdin"] or os.devnull, os.O_RDONLY), 0)
         os.dup2(os.open(order["stdout"], create, 0o666) if order["stdout"] else log, 1)
         os.dup2(log, 2)
-        traced = keeper.recv(1)[0]
-        if order["hidden"] and (cause := _confine(order)):
-            os.write(errors, json.dumps({"errno": CANNOT_HIDE, "tail": cause}).encode())
-            os._exit(127)
         if traced:
             tracer.show_own_kills()
         elif order["trace"]:
