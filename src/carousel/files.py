@@ -83,6 +83,16 @@ def write_atomic(path: Path, data: bytes, mode: int = 0o666) -> None:
         file.write(data)
 
 
+def write_in_place(path: Path, data: bytes) -> None:
+    """A full disk allows this. The data must lie in one sector, and never get shorter."""
+    try:
+        with path.open("r+b", buffering=0) as file:
+            file.write(data)
+            os.fdatasync(file)
+    except FileNotFoundError:
+        write_atomic(path, data)
+
+
 @contextmanager
 def locked(folder: Path) -> Iterator[None]:
     """Make the folder if need be, and keep other processes out. The lock dies with its holder."""

@@ -1,6 +1,5 @@
 """The file in which a node keeps the epoch of the newest leader that it has seen. It all blocks."""
 
-import os
 from pathlib import Path
 
 from carousel import files
@@ -17,11 +16,4 @@ def read(path: Path | None) -> int:
 
 
 def write(path: Path, epoch: int) -> None:
-    """In place, which a full disk allows. It lies in one sector, and never gets shorter."""
-    text = b"%d\n" % epoch
-    try:
-        with path.open("r+b", buffering=0) as file:
-            file.write(text)
-            os.fdatasync(file)
-    except FileNotFoundError:
-        files.write_atomic(path, text)
+    files.write_in_place(path, b"%d\n" % epoch)

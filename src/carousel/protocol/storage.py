@@ -77,6 +77,7 @@ class StorageHello(Message):
     arriving: list[Copy]  # begun; each ends in one Staged or Removed
     output_bytes: int
     output_limit_bytes: int
+    last_share_bytes: int | None = None  # the last that it was given, also before its start
 
 
 class Silence(Message):

@@ -24,6 +24,7 @@ from carousel.storage import port_demux, probe, salvage, scrub, server
 from carousel.storage.buffer import Buffer
 from carousel.storage.client import StorageClient
 from carousel.storage.export import Exporter
+from carousel.storage.last_share import LastShare
 from carousel.storage.output_index import Layout
 from carousel.storage.outputs import UNREADABLE_S, Damaged, Outputs
 from carousel.storage.readers import Readers
@@ -90,6 +91,7 @@ class StorageNode:
         )
         self._link.heartbeat_ticks = 1
         self.buffer = Buffer(data / "buffer", self._config.buffer_bytes, events, self._link.send)
+        self._last_share = LastShare(data / "share")
         self.outputs = Outputs(data / "outputs", self._config.output_bytes, self._link.send)
         self._exporter = Exporter(name, self.outputs, data / "deliveries", [data, *site.own_paths])
         self._client = StorageClient(site, "node")
@@ -107,6 +109,7 @@ class StorageNode:
         )
         app.add_routes([*plane.routes(), *witness.routes(self._site, self._data)])
         async with contextlib.AsyncExitStack() as stack:
+            stack.push_async_callback(waits.in_thread, self._last_share.close)
             stack.push_async_callback(self._client.close)
             stack.push_async_callback(self.outputs.close)
             stack.push_async_callback(self.buffer.close)
@@ -171,6 +174,7 @@ class StorageNode:
             *self.buffer.listing(),
             space.output_bytes,
             space.output_limit_bytes,
+            self._last_share.share_bytes,
         )
 
     def _receive(self, message: Message) -> None:
@@ -184,6 +188,7 @@ class StorageNode:
                 self._barrier(token)
             case m.SetShare(share_bytes, read_floor):
                 self.buffer.set_share(share_bytes)
+                self._last_share.set(share_bytes)
                 self.buffer.set_read_floor(read_floor)
             case m.Directory():
                 self._client.update(message)
@@ -242,7 +247,7 @@ class StorageNode:
                 self.buffer.flush()
                 self._link.send(m.BarrierPassed(token, self.buffer.used_bytes))
 
-        self.buffer.removals.after(passed)
+        self.buffer.removals.after(partial(self._last_share.when_saved, passed))
 
     async def _list(self, ask: m.ListOutputs) -> m.OutputListing:
         columns = await self.outputs.read(lambda shelf: shelf.listing(ask.after_attempt, ask.limit))

@@ -415,6 +415,8 @@ class OrdersProven(Record):
     """The fixed order of the tasks with several inputs is now that of these campaigns."""
 
     campaigns: list[int]
+    # By campaign, the tasks that it may put after all others, packed; or empty for all its tasks.
+    last: dict[int, bytes] = {}
 
 
 class LaterSweep(Record):

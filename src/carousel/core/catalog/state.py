@@ -56,6 +56,7 @@ class Node(msgspec.Struct):
     absent_s: float = 0
     deletes_written_off_at: float | None = None
     tidied_floor: int = 0  # its outputs below this are collected, but for those that have won
+    share_known: bool = True  # not after a restore, until it has said what share it last had
 
 
 class SiteFacts(msgspec.Struct):
@@ -77,6 +78,7 @@ class SiteFacts(msgspec.Struct):
     tape_service: str = ""  # the one on duty, unless that has always been the first
     read_floor: int = 0  # of its latest relief
     superseded_counted: bool = False
+    put_last: dict[int, bytes] = {}  # as in the latest OrdersProven
 
 
 class Catalog:
@@ -432,7 +434,10 @@ class Catalog:
         if state == TaskState.OPEN:
             campaign.failures[tasks] = 0
         elif state == TaskState.DEFERRED:
-            campaign.flags[tasks] |= np.uint8(TaskFlag.WAS_DEFERRED)
+            flag = np.uint8(TaskFlag.WAS_DEFERRED)
+            # A task that is deferred for the first time has had no later sweep.
+            campaign.facts.swept &= bool((campaign.flags[tasks] & flag).all())
+            campaign.flags[tasks] |= flag
         elif state == TaskState.UNREADABLE and len(tasks):
             campaign.facts.unreadable = record.reason
             latest = r.Failure(campaign.id, int(tasks[0]), 0, 0, 0, "", record.reason, "")
@@ -536,14 +541,15 @@ class Catalog:
         node.most_bytes, node.standing = record.most_bytes, "good"
 
     def _share_changed(self, record: r.ShareChanged) -> None:
-        self.site.nodes[record.node].share_bytes = record.share_bytes
+        node = self.site.nodes[record.node]
+        node.share_bytes, node.share_known = record.share_bytes, True
 
     def _written_off(self, record: r.WrittenOff) -> None:
         node = self.site.nodes[record.node]
         node.write_off_floor = record.floor
         node.standing = "destroyed" if record.destroyed else "written_off"
         if record.destroyed:
-            node.share_bytes, node.copy_floor = 0, record.floor
+            node.share_bytes, node.share_known, node.copy_floor = 0, True, record.floor
 
     def _absent(self, record: r.Absent) -> None:
         self.site.nodes[record.node].absent_s = record.seconds
@@ -615,7 +621,7 @@ class Catalog:
         self.site.copies_listed = record
 
     def _orders_proven(self, record: r.OrdersProven) -> None:
-        self.site.in_fixed_order = record.campaigns
+        self.site.in_fixed_order, self.site.put_last = record.campaigns, record.last
 
     def _split_chosen(self, record: r.SplitChosen) -> None:
         self.site.split = record.shares
@@ -640,7 +646,7 @@ class Catalog:
         for campaign in self.campaigns:
             campaign.facts.floor = record.floor
         for node in self.site.nodes:  # the file ids of their copies may now mean other files
-            node.copy_floor = record.floor
+            node.copy_floor, node.share_known = record.floor, node.standing == "destroyed"
 
 
 def _opened(campaign: Campaign, count: int) -> None:

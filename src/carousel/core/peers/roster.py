@@ -43,10 +43,22 @@ class Roster:
         if not facts or (facts.incarnation, facts.url, facts.most_bytes, facts.standing) != claimed:
             context.record(r.NodeJoined(context.now, hello.name, *claimed[:3]))
         context.node_at[peer] = node = self.node(hello.name)
+        if not node.facts.share_known:
+            self._learn_share(node.facts, hello)
         node.output_bytes, node.output_limit_bytes = hello.output_bytes, hello.output_limit_bytes
         node.output_full = hello.output_bytes >= hello.output_limit_bytes
         self.barriers.hello(node, bool(hello.arriving))
         self._changed = True
+
+    def _learn_share(self, facts: Node, hello: StorageHello) -> None:
+        """A backup has the shares of its time. The last that the nodes had add up to the cap too,
+        so these are safe whatever a node that is away may hold.
+        """
+        last_bytes = facts.share_bytes if hello.last_share_bytes is None else hello.last_share_bytes
+        held_bytes = sum([copy.size for copy in hello.staged + hello.arriving])
+        self._context.record(
+            r.ShareChanged(self._context.now, facts.id, max(last_bytes, held_bytes))
+        )
 
     def gone(self, peer: Peer) -> None:
         node = self._context.node_at.pop(peer, None)
@@ -144,7 +156,8 @@ class Roster:
         if node.peer is None or facts.id in self._unconfirmed:
             return
         spare_bytes = context.settings.cap_bytes - sum(n.facts.share_bytes for n in context.nodes)
-        if facts.share_bytes < node.target_bytes and spare_bytes > 0:
+        all_known = all(other.facts.share_known for other in context.nodes)
+        if facts.share_bytes < node.target_bytes and spare_bytes > 0 and all_known:
             share_bytes = min(node.target_bytes, facts.share_bytes + spare_bytes)
             context.record(r.ShareChanged(context.now, facts.id, share_bytes))
         # After the cap was lowered, the others may hold more than it leaves for them.

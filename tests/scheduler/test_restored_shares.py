@@ -1,0 +1,40 @@
+"""A restored catalog has the shares of the backup's time, and the nodes have had others since."""
+
+import pytest
+
+from carousel.core.catalog.records import RestoredFromBackup
+from carousel.protocol.base import first_id
+from carousel.protocol.commands import ChangeNode
+from carousel.protocol.storage import StorageHello
+from tests.scheduler.rig import Site, each, tidy
+from tests.scheduler.test_absent import bring_back
+from tests.scheduler.test_room import shares
+
+
+@pytest.mark.parametrize("ending", ["returns", "destroyed"])
+def test_the_room_of_a_node_that_is_away_is_not_lent_after_a_restore(ending):
+    site = Site(tidy(120), shares=[10] * 4, pools={"grid": (1, 50)})
+    nodes = site.nodes.storage
+    for node in nodes.values():
+        node.most_bytes = site.cap_bytes
+    site.fail_over()
+    for name in "s3", "s4":
+        site.command(ChangeNode(node=name, verb="drain"))
+    site.submit("reco", each(range(120)), seconds=5_000)
+    site.wait(1_000)
+    nodes["s1"].kill(site.now)
+    for facts in site.catalog.site.nodes:
+        facts.draining, facts.share_bytes = False, site.cap_bytes // 4
+    site.catalog.apply(RestoredFromBackup(site.now, first_id(3)))
+    site.fail_over()
+    for _, hello in site.nodes.wire.sent:
+        if isinstance(hello, StorageHello):
+            hello.last_share_bytes = hello.share_bytes
+    site.wait(1_000)
+    assert nodes["s2"].used_bytes and site.used_bytes <= site.cap_bytes
+    if ending == "returns":
+        bring_back(site, nodes["s1"])
+    else:
+        site.command(ChangeNode(node="s1", verb="destroyed"))
+    site.wait(100)
+    assert shares(site)[1:] == [10 if ending == "returns" else 13.333] * 3
