@@ -23,7 +23,7 @@ SHARED = {"records", "eager", "sends", "replies", "drops", "jobs", "lookups", "w
 HELD_FOR = {
     "engine": ["now", "observers"],
     "peers": ["nodes", "node_at", "new_barriers"],
-    "outputs": ["backed_up"],
+    "outputs": ["backed_up", "forgotten"],
 }
 # Variables for a record or a message that is still being made, which is nobody's state yet.
 UNDER_WAY = {"record", "outcome", "hello", "report", "status", "row"}

@@ -14,9 +14,11 @@ import pytest
 
 from carousel import files
 from carousel.core.catalog import records as r
+from carousel.core.outputs import room
 from carousel.errors import NoRoom, TooLarge, Unavailable
 from carousel.net import epoch
 from carousel.protocol import storage as m
+from carousel.protocol.base import first_id
 from carousel.protocol.commands import ChangeCampaign, ChangeNode
 from carousel.protocol.storage import OutputKey
 from carousel.storage import outputs
@@ -197,3 +199,20 @@ async def test_an_output_that_only_draining_nodes_could_take_fails(cluster, monk
     monkeypatch.setattr(outputs.Outputs, "_check_room", too_large)
     with pytest.raises(TooLarge):
         await asyncio.wait_for(cluster.worker.store(KEY, "out", LARGE), 30)
+
+
+async def test_outputs_that_a_restore_has_forgotten_go_only_when_the_operator_says_so(cluster):
+    await cluster.commit([0])
+    await cluster.run_task(1)
+    await cluster.run_task(2, campaign=7)
+    await cluster.hub.close()
+    cluster.catalog.apply(r.RestoredFromBackup(0, first_id(2)))
+    cluster.lead()
+    await cluster.start()
+    await cluster.run_task(3)
+    await cluster.settled()
+    assert room.ways_to_tidy(cluster.context) == ["carousel node tidy s1", "carousel node tidy s2"]
+    cluster.command(ChangeNode(node="s1", verb="tidy"))
+    await until(lambda: cluster.on_disk("s1") == [0, 3])
+    await cluster.healthy([0])
+    assert cluster.on_disk("s2") == [0, 1, 2, 3]

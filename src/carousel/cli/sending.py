@@ -9,6 +9,7 @@ from carousel.errors import BadInput
 from carousel.protocol import commands
 from carousel.protocol.commands import AnyCommand
 
+STAYING = ("undrain", "tidy")
 STILL_A_WITNESS = (
     ". It is still one of the `witnesses`, half of which must be up for anything to commit. If it"
     " goes for good, name another in cluster.toml and restart all the coordinators together"
@@ -33,7 +34,7 @@ def send(cluster: Path, command: AnyCommand, as_json: bool, ask: bool = False) -
             if isinstance(command, commands.ChangeTasks):  # more may have been held meanwhile
                 command = msgspec.structs.replace(command, at_most=effect.tasks)
         outcome = client.command(command)
-        leaving = isinstance(command, commands.ChangeNode) and command.verb != "undrain"
+        leaving = isinstance(command, commands.ChangeNode) and command.verb not in STAYING
         if leaving and getattr(command, "node", None) in client.site.cluster.witnesses:
             outcome.message += STILL_A_WITNESS
     common.emit(outcome, as_json, outcome.message)

@@ -84,10 +84,24 @@ def node_destroyed(
     send(cluster, command, as_json, ask=not yes)
 
 
+def node_tidy(
+    name: NodeArgument,
+    dry_run: DryRunOption = False,
+    yes: YesOption = False,
+    cluster: ClusterOption = DEFAULT_CLUSTER,
+    as_json: JsonOption = False,
+) -> None:
+    """Delete a node's outputs that were made after a backup, and that its restore has forgotten."""
+    send(
+        cluster, commands.ChangeNode(node=name, verb="tidy", dry_run=dry_run), as_json, ask=not yes
+    )
+
+
 def register(app: typer.Typer) -> None:
     node = typer.Typer(no_args_is_help=True, help="Add, drain or write off a storage node.")
     node.command("add")(node_add)
     node.command("drain")(node_drain)
     node.command("write-off")(node_write_off)
     node.command("destroyed")(node_destroyed)
+    node.command("tidy")(node_tidy)
     app.add_typer(node, name="node", rich_help_panel=common.REPAIR)

@@ -156,5 +156,5 @@ async def _extra_outputs(leading: LeaderContext, node: LiveNode, found: Audit) -
     if strangers:
         found.notes.append(
             f"{node.facts.name} has {units.count(strangers, 'output')} that the catalog does not "
-            "know, as after a restore. They are kept"
+            f"know, as after a restore. They are kept until `carousel node tidy {node.facts.name}`"
         )

@@ -102,6 +102,9 @@ class Context:
         self.alarms: dict[AlarmKey, Alarm] = {}  # those that cannot be read off the state
         # Roots whose outputs wait to be delivered and dropped, and fill their part of the area.
         self.backed_up: set[Campaign] = set()
+        self.forgotten: dict[
+            int, int
+        ] = {}  # by node id: outputs that a restore left, as last listed
         self.timers = Timers()
 
     def new_id(self) -> int:

@@ -161,7 +161,7 @@ class DrainWorker(Command, frozen=True, kw_only=True):
 
 class ChangeNode(Command, frozen=True, kw_only=True):
     node: str
-    verb: Literal["drain", "undrain", "write_off", "destroyed"]
+    verb: Literal["drain", "undrain", "write_off", "destroyed", "tidy"]
 
 
 class Redo(Command, frozen=True, kw_only=True):

@@ -299,6 +299,15 @@ class Controls:
                 raise Conflict(f"{name} is connected, so there is no need to go on without it")
             what = f"{name} is written off until it returns, and its files are read again"
             return _Change(what, [r.WrittenOff(context.now, facts.id, context.next_id)] * node.away)
+        if change.verb == "tidy":
+            if facts.tidied_floor == self._catalog.site.restored_floor:
+                return _Change(
+                    f"{name} keeps no outputs for having been forgotten in a restore", []
+                )
+            seen = context.forgotten.get(facts.id)
+            outputs = "any outputs" if seen is None else f"the {count(seen, 'output')}"
+            what = f"{name} deletes for good {outputs} that the restored catalog does not know"
+            return _Change(what, [r.NodeTidied(context.now, facts.id)])
         draining = change.verb == "drain"
         what = f"{name} is {'draining' if draining else 'in service'}"
         if facts.draining == draining:

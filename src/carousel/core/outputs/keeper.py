@@ -139,6 +139,8 @@ class OutputKeeper:
             self._needs.lessen(campaigns[record.campaign], r.unpack(record.tasks))
         elif isinstance(record, r.NodeJoined | r.WrittenOff | r.NodeDraining):
             self._nodes_changed(record)
+        elif isinstance(record, r.NodeTidied):
+            self._list_all()
         elif isinstance(record, r.Absent):
             self._needs.review_nodes()
         elif isinstance(record, r.PhaseChanged) and record.phase in _VOIDING:

@@ -107,6 +107,7 @@ class Reconciler:
     def _find_extra(self, node: LiveNode, peer: Peer) -> Generator[Question | None, Any, bool]:
         """Returns whether it had losers collected. A winner's spare copy is never."""
         context, after_attempt, losers = self._context, -1, False
+        kept = 0
         while True:
             page = yield ListOutputs(context.new_id(), after_attempt, PAGE_OUTPUTS)
             columns = page.campaigns, page.tasks, page.attempts
@@ -116,7 +117,14 @@ class Reconciler:
                 self._repair.adopt(node, found.campaign, found.winners())
                 if garbage.any():
                     context.send(peer, CollectOutputs(found.keys(garbage)))
+            forgotten = verdicts.forgotten(context.catalog, page)
+            unwanted = [key for key in forgotten if key.attempt < node.facts.tidied_floor]
+            kept += len(forgotten) - len(unwanted)
+            if unwanted:
+                losers = True
+                context.send(peer, CollectOutputs(unwanted))
             if len(page.attempts) < PAGE_OUTPUTS:
+                context.forgotten[node.facts.id] = kept
                 return losers
             after_attempt = page.attempts[-1]
             yield None

@@ -34,6 +34,11 @@ def fills_its_part(context: Context, waiting_bytes: float) -> bool:
     return waiting_bytes > max(UNDELIVERED_SHARE * left_bytes, 0)
 
 
+def ways_to_tidy(context: Context) -> list[str]:
+    names = [context.nodes[node].facts.name for node, its in context.forgotten.items() if its]
+    return [f"carousel node tidy {name}" for name in sorted(names)]
+
+
 def review_drain(context: Context, node: LiveNode) -> None:
     """A drain that fills the other nodes never ends, and stops all dispatch even once undone."""
     good = [each for each in context.nodes if each.facts.standing == "good"]

@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 from carousel.core.catalog.campaign import LAST_CLAIMING, Campaign
 from carousel.core.catalog.state import COMMITTED, Catalog
 from carousel.core.outputs.needs import Tasks, kept
-from carousel.protocol.storage import OutputKey
+from carousel.protocol.storage import OutputKey, OutputListing
 
 Column = Sequence[int] | NDArray[Any]
 
@@ -62,6 +62,17 @@ def by_campaign(
             campaign = catalog.campaigns[number]
             known = (ids == number) & (rows >= 0) & (rows < campaign.tasks.count)
             yield Found(campaign, rows[known], numbers[known])
+
+
+def forgotten(catalog: Catalog, page: OutputListing) -> list[OutputKey]:
+    """Those from before the latest restore whose commits, if they had any, it has not kept."""
+    floor = catalog.site.restored_floor
+    if not page.attempts or page.attempts[0] >= floor:
+        return []
+    columns = page.campaigns, page.tasks, page.attempts
+    won = {a for its in by_campaign(catalog, *columns) for a in its.attempts[its.won()].tolist()}
+    keys = map(OutputKey, *columns)
+    return [key for key in keys if key.attempt < floor and key.attempt not in won]
 
 
 def of_keys(catalog: Catalog, keys: Sequence[OutputKey]) -> Iterator[Found]:
