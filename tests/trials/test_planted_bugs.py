@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from carousel.core.buffer.copies import DELETING, Buffer, Verdict
-from carousel.core.campaigns import redo
+from carousel.core.campaigns import revisions
 from carousel.core.catalog import records as r
 from carousel.core.catalog.campaign import Campaign
 from carousel.core.catalog.state import Catalog
@@ -259,7 +259,7 @@ def a_withdrawn_revision_may_still_win(patch):
 
 
 def a_redo_counts_its_revisions_from_one(patch):
-    patch.setattr(redo, "revision_for", lambda campaign, command, above: above + 1)
+    patch.setattr(revisions, "revision_for", lambda campaign, command, above: above + 1)
 
 
 def a_cancelled_redo_is_taken_over_twice(patch):
