@@ -18,6 +18,7 @@ from carousel.consensus.interface import ROUTES_PREFIX
 from carousel.consensus.peers import Peers, poll
 from carousel.net import fair_clock
 from carousel.protocol.storage import is_most
+from carousel.waits import first
 
 log = logging.getLogger(__name__)
 
@@ -28,6 +29,7 @@ PATROL_S = 3  # so does any other after so long: small writes slip through a lin
 SLOW_ECHO_S = 0.6
 ECHOES = 3  # in a row must be slow, and a rival's quick
 WRITES, WRITE_GAP_S, SLOW_WRITES_S = 5, 0.05, 1.75  # a disk is slow if they take longer in all
+STALL_S = SLOW_WRITES_S / 2
 RIVAL_SHARE = 1 / 2  # of those times, within which a rival must do the same
 RIVAL_TIMEOUT_S = 5
 PAUSE_S = 1  # after a trial that has found nothing
@@ -88,7 +90,7 @@ class Fitness:
 
     async def _disk_is_slow(self) -> bool:
         """Several, since one stall is no reason to hand over, and a write can slip between two."""
-        return not await self._writes(WRITES, SLOW_WRITES_S)
+        return not await first(_stalled(), self._writes(WRITES, SLOW_WRITES_S))
 
     async def _ask(self, name: str) -> bool:
         url = self._peers.url(name) + RIVAL_PATH
@@ -124,6 +126,15 @@ class Fitness:
 
 async def _echo(data: bytes) -> bytes:
     return data
+
+
+async def _stalled() -> bool:
+    """Returns once this process has stood still, which voids whatever it was timing."""
+    while True:
+        began = fair_clock.now()
+        await asyncio.sleep(WRITE_GAP_S)
+        if fair_clock.now() - began > STALL_S:
+            return True
 
 
 async def _is_busy() -> bool:
