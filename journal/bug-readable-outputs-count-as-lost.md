@@ -13,3 +13,6 @@ is degraded and is copied from it. The alarm names nodes by their worth.
 tester's script now holds, with its trigger and without.
 
 **Cost.** Nothing that we know of.
+
+**On the way.** An output on a node that was given up was counted twice in `outputs_degraded`, as short of a copy and as in doubt. It now
+counts once.

@@ -1,5 +1,7 @@
 """No destination, and no drain, may take the output area from all other campaigns."""
 
+import pytest
+
 from carousel.errors import Conflict
 from carousel.protocol import commands as c
 from carousel.protocol.storage import OutputKey, OutputSpace
@@ -60,3 +62,15 @@ def test_what_a_lost_attempt_has_stored_makes_way_for_its_task_s_next_output():
     site.until(lambda: len(node.outputs) == 1, within_s=1_000)
     site.finish()
     assert site.catalog.campaign("one").attempt[0] == second.attempt.attempt in node.outputs
+
+
+@pytest.mark.xfail(strict=True, reason="attempts that are running are not held back")
+def test_the_outputs_of_running_attempts_keep_to_their_campaign_s_part_of_the_area():
+    site = Works(60, pools={"grid": (3, 20)})
+    for node in site.nodes.storage.values():
+        node.output_limit_bytes = 30 * EACH_BYTES * 2 // len(site.nodes.storage)
+        node.set_full(False)
+    nowhere = c.Destination(url="/nowhere", drop=True)
+    site.submit("sick", each(range(60)), seconds=2_000, destination=nowhere)
+    site.wait(5_000)
+    assert site.status("sick").committed < 27

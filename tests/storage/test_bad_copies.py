@@ -191,3 +191,11 @@ async def test_a_database_that_is_damaged_twice_is_set_aside_twice(cluster):
         await cluster.healthy(range(12))
     kept = [Layout(folder).database.read_bytes() for folder in aside(cluster, "s1")]
     assert kept == [b"1" * 5_000, b"2" * 5_000]
+
+
+@pytest.mark.xfail(strict=True, reason="rot is known only once something reads the copy")
+async def test_a_copy_that_has_just_rotted_counts_as_degraded(cluster):
+    await cluster.commit([0])
+    await cluster.settled()
+    spoil_output(cluster.site, "s1", cluster.key(0).attempt)
+    assert cluster.outputs.degraded(0) == 1

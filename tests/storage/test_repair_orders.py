@@ -183,3 +183,11 @@ async def test_large_outputs_are_freed_though_their_rows_cannot_be_deleted(site,
             shelf._db.execute("PRAGMA query_only = 1")
         rig.leader.broadcast(m.CollectOutputs([key]))
         await until(lambda: not list(site.folder.glob(f"data/*/outputs/**/{key.attempt}")))
+
+
+async def test_an_output_on_a_node_that_is_given_up_counts_as_degraded_once(cluster):
+    await cluster.commit(range(5))
+    await cluster.settled()
+    cluster.engine.receive(cluster.now, cluster.live("s1").peer, [m.Silence()])
+    give_up(cluster, "s1")
+    assert cluster.outputs.degraded(0) == 5

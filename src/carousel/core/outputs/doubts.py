@@ -46,9 +46,12 @@ class Doubts:
         if not doubted:
             self._counts.clear()
             return 0
+        grace_s = self._context.durations.storage_grace_s
         scores = [
-            _NO_COPY if worth_of(n) < Worth.LEAVING else _DOUBTED if n.id in doubted else _VOUCHED
-            for n in self._context.catalog.site.nodes
+            (_DOUBTED if node.id in doubted else _VOUCHED)
+            if worth_of(node, grace_s) >= Worth.LEAVING
+            else _NO_COPY
+            for node in self._context.catalog.site.nodes
         ]
         if scores != self._scores:
             self._scores, self._counts = scores, {}
