@@ -11,8 +11,11 @@ from carousel.consensus import blobs
 from carousel.consensus.blobs import BlobStore
 from carousel.coordinator import ledger, tables
 from carousel.errors import Unavailable
-from carousel.inputs import inventory
+from carousel.inputs import inventory, selection
+from carousel.net import http
+from carousel.protocol.commands import CampaignSpec
 from tests.consensus.rig import needs_etcd, started
+from tests.coordinator.test_leading import playing
 
 ROWS = 20_000  # enough for a file that is mapped
 
@@ -94,3 +97,20 @@ async def test_a_rotten_copy_is_replaced_from_the_others(tmp_path, monkeypatch, 
                 tables.read(path)
         await cluster.until(lambda: path.read_bytes() == good)
         assert tables.read(path) == task_list(10)
+
+
+async def test_a_rotten_list_of_skipped_inputs_is_not_served(tmp_path: Path) -> None:
+    async with playing(tmp_path) as (rig, client), rig.coordinator():
+        await rig.submit(client)
+        pl.DataFrame({"task": [0, 1], "file": ["/raw/0", "/raw/absent"]}).write_csv(
+            table := tmp_path / "some.csv"
+        )
+        spec = CampaignSpec(name="some", command=["true"])
+        await client.submit((spec, selection.from_task_table(table)), skip_unknown=True)
+        stored = filter(Path.is_file, (rig.site.data("c1") / "consensus/blobs").iterdir())
+        (path,) = [path for path in stored if path.read_bytes().startswith(b"PAR1")]
+        url = f"{rig.site.url(rig.site.coordinator('c1'))}/v1/campaigns/some/skipped"
+        async with http.session(rig.site, "operator") as session:
+            assert (await session.get(url)).status == 200
+            rot(path, b"PAR1", b"PAR2")
+            assert (await session.get(url)).status == Unavailable.http_status

@@ -285,7 +285,7 @@ async def _failures(leading: LeaderContext, request: web.Request) -> object:
 
 
 async def _skipped(leading: LeaderContext, request: web.Request) -> object:
-    return _parquet(inquiries.skipped(leading, _campaign(leading, request)))
+    return _parquet(await inquiries.skipped(leading, _campaign(leading, request)))
 
 
 async def _manifest(leading: LeaderContext, request: web.Request) -> object:

@@ -9,6 +9,7 @@ from typing import get_args
 import numpy as np
 import polars as pl
 
+from carousel.consensus import checked
 from carousel.coordinator import manifest, steps
 from carousel.coordinator.context import LeaderContext
 from carousel.coordinator.ledger import Pages
@@ -107,11 +108,12 @@ def _by_host(pages: Pages, campaign: int) -> list[dict[str, int]]:
     return [dict(each.collect(engine="streaming").iter_rows()) for each in counts]
 
 
-def skipped(leading: LeaderContext, campaign: Campaign) -> Path:
+async def skipped(leading: LeaderContext, campaign: Campaign) -> Path:
     blob = campaign.facts.declared.skipped_blob
     if blob is None:
         raise NotFound(f"{campaign.name} skipped no input")
-    return leading.blobs.path(blob)
+    await asyncio.to_thread(checked.check, path := leading.blobs.path(blob))
+    return path
 
 
 async def write_manifest(
