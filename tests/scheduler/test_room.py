@@ -124,8 +124,10 @@ def test_a_large_new_file_waits_for_its_share_until_the_running_tasks_can_do_wit
     site.submit("fours", groups(range(40), 4))
     large = inventory([9], [3 * FILE_BYTES]).set_column(0, "file", tidy(41)["file"][40:])
     site._ask(site.engine.add_files, ("large", FileBatch(large)))
-    site.finish()
-    site.wait(60)
+    site.nodes.tape._positions = [*site.nodes.tape._positions, 0]
+    site.submit("large", each([40]), seconds=500)
+    site.finish("fours")
+    site.until(lambda: site.used_bytes == 3 * FILE_BYTES)
     assert shares(site) == [3.5, 0.5]
 
 
@@ -169,7 +171,7 @@ def test_a_queued_campaign_that_no_order_fits_any_longer_says_what_it_would_need
         (
             ChangeNode(node="s1", verb="drain"),
             ChangeNode(node="s1", verb="undrain"),
-            "carousel node undrain s1",
+            "carousel node drain s1 --undo",
         ),
     ],
 )
@@ -280,7 +282,7 @@ def test_while_a_drain_leaves_no_order_the_way_back_to_the_old_split_is_guarded(
     site.fail_over()
     site.wait(10)
     assert not site.engine.scheduler.admission.guard.grant(39, FILE_BYTES)
-    assert "carousel node undrain s1" in alarm(site, "buffer_too_small").commands
+    assert "carousel node drain s1 --undo" in alarm(site, "buffer_too_small").commands
     site.command(Limit(lift=True))
     site.wait(1_000)
     site.command(ChangeNode(node="s1", verb="undrain"))

@@ -65,8 +65,10 @@ class Scheduling(Part, Protocol):
     ) -> None:
         """Call `then`, now or after a job, with the reason if the campaign can never fit."""
 
-    def review_buffer_limit(self, buffer_bytes: int) -> None:
-        """Raise Conflict, with the numbers, if the campaigns could not finish in so little."""
+    def review_buffer_limit(self, buffer_bytes: int, node_bytes: int | None = None) -> None:
+        """Raise Conflict, with the numbers, if the campaigns could not finish in so little, or
+        with no node that stages more than `node_bytes`.
+        """
 
     def retry(self, campaign: Campaign, tasks: NDArray[np.int32], then: Callable[[], None]) -> None:
         """Open the tasks again, and call `then`. Any that must wait for room are left DEFERRED."""

@@ -23,6 +23,7 @@ class Durations:
     late_answer_s: float = 3.75  # a result or the answer to a poll may be so late through load
     least_round_s: float = 0.1  # between two looks for stragglers and probes
     idle_round_s: float = 0.6  # likewise, while no run time is known
+    due_round_s: float = 5  # at most, from a round until one with a probe or a verdict that is due
     least_run_s: float = 1  # stands in for the run time of a campaign whose tasks fail quickly
     first_retry_s: float = 1.5  # at least, from a failed attempt's start to the next one's
     probe_pause_s: float = 15  # a failing campaign's probes thin out to at least this
@@ -69,5 +70,5 @@ class Durations:
 _FOLLOW_THE_PLAY = (
     "workers_back_s", "detour_s", "late_answer_s", "least_round_s", "idle_round_s", "least_run_s",
     "first_retry_s", "probe_pause_s", "refusal_pause_s", "shrink_check_s",
-    "repair_retry_s", "all_back_s",
+    "repair_retry_s", "all_back_s", "due_round_s",
 )  # fmt: skip

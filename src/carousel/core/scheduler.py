@@ -40,7 +40,7 @@ class Scheduler(Observed):
         super().__init__(context)
         self._context = context
         self.figures = Figures(context, self)
-        self._round_at = math.inf
+        self._round_at, self._round_from = math.inf, context.now
         self._preemption_due = False
         self._receivers: dict[type, Callable[[Peer, Any], None]] = {
             worker.Report: self.workforce.report,
@@ -117,18 +117,15 @@ class Scheduler(Observed):
         if kept := self.buffer.send_deletes():  # last, so that each is judged on this step's claims
             self._returned(kept)
             context.wake(context.now)
-        if self._round_at == math.inf and self._in_motion():
-            self._round_at = context.now + self._round_s()
-            self.figures.set_in_motion()
-        context.wake(self._round_at)
+        self._set_round()
 
     def review(
         self, spec: CampaignSpec, tasks: TaskBatch, then: Callable[[CarouselError | None], None]
     ) -> None:
         self.replanner.review(spec, tasks, then)
 
-    def review_buffer_limit(self, buffer_bytes: int) -> None:
-        self.replanner.review_buffer_limit(buffer_bytes)
+    def review_buffer_limit(self, buffer_bytes: int, node_bytes: int | None = None) -> None:
+        self.replanner.review_buffer_limit(buffer_bytes, node_bytes)
 
     def retry(self, campaign: Campaign, tasks: NDArray[np.int32], then: Callable[[], None]) -> None:
         if campaign.step:  # it needs no room in the buffer
@@ -401,16 +398,33 @@ class Scheduler(Observed):
         running = any(queue.runs or queue.again for queue in self.queues.running.values())
         return running or self.visits.reading or self.blame.unsettled
 
+    def _set_round(self) -> None:
+        """It comes forward whenever a campaign needs it sooner, whatever the others' run times."""
+        context = self._context
+        if self._round_at == math.inf:
+            if not self._in_motion():
+                return
+            self._round_from = context.now
+            self.figures.set_in_motion()
+        due_at = self.blame.due_at(tape_idle=not self.visits.reading)
+        self._round_at = min(
+            self._round_at,
+            self._round_from + self._round_s(),
+            max(due_at, self._round_from + context.durations.due_round_s),
+        )
+        context.wake(max(self._round_at, context.now))
+
     def _round_s(self) -> float:
-        durations = self._context.durations
-        known = [
-            queue.times.typical_s
-            for queue in self.queues.running.values()
-            if queue.times.typical_s is not None and queue.open_tasks
-        ]
-        if not known:
-            return max(durations.idle_round_s, self.timing.mount_s if self.timing else 0)
-        return max(min(known) / ROUNDS_PER_RUN, durations.least_round_s)
+        durations, round_s, unknown = self._context.durations, math.inf, False
+        for queue in self.queues.running.values():
+            if (run_s := queue.times.soonest_s) is None:
+                unknown |= bool(queue.runs)
+            elif queue.open_tasks:
+                round_s = min(round_s, max(run_s / ROUNDS_PER_RUN, durations.least_round_s))
+        if unknown or round_s == math.inf:
+            idle_s = max(durations.idle_round_s, self.timing.mount_s if self.timing else 0)
+            return min(round_s, idle_s)
+        return round_s
 
     def _round(self) -> None:
         """The work that no single event calls for."""
@@ -429,6 +443,7 @@ class Scheduler(Observed):
             if queue.held:
                 self.queues.weigh_held(queue)
             queue.review_cramped()
+            queue.feel_pulse(self._context.now, self._context.durations)
             if queue.cramped and not self.awaits_workers:
                 void_forerunners(self._context, queue)
         self._review_stranded()

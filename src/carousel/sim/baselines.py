@@ -151,7 +151,7 @@ class Baseline:
     ) -> None:
         then(None)
 
-    def review_buffer_limit(self, buffer_bytes: int) -> None:
+    def review_buffer_limit(self, buffer_bytes: int, node_bytes: int | None = None) -> None:
         """Nothing is checked in advance."""
 
     def spare_outputs(self, root: Campaign, until: float) -> None:

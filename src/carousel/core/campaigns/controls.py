@@ -318,7 +318,9 @@ class Controls:
             if len(others) < 2:
                 raise Conflict(f"outputs need two nodes: add one before draining {name}")
             left_bytes = sum(other.most_bytes for other in others)
-            self._scheduler.review_buffer_limit(min(left_bytes, context.settings.cap_bytes))
+            left_bytes = min(left_bytes, context.settings.cap_bytes)
+            most_bytes = min(max(other.most_bytes for other in others), left_bytes)
+            self._scheduler.review_buffer_limit(left_bytes, most_bytes)
             review_drain(context, node)
         return _Change(what, [r.NodeDraining(context.now, facts.id, draining)])
 

@@ -28,12 +28,13 @@ class Preemption:
         self._waste_s: dict[int, float] = {}
         self._away_s: dict[int, float] = {}  # how long each stayed away last time
         self._back_at: dict[int, float] = {}
-        self._deferred_at: dict[int, float] = {}
+        self._sweeping: dict[int, int] = {}  # how many campaigns there were at its last deferral
+        self._inherited = len(context.catalog.campaigns)
         self._asked: set[int] = set()  # their owners have deferred tasks since the last sweep
         self._reviewed_at = context.now
 
     def deferred(self, queue: TaskQueue, *, by_owner: bool) -> None:
-        self._deferred_at[queue.id] = self._context.now
+        self._sweeping[queue.id] = len(self._context.catalog.campaigns)
         if by_owner:
             self._asked.add(queue.id)
 
@@ -114,14 +115,15 @@ class Preemption:
         return bool(queue.open_tasks and (account is None or account.unread))
 
     def _consider_later_sweep(self, queue: TaskQueue) -> None:
-        """The sweep is over once the campaigns that were in it have run all that they can."""
+        """The sweep is over once the campaigns that were in it have read all that they can."""
         if queue.open_tasks or queue.stalled or self.swept(queue):
             return
-        deferred_at = self._deferred_at.get(queue.id, self._context.started_at)
+        earlier = self._sweeping.get(queue.id, self._inherited)
         sweeping = any(
-            other.open_tasks
-            and not other.stalled
-            and other.campaign.facts.declared.at <= deferred_at
+            other.id < earlier
+            and other.open_tasks
+            and not (other.stalled or other.stuck)
+            and self._admission.can_read_more(other.id)
             for other in self._queues.live.values()
             if other.id not in self._admission.budgets.hard or other.runs
         )

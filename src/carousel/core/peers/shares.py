@@ -1,12 +1,15 @@
 """How the cap is split among the storage nodes."""
 
+import numpy as np
+
 from carousel.core.catalog import records as r
 from carousel.core.catalog.state import COMMITTED, Catalog
 from carousel.core.interface import Settings
+from carousel.core.plan.demand import Ints
 
 Shares = dict[str, int]  # by node
 # The records that can change the ideal split.
-MOVED_BY = r.NodeJoined | r.WrittenOff | r.NodeDraining | r.FilesAdded | r.FilesCorrected
+MOVED_BY = r.NodeJoined | r.WrittenOff | r.NodeDraining | r.FilesCorrected | r.Declared
 
 
 def targets(settings: Settings, catalog: Catalog, *, with_draining: bool = False) -> Shares:
@@ -14,8 +17,7 @@ def targets(settings: Settings, catalog: Catalog, *, with_draining: bool = False
     and are not all written off.
     """
     kept, most = catalog.site.split, _most(settings, catalog, with_draining=with_draining)
-    gone = {node.name for node in catalog.site.nodes if node.standing != "good"}
-    if _possible(settings, kept, most) and (with_draining or not gone.issuperset(kept)):
+    if _possible(settings, kept, most) and (with_draining or not _all_gone(catalog, kept)):
         return dict.fromkeys(most, 0) | kept
     return ideal(settings, catalog, with_draining=with_draining)
 
@@ -26,24 +28,35 @@ def options(settings: Settings, catalog: Catalog, used: Shares) -> tuple[list[Sh
     most = _most(settings, catalog, with_draining=False)
     unfinished = (c.facts for c in catalog.campaigns if any(c.facts.counts[:COMMITTED]))
     earlier = (facts.split for facts in unfinished if facts.phase != r.Phase.CANCELLED)
-    splits = [ideal(settings, catalog), targets(settings, catalog), *tightest]
-    splits += [split for split in earlier if _possible(settings, split, most)]
+    even, size = ideal(settings, catalog), catalog.files.size
+    others = [*tightest, *(split for split in earlier if _possible(settings, split, most))]
+    if catalog.files.largest_bytes > max(even.values(), default=0):
+        # Queued campaigns have no claims, and any file may be theirs.
+        large = np.flatnonzero(size > max(even.values(), default=0))
+        claimed = large[catalog.files.claims[large] > 0]
+        others[:0] = [roomy(settings, catalog, size[files]) for files in (claimed, large)]
+    splits = [even, targets(settings, catalog)]
+    splits += [split for split in others if not _all_gone(catalog, split)]
     found = [{name: share for name, share in split.items() if share} for split in splits]
     distinct = [split for number, split in enumerate(found) if split not in found[:number]]
     return distinct, distinct.index(found[1])
 
 
 def ideal(settings: Settings, catalog: Catalog, *, with_draining: bool = False) -> Shares:
-    """In proportion to the most that each node will stage.
+    """In proportion to the most that each node will stage."""
+    return _in_proportion(_most(settings, catalog, with_draining=with_draining), settings.cap_bytes)
 
-    A file lies whole on one node. So if the largest would fit on none, one node gets more.
-    """
+
+def roomy(
+    settings: Settings, catalog: Catalog, size: Ints, *, with_draining: bool = False
+) -> Shares:
+    """A file lies whole on one node. So if one of these would fit on none, one node gets more."""
     most = _most(settings, catalog, with_draining=with_draining)
     even = _in_proportion(most, settings.cap_bytes)
     if not even or catalog.files.largest_bytes <= max(even.values()):
         return even
-    roomiest = max(most, key=most.__getitem__)
-    room_bytes, size = min(most.pop(roomiest), settings.cap_bytes), catalog.files.size
+    roomiest = max(most, key=lambda name: (most[name], not _all_gone(catalog, {name: 1})))
+    room_bytes = min(most.pop(roomiest), settings.cap_bytes)
     largest_bytes = int(size[size <= room_bytes].max(initial=0))
     if largest_bytes <= even[roomiest]:
         return even
@@ -54,6 +67,11 @@ def ideal(settings: Settings, catalog: Catalog, *, with_draining: bool = False) 
 def _possible(settings: Settings, split: Shares, most: Shares) -> bool:
     held = all(share_bytes <= most.get(name, 0) for name, share_bytes in split.items())
     return bool(split) and held and sum(split.values()) <= settings.cap_bytes
+
+
+def _all_gone(catalog: Catalog, split: Shares) -> bool:
+    gone = {node.name for node in catalog.site.nodes if node.standing != "good"}
+    return gone.issuperset(name for name, share_bytes in split.items() if share_bytes)
 
 
 def _tightest(settings: Settings, catalog: Catalog, used: Shares) -> Shares:
@@ -69,7 +87,8 @@ def _tightest(settings: Settings, catalog: Catalog, used: Shares) -> Shares:
 
 
 def _most(settings: Settings, catalog: Catalog, *, with_draining: bool) -> Shares:
-    most = dict(settings.storage_nodes)
+    """Room is kept for the nodes that have yet to join only until the first campaign comes."""
+    most = {} if catalog.campaigns and catalog.site.nodes else dict(settings.storage_nodes)
     for node in catalog.site.nodes:
         out = node.standing == "destroyed" or node.draining
         most[node.name] = 0 if out and not with_draining else node.most_bytes

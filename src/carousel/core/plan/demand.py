@@ -45,6 +45,7 @@ class Demand:
     # Campaigns that have no open task now, but had a part in the fixed orders in force.
     past: list[Want] = field(default_factory=list)
     replaced: tuple[Entries, ...] = ()  # what the columns said before, the oldest first
+    last: dict[int, bytes] = field(default_factory=dict)  # see OrdersProven
 
     @property
     def splits(self) -> list[tuple[int, ...]]:

@@ -4,7 +4,8 @@ The joined tasks have a fixed order, which any leader can work out from the cata
 at every turn of it, the files that are needed across that turn, together with those on disk that
 are needed later, fit however they are placed. Losing a copy or a task only takes away from that
 set, so only a read or a new task can break it, and both must ask first. The inputs of the first
-unfinished task are always granted, and so the work can always go on.
+unfinished task are always granted, and so the work can always go on. If that task is blocked, the
+order may give way to one that has the blocked tasks last, which is recorded once it is proven.
 """
 
 from collections.abc import Callable, Iterable
@@ -16,7 +17,7 @@ from numpy.typing import NDArray
 from carousel.core.catalog.campaign import LAST_CLAIMING, Campaign
 from carousel.core.catalog.state import Catalog
 from carousel.core.plan.certificate import Split, fit_by_turn, gap_bytes
-from carousel.core.plan.demand import Demand, Ints, sums
+from carousel.core.plan.demand import Demand, Ints, ranks, sums
 from carousel.core.plan.joins import Joins
 
 # An order that needs less of the buffer than this is good enough, and gets the room to outlast the
@@ -45,8 +46,17 @@ class Fallback:
 
 
 def find_fallback(demand: Demand, joins: Joins) -> Fallback | None:
-    """The most frugal fixed one."""
-    return _best(demand, joins, joins.fixed_orders, fixed=True)
+    """The most frugal fixed one, if possible with the tasks at its end that were put last."""
+    last, changed = joins.put_last(), None
+    if last.any() and not last.all():
+
+        def orders() -> Iterable[Ints]:
+            return (ranks(np.lexsort((turn, last))) for turn in joins.fixed_orders())
+
+        changed = _best(demand, joins, orders, fixed=True)
+        if changed and changed.splits == demand.splits:
+            return changed
+    return _best(demand, joins, joins.fixed_orders, fixed=True) or changed
 
 
 def improvise_fallback(demand: Demand, joins: Joins) -> Fallback | None:

@@ -7,6 +7,7 @@ import numpy as np
 from scipy.sparse import coo_array
 from scipy.sparse.csgraph import connected_components, reverse_cuthill_mckee
 
+from carousel.core.catalog.records import unpack
 from carousel.core.plan.demand import Demand, Flags, Ints, middles, ranks
 from carousel.core.plan.layout import Layout
 
@@ -73,6 +74,14 @@ class Joins:
         if self.hot.any():
             yield self._turns(self._by_hot_files())
         yield self._turns(self._as_on_tape())
+
+    def put_last(self) -> Flags:
+        """By open task: it could not go on when the fixed order was last changed."""
+        last = np.zeros(len(self.counts), np.bool_)
+        for campaign, tasks in self._demand.last.items():
+            its = self.campaign == campaign
+            last[its] = np.isin(self.task_id[its], unpack(tasks)) if tasks else True
+        return last
 
     def _by_hot_files(self) -> Ints:
         """Hot files that are alike, such as each night's calibrations, do say what belongs

@@ -96,14 +96,20 @@ class Plan:
     def certified(self) -> bool:
         return self.fits(self.demand.shares)
 
+    @property
+    def joins_proven(self) -> bool:
+        """As `certified`, but a file that is too large may keep a task with one input waiting."""
+        return self._joins_fit(self.demand.shares)
+
     def is_joined(self, file: int) -> bool:
         known = 0 <= file < len(self.lot) and self.lot[file] >= 0
         return bool(known and self.kinds.role[self.lot_kind[self.lot[file]]] != PLAIN)
 
     def fits(self, shares: tuple[int, ...]) -> bool:
         """Whether the work is sure to finish on these nodes, which may not be those planned for."""
-        if self.largest_bytes > max(shares, default=0):
-            return False
+        return self.largest_bytes <= max(shares, default=0) and self._joins_fit(shares)
+
+    def _joins_fit(self, shares: tuple[int, ...]) -> bool:
         if not (self.fallback and self.starts):
             return not self.starts
         splits = self.fallback.splits

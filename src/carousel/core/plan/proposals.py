@@ -6,6 +6,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from carousel.core.plan.blocked import with_blocked_last
 from carousel.core.plan.demand import Demand, Ints, Want
 from carousel.core.plan.guard import Fallback, find_fallback
 from carousel.core.plan.joins import Joins, has_joins
@@ -29,6 +30,7 @@ class Proposal:
     crowded_out: dict[int, int]
     drain: bool  # an emptier buffer would let in one that it leaves out, or might give it a proof
     in_the_way: dict[int, frozenset[int]]  # for each that it leaves out: see `in_the_way`
+    apart: frozenset[int]  # campaigns that read no file of any with several inputs a task
 
 
 class Misfit(NamedTuple):
@@ -42,13 +44,15 @@ def propose(
     full_shares: tuple[int, ...],
     aside: Ints,
     yielding: frozenset[int] = frozenset(),
+    halted: frozenset[int] | None = None,
 ) -> Proposal:
     """Plan for the active campaigns, and for as many of the waiting ones as fit beside them. One
     whose tasks each read a single file cannot gridlock the buffer, and so never waits.
 
     If the live nodes are too few for any plan, it is made for `full_shares`: following that as far
     as room allows leaves a way to finish once the other nodes are back, with the files `aside`.
-    The campaigns `yielding` would stand aside for one that they keep out.
+    The campaigns `yielding` would stand aside for one that they keep out. With `halted`, the
+    fixed order begins with a task that is blocked, and another order is sought.
     """
     # A repack writes to the column of cartridges.
     running = replace(demand, cartridge=demand.cartridge.copy())
@@ -71,8 +75,10 @@ def propose(
                 plan, joiners = larger, [*joiners, want]
                 del left_out[want.campaign]
     plan = plan or make_plan(demand)
-    if not plan.certified and sum(full_shares) > sum(demand.shares):
+    if not (plan.certified or joiners) and sum(full_shares) > sum(demand.shares):
         plan = make_plan(replace(demand, shares=full_shares, leaving=np.r_[demand.leaving, aside]))
+    if halted is not None:
+        plan = with_blocked_last(plan, halted) or plan
     drain = not (plan.certified or plan.fallback) and len(demand.leaving) > 0
     return Proposal(
         Progress(plan),
@@ -84,7 +90,19 @@ def propose(
             for want in waiting
             if yielding and want.campaign in left_out
         },
+        _apart(including(waiting)),
     )
+
+
+def _apart(demand: Demand) -> frozenset[int]:
+    singles = [want for want in demand.wants if not want.joined]
+    if len(singles) in (0, len(demand.wants)):
+        return frozenset()
+    joined = np.zeros(len(demand.size), np.bool_)
+    for want in demand.wants:
+        if want.joined:
+            joined[want.tasks.inputs[np.repeat(want.open, np.diff(want.tasks.offsets))]] = True
+    return frozenset(w.campaign for w in singles if not joined[w.tasks.inputs[w.open]].any())
 
 
 def in_the_way(demand: Demand, want: Want, yielding: frozenset[int]) -> frozenset[int]:
@@ -122,7 +140,7 @@ def _trial(demand: Demand) -> tuple[Plan | None, int | None]:
     # The review of one that is alone has found it a way.
     if from_empty or sum(want.joined for want in demand.wants) == 1 or not has_joins(empty):
         plan = make_plan(demand)
-        if plan.certified and _splits(plan.fallback) >= _splits(from_empty):
+        if plan.joins_proven and _splits(plan.fallback) >= _splits(from_empty):
             return plan, None
         if plan.largest_bytes > max(demand.shares):
             return None, 0

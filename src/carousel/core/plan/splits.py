@@ -19,6 +19,7 @@ from carousel.core.plan.proposals import Misfit, Proposal, misfit
 class Options:
     splits: list[Split]  # the best for traffic first
     overfull: list[bool]  # for each: some node holds more than it would give it
+    cramped: list[bool]  # for each: no node would have room for a file that waits for a gap
     in_force: int
     campaign_names: dict[int, str]
     file_name: Callable[[int], str]
@@ -45,6 +46,7 @@ def choose(live: Demand, waiting: list[Want], proposal: Proposal, options: Optio
     plan = proposal.progress.plan
     sure = plan.certified and (not plan.fallback or plan.fallback.fixed)
     sure &= not (plan.starts and options.overfull[options.in_force])
+    sure &= not options.cramped[options.in_force]
     if sure and not proposal.crowded_out and options.in_force == 0:
         return Choice(0)
     left_out = [_new_part(want, live) for want in waiting if want.campaign not in proposal.joiners]
@@ -59,7 +61,7 @@ def choose(live: Demand, waiting: list[Want], proposal: Proposal, options: Optio
         return {campaign: reason for campaign, reason in found if reason}
 
     trials: list[_Trial] = []
-    for split, overfull in zip(options.splits, options.overfull, strict=True):
+    for number, (split, overfull) in enumerate(zip(options.splits, options.overfull, strict=True)):
         demand = replace(plan.demand, shares=split, spare_shares=())
         proven, fallback, by_bytes = True, None, True
         if has_joins(demand):
@@ -67,11 +69,11 @@ def choose(live: Demand, waiting: list[Want], proposal: Proposal, options: Optio
             by_bytes = fallback is not None and fits_by_bytes(joins, fallback.turn, split)
             proven = by_bytes or (fallback is not None and not overfull)
         trials.append(_Trial(proven, fallback, by_bytes, misfits(demand, wants)))
-        if proven and not trials[-1].misfits:
+        if proven and not (trials[-1].misfits or options.cramped[number]):
             break
     running = {want.campaign for want in plan.demand.wants}
     ranks = [
-        (len(running & trial.misfits.keys()), len(trial.misfits), number)
+        (len(running & trial.misfits.keys()), len(trial.misfits), options.cramped[number], number)
         for number, trial in enumerate(trials)
         if trial.proven
     ]

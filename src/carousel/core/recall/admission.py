@@ -2,6 +2,7 @@
 
 from collections.abc import Iterable, Sequence
 from itertools import chain
+from typing import NamedTuple
 
 import numpy as np
 
@@ -26,6 +27,16 @@ from carousel.protocol.tape import Read
 PACKING_SHARE = 1 / 16  # of the buffer: if gaps on the nodes could waste more, they are packed
 
 
+class Blockage(NamedTuple):
+    """The guard keeps room for a task that cannot run. With it, all that tells which others can."""
+
+    campaign: int
+    task: int
+    halted: frozenset[int]  # campaigns that run nothing
+    closed: frozenset[int]
+    held_tasks: int
+
+
 class Admission:
     def __init__(
         self, context: Context, buffer: Buffer, queues: TaskQueues, visits: Visits, media: Media
@@ -40,6 +51,7 @@ class Admission:
         self.guard: Guard | None = None
         self.unsure = False  # copies have turned up that the guard cannot vouch for
         self.frozen = False  # so that the buffer drains for a campaign that waits
+        self.apart: frozenset[int] = frozenset()  # campaigns whose files no proof counts
         self.lack = Lack.NOTHING  # why a drive is without a visit
         self.over_budget_since: dict[int, float] = {}
         self._routes: dict[int, Route] = {}  # by visit
@@ -63,12 +75,51 @@ class Admission:
     @property
     def quiet(self) -> bool:
         """Whether the buffer holds only what will not leave without further reads, or a node."""
+        return not self._visits.open and self._at_rest(frozenset())
+
+    @property
+    def drained(self) -> bool:
+        """Likewise, of the files that a proof counts."""
+        routes, apart = self._routes, self.apart
+        others = (
+            v for v in self._visits.open if v not in routes or routes[v].campaign not in apart
+        )
+        return next(others, None) is None and self._at_rest(apart)
+
+    @property
+    def exempt(self) -> list[int]:
+        """The campaigns that go on while the others are frozen."""
+        live = self._queues.live
+        return [c for c in self.apart if c in live and live[c].open_tasks] if self.frozen else []
+
+    @property
+    def gapless(self) -> int | None:
+        return self._orders.gapless
+
+    def blockage(self) -> Blockage | None:
+        if not (first := self.guard.first_task() if self.guard else None):
+            return None
+        (campaign, task), closed, live = first, self.closed, self._queues.live.values()
+        halted = frozenset(q.id for q in live if not q.single and (q.stalled or q.stuck))
+        lacking = (file for file in campaign.inputs(task) if file not in self._buffer.by_file)
+        shut = bool(closed) and not closed.isdisjoint(map(self._media.cartridge, lacking))
+        if not (shut or campaign.state_at[task] or campaign.id in halted):
+            return None
+        return Blockage(campaign.id, task, halted, closed, sum([len(q.held) for q in live]))
+
+    def can_read_more(self, campaign: int) -> bool:
+        """Whether it has files left on cartridges that may be mounted, or no plan has said yet."""
+        progress = self.progress
+        if progress is None or campaign not in progress.column:
+            return True
+        return not self.closed.issuperset(np.flatnonzero(progress.left_bytes(campaign)).tolist())
+
+    def _at_rest(self, but: frozenset[int]) -> bool:
         queues = self._queues
-        if self._visits.open or queues.searches:
-            return False
-        if any(
+        if queues.searches or any(
             queue.runs or (queue.id in queues.waiting and queue.open_tasks and not queue.stalled)
             for queue in queues.live.values()
+            if not (queue.stuck or queue.id in but)
         ):
             return False
         unanswered = chain(self._buffer.deleting.values(), self._visits.strays())
@@ -137,7 +188,7 @@ class Admission:
             course.catch_up()
         if not self._bound:
             self._bind(course)
-        if not (self.frozen or self.unsure):
+        if not self.unsure and (not self.frozen or self.exempt):
             self._steer(course)
 
     def _steer(self, course: Course) -> None:
@@ -151,27 +202,34 @@ class Admission:
                 self._stuck = {}
         if not (visits.hungry or visits.changed or self.lack is Lack.ROOM):
             return
-        orders.begin_step(max(self.drives, 1))
+        only = (
+            course.plan.kinds.readers @ course.progress.flags(self.exempt) if self.frozen else None
+        )
+        orders.begin_step(max(self.drives, 1), only)
         if self.guard:
             self.guard.begin_step()
-        course.start_due()
+        self._start_due(course)
         hungry, visits.hungry = sorted(visits.hungry.values(), key=lambda visit: visit.id), {}
         for visit in hungry:
             if visit.id in visits.feeding:
                 self._send(visit, *orders.admit(course, visit, self._routes[visit.id]))
-        course.start_due()
+        self._start_due(course)
         if visits.changed:
             self._open_visits(course)
         if self.lack is Lack.ROOM and self.quiet:
             self.budgets.jammed = True
-            course.start_due()
+            self._start_due(course)
             self._open_visits(course)
             self.budgets.jammed = False
-        if self.lack is Lack.ROOM and self.quiet:
+        if self.lack is Lack.ROOM and not self.frozen and self.quiet:
             self._rescue(course)
         if not orders.allowance:
             visits.changed = True
             self._context.wake(self._context.now)
+
+    def _start_due(self, course: Course) -> None:
+        if not self.frozen:
+            course.start_due()
 
     def _inflow(self, course: Course, visits: Iterable[int]) -> Floats:
         routes = self._routes if self._bound else {}
@@ -286,7 +344,10 @@ class Admission:
         lack, busy, starter = Lack.FILES, self._busy(course), course.starter
         stuck = self._stuck.keys() & self._visits.feeding.keys()
         cramped = {self._routes[number].campaign for number in stuck}  # what room comes is theirs
+        able, blocked = list[int](), list[int]()  # campaigns with room; cartridges tried in vain
         for campaign in campaigns:
+            if self.frozen and campaign not in self.apart:
+                continue
             account, room_bytes = self.budgets.accounts[campaign], course.room_bytes(campaign)
             joined_bytes = course.joined_bytes(room_bytes)
             room_bytes = room_bytes if account.queue.single else joined_bytes
@@ -301,14 +362,33 @@ class Admission:
                 roomy &= self._start_listed(course, claims, campaign, room_bytes)
             if wanted and not roomy:
                 lack = Lack.ROOM
+            able += [campaign] * (wanted and roomy)
             claim = claims.claim(campaign, joined_bytes, fresh=wanted and roomy)
             for route in course.router.routes(claim, course.gates, busy):
                 found = self._begin(course, route)
                 if found is Lack.NOTHING or not self._orders.allowance:
                     return Lack.NOTHING
                 busy[route.cartridge] = True
-                lack = found if found is Lack.ROOM else lack
+                if found is Lack.ROOM:
+                    lack = found
+                    blocked.append(route.cartridge)
+        if len(self.budgets.accounts) > 1 and self._begin_narrow(course, able, blocked):
+            return Lack.NOTHING
         return Lack.ROOM if starter and starter.due else lack
+
+    def _begin_narrow(self, course: Course, campaigns: list[int], cartridges: list[int]) -> bool:
+        """The file for which there was no room may be another campaign's, and is then left out."""
+        router, progress = course.router, course.progress
+        for campaign in campaigns if cartridges else ():
+            takes = router.takes(campaign, progress.flags([campaign])) & course.gates.new_visit
+            for cartridge in cartridges:
+                route = router.route(cartridge, campaign, takes, course.gates)
+                route.narrow = True
+                if route.feeds[progress.column[campaign]] and (
+                    self._begin(course, route) is Lack.NOTHING or not self._orders.allowance
+                ):
+                    return True
+        return False
 
     def _start_listed(self, course: Course, claims: Claims, campaign: int, room: float) -> bool:
         """Say whether there is room for more."""

@@ -107,7 +107,7 @@ class Budgets:
         own_bytes = min(account.reserve - charge_bytes, free_bytes - account.behind)
         unreserved_bytes = max(free_bytes - self._kept_bytes, own_bytes)
         room_bytes = min(unreserved_bytes, account.window - charge_bytes)
-        if self.jammed and not account.queue.stalled:
+        if self.jammed and not (account.queue.stalled or account.queue.stuck):
             room_bytes = max(progress.plan.largest_task_bytes, free_bytes / 2) - since_bytes
         elif account.starved:
             task_bytes = progress.plan.largest_task_bytes - since_bytes

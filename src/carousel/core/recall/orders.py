@@ -41,10 +41,12 @@ class Orders:
         self._buffer, self._queues, self._visits, self._media = buffer, queues, visits, media
         self._drives = 1
         self._start_bytes = self._few_bytes = self._ahead_bytes = 0.0  # for the visit in hand
+        self._only: Flags | None = None  # the kinds that may be read, if not all
+        self.gapless: int | None = None  # a file for which there was room, but on no one node
         self.allowance = 0  # files that may yet be dealt with in this step
 
-    def begin_step(self, drives: int) -> None:
-        self._drives, self.allowance = drives, MAX_READS_ORDERED
+    def begin_step(self, drives: int, only: Flags | None) -> None:
+        self._drives, self._only, self.allowance = drives, only, MAX_READS_ORDERED
 
     def start_bytes(self, course: Course, campaign: int) -> float:
         return START_SHARE * course.window_bytes(campaign) / self._drives
@@ -74,16 +76,19 @@ class Orders:
         hopeful = takes[kind]
         if course.starter:
             hopeful = (takes | ~course.router.anything)[kind] | (state == OWED)
+        if self._only is not None:
+            hopeful &= self._only[kind]
         places = route.cursor + (hopeful & (state > 0)).nonzero()[0]
         lack, done, last = self._take(course, visit, route, places, takes, reads)
         route.cursor, visit.more = max(route.cursor, last + 1), not done
-        if progress.debts and (done or (lack is Lack.ROOM and len(visit.pending) < FEW_READS)):
+        dry = done or (lack is Lack.ROOM and len(visit.pending) < FEW_READS)
+        if progress.debts and dry and self._only is None:
             owed = (progress.state[route.shelf] == OWED).nonzero()[0]
             debts_lack, done, _ = self._take(course, visit, route, owed, takes, reads)
             visit.more |= not done
             lack = lack if debts_lack is Lack.NOTHING else debts_lack
         if not visit.more and self._waits_for_its_campaign(course, route):
-            visit.more, lack = True, Lack.FILES
+            visit.more, lack = True, lack if lack is Lack.ROOM else Lack.FILES
         return reads, lack
 
     def _waits_for_its_campaign(self, course: Course, route: Route) -> bool:
@@ -172,7 +177,10 @@ class Orders:
         if file not in self._buffer.by_file:
             copy = self._buffer.reserve(file, size)
             if copy is None:
+                self.gapless = file if size <= self._buffer.free_bytes else self.gapless
                 return False
+            if file == self.gapless:
+                self.gapless = None
             if course.guard:
                 course.guard.count(file, size)
             self._visits.expect(copy, visit)

@@ -20,8 +20,9 @@ from carousel.core.plan.planner import Plan
 from carousel.core.plan.proposals import Proposal, propose, refusal
 from carousel.core.plan.splits import Choice
 from carousel.core.recall.additions import Additions
-from carousel.core.recall.admission import Admission
+from carousel.core.recall.admission import Admission, Blockage
 from carousel.core.recall.media import Media
+from carousel.core.recall.orders import Lack
 from carousel.core.recall.sharing import Sharing
 from carousel.core.recall.visits import Visits
 from carousel.core.tasks.attempts import TaskQueue
@@ -39,6 +40,7 @@ class Obstacles(NamedTuple):
     """All that can keep a plan from being as wished, and that goes away without a decision."""
 
     open_tasks: int
+    joined_tasks: int  # of those; a large campaign with one input a task would hide their fall
     used_bytes: int
     absent_peers: int
 
@@ -46,7 +48,7 @@ class Obstacles(NamedTuple):
 class _Begun(NamedTuple):
     """How things stood when a plan was begun."""
 
-    quiet: bool
+    drained: bool
     answers: int  # that were due
     obstacles: Obstacles
     sure_bytes: int  # a plan for more counts on the room of a node that is away
@@ -79,6 +81,8 @@ class Replanner:
         self._copies_known = False  # all that earlier leaders ordered
         self._blind = False  # the work needs the room of a node whose copies are not known
         self._obstacles: Obstacles | None = None  # to the last plan, if it left a wish unmet
+        self._blockage: Blockage | None = None  # the last for which another order was sought
+        self._gapless: int | None = None  # the last file for which another split was sought
         context.barrier(self._storage_is_known)
 
     def replan(self) -> None:
@@ -95,10 +99,13 @@ class Replanner:
         self._copies_known |= self._visits.trusted
         self._tape_known |= self._visits.trusted
         self._stale |= admission.unsure
+        self._look_for_obstructions()
         self._stale |= self._obstacles is not None and self._weighed != self._yielding()
         self._stale |= bool(admission.course and admission.course.links_outdated)
         if not (self._stale or self._obstacles_shrank()):
-            if admission.frozen and admission.quiet and not self._blind:  # it drains no further
+            if admission.frozen and admission.drained and not self._blind:
+                # The bytes in use do not show a drain while other campaigns go on.
+                self._stale = bool(admission.exempt)
                 admission.frozen = False
                 admission.reconsider()
                 self._context.wake(self._context.now)
@@ -110,6 +117,24 @@ class Replanner:
             self._context.run(partial(Readers, batches, self._catalog.files.size), self._indexed)
         elif self._storage_known and any(self._buffer.shares):
             self._start()
+
+    def _look_for_obstructions(self) -> None:
+        """Drives that wait for room may be helped by another order, or by another split."""
+        admission = self._admission
+        if admission.lack is not Lack.ROOM:
+            return
+        if (blockage := admission.blockage()) not in (None, self._blockage):
+            self._blockage, self._stale = blockage, True
+        if admission.gapless not in (None, self._gapless) and admission.quiet:
+            self._gapless, self._stale = admission.gapless, True
+
+    def _gap_bytes(self) -> int:
+        """The size of a file that has found no node with room, though the buffer had enough."""
+        file, files = self._gapless, self._catalog.files
+        if file is None or file in self._buffer.by_file or not files.claims[file]:
+            self._gapless = None
+            return 0
+        return int(files.size[file])
 
     def retry(self, queue: TaskQueue, tasks: Ints, then: Callable[[], None]) -> None:
         """Tasks that gave up their claims, and their place in the fixed order, must be let in
@@ -196,7 +221,10 @@ class Replanner:
     ) -> None:
         files, want = self._catalog.files, Want(0, tasks, np.ones(tasks.count, np.bool_))
         settings, drives = self._context.settings, self._drives()
-        ideals = [shares.ideal(settings, self._catalog, with_draining=x) for x in (True, False)]
+        ideals = [
+            shares.roomy(settings, self._catalog, files.size, with_draining=x)
+            for x in (True, False)
+        ]
         columns = files.size, files.cartridge, files.position
         demands = [
             Demand([want], *columns, split, drives, replaced=files.replaced)
@@ -205,9 +233,10 @@ class Replanner:
         reasons = (refusal(spec.name, demand, files.names.__getitem__) for demand in demands)
         self._context.run(lambda: next(filter(None, reasons), None), then, is_review=True)
 
-    def review_buffer_limit(self, buffer_bytes: int) -> None:
+    def review_buffer_limit(self, buffer_bytes: int, node_bytes: int | None) -> None:
         progress, guard = self._admission.progress, self._admission.guard
         most_bytes = max(self._nominal_shares(draining=False, limit_bytes=buffer_bytes))
+        most_bytes = most_bytes if node_bytes is None else node_bytes
         if progress is None or not progress.state.any():
             return
         plan = progress.plan
@@ -245,6 +274,7 @@ class Replanner:
     def _count_obstacles(self) -> Obstacles:
         return Obstacles(
             sum([queue.open_tasks for queue in self._queues.live.values()]),
+            sum([queue.open_tasks for queue in self._queues.live.values() if not queue.single]),
             self._buffer.used_bytes,
             sum([node.away for node in self._context.nodes]) + (not self._copies_known),
         )
@@ -256,7 +286,7 @@ class Replanner:
         if self._obstacles is None:
             return False
         now, quiet = self._count_obstacles(), self._admission.quiet
-        if not (quiet or self._admission.frozen):
+        if not (quiet or (self._admission.frozen and not self._admission.exempt)):
             now = now._replace(used_bytes=self._obstacles.used_bytes)
         share = 1 if quiet else 1 - RETRY_SHARE
         return any(left < share * was for left, was in zip(now, self._obstacles, strict=True))
@@ -300,16 +330,20 @@ class Replanner:
             closed=admission.closed,
             replaced=(*files.replaced, files.entries(list(detours))),
             past=[self._past(queue) for queue in self._cast() if queue not in active],
+            last=self._catalog.site.put_last,
         )
         joiners = [self._want(queue, joining=True) for queue in waiting]
         self.busy, self._stale = True, False
         full_shares = self._nominal_shares(draining=False)
         yielding = self._yielding()
-        work = partial(propose, demand, joiners, full_shares, aside, yielding)
+        if self._blockage != admission.blockage():
+            self._blockage = None
+        halted = self._blockage.halted if self._blockage else None
+        work = partial(propose, demand, joiners, full_shares, aside, yielding, halted)
         additions = Additions(self._context, queues, [queue.campaign for queue in waiting])
-        sharing = Sharing(self._context, self._buffer, demand, joiners)
+        sharing = Sharing(self._context, self._buffer, demand, joiners, self._gap_bytes())
         begun = _Begun(
-            admission.quiet,
+            admission.drained,
             len(self._answers),
             self._count_obstacles(),
             0 if lent else sum(demand.shares),
@@ -364,13 +398,17 @@ class Replanner:
             return
         joined = any(w.joined for w in plan.demand.wants if w.campaign in proposal.joiners)
         overtaken = bool(guard and not guard.catch_up(on_disk))
-        overtaken |= joined and not (plan.fits(self._buffer.shares) and self._covers(plan))
+        overtaken |= joined and not (self._still_fits(plan) and self._covers(plan))
         admission.follow(proposal.progress)
         complete = plan.certified and sharing.settled and not self._blind
         if not overtaken:
             if proposal.joiners:
                 additions.let_in()
                 self._let_in(proposal.joiners, plan)
+            site = self._catalog.site
+            if plan.demand.last != site.put_last:
+                now = self._context.now
+                self._context.record(r.OrdersProven(now, site.in_fixed_order, plan.demand.last))
             # Where no order can be found again, the one in force is still good.
             admission.obey(guard if guard or joined or not plan.starts else admission.guard)
             self._move_split(sharing, plan, on_disk)
@@ -379,10 +417,12 @@ class Replanner:
                 complete &= listable and copy_snapshot.take(self._context, self._buffer)
             for _ in range(begun.answers):
                 self._answers.pop(0)()
+        complete &= self._blockage is None or self._blockage != admission.blockage()
         if not complete or any(self.waits(queue) for queue in queues.on_tape):
             self._obstacles = Obstacles(*map(max, begun.obstacles, self._count_obstacles()))
         # Admission stops while the buffer drains, or while a plan that was overtaken is made again.
-        admission.frozen = overtaken or self._blind or (proposal.drain and not begun.quiet)
+        admission.apart = proposal.apart
+        admission.frozen = overtaken or self._blind or (proposal.drain and not begun.drained)
         self._stale |= overtaken
         admission.reconsider()
 
@@ -404,6 +444,10 @@ class Replanner:
             self._buffer.evict(copy)
         return bool(returned)
 
+    def _still_fits(self, plan: Plan) -> bool:
+        shares = self._buffer.shares
+        return plan.joins_proven if shares == plan.demand.shares else plan.fits(shares)
+
     def _covers(self, plan: Plan) -> bool:
         """Whether no task has been retried since: that takes no plan while its campaign waits."""
         joined = [want for want in plan.demand.wants if want.joined]
@@ -417,7 +461,7 @@ class Replanner:
         context, wants = self._context, plan.demand.wants
         cast = sorted(want.campaign for want in wants + plan.demand.past if want.joined)
         if cast != self._catalog.site.in_fixed_order:
-            context.record(r.OrdersProven(context.now, cast))
+            context.record(r.OrdersProven(context.now, cast, plan.demand.last))
         for want in wants:
             queue = self._queues.all[want.campaign]
             if queue.id not in joiners or not self.waits(queue):

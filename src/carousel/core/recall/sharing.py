@@ -15,13 +15,17 @@ from carousel.core.plan.splits import Choice, Options, choose
 class Sharing:
     """From the start of one plan to its end."""
 
-    def __init__(self, context: Context, buffer: Buffer, demand: Demand, waiting: list[Want]):
+    def __init__(
+        self, context: Context, buffer: Buffer, demand: Demand, waiting: list[Want], gap_bytes: int
+    ) -> None:
+        """A file of `gap_bytes` waits for room on one node."""
         self._context, self._buffer = context, buffer
         self._demand, self._waiting, catalog = demand, waiting, context.catalog
         self._splits, in_force = shares.options(context.settings, catalog, self._used())
         self._options = Options(
             [tuple(split.values()) for split in self._splits],
             list(map(self._overfull, self._splits)),
+            [self._widest_gap_bytes(split) < gap_bytes for split in self._splits],
             in_force,
             {campaign.id: campaign.name for campaign in catalog.campaigns},
             catalog.files.names.__getitem__,
@@ -64,6 +68,10 @@ class Sharing:
 
     def _used(self) -> shares.Shares:
         return {store.name: store.used_bytes for store in self._buffer.stores}
+
+    def _widest_gap_bytes(self, split: shares.Shares) -> int:
+        used = self._used()
+        return max([0, *(share_bytes - used.get(name, 0) for name, share_bytes in split.items())])
 
     def _overfull(self, split: shares.Shares) -> bool:
         return any(used_bytes > split.get(name, 0) for name, used_bytes in self._used().items())

@@ -6,7 +6,6 @@ from carousel.core.steps.feeder import Feeder
 from carousel.core.steps.former import Former
 from carousel.core.steps.listings import Listings
 from carousel.core.steps.selection import Selection
-from carousel.core.tasks.attempts import NOT_STARTED
 from carousel.core.tasks.queues import TaskQueues
 from carousel.protocol.commands import Reading
 
@@ -22,14 +21,6 @@ class Reader:
         self.former = Former(context, campaign, step, selection, self.listings)
         self.feeder = Feeder(context, queues, self.queue, step, selection, self.listings)
         self.queue.find_inputs_with(self.feeder.inputs)
-
-    @property
-    def lacks_slots(self) -> bool:
-        """It has tasks to run, and none has started."""
-        queue = self.queue
-        runs = (run for runs in queue.runs.values() for run in runs)
-        wanting = self.campaign.may_run and bool(queue.runs or queue.ready_tasks())
-        return wanting and all(run.started == NOT_STARTED for run in runs)
 
     @property
     def starved(self) -> bool:

@@ -231,7 +231,9 @@ class Turnover:
             self._context.wake(self._context.now)
         elif cramped and drained and self._unwanted and not awaited:
             self._excuse()
-        if cramped and any(reader.lacks_slots for reader in readers):
+        others = (q for q in self._queues.running.values() if q.campaign.root is not root)
+        pools = {pool for queue in queues for pool in queue.pools}
+        if cramped and any(q.pools & pools and q.slots and q.lacks_slots for q in others):
             return [run for queue in queues for run in queue.take_cramped()]
         return []
 

@@ -9,6 +9,7 @@ import numpy as np
 from carousel.core.catalog.bulk import extended
 from carousel.core.catalog.campaign import Campaign
 from carousel.core.catalog.records import TaskState
+from carousel.core.durations import Durations
 from carousel.core.interface import Peer
 from carousel.core.peers.presence import Presence
 from carousel.core.tasks.backlog import Backlog
@@ -20,6 +21,7 @@ SLOTS_PER_WAITING = 8  # a worker may hold one waiting attempt for so many slots
 DEADLINE_MARGIN = 1.5  # times a task's likely run time: a pilot with less time left does not get it
 FRESH_SHARE = 0.9  # unless the pilot has this much of its life ahead, and so no like one has more
 MAX_GROWTHS = 20
+PATIENCE = 4  # times as long as the slowest that is known, for a task or for a mount and a read
 NOT_STARTED = -math.inf
 
 
@@ -60,6 +62,8 @@ class TaskQueue(Backlog):
         self.last_served = 0  # rises with the ids of attempts
         self.breaker = Breaker()
         self.times = RunTimes(spec.estimate_s)
+        self.stuck = False  # it has had tasks to run, and no result, for far too long
+        self._pulse = (0, math.inf)  # `times.done_bytes`, and since when it has had work with that
 
     def configure(self, pools: tuple[str, ...]) -> None:
         """Call this when the campaign's settings have changed."""
@@ -115,6 +119,13 @@ class TaskQueue(Backlog):
         return self.backlog_bytes + self.held_bytes
 
     @property
+    def lacks_slots(self) -> bool:
+        """It has tasks to run, and none has started."""
+        runs = (run for runs in self.runs.values() for run in runs)
+        wanting = self.campaign.may_run and bool(self.runs or self.ready_tasks())
+        return wanting and all(run.started == NOT_STARTED for run in runs)
+
+    @property
     def stalled(self) -> bool:
         """One whose breaker has tripped must go on reading until it has a task to probe with."""
         if not self.slots or self.campaign.facts.paused:
@@ -132,6 +143,32 @@ class TaskQueue(Backlog):
     def failing(self) -> bool:
         """Its breaker has tripped, and it has tasks left to probe with."""
         return self.breaker.tripped and self.open_tasks > 0
+
+    def feel_pulse(self, now: float, durations: Durations) -> None:
+        """Bring `stuck` up to date."""
+        times, (done_bytes, since) = self.times, self._pulse
+        if self.stalled or not (self.runs or self.ready or self.again or self.resting):
+            since = math.inf
+        elif done_bytes != times.done_bytes or since == math.inf:
+            since = now
+        self._pulse = times.done_bytes, since
+        self.stuck = now - since > durations.stall_s and now - since > self.patience_s(durations)
+
+    def mean_run_s(self) -> float | None:
+        """Run times that have been seen take over from the owner's estimate."""
+        facts = self.campaign.facts
+        done = sum(facts.counts[TaskState.COMMITTED :])
+        return facts.committed_seconds / done if done else self.campaign.spec.estimate_s
+
+    def longest_run_s(self) -> float | None:
+        seen = [seconds for _, seconds in self.times.samples]
+        return max(seen) if seen else self.mean_run_s()
+
+    def patience_s(self, durations: Durations) -> float:
+        """An attempt that has run for longer is taken to hang."""
+        longest_s = self.longest_run_s()
+        patience_s = durations.first_run_s if longest_s is None else PATIENCE * longest_s
+        return max(patience_s, durations.stall_s)
 
     def review_cramped(self) -> None:
         """Forget the attempts that have ended."""
@@ -240,6 +277,24 @@ class Worker:
                 _amounts(needs), taken, _amounts(self.resources), strict=True
             )
         )
+
+    def free_in_s(self, needs: Resources, now: float) -> float:
+        """About how long it is until it has room for such a task. An attempt is expected to take
+        the typical time, or else as long again as it has overrun that.
+        """
+
+        def left_s(run: Run) -> float:
+            age_s = 0 if run.started == NOT_STARTED else now - run.started
+            return abs((run.queue.times.typical_s or 0) - age_s)
+
+        taken = self.taken
+        holders = [(left_s(run), run.needs) for run in self.runs.values() if run.in_slot]
+        for seconds, its in sorted(holders, key=lambda holder: holder[0]):
+            freed = _amounts(its or Resources())
+            taken = [used - amount for used, amount in zip(taken, freed, strict=True)]
+            if self.has(needs, taken):
+                return seconds
+        return 0
 
     def take(self, attempt: int, queue: TaskQueue, task: int, size: int) -> "Run":
         """Enter the attempt in the books of the worker and of the queue."""

@@ -5,6 +5,7 @@ later attempt of its campaign has succeeded and its host is known to work. Until
 tried again only as often as it could be if every such failure were charged.
 """
 
+import math
 from dataclasses import dataclass
 
 from carousel.backoff import Backoff
@@ -90,10 +91,22 @@ class Blame:
                 breaker.pause_s = Backoff(0, most_s).following(breaker.pause_s)
         for campaign in list(self.doubts):
             queue = self._queues.all[campaign]
-            # With nothing left to learn from, the tasks themselves are all there is to blame.
-            idle = not queue.runs and queue.id not in self._queues.waiting
-            final = idle and (tape_idle or queue.open_tasks <= len(queue.parked))
-            self._charge(queue, final=final)
+            self._charge(queue, final=self._nothing_to_learn(queue, tape_idle))
+
+    def due_at(self, *, tape_idle: bool) -> float:
+        """When `review` has work that no campaign's run time is a measure for."""
+        queues = self._queues
+        if any(self._nothing_to_learn(queues.all[c], tape_idle) for c in self.doubts):
+            return self._context.now
+        return min(
+            [q.breaker.probe_at for q in queues.running.values() if q.failing],
+            default=math.inf,
+        )
+
+    def _nothing_to_learn(self, queue: TaskQueue, tape_idle: bool) -> bool:
+        """The tasks themselves are then all there is to blame."""
+        idle = not queue.runs and queue.id not in self._queues.waiting
+        return idle and (tape_idle or queue.open_tasks <= len(queue.parked))
 
     def reset(self, queue: TaskQueue) -> None:
         """The owner has mended the campaign: it starts with a clean sheet."""
@@ -313,12 +326,14 @@ class Blame:
             del self.doubts[queue.id]
         if charged:
             self._context.record(r.Blamed(now, queue.id, r.pack(charged)))
-        settled = [task for task, doubt in causes.items() if doubt.final and task not in doubts]
+        settled = [task for task, doubt in causes.items() if doubt.final]
         if settled:
             self._give_up(queue, settled, f"{causes[settled[-1]].cause}, which is final")
         spent = [task for task in causes if queue.failures_at[task] > campaign.spec.retries]
         if spent:
             self._give_up(queue, spent, f"out of retries: {causes[spent[-1]].cause}")
+        for task in causes.keys() - doubts.keys():  # nothing else would come back to it
+            self._unpark(queue, task)
 
     def _give_up(self, queue: TaskQueue, tasks: list[int], reason: str) -> None:
         tasks = [task for task in tasks if not queue.campaign.state_at[task]]

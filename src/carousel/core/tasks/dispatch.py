@@ -10,7 +10,7 @@ import numpy as np
 from carousel.core.buffer.copies import SHARED_CLAIMS, Buffer
 from carousel.core.context import Context
 from carousel.core.interface import Peer
-from carousel.core.tasks.attempts import NOT_STARTED, Pool, Run, TaskQueue, Worker
+from carousel.core.tasks.attempts import DEADLINE_MARGIN, NOT_STARTED, Pool, Run, TaskQueue, Worker
 from carousel.core.tasks.queues import TaskQueues
 from carousel.core.tasks.runtimes import OVERDUE_FACTOR, RunTimes
 from carousel.core.tasks.workforce import Workforce
@@ -52,15 +52,7 @@ class Dispatcher:
         for pool in self._workforce.pools.values():
             if not (pool.idle or pool.spare or pool.passed):
                 continue
-            queues = [
-                queue
-                for queue in waiting.values()
-                if pool.name in queue.pools
-                and queue.campaign.may_run
-                and (queue.frees_room or not blocked)
-                and (queue.allowance is None or queue.allowance > 0)
-                and (not queue.breaker.tripped or queue.breaker.probes)
-            ]
+            queues = self._startable(pool, blocked)
             if not queues:
                 continue
             if pool.passed and any(queue.id not in pool.refused for queue in queues):
@@ -74,6 +66,17 @@ class Dispatcher:
                 self._serve(pool, queues, ahead=True)
         if self._allowance <= 0:
             self._context.wake(self._context.now)
+
+    def _startable(self, pool: Pool, outputs_blocked: bool) -> list[TaskQueue]:
+        return [
+            queue
+            for queue in self._queues.waiting.values()
+            if pool.name in queue.pools
+            and queue.campaign.may_run
+            and (queue.frees_room or not outputs_blocked)
+            and (queue.allowance is None or queue.allowance > 0)
+            and (not queue.breaker.tripped or queue.breaker.probes)
+        ]
 
     def place_outlasting(self) -> None:
         """Give the tasks that have outlasted a worker to those that should stay longest."""
@@ -145,7 +148,11 @@ class Dispatcher:
             self._workforce.recall_passed(pool)
         for pool in self._workforce.pools.values():
             free = sum([worker.slots - worker.load for worker in pool.idle])
-            if not free or any(pool.name in queue.pools for queue in self._queues.waiting.values()):
+            if not free or any(
+                worker.suits(queue, self._context.now) and worker.has(queue.needs, worker.taken)
+                for queue in self._startable(pool, self.outputs_blocked)
+                for worker in pool.idle
+            ):
                 continue
             waiting = [
                 run
@@ -193,13 +200,18 @@ class Dispatcher:
         """Keep `queues` in order of urgency, and take out those that run dry."""
         attempts: list[Attempt] = []
         turn, durable_first = 0, False
+        kept_s = (
+            math.inf
+        )  # until it has room for a more urgent task, which smaller ones would starve
         while turn < len(queues) and (most := count - len(attempts)):
             queue = queues[turn]
             ready, breaker = queue.ready, queue.breaker
-            if queue.has_needs:
-                if not worker.has(queue.needs, worker.taken):
-                    break  # taking smaller tasks instead would starve this one
-                most = 1
+            if kept_s < math.inf and not self._ends_within(queue, kept_s):
+                most = 0
+            elif queue.has_needs:
+                most = int(worker.has(queue.needs, worker.taken))
+                if not most and turn + 1 < len(queues):
+                    kept_s = min(kept_s, worker.free_in_s(queue.needs, self._context.now))
             if breaker.tripped:
                 most = min(breaker.probes, 1)
             if queue.allowance is not None:
@@ -238,6 +250,12 @@ class Dispatcher:
                 peer, Assign(attempts)
             )
         return len(attempts)
+
+    def _ends_within(self, queue: TaskQueue, seconds: float) -> bool:
+        """A campaign of unknown run time may try one task in a gap that is not short."""
+        if (typical_s := queue.times.typical_s) is None:
+            return not queue.runs and seconds > self._context.durations.stall_s
+        return DEADLINE_MARGIN * typical_s <= seconds
 
     def _attempts(self, queue: TaskQueue, worker: Worker, most: int) -> list[Attempt]:
         """Take up to `most` of the queue's next tasks, all equally urgent. Some have no use for an

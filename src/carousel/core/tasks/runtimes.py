@@ -36,6 +36,13 @@ class RunTimes:
         self._scale = math.inf
         self._power, self._mean_bytes = 0.0, 1.0
 
+    @property
+    def soonest_s(self) -> float | None:
+        """Like `typical_s`, but the first result counts before any fit."""
+        if self.samples and self.unseen == len(self.samples) and self._scale == math.inf:
+            return min(self.samples[0][1], self.typical_s or math.inf)
+        return self.typical_s
+
     def overdue_s(self, input_bytes: NDArray[np.float64]) -> NDArray[np.float64]:
         return np.maximum(self._scale * (input_bytes + 1) ** self._power, self.least_overdue_s)
 

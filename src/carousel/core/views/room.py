@@ -79,4 +79,4 @@ def _ways_to_more(context: Context) -> list[str]:
     site = context.catalog.site
     draining = [node.name for node in site.nodes if node.draining and node.standing != "destroyed"]
     lift = ["carousel limit --lift"] * (site.buffer_limit_bytes is not None)
-    return lift + [f"carousel node undrain {name}" for name in draining[:MAX_NAMED]]
+    return lift + [f"carousel node drain {name} --undo" for name in draining[:MAX_NAMED]]

@@ -9,14 +9,14 @@ import math
 from dataclasses import dataclass
 from itertools import islice
 
+from carousel.core.catalog.campaign import Campaign
 from carousel.core.catalog.records import TaskState
 from carousel.core.context import Context
 from carousel.core.interface import Peer
 from carousel.core.parts import Parts
-from carousel.core.tasks.attempts import NOT_STARTED, Run, TaskQueue
+from carousel.core.tasks.attempts import NOT_STARTED, PATIENCE, Run, TaskQueue
 from carousel.protocol.status import Why
 
-PATIENCE = 4  # times as long as the slowest that is known, for a task or for a mount and a read
 MAX_RUNS_EXAMINED = 256  # of a campaign, the oldest first
 
 
@@ -40,10 +40,9 @@ def has_work(queue: TaskQueue) -> bool:
     return bool(queue.campaign.unfinished or queue.campaign.waiting_tasks)
 
 
-def mean_run_s(queue: TaskQueue) -> float | None:
-    """Run times that have been seen take over from the owner's estimate."""
-    done = committed(queue)
-    return queue.campaign.facts.committed_seconds / done if done else queue.campaign.spec.estimate_s
+def _steered_at(campaign: Campaign) -> float:
+    facts = campaign.facts
+    return facts.decisions[-1].at if facts.decisions else facts.declared.at
 
 
 class Stalls:
@@ -52,6 +51,8 @@ class Stalls:
         self._commits: dict[int, Pulse] = {}
         self._reads = Pulse(0, context.now)
         self.tape_lost_at = context.now
+        # These are by earlier leaders' clocks.
+        self._steered_before = {c.id: _steered_at(c) for c in context.catalog.campaigns}
 
     def gone(self, peer: Peer) -> None:
         if peer == self._of.visits.peer:
@@ -67,13 +68,16 @@ class Stalls:
                 fresh = not committed(queue)
                 self._commits[queue.id] = Pulse(committed(queue), -math.inf if fresh else now)
         self._reads.feel(of.visits.read_files, now)
-        if not of.visits.reading and any(queue.runs for queue in of.queues.live.values()):
+        if not of.visits.reading and any(
+            q.runs and self._working(q) for q in of.queues.live.values()
+        ):
             self._reads.at = now  # the drives wait for tasks, so their silence means nothing
 
     def still_s(self, queue: TaskQueue) -> float:
         """Since it last committed or was steered, as far as this leader knows."""
-        context, decisions = self._context, queue.campaign.facts.decisions
-        steered_at = decisions[-1].at if decisions else queue.campaign.facts.declared.at
+        context, steered_at = self._context, _steered_at(queue.campaign)
+        if steered_at == self._steered_before.get(queue.id):
+            steered_at = -math.inf
         return context.now - max(self._commits[queue.id].at, steered_at, context.started_at)
 
     def stalled(self, queue: TaskQueue, why: Why) -> bool:
@@ -119,16 +123,8 @@ class Stalls:
         ]
         return sorted(found, key=lambda run: run.started)
 
-    def longest_run_s(self, queue: TaskQueue) -> float | None:
-        seen = [seconds for _, seconds in queue.times.samples]
-        return max(seen) if seen else mean_run_s(queue)
-
     def run_patience_s(self, queue: TaskQueue) -> float:
-        longest_s = self.longest_run_s(queue)
-        patience_s = (
-            self._context.durations.first_run_s if longest_s is None else PATIENCE * longest_s
-        )
-        return max(patience_s, self._context.durations.stall_s)
+        return queue.patience_s(self._context.durations)
 
     def _working(self, queue: TaskQueue) -> bool:
         """Probes of a campaign whose every task fails are no work."""

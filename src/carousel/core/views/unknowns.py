@@ -5,7 +5,7 @@ from carousel.core.forecast.forecaster import Forecaster
 from carousel.core.tasks.attempts import NOT_STARTED, TaskQueue
 from carousel.core.tasks.runtimes import OVERDUE_FACTOR
 from carousel.core.views.observed import Observed
-from carousel.core.views.stalls import committed, mean_run_s
+from carousel.core.views.stalls import committed
 from carousel.core.views.why import tape_obstacle
 from carousel.units import duration
 
@@ -30,7 +30,7 @@ def why_unknown(context: Context, of: Observed, forecaster: Forecaster, queue: T
 def _own_tasks(context: Context, of: Observed, queue: TaskQueue) -> str:
     if not queue.slots:
         return "no worker can take its tasks"
-    if (run_s := mean_run_s(queue)) is None:
+    if (run_s := queue.mean_run_s()) is None:
         return "no task has finished yet, and the campaign gives no estimate"
     if hung := of.figures.stalls.hung(queue):
         return f"task {queue.campaign.tasks.names[hung[0].task]} runs far longer than expected"
@@ -50,7 +50,7 @@ def _others(of: Observed, forecaster: Forecaster, queue: TaskQueue) -> str:
         if not other.stalled:
             large = other.open_tasks > RIVAL_SHARE * queue.open_tasks
             waits = forecaster.limit(queue.id) == "slots" and other.pools & queue.pools
-            if large and waits and mean_run_s(other) is None and not other.runs:
+            if large and waits and other.mean_run_s() is None and not other.runs:
                 return f"it shares its slots with {name}, whose run time is not known yet"
         elif {queue.id, other.id} <= columns.keys() and not other.campaign.spec.may_step_aside:
             shared_bytes = shared[columns[queue.id], columns[other.id]]

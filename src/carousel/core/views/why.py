@@ -6,6 +6,7 @@ from typing import Literal
 from carousel.core.catalog.records import Phase, TaskState
 from carousel.core.context import Context
 from carousel.core.outputs import deletion
+from carousel.core.outputs.room import ways_to_tidy
 from carousel.core.peers.node import LiveNode
 from carousel.core.recall.orders import Lack
 from carousel.core.tasks.attempts import NOT_STARTED, Run, TaskQueue
@@ -138,7 +139,8 @@ def _outputs_full(context: Context, what: str) -> Why:
     message = (
         f"{what}: delete or deliver outputs, add a node, or raise output_bytes in cluster.toml"
     )
-    return Why(limit="outputs", message=message, commands=deletion.ways_to_room(context.catalog))
+    commands = ways_to_tidy(context) + deletion.ways_to_room(context.catalog)
+    return Why(limit="outputs", message=message, commands=commands)
 
 
 def _by_barrier(context: Context, of: Observed, queue: TaskQueue) -> Why | None:
@@ -172,7 +174,7 @@ def _by_hung(context: Context, of: Observed, queue: TaskQueue) -> Why | None:
 
 
 def overdue(context: Context, of: Observed, queue: TaskQueue, hung: list[Run]) -> Why:
-    name, run, longest_s = queue.campaign.name, hung[0], of.figures.stalls.longest_run_s(queue)
+    name, run, longest_s = queue.campaign.name, hung[0], queue.longest_run_s()
     tasks = [queue.campaign.tasks.names[run.task] for run in hung[:MAX_BLOCKERS]]
     started = min(other.started for other in queue.runs[run.task] if other.started != NOT_STARTED)
     message = f"task {tasks[0]} has run for {duration(context.now - started)} on "
@@ -356,7 +358,7 @@ def _by_tape(context: Context, of: Observed, queue: TaskQueue) -> Why:
         )
     if not progress.plan.fits(of.buffer.shares) and admission.lack is not Lack.NOTHING:
         return room.too_small(context, of, [queue])
-    if admission.frozen:
+    if admission.frozen and queue.id not in admission.exempt:
         return Why(limit="buffer", message="reads wait while the buffer drains for a new plan")
     if admission.lack is Lack.ROOM:
         message = (

@@ -1,0 +1,80 @@
+"""Known issues of the scheduler. Each test says what should hold, and is expected to fail."""
+
+import pytest
+
+from carousel.protocol.commands import ChangeNode
+from carousel.protocol.storage import Delete, Restarting
+from tests.scheduler.rig import FOR_GOOD, Site, each, tidy
+from tests.scheduler.test_absent import bring_back, holder, stage_one_file
+from tests.scheduler.test_known_faults import staged
+from tests.scheduler.test_room import COLUMNS, ROWS
+
+pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
+
+
+def test_a_spare_whose_unlink_is_slow_is_kept_if_the_other_copy_is_lost():
+    site = Site(tidy(1))
+    first, delayed = stage_one_file(site, seconds=10_000), []
+    first.kill(site.now)
+    site.wait(200)
+    (second,) = (n for n in site.nodes.storage.values() if n.staged and n is not first)
+    receive = first.receive
+    first.receive = lambda m, now: delayed.append(m) if type(m) is Delete else receive(m, now)
+    bring_back(site, first)
+    site.wait(1)
+    second.lose(list(second.staged), site.now)
+    site.wait(1)
+    for message in delayed:
+        receive(message, site.now)
+    assert holder(site, 0)
+
+
+def test_the_staged_inputs_of_a_queued_campaign_stay():
+    site = Site(tidy(64), shares=(20,))
+    site.submit("rows", ROWS, seconds=500)
+    site.until(lambda: site.runs)
+    before = staged(site).keys()
+    if not isinstance(site.submit("columns", COLUMNS), Exception):
+        site.wait(600)
+        assert before <= staged(site).keys()
+
+
+def test_sound_tasks_run_though_bad_files_fill_the_buffer():
+    site, fails = Site(tidy(100, 100), shares=(7, 7, 7)), dict.fromkeys(range(30), FOR_GOOD)
+    site.submit("reco", each(range(100)), fails=fails, retries=1, out_of_retries="defer")
+    site.wait(10_000)
+    assert site.status("reco").committed
+
+
+def sharing_one_file():
+    site = Site(tidy(400), shares=(10, 10, 10, 10))
+    site.submit("reco", [[0, file] for file in range(1, 400)])
+    site.until(lambda: site.runs)
+    return site, holder(site, 0)
+
+
+def test_a_shared_input_is_read_again_at_once_when_its_node_is_stopped():
+    site, node = sharing_one_file()
+    node.send(Restarting())
+    site.wait(0.1)
+    node.kill(site.now)
+    site.wait(5)
+    assert site.engine.scheduler.buffer.by_file[0].store.name != node.name
+
+
+def test_a_drain_does_not_wait_for_the_last_reader_of_a_shared_input():
+    site, node = sharing_one_file()
+    site.command(ChangeNode(node=node.name, verb="drain"))
+    site.wait(1_000)
+    assert not node.staged
+
+
+def test_a_new_leader_has_as_much_patience_with_a_node_as_the_last():
+    site = Site(tidy(1))
+    node = stage_one_file(site)
+    node.kill(site.now)
+    site.fail_over()
+    site.wait(0.1)
+    site.engine.context.presences.price_a_mount(2)
+    site.wait(7)
+    assert not site.engine.context.nodes[site.catalog.node_ids[node.name]].given_up
