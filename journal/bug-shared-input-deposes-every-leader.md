@@ -1,0 +1,22 @@
+# A large campaign with shared inputs cost every leader the lead
+
+A model tester found it on real processes. With 20 million tasks and two calibration files the lead changed every 5 s,
+nothing committed, and each coordinator grew past 36 GB.
+
+**Cause.** When a shared file was staged, and again in each new leader's scan, all inputs of all its readers were
+gathered in one step, which outlasted the lease. Each term also had threads of its own, so the plans of deposed
+leaders piled up.
+
+**Fix.** `TaskQueues.offer` keeps a list of searches, which take turns within an allowance of 2²⁰ inputs a step. A
+wide file's readers are a view of the index, never a copy, and a task's first and last input rule out most before the
+rest are gathered. All terms share two job threads.
+
+**Test.** `tests/scheduler/test_long_steps.py`, `test_the_readers_of_shared_inputs_are_not_all_gone_through_at_once`.
+It fails without the fix. The tester's script now holds, with its trigger and without.
+
+**Cost.** A task whose own file came before the shared one is found some steps later. A new leader's plan may wait for
+an earlier term's.
+
+**On the way.** Finding tasks only from their files with few readers would miss a parameter scan, whose inputs are all
+wide. The rerun was at the script's size, 1 million tasks with 40 shared inputs, and not at 20 million. A shared input
+that proves unreadable still holds all its readers in one step.
