@@ -14,7 +14,7 @@ import pytest
 
 from carousel import files
 from carousel.core.catalog import records as r
-from carousel.core.outputs import room
+from carousel.core.views import why
 from carousel.errors import NoRoom, TooLarge, Unavailable
 from carousel.net import epoch
 from carousel.protocol import storage as m
@@ -211,7 +211,11 @@ async def test_outputs_that_a_restore_has_forgotten_go_only_when_the_operator_sa
     await cluster.start()
     await cluster.run_task(3)
     await cluster.settled()
-    assert room.ways_to_tidy(cluster.context) == ["carousel node tidy s1", "carousel node tidy s2"]
+    advice = why._outputs_full(cluster.context, "").commands
+    assert [each for each in advice if "tidy" in each] == [
+        "carousel node tidy s1",
+        "carousel node tidy s2",
+    ]
     cluster.command(ChangeNode(node="s1", verb="tidy"))
     await until(lambda: cluster.on_disk("s1") == [0, 3])
     await cluster.healthy([0])
