@@ -129,3 +129,267 @@ the project began. Commit `84f9ff9` is the first whole version, and `25bf687` is
 | [helix-in-full](helix-in-full.md) | rehearsing 20 million files on a real cluster |
 | [earlier-figures](earlier-figures.md) | all that the manual of 0.1.0 measured. **Replaced** by [today's figures](../docs/performance.md) |
 | [earlier-changes](earlier-changes.md) | the changes that led up to 0.1.0 |
+
+## Bugs
+
+One entry for each bug of 0.2.0 (commit `e457525`), or of a fix. A script that an entry names is a model tester's, and is kept in `tests/open_bugs` only while its bug is open.
+Names that begin with `r` and a number were known from earlier entries.
+
+### Tried, and still open
+
+| entry | about |
+| --- | --- |
+| [bad-files-pass-for-an-outage](bug-bad-files-pass-for-an-outage.md) | Ten bad files in a row, with nothing else left to read, pass for an outage of the site |
+| [r16-rewritten-file-passes-for-repack](bug-r16-rewritten-file-passes-for-repack.md) | With no checksum, a file that was written anew at the same size passes for a repack |
+| [r24-power-cut-needs-operator](bug-r24-power-cut-needs-operator.md) | With three witnesses, a power cut that one coordinator and one witness do not survive needs an operator |
+
+### Fixed
+
+| entry | about |
+| --- | --- |
+| [abandon-takes-more-than-asked](bug-abandon-takes-more-than-asked.md) | `abandon` gave up tasks that were held while it asked |
+| [amend-false-deletes-outputs](bug-amend-false-deletes-outputs.md) | `amend --intermediate false` turned the setting on, and outputs were deleted |
+| [amend-hides-that-redo-keeps-command](bug-amend-hides-that-redo-keeps-command.md) | An `amend` with a setting and a command did not say that running redos keep their command |
+| [amend-intermediate-deletes-past-outputs](bug-amend-intermediate-deletes-past-outputs.md) | `amend --intermediate` deleted earlier outputs with no word and no question |
+| [amend-spills-into-other-redos](bug-amend-spills-into-other-redos.md) | `amend` of one redo also changed every later redo of the same campaign |
+| [amend-stray-word-is-a-command](bug-amend-stray-word-is-a-command.md) | `amend --keep-logs true` made `true` the campaign's command |
+| [amended-env-cuts-off-workers](bug-amended-env-cuts-off-workers.md) | Amendments added up to an environment that no link could carry |
+| [assign-leaves-shared-behind](bug-assign-leaves-shared-behind.md) | `assign STEP` left `STEP.shared` with the old owner |
+| [audit-stops-reading-after-4-gib-ever](bug-audit-stops-reading-after-4-gib-ever.md) | Once a cluster had ever made 4 GiB of outputs, `audit` never read one again |
+| [bad-copy-that-cannot-be-removed-is-never-reported](bug-bad-copy-that-cannot-be-removed-is-never-reported.md) | A bad copy that could not be removed was never reported, and `audit` called the node clean |
+| [bad-key-stops-all-delivery](bug-bad-key-stops-all-delivery.md) | A key that the store rejected stopped the delivery of good outputs |
+| [bad-sector-keeps-coordinator-down](bug-bad-sector-keeps-coordinator-down.md) | One unreadable bulk file ended a coordinator at every start |
+| [bare-wait-answers-for-supplier](bug-bare-wait-answers-for-supplier.md) | `wait` with no name answered for a supplier or a redo, and not for the work that it belongs to |
+| [broken-joiner-keeps-the-seat](bug-broken-joiner-keeps-the-seat.md) | A coordinator that could not finish joining kept a healthy one out for ever |
+| [cached-input-unchecked](bug-cached-input-unchecked.md) | A shared input that had rotted in a worker's cache was given to tasks |
+| [cancel-says-it-frees-nothing](bug-cancel-says-it-frees-nothing.md) | Cancelling one of two steps said that it frees nothing, and deleted the parent's intermediate outputs |
+| [cancelled-wait-exits-0-undelivered](bug-cancelled-wait-exits-0-undelivered.md) | A hook heard of a cancelled campaign's end before its outputs were delivered |
+| [checkpoint-memory-grows](bug-checkpoint-memory-grows.md) | Each merge of the ledger took 2 GB more than the one before |
+| [checksum-heading-is-ignored](bug-checksum-heading-is-ignored.md) | Checksums under a heading such as `cksum`, or beside an empty `adler32`, were dropped in silence |
+| [clean-up-crosses-mounts](bug-clean-up-crosses-mounts.md) | The worker emptied a shared folder that a command had left mounted in its scratch |
+| [close-crashes-leader](bug-close-crashes-leader.md) | Closing an open campaign whose step was far behind ended the leader |
+| [comment-swallows-rows](bug-comment-swallows-rows.md) | A comment with an open quote swallowed the rows below it |
+| [commit-on-a-given-up-node-is-never-repaired](bug-commit-on-a-given-up-node-is-never-repaired.md) | An output that committed on a node that was already given up never got a second copy |
+| [correct-ignores-new-order](bug-correct-ignores-new-order.md) | `inventory correct` took a file that was written anew further along its cartridge for one that had only moved |
+| [correct-leaves-deferred-tasks](bug-correct-leaves-deferred-tasks.md) | `inventory correct` left deferred the tasks that the wrong entry had stopped |
+| [correct-misses-new-fseq](bug-correct-misses-new-fseq.md) | `inventory correct` missed a new `fseq` on the same cartridge |
+| [correct-with-failover-strands-campaign](bug-correct-with-failover-strands-campaign.md) | A leader that died during `inventory correct` left the file's tasks deferred for good |
+| [csv-round-trip-renames-dataset](bug-csv-round-trip-renames-dataset.md) | A table of files, written as CSV and given back, renamed the dataset `-20C` |
+| [cta-folder-leaves-listings-out](bug-cta-folder-leaves-listings-out.md) | A folder of CTA listings was taken in without those in `HX0002.gz`, or behind a link |
+| [damaged-sector-in-sqlite-crashes-node](bug-damaged-sector-in-sqlite-crashes-node.md) | A zeroed sector in a node's database ended the node at every start |
+| [data-option-never-founds](bug-data-option-never-founds.md) | A first start with `--data`, as the manual has it, never formed a cluster |
+| [deep-folder-kills-worker](bug-deep-folder-kills-worker.md) | A task that left folders 1,000 deep ended its whole worker |
+| [deep-redirect-kills-workers](bug-deep-redirect-kills-workers.md) | A redirect to a name 1,500 folders deep ended each worker |
+| [degraded-is-zero-with-most-nodes-gone](bug-degraded-is-zero-with-most-nodes-gone.md) | When most storage nodes fell silent together, no output counted as degraded for 15 s |
+| [deposed-leader-denies-campaign](bug-deposed-leader-denies-campaign.md) | A leader that had been replaced said that a new campaign did not exist |
+| [done-while-outputs-are-owed](bug-done-while-outputs-are-owed.md) | A campaign was `done` while written-off nodes had outputs that its destination lacked |
+| [drain-fills-the-others-for-good](bug-drain-fills-the-others-for-good.md) | A drain was accepted though the other nodes lacked room, and stopped all dispatch even once undone |
+| [drain-undo-counts-a-removed-copy](bug-drain-undo-counts-a-removed-copy.md) | Draining and undraining the target of a copy left outputs with one copy, unseen |
+| [drained-nodes-hide-too-large-output](bug-drained-nodes-hide-too-large-output.md) | Beside two drained nodes, an output larger than any area waited for ever |
+| [drop-takes-shared-copies](bug-drop-takes-shared-copies.md) | `drop` on `STEP.shared` removed copies that the step had yet to read |
+| [dropped-restore-comes-back](bug-dropped-restore-comes-back.md) | A restore that the other coordinators had overtaken came to life at a later restart |
+| [emptied-folder-refuses-the-fix](bug-emptied-folder-refuses-the-fix.md) | A redo's file was kept out by the folder that its superseded files had been in |
+| [empty-shared-copy-kills-every-leader](bug-empty-shared-copy-kills-every-leader.md) | A redo of `STEP.shared` with a command that leaves no file killed every leader |
+| [empty-shared-input](bug-empty-shared-input.md) | A campaign whose tasks shared one empty file made `status` answer 500 to everybody |
+| [empty-supplier-kills-every-leader](bug-empty-supplier-kills-every-leader.md) | An output of `STEP.shared` with no file killed every leader, again after each restart |
+| [expired-credentials-kill-nodes](bug-expired-credentials-kill-nodes.md) | S3 credentials that ran out ended every storage node |
+| [failover-kills-a-node-with-a-full-disk](bug-failover-kills-a-node-with-a-full-disk.md) | A storage node with a full disk died at the next change of leader, and at every start after it |
+| [failures-stops-naming-after-100](bug-failures-stops-naming-after-100.md) | After 100 bad files, `failures` named no further one |
+| [fallback-misses-unreaped-crash](bug-fallback-misses-unreaped-crash.md) | Where `ptrace` is forbidden, the crash of a young child whose parent ignores CHLD went unseen |
+| [fetch-crawls-past-paused-node](bug-fetch-crawls-past-paused-node.md) | A fetch waited 30 s for a hung storage node at each output |
+| [fetch-misses-file-and-folder-clash](bug-fetch-misses-file-and-folder-clash.md) | A fetch was not refused beforehand if one file lay where another needed a folder |
+| [finish-tile](bug-finish-tile.md) | The page gave a finish time while a campaign had no forecast |
+| [finish-while-undelivered](bug-finish-while-undelivered.md) | A campaign had a finish time while its destination was failing |
+| [finished-trial-widens-redos](bug-finished-trial-widens-redos.md) | A step's finished trial made a redo of one task supersede a whole group |
+| [flipped-row-loses-copy-uncounted](bug-flipped-row-loses-copy-uncounted.md) | A flipped bit in a row's task made the leader remove a good copy and go on counting it |
+| [follower-dies-of-dropped-entry](bug-follower-dies-of-dropped-entry.md) | A follower ended when the log dropped an entry that it had applied |
+| [from-disk-too-many-files](bug-from-disk-too-many-files.md) | `backup --from-disk` failed with over 1,020 bulk files |
+| [full-disk-cannot-be-emptied](bug-full-disk-cannot-be-emptied.md) | A storage node whose disk was full could not delete outputs |
+| [gained-checksum-is-not-checked](bug-gained-checksum-is-not-checked.md) | A checksum that `inventory add` gave to a staged file was never checked |
+| [half-stored-outputs-fill-the-areas](bug-half-stored-outputs-fill-the-areas.md) | First copies of different attempts filled every output area, and nothing committed again |
+| [hash-in-url-cuts-prefix](bug-hash-in-url-cuts-prefix.md) | A `#` in a bucket's URL cut its prefix short |
+| [held-step-tasks-halt-the-site](bug-held-step-tasks-halt-the-site.md) | A step's held tasks let its intermediate parent fill the output area |
+| [hook-calls-partial-step-complete](bug-hook-calls-partial-step-complete.md) | A hook was told that a step was complete, though it lacked an input |
+| [hook-error-shows-address](bug-hook-error-shows-address.md) | A failing command hook showed its secret address to every viewer |
+| [hook-misses-end-of-idle-campaign](bug-hook-misses-end-of-idle-campaign.md) | A new hook missed the end of an idle campaign that was closed at once |
+| [huge-sample-kills-coordinators](bug-huge-sample-kills-coordinators.md) | A step's sample of 10^20 tasks ended each leader in turn |
+| [huge-sample-kills-every-leader](bug-huge-sample-kills-every-leader.md) | A step's sample of 10^20 tasks ended each leader in turn, as a second tester found |
+| [hung-disk-stops-all-repair](bug-hung-disk-stops-all-repair.md) | One node whose disk hung during an order to copy stopped every repair and drain |
+| [interrupted-trial-pins-its-files](bug-interrupted-trial-pins-its-files.md) | A trial that failed after its client had left kept its files in the buffer |
+| [inventory-list-of-step-500](bug-inventory-list-of-step-500.md) | `inventory list --campaign STEP` failed with an internal error |
+| [json-missing-on-full-disk](bug-json-missing-on-full-disk.md) | A full disk gave a traceback, and no JSON |
+| [kept-results-too-large-to-report](bug-kept-results-too-large-to-report.md) | A worker could never hand in the results that it had kept through an outage |
+| [killed-ingest-leaves-half](bug-killed-ingest-leaves-half.md) | An `ingest` that was killed left a whole inventory beside half of its cartridges |
+| [large-delete-stops-all-commits](bug-large-delete-stops-all-commits.md) | No task of any campaign could commit while many large outputs were being deleted |
+| [large-delivery-order-cuts-off-storage](bug-large-delivery-order-cuts-off-storage.md) | An order for outputs with many files outgrew a frame, and cut storage nodes off for ever |
+| [late-command-undoes-later-one](bug-late-command-undoes-later-one.md) | A command that the client had given up and sent again arrived late, and undid the commands after it |
+| [late-failure-commits](bug-late-failure-commits.md) | A process that failed just after the command went unseen, and its cut-off output committed |
+| [late-step-deposes-every-leader](bug-late-step-deposes-every-leader.md) | A step that found a backlog of outputs with many files deposed every leader |
+| [latin1-locale-kills-storage-nodes](bug-latin1-locale-kills-storage-nodes.md) | Under a Latin-1 locale, delivering a Greek name ended the storage nodes |
+| [latin1-locale-kills-workers](bug-latin1-locale-kills-workers.md) | Under a Latin-1 locale, an input with a Greek letter in its name ended each worker |
+| [latin1-task-name-kills-every-leader](bug-latin1-task-name-kills-every-leader.md) | A task name that was not UTF-8 ended every leader |
+| [linked-folders-lose-outputs](bug-linked-folders-lose-outputs.md) | Two paths of one fetch were one file, and both outputs were deleted as verified |
+| [lone-checkpoint-crashes-on-full-disk](bug-lone-checkpoint-crashes-on-full-disk.md) | A checkpoint that met a full disk ended the coordinator |
+| [lone-disk-lacks-one-blob](bug-lone-disk-lacks-one-blob.md) | `backup --from-disk` gave nothing if the last disk lacked one bulk file |
+| [lone-folder-from-before-restore](bug-lone-folder-from-before-restore.md) | A single coordinator served a folder from before a restore |
+| [lone-needs-more-than-16-mb](bug-lone-needs-more-than-16-mb.md) | A single coordinator needed more free room than it said |
+| [lone-old-folder-passes-after-restart](bug-lone-old-folder-passes-after-restart.md) | A single coordinator's old folder was refused once, and accepted after a restart |
+| [long-command-stalls-leader](bug-long-command-stalls-leader.md) | A plan with a command of 28 MB cost the leader its term |
+| [lost-election-by-pauses-alone](bug-lost-election-by-pauses-alone.md) | Pauses of the leader alone could leave a lost bid that rolled the catalog back |
+| [lost-election-rolls-back-catalog](bug-lost-election-rolls-back-catalog.md) | After a follower had lost a bid for the lead, the next full restart rolled the catalog back to that moment |
+| [maintenance-page-holds-every-task](bug-maintenance-page-holds-every-task.md) | A maintenance page with status 200 in place of each download had every task held |
+| [many-results-never-reported](bug-many-results-never-reported.md) | A worker with 72 large results lost its link three times a second |
+| [mistyped-azure-url-kills-storage-nodes](bug-mistyped-azure-url-kills-storage-nodes.md) | A mistyped Azure URL ended every storage node, at every start |
+| [name-becomes-option-in-script](bug-name-becomes-option-in-script.md) | In a script, a name that begins with `-` was taken as an option |
+| [named-operator-gets-backup](bug-named-operator-gets-backup.md) | A named operator could download the backup |
+| [nested-prefixes-overwrite](bug-nested-prefixes-overwrite.md) | Two campaigns that reached one object through nested prefixes overwrote each other |
+| [new-checksum-spares-staged-copy](bug-new-checksum-spares-staged-copy.md) | A staged copy was served on after its entry had gained a checksum that it did not have |
+| [no-destination-deletes-undelivered](bug-no-destination-deletes-undelivered.md) | `amend --no-destination` said that undelivered outputs stay, and intermediate ones were deleted at once |
+| [one-cut-off-coordinator-blocks-the-start](bug-one-cut-off-coordinator-blocks-the-start.md) | One coordinator that was cut off from the witnesses, or from the others' etcd, blocked the start |
+| [one-etcd-member-answers-before-fsync](bug-one-etcd-member-answers-before-fsync.md) | One coordinator on an early etcd answered before its fsync |
+| [one-full-disk-blocks-the-start](bug-one-full-disk-blocks-the-start.md) | One coordinator with a full disk kept the two healthy ones at the gate |
+| [one-stuck-unlink-hangs-submit](bug-one-stuck-unlink-hangs-submit.md) | One staged file that could not be unlinked made every later `submit` hang |
+| [open-campaign-stays-refused](bug-open-campaign-stays-refused.md) | An open campaign never took in files that had once not fitted |
+| [others-step-removes-intermediates](bug-others-step-removes-intermediates.md) | Another owner's step made a campaign's outputs go, once that was made intermediate |
+| [outdated-misses-redos](bug-outdated-misses-redos.md) | `inventory outdated CAMPAIGN` left out the outputs of its redos |
+| [outdated-misses-steps](bug-outdated-misses-steps.md) | A step went on with the old content of a corrected shared file, and `outdated` denied it |
+| [overwrite-removes-valid-file](bug-overwrite-removes-valid-file.md) | `--fetch --overwrite` under a redo's name removed a file that a later redo had made again |
+| [owner-replaces-operators-hook](bug-owner-replaces-operators-hook.md) | An owner could replace, remove or run an operator's hook |
+| [page-link-holds-own-token](bug-page-link-holds-own-token.md) | `carousel page` printed a person's own token as one that can only read |
+| [parquet-trailing-space](bug-parquet-trailing-space.md) | One space at the end of a Parquet cell split a task, or a dataset, in two |
+| [passing-read-error-deletes-last-copy](bug-passing-read-error-deletes-last-copy.md) | A read error that passed made storage nodes delete whole outputs, even their last copies |
+| [passing-read-error-sets-all-outputs-aside](bug-passing-read-error-sets-all-outputs-aside.md) | One failed read of a node's database made it give up all its outputs |
+| [path-hides-further-column](bug-path-hides-further-column.md) | A further column of inputs was missed if the campaign had a `path` |
+| [paused-node-overwrites-fix](bug-paused-node-overwrites-fix.md) | A storage node that woke from a pause completed its upload on top of the fix |
+| [pending-signal-commits](bug-pending-signal-commits.md) | A TERM that a program noticed and left pending went unseen |
+| [plain-requests-get-500](bug-plain-requests-get-500.md) | Some plain requests got a bare 500 |
+| [progress-chart](bug-progress-chart.md) | The page's progress chart rose past 100% after a redo |
+| [quick-redo-gets-no-notice](bug-quick-redo-gets-no-notice.md) | A hook never heard of a redo that took less than a second |
+| [quick-return-of-follower-stops-all](bug-quick-return-of-follower-stops-all.md) | A follower that vanished and was back within seconds stopped all commits |
+| [r01-drain-removes-last-copy](bug-r01-drain-removes-last-copy.md) | A drain could remove an output's last good copy |
+| [r02-delayed-link-deletes-after-claim](bug-r02-delayed-link-deletes-after-claim.md) | A delete that was long on its way removed a staged file that had been claimed since |
+| [r02-unlink-after-new-claim](bug-r02-unlink-after-new-claim.md) | A node that was stopped just short of an unlink deleted a staged file that had been claimed since |
+| [r06-changed-disk-not-degraded](bug-r06-changed-disk-not-degraded.md) | Outputs that vanished from a running node's disk went on counting as good |
+| [r07-intermediate-drops-unread-files](bug-r07-intermediate-drops-unread-files.md) | An intermediate output was removed with the files that no step's patterns matched |
+| [r08-restore-calls-delivered-lost](bug-r08-restore-calls-delivered-lost.md) | After a restore, outputs that were whole at their destination were called lost |
+| [r09-lone-old-folder-deletes-outputs](bug-r09-lone-old-folder-deletes-outputs.md) | A single coordinator on an old folder had outputs and inputs deleted before a witness answered |
+| [r09-lone-old-folder-is-served](bug-r09-lone-old-folder-is-served.md) | A single coordinator on an old folder answered until a witness was up |
+| [r09-lone-short-rollback-unseen](bug-r09-lone-short-rollback-unseen.md) | A single coordinator's roll-back of its last 0.1 s was never noticed |
+| [r10-restore-forgets-redo](bug-r10-restore-forgets-redo.md) | After a restore, outputs that a later redo had superseded counted as good again, with no word |
+| [r11-redo-stops-half-way](bug-r11-redo-stops-half-way.md) | A `redo --revision` that lost its leader and its caller took effect by half |
+| [r12-redo-misses-old-redo](bug-r12-redo-misses-old-redo.md) | `redo --revision` left out the outputs of a redo that 0.1.0 had stored |
+| [r13-pipeline-commits-cut-output](bug-r13-pipeline-commits-cut-output.md) | A pipeline whose first stage failed committed a cut-off output |
+| [r14-trapped-signal-commits](bug-r14-trapped-signal-commits.md) | Where `ptrace` is forbidden, a command that took TERM and exited with 0 committed half an output |
+| [r15-sparse-column-is-dropped](bug-r15-sparse-column-is-dropped.md) | A further column of inputs in a task table was missed if a sample of it had no file |
+| [r16-cut-inventory-line](bug-r16-cut-inventory-line.md) | An inventory that was cut inside its last number was taken in |
+| [r17-short-outage-holds-few-files](bug-r17-short-outage-holds-few-files.md) | An outage of a site's library while only a few files were wanted had them held as unreadable |
+| [r22-dead-destination-halts-all](bug-r22-dead-destination-halts-all.md) | One campaign's dead destination filled the output area, and every other campaign stopped |
+| [r24-drained-node-stays-witness](bug-r24-drained-node-stays-witness.md) | A witness was called `drained`, and once it was stopped one more fault ended all commits |
+| [r28-second-sqlite-damage](bug-r28-second-sqlite-damage.md) | The second damage to a node's database stopped the node until someone removed a folder |
+| [r29-payload-reads-secrets](bug-r29-payload-reads-secrets.md) | Where namespaces are refused, as in a container, a payload could read the cluster's tokens |
+| [r29-root-payload-lifts-cover](bug-r29-root-payload-lifts-cover.md) | Under a worker that runs as root, a payload unmounted the cover and read the tokens |
+| [r30-owner-delivers-into-node-folder](bug-r30-owner-delivers-into-node-folder.md) | A destination could be a storage node's own buffer |
+| [r30-owner-webhook-to-loopback](bug-r30-owner-webhook-to-loopback.md) | An owner's webhook could reach services on the leader's own machine |
+| [r31-named-operator-hook-reads-secrets](bug-r31-named-operator-hook-reads-secrets.md) | A named operator could read the cluster's secrets through a command hook |
+| [r32-node-sees-operators-token](bug-r32-node-sees-operators-token.md) | A storage node was sent the operator's token at each fetch |
+| [read-only-spell-leaks-output-room](bug-read-only-spell-leaks-output-room.md) | After a read-only spell, an empty output area refused every output until its node restarted |
+| [readable-key-is-used](bug-readable-key-is-used.md) | A signing key that others could read was used without a word |
+| [readable-outputs-count-as-lost](bug-readable-outputs-count-as-lost.md) | Outputs on two read-only nodes counted as lost, and were never copied off |
+| [readers-plan-kills-coordinators](bug-readers-plan-kills-coordinators.md) | A shared input with `../` a thousand times crashed each leader |
+| [readers-uploads-stop-the-cluster](bug-readers-uploads-stop-the-cluster.md) | Uploads filled each leader's disk, and stayed there |
+| [recalls-fill-the-disk-and-stop-dispatch](bug-recalls-fill-the-disk-and-stop-dispatch.md) | Staged files took a disk under the mark that stops dispatch, so nothing could release them |
+| [redo-deletes-unread-intermediate](bug-redo-deletes-unread-intermediate.md) | After a redo, an intermediate output that had no file for its step was deleted unread |
+| [redo-destroys-cancelled-steps-outputs](bug-redo-destroys-cancelled-steps-outputs.md) | A redo of one step destroyed the sound outputs of a cancelled step beside it |
+| [redo-fewer-files-strands-chain](bug-redo-fewer-files-strands-chain.md) | After a redo whose outputs had fewer files, valid files never got through the later steps |
+| [redo-file-replaces-its-sibling](bug-redo-file-replaces-its-sibling.md) | Two files of one output had one path, and the second replaced the first as superseded |
+| [redo-gridlocks-output-area](bug-redo-gridlocks-output-area.md) | A redo of an intermediate campaign filled the output area, and stopped the site |
+| [redo-more-files-never-read](bug-redo-more-files-never-read.md) | After a redo whose outputs had more files, a step never read the further ones, and they were deleted |
+| [redo-no-intermediate-ignored](bug-redo-no-intermediate-ignored.md) | `amend REDO --no-intermediate` was accepted, and the redo's outputs were deleted |
+| [redo-of-cancelled-step-runs-nothing](bug-redo-of-cancelled-step-runs-nothing.md) | A redo of a cancelled step said that its tasks ran again, and none did |
+| [redo-removes-anothers-files](bug-redo-removes-anothers-files.md) | `redo --replace-superseded` removed the only copies of what another owner's step had delivered |
+| [redo-removes-file-shared-meanwhile](bug-redo-removes-file-shared-meanwhile.md) | A redo removed a file by which an output that committed meanwhile had just been delivered |
+| [redo-removes-other-campaigns-file](bug-redo-removes-other-campaigns-file.md) | A redo replaced a file by which another campaign's output had been delivered and dropped |
+| [redo-stray-tasks-are-a-command](bug-redo-stray-tasks-are-a-command.md) | `redo --task 1 2 3` redid task 1 with the command `2 3` |
+| [redo-supersedes-what-cannot-be-remade](bug-redo-supersedes-what-cannot-be-remade.md) | A redo superseded a sound output whose raw file was retired, so it could never be made again |
+| [refetch-after-write-error](bug-refetch-after-write-error.md) | A repeated fetch verified files in the kernel's cache that the disk had refused |
+| [refused-checkpoint-comes-to-life](bug-refused-checkpoint-comes-to-life.md) | A checkpoint that etcd had refused was taken for real at the next start, which then waited for ever |
+| [refused-redo-changes-command](bug-refused-redo-changes-command.md) | A `redo --revision` that was refused had withdrawn the revision and changed the command |
+| [refused-redo-changes-the-campaign](bug-refused-redo-changes-the-campaign.md) | A dry run promised a redo that was then refused half-way |
+| [refused-step-is-accepted](bug-refused-step-is-accepted.md) | `submit` of a step exited 2, and the step was running |
+| [refused-step-is-submitted](bug-refused-step-is-submitted.md) | A step whose shared file was refused was accepted all the same |
+| [remainder-swaps-shared-inputs](bug-remainder-swaps-shared-inputs.md) | Tasks that were run again from a remainder got their shared inputs in another order |
+| [renew-destroys-site-certificate](bug-renew-destroys-site-certificate.md) | `renew` and `replace-coordinator` overwrote a site's own key |
+| [repack-breaks-large-inventory](bug-repack-breaks-large-inventory.md) | After one file moved, an inventory with 2 GiB of datasets' names took no more work |
+| [repeated-delete-takes-more](bug-repeated-delete-takes-more.md) | A repeated delete took outputs that had been superseded since |
+| [repeated-redo-has-no-claims](bug-repeated-redo-has-no-claims.md) | A redo that rode out a failover was answered before it had claims |
+| [replace-flag-sticks-to-steps](bug-replace-flag-sticks-to-steps.md) | One `redo --replace-superseded` made every later redo remove a step's old files |
+| [replace-superseded-spares-wrong-files](bug-replace-superseded-spares-wrong-files.md) | A bad file was spared because another task had the same name and bytes at another path |
+| [respelt-destination-keeps-bad-files](bug-respelt-destination-keeps-bad-files.md) | Another spelling of a destination left superseded files in place |
+| [restore-by-wrong-clock-ruins-ids](bug-restore-by-wrong-clock-ruins-ids.md) | A backup from a clock that was years behind restored into a cluster that could never work |
+| [restore-leaves-token-on-nodes](bug-restore-leaves-token-on-nodes.md) | Storage nodes honoured a named token for a minute after a restore had revoked it |
+| [restore-revives-cached-content](bug-restore-revives-cached-content.md) | After a restore, a worker served a file's old content from its cache |
+| [restore-says-nothing-is-lost](bug-restore-says-nothing-is-lost.md) | After one restore, `restore` of a longer backup said that nothing was lost |
+| [restore-with-old-witnesses](bug-restore-with-old-witnesses.md) | With a saved `cluster.toml`, `restore` believed former witnesses |
+| [resumed-step-never-runs](bug-resumed-step-never-runs.md) | A large step never ran again after `suspend` and `resume` |
+| [retried-task-leaves-step-done](bug-retried-task-leaves-step-done.md) | A step passed for complete while a retried task of its parent waited for room |
+| [reused-pid-hides-outside-signal](bug-reused-pid-hides-outside-signal.md) | A stranger's TERM passed for the command's own, if its sender had the id of an ended process |
+| [revoked-token-finishes-request](bug-revoked-token-finishes-request.md) | A request whose body came after its token was revoked was carried out |
+| [rotten-ledger-is-believed](bug-rotten-ledger-is-believed.md) | A rotten segment of the ledger made the manifest name files that were never made |
+| [rotten-ledger-kills-leader](bug-rotten-ledger-kills-leader.md) | A damaged block of the ledger ended the leader at a delivery |
+| [rotten-task-list-is-spread](bug-rotten-task-list-is-spread.md) | A rotten task list was copied to all coordinators under a good checksum |
+| [rotten-task-list-is-used](bug-rotten-task-list-is-used.md) | One flipped bit in the leader's task list gave a task another task's input |
+| [rotten-task-list-spreads-to-all](bug-rotten-task-list-spreads-to-all.md) | One flipped bit on the leader's disk became part of every coordinator's catalog |
+| [rows-above-header-vanish](bug-rows-above-header-vanish.md) | Rows above a header were taken for a title if they had another number of cells |
+| [rucio-size-alone](bug-rucio-size-alone.md) | A Rucio name matched another scope's file because their sizes agreed |
+| [same-file-on-s3-wait-exits-3](bug-same-file-on-s3-wait-exits-3.md) | Outputs that wrote the same file to S3 at the same moment were refused |
+| [scratch-with-space-splits-paths](bug-scratch-with-space-splits-paths.md) | A space in the scratch's path split `{output}` in a script, and `rm` took a user's folder |
+| [second-failover-ends-command](bug-second-failover-ends-command.md) | A long command gave up at once at its second failover |
+| [second-header-differs](bug-second-header-differs.md) | A second header with its optional columns in another order was taken for a repeat |
+| [shared-file-is-the-log](bug-shared-file-is-the-log.md) | With `keep_logs` on `STEP.shared`, tasks got the log of `cp` for their shared file |
+| [shared-redo-reaches-another-owner](bug-shared-redo-reaches-another-owner.md) | A redo of one's own `STEP.shared` superseded another owner's outputs |
+| [sigwait-without-info](bug-sigwait-without-info.md) | A TERM that a program took with `sigwaitinfo(set, NULL)` went unseen |
+| [silent-source-stops-all-repair](bug-silent-source-stops-all-repair.md) | A source that fell silent during an order to copy stopped all repair for many minutes |
+| [slow-link-never-delivers](bug-slow-link-never-delivers.md) | A large output never reached S3 over a link of under 100 Mbit/s |
+| [small-page-faults](bug-small-page-faults.md) | The page had six small faults |
+| [small-upload-swells-leader](bug-small-upload-swells-leader.md) | An upload of 729 bytes took 2 GB of the leader's memory |
+| [step-gets-log-for-shared-file](bug-step-gets-log-for-shared-file.md) | A step's tasks read an empty log in place of their calibration |
+| [step-mixes-datasets](bug-step-mixes-datasets.md) | A step mixed datasets that files had been given after they were first listed |
+| [step-never-runs-after-outage](bug-step-never-runs-after-outage.md) | A large step never ran again after its storage nodes had been away |
+| [step-on-supplier-wrong-manifest](bug-step-on-supplier-wrong-manifest.md) | The manifest of a step that read `STEP.shared` named another campaign's files |
+| [step-patterns-hang-every-leader](bug-step-patterns-hang-every-leader.md) | A step with 20,000 patterns stopped each leader in turn |
+| [step-redo-command-spills](bug-step-redo-command-spills.md) | A command for the redo of one task of a step ran on all its later tasks |
+| [step-redo-name-reused](bug-step-redo-name-reused.md) | A step's redo of another task under a used name was taken for a repeat |
+| [step-redo-overwritten-by-old-upload](bug-step-redo-overwritten-by-old-upload.md) | An old upload in parts landed on the redo's file, after that had been delivered and dropped |
+| [step-redo-revives-bad-command](bug-step-redo-revives-bad-command.md) | A step's redo made a removed input again with the bad command that a fix had replaced |
+| [step-remainder-omits-lost](bug-step-remainder-omits-lost.md) | A step's remainder left out its lost outputs |
+| [step-sample-passes-with-no-task](bug-step-sample-passes-with-no-task.md) | A step's trial that had no task to run exited 0 |
+| [step-wait-three-too-soon](bug-step-wait-three-too-soon.md) | `wait` called a new step held while it was still looking up its parent's outputs |
+| [step-wait-zero-after-cancel](bug-step-wait-zero-after-cancel.md) | `wait` exited with 0 for a step after one that was cancelled half-way |
+| [step-wait-zero-with-inputs-missing](bug-step-wait-zero-with-inputs-missing.md) | `wait` exited with 0 for a step that lacked an input, while its parent was still delivering |
+| [step-waits-for-ever-on-shared](bug-step-waits-for-ever-on-shared.md) | A step whose shared copies were deleted stayed `running` for ever after a redo |
+| [store-maintenance-page-holds-campaign](bug-store-maintenance-page-holds-campaign.md) | An object store's maintenance page was taken for somebody's file at every path |
+| [submit-exits-2-accepted](bug-submit-exits-2-accepted.md) | `submit --skip-unknown` exited 2 for a campaign that was accepted |
+| [suppliers-step-redo-kills-every-leader](bug-suppliers-step-redo-kills-every-leader.md) | A redo for a step that read `STEP.shared` killed each leader in turn |
+| [suppliers-step-redo-replaces-other-output](bug-suppliers-step-redo-replaces-other-output.md) | A redo for a step that read `STEP.shared` put a calibration in the place of another campaign's output |
+| [survivor-crashes-after-restore](bug-survivor-crashes-after-restore.md) | A follower ended when the log dropped an entry that it had applied, after a restore |
+| [suspended-attempts-keep-their-room](bug-suspended-attempts-keep-their-room.md) | The outputs of attempts that could no longer win stayed, and kept other campaigns from running |
+| [two-fetches-lose-outputs](bug-two-fetches-lose-outputs.md) | Two fetches into one folder overwrote each other, and both deleted their outputs |
+| [uncovered-counts-lost-as-done](bug-uncovered-counts-lost-as-done.md) | `inventory list --campaign` called a file done whose output was lost |
+| [uncovered-list-drops-hash-names](bug-uncovered-list-drops-hash-names.md) | A list that we wrote lost the names that begin with `#` when it was read back |
+| [unflushed-output-commits-zeros](bug-unflushed-output-commits-zeros.md) | An output that the worker's disk had refused committed with zeros in its place |
+| [unknown-list-overwrites-list](bug-unknown-list-overwrites-list.md) | A refused `submit` wrote its unknown names over the very list that it had read |
+| [unmounted-folder-made-again](bug-unmounted-folder-made-again.md) | A redo, or `amend --drop`, made a missing destination again on a node's own disk |
+| [unmounted-mount-point-unnoticed](bug-unmounted-mount-point-unnoticed.md) | Outputs were delivered into a bare mount point, and dropped |
+| [unquoted-number-respelt](bug-unquoted-number-respelt.md) | An unquoted `+2` or `0o644` in a command was passed on in other digits |
+| [unreadable-note-kills-node-for-good](bug-unreadable-note-kills-node-for-good.md) | A note of a delivery that gave an I/O error ended the node at every start |
+| [unreadable-object-overwritten](bug-unreadable-object-overwritten.md) | An object that the nodes might not read was overwritten by a large output |
+| [up-stops-a-working-cluster](bug-up-stops-a-working-cluster.md) | `up` stopped the healthy nodes that it had started because another hung |
+| [upgrade-counts-superseded-bytes](bug-upgrade-counts-superseded-bytes.md) | After the upgrade, a campaign that was redone under 0.1.0 counted its superseded outputs' bytes |
+| [variables-not-refused](bug-variables-not-refused.md) | A variable was accepted if other text touched it |
+| [verify-misses-lost-cartridge](bug-verify-misses-lost-cartridge.md) | `library verify` passed a library that had lost a cartridge |
+| [wait-cancelled-undelivered](bug-wait-cancelled-undelivered.md) | `wait` exited with 0 for a cancelled campaign whose outputs were not delivered |
+| [wait-zero-undelivered](bug-wait-zero-undelivered.md) | `wait` let a script go on while a cancelled campaign's destination was empty |
+| [waiting-tasks-not-in-books](bug-waiting-tasks-not-in-books.md) | The books left out the tasks that a suspended open campaign had announced |
+| [waiting-tasks-vanish](bug-waiting-tasks-vanish.md) | Tasks that an open campaign had yet to let in vanished when it was cancelled |
+| [woken-node-delivers-superseded](bug-woken-node-delivers-superseded.md) | A storage node that woke from a pause carried out a delivery order that had lapsed long before |
+| [zero-limit-submit-kills-leaders](bug-zero-limit-submit-kills-leaders.md) | A submission under a buffer limit of 0 ended each leader in turn |
