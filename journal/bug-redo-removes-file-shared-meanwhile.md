@@ -7,6 +7,6 @@ A model tester found it on real processes. During an outage, task 0's delivery w
 **Fix.** From such a lookup until its last order is answered, the route has the *turn*, and no route whose files may meet those takes in anything new. So all that can be delivered meanwhile had committed before
 the lookup. Those that waited go first afterwards. A finer design, which held back only outputs with a doomed checksum, was dropped: it needs paths rendered on the leader, and a second rule for lookups under way.
 
-**Cost.** Where paths may be shared, a replacing redo delivers in batches, and campaigns that deliver among its files wait for each batch, or for its outage. `why` names it.
+**Cost.** Where paths may be shared, a replacing redo delivers in batches, and campaigns that deliver among its files wait for each batch ([but not for an outage](bug-one-bad-file-stops-redo-and-neighbour.md)). `why` names it.
 
 **Test.** `tests/storage/test_destination_folders.py`, `test_no_output_is_delivered_by_a_file_that_is_being_removed`, which fails on e457525. The tester's script now holds, with its trigger and without.

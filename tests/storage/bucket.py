@@ -28,6 +28,7 @@ class Bucket:
         self.google = False
         self.unreadable: set[str] = set()  # keys
         self.closed = False  # for maintenance, with a page whose status is 200
+        self.locked: set[str] = set()
         self.bad_keys: set[str] = set()
         self.before: Callable[[str, str], Awaitable[object]] | None = None  # given method and key
 
@@ -72,7 +73,7 @@ class Bucket:
         if key in self.bad_keys:
             return web.Response(status=400, text="<Error><Code>KeyTooLongError</Code></Error>")
         closed = key in self.unreadable and request.method in ("GET", "HEAD")
-        if stranger or closed or request.method in self.forbidden:
+        if stranger or closed or key in self.locked or request.method in self.forbidden:
             return web.Response(status=403, text="<Error><Code>AccessDenied</Code></Error>")
         if "uploads" in query:
             self.uploads.append({})

@@ -153,3 +153,24 @@ async def test_no_output_is_delivered_by_a_file_that_is_being_removed(carousel):
         go.set()
         await asyncio.to_thread(carousel, "wait", "race")
     assert not too_soon and bucket.objects["common"] == b"same\n"
+
+
+async def test_one_file_that_cannot_be_replaced_holds_up_no_other(carousel):
+    bucket, url = carousel.bucket, "s3://results/stuck"
+
+    def play() -> None:
+        run(carousel, "stuck", "echo old > $1", url, path="{file}")
+        bucket.locked = {"stuck/f000.dat"}
+        redo(carousel, "stuck", "echo new > $1")
+        assert "403" in outage(carousel, "stuck-fix")
+        keys = {"destination": {"url": url}}
+        carousel("submit", carousel.campaign("beside", sh("echo 1 > out"), RAW, **keys))
+        carousel("wait", "beside", "--timeout", "100s")
+        eventually(lambda: carousel.client.campaign("stuck-fix").delivered == FILES - 1, 100)
+        assert "403" in outage(carousel, "stuck-fix")
+        bucket.locked = set()
+        carousel("wait", "stuck")
+
+    async with bucket.up():
+        await asyncio.to_thread(play)
+    assert bucket.objects["stuck/f000.dat"] == b"new\n"

@@ -155,13 +155,23 @@ async def test_two_files_of_one_output_may_not_have_one_path(rig, tmp_path):
 
 
 async def test_old_files_go_only_once_the_new_ones_are_there(rig, tmp_path):
-    root, old = tmp_path / "out", await parcel(rig, 1, {"old": b"1"})
+    root, old = tmp_path / "out", await apart(rig, 1, {"old": b"1"})
     await deliver(rig, root, old)
-    (root / "new").write_bytes(b"theirs")
-    fix = await parcel(rig, 2, {"new": b"2"})
-    fix.superseded = [old.version]
-    assert (await replace(rig, root, fix)).refused
-    assert tree(root) == {"old": b"1", "new": b"theirs"}
+    (root / "reco/task/new").write_bytes(b"theirs")
+    assert (await replace(rig, root, await apart(rig, 2, {"new": b"2"}, old.version))).refused
+    assert tree(root / "reco/task") == {"old": b"1", "new": b"theirs"}
+
+
+async def test_two_tasks_may_trade_the_names_of_their_files(rig, tmp_path):
+    root = tmp_path / "out"
+    old = await parcel(rig, 1, {"a": b"1"}), await parcel(rig, 2, {"b": b"2"})
+    new = await parcel(rig, 3, {"b": b"3"}), await parcel(rig, 4, {"a": b"4"})
+    await deliver(rig, root, *old)
+    for fix, bad in zip(new, old, strict=True):
+        fix.superseded = [bad.version]
+    for _ in range(2):  # one may come before the other has made way
+        await replace(rig, root, *new)
+    assert tree(root) == {"a": b"4", "b": b"3"}
 
 
 async def test_a_file_and_a_folder_may_take_each_others_place(rig, tmp_path):

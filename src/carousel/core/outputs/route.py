@@ -66,6 +66,7 @@ class _Sender:
     outage: str = ""  # until it delivers again
     outages: int = 0  # in a row
     resume_at: float = 0.0
+    put_back: bool = False  # its queue is to be looked up again
 
 
 def owed(campaign: Campaign, tasks: Tasks | slice) -> NDArray[np.bool_]:
@@ -101,6 +102,8 @@ class Route:
         self._opened = False  # a node has reached the destination, and has made its folder
         self._seen_mark = ""  # of that folder; it is recorded with the first delivery
         self._ledger_trouble = ""
+        self._failed: set[int] = set()  # attempts
+        self._rest_until = 0.0
         self._refusals = np.zeros(campaign.tasks.count, np.bool_)
         self._lost: set[int] = set()  # tasks whose output is only to be looked for there
         self._not_there: set[int] = set()  # those that have been, in vain
@@ -140,7 +143,7 @@ class Route:
     def outage(self) -> str:
         """A node's outage counts only while an output waits for that node."""
         for node, sender in self._senders.items() if self.owed else ():
-            if sender.outage and (sender.orders or sender.queue):
+            if sender.outage and (sender.orders or sender.queue or sender.put_back):
                 return f"{self._context.nodes[node].facts.name}: {sender.outage}"
         return self._ledger_trouble if self.owed else ""
 
@@ -249,6 +252,7 @@ class Route:
         if not order.overdue:
             self._in_hand.difference_update(c.task for c in order.commits if c.attempt not in left)
         self._record(delivered, answer.mark)
+        self._failed.difference_update(answer.delivered)
         self._lost.difference_update(commit.task for commit in (*delivered, *absent))
         self._note_refusals(refused)
         self._not_there.update(commit.task for commit in absent if commit.attempt in order.sought)
@@ -257,8 +261,8 @@ class Route:
             self.sweep_soon()
         returned = [] if order.overdue else list(left.values())
         if answer.outage:
-            failed = set(answer.failed)  # they go last, in case the trouble is theirs alone
-            self._pause(sender, answer.outage, sorted(returned, key=lambda c: c.attempt in failed))
+            self._failed.update(answer.failed)
+            self._pause(sender, answer.outage, returned)
         else:
             if sender.outage:
                 self.sweep_soon()  # for the outputs that it had no place for
@@ -267,14 +271,16 @@ class Route:
         self._stir()
 
     def advance(self) -> None:
-        if self._turns.has(self._stir) and not self._has_read_ones:
+        if self._turns.has(self._stir) and not self._uses_its_turn:
+            self._put_back()
             self._turns.give_back(self._stir)
             return
         if self._closed:
             return
         self._sweep()
         self._sated &= any(its.queue and not its.outage for its in self._senders.values())
-        if self._unread and not (self._reading or self._sated):
+        resting = self._context.now < self._rest_until
+        if self._unread and not (self._reading or self._sated or resting):
             self._look_up()
         step = self.campaign.step
         superseding = self._is_redo or (step and step.count > step.keys)
@@ -288,10 +294,19 @@ class Route:
         self._give_orders()
 
     @property
-    def _has_read_ones(self) -> bool:
-        """Whether a node may yet act on what the ledger has said."""
-        queued = any(sender.queue for sender in self._senders.values())
-        return self.busy or (not self._closed and (self._reading or queued))
+    def _uses_its_turn(self) -> bool:
+        """Whether a node is acting on what the ledger has said, or is about to."""
+        now = self._context.now
+        willing = any(its.queue and its.resume_at <= now for its in self._senders.values())
+        return self.busy or (not self._closed and (self._reading or willing))
+
+    def _put_back(self) -> None:
+        """What waits out an outage must not keep the turn, so it is looked up again afterwards."""
+        waiting = [sender for sender in self._senders.values() if sender.queue]
+        self._unread += {task: None for sender in waiting for task in sender.queue}
+        self._rest_until = min((sender.resume_at for sender in waiting), default=0)
+        for sender in waiting:
+            sender.queue, sender.put_back = {}, True
 
     def _look_up(self) -> None:
         if self._turns.blocker(self._reach):
@@ -401,6 +416,8 @@ class Route:
     def _read(self, tasks: list[int], commits: list[Commit] | str) -> None:
         """The ledger has answered, or has said why it cannot."""
         self._reading = False
+        for sender in self._senders.values():
+            sender.put_back = False
         self._in_hand.difference_update(tasks)
         self._ledger_trouble = commits if isinstance(commits, str) else ""
         if isinstance(commits, str):
@@ -434,8 +451,9 @@ class Route:
             self._in_hand.discard(task)
 
     def _queue_again(self, commits: list[Commit], without: int = NO_NODE) -> None:
+        """Those that have met an outage go last, in case the trouble is theirs alone."""
         self._unqueue(commits)
-        for commit in commits:
+        for commit in sorted(commits, key=lambda commit: commit.attempt in self._failed):
             self._queue(commit, without)
 
     def _unqueue(self, commits: list[Commit]) -> None:

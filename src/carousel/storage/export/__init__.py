@@ -182,7 +182,8 @@ class Exporter:
             for path, file in _placed(version, parcel.task)
         }
         going = {old for old in stale if old[0] not in ours and job.order.replace_superseded}
-        going -= _make_way(job, going, ours)
+        contested = destination.may_clash(parcel.version.template)
+        going -= _make_way(job, going, ours, contested)
         start = 0
         for path, file in files:
             write = Write(
@@ -193,7 +194,7 @@ class Exporter:
                 partial(self._drafts.note, job.order.url),
                 parcel.holders,
                 {version.attempt: version.holders for version in parcel.superseded},
-                destination.may_clash(parcel.version.template),
+                contested,
                 job.check_wanted,
             )
             _send_file(job, write, stale)
@@ -257,10 +258,18 @@ def _refuse_twins(files: list[tuple[str, OutputFile]]) -> set[str]:
     return set(firsts)
 
 
-def _make_way(job: _Job, going: set[tuple[str, bytes]], ours: set[str]) -> set[tuple[str, bytes]]:
-    """Old files go last, but for these: where a new one needs a folder, or the other way round."""
+def _make_way(
+    job: _Job, going: set[tuple[str, bytes]], ours: set[str], contested: bool
+) -> set[tuple[str, bytes]]:
+    """Old files go last, unless another task's new one may need the path, or a new one needs a
+    folder there, or the other way round.
+    """
     folders = {folder for path in ours for folder in _folders(path)} if going else set()
-    first = {old for old in going if old[0] in folders or not ours.isdisjoint(_folders(old[0]))}
+    first = {
+        old
+        for old in going
+        if contested or old[0] in folders or not ours.isdisjoint(_folders(old[0]))
+    }
     _remove(job, first)
     for path in ours.intersection(folder for old, _ in first for folder in _folders(old)):
         job.place.clear_for(path)
