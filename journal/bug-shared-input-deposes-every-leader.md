@@ -18,5 +18,9 @@ It fails without the fix. The tester's script now holds, with its trigger and wi
 an earlier term's.
 
 **On the way.** Finding tasks only from their files with few readers would miss a parameter scan, whose inputs are all
-wide. The rerun was at the script's size, 1 million tasks with 40 shared inputs, and not at 20 million. A shared input
-that proves unreadable still holds all its readers in one step.
+wide. The rerun was at the script's size, 1 million tasks with 40 shared inputs, and not at 20 million.
+
+**A sibling.** A shared input that proved missing held all its readers in one step: 2.5 s of CPU for 2 million tasks in
+the simulator, nearly all in `np.unique`, which hashes. They are now sorted, and held 2¹⁹ a step, and the leader keeps a
+count of held tasks in place of a set. The first step takes 0.24 s for 8 million. The test is
+`test_the_readers_of_a_missing_shared_input_are_held_over_several_steps`. It was not run on real processes.

@@ -10,6 +10,7 @@ from carousel.core.catalog.records import TasksChanged, TaskState
 from carousel.core.recall import media
 from carousel.core.tasks import queues
 from carousel.core.tasks.readers import Readers
+from carousel.protocol.commands import Limit
 from carousel.protocol.tape import ReadFailure
 from carousel.protocol.worker import WorkerHello
 from tests.scheduler.rig import FILE_BYTES, Site, each, tidy
@@ -78,6 +79,20 @@ def test_many_missing_files_are_held_with_few_records_and_no_pass_over_the_held(
     assert (site.catalog.campaigns[0].state[missing] == TaskState.UNREADABLE).all()
     assert most() < 5_000 and of.queues.all[0].held_bytes == 3 * FILE_BYTES
     assert sum(isinstance(record, TasksChanged) for record in records) <= media.MAX_REASONS
+
+
+def test_the_readers_of_a_missing_shared_input_are_held_over_several_steps(monkeypatch):
+    monkeypatch.setattr(media, "MAX_TASKS_HELD", 100, raising=False)
+    site = Site(tidy(1_001))
+    site.command(Limit(drives=0))
+    site.submit("reco", [[1 + task, 0] for task in range(1_000)])
+    of, counts = site.engine.scheduler, site.catalog.campaigns[0].facts.counts
+    of.media.note(1, 0, of.media.cartridge(0), 0)
+    of.media.failed(ReadFailure(1, "missing"))
+    site._step()
+    assert counts[TaskState.UNREADABLE] == 100
+    site.wait(1)
+    assert counts[TaskState.UNREADABLE] == of.queues.all[0].held == 1_000
 
 
 def test_a_task_that_commits_while_it_waits_for_a_lasting_worker_waits_no_more():

@@ -116,7 +116,7 @@ def _queue(queue: TaskQueue) -> None:
     resting_bytes = sum(rest.input_bytes for rest in queue.resting.values())
     _same(f"resting bytes of {name}", queue.resting_bytes, resting_bytes)
     held = np.flatnonzero(np.isin(queue.campaign.state, HELD_STATES, kind="table")).tolist()
-    _same(f"held tasks of {name}", sorted(queue.held), held)
+    _same(f"held tasks of {name}", queue.held, len(held))
 
 
 def _workforce(workforce: Workforce, queues: TaskQueues) -> None:

@@ -114,6 +114,12 @@ def ranks(order: Ints) -> NDArray[np.int32]:
     return places
 
 
+def distinct(values: Ints) -> Ints:
+    """In rising order. `np.unique` hashes them, which takes a second for each million."""
+    values = np.sort(values)
+    return np.asarray(values[run_starts(values)])
+
+
 def run_starts(values: Ints) -> Ints:
     """Where each run of equal values begins."""
     return np.flatnonzero(np.r_[len(values) > 0, values[1:] != values[:-1]])

@@ -105,7 +105,7 @@ class Admission:
         shut = bool(closed) and not closed.isdisjoint(map(self._media.cartridge, lacking))
         if not (shut or campaign.state_at[task] or campaign.id in halted):
             return None
-        return Blockage(campaign.id, task, halted, closed, sum([len(q.held) for q in live]))
+        return Blockage(campaign.id, task, halted, closed, sum([q.held for q in live]))
 
     def can_read_more(self, campaign: int) -> bool:
         """Whether it has files left on cartridges that may be mounted, or no plan has said yet."""

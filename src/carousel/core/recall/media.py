@@ -1,18 +1,21 @@
 """Reads that fail: another mount, then the second copy, then the affected tasks are held."""
 
-from collections import OrderedDict
+from collections import OrderedDict, deque
 from collections.abc import Container, Iterable
 
 import numpy as np
 
 from carousel.core.catalog.records import TaskState
 from carousel.core.context import Context
+from carousel.core.plan.demand import Ints
+from carousel.core.tasks.attempts import TaskQueue
 from carousel.core.tasks.queues import TaskQueues
 from carousel.protocol.tape import ReadFailure
 
 MAX_MOUNTS = 3  # on which a file, or a whole cartridge, may fail before it is given up
 MAX_NOTES = 4_096  # lost copies whose cause may still be on its way from the library
 MAX_CARTRIDGES_CHECKED = 8  # in one step: each takes a pass over the inventory
+MAX_TASKS_HELD = 2**19  # in one step: a shared input may have millions of readers
 MAX_REASONS = 100  # in one step, each with its own records; further dead files share one
 
 
@@ -28,6 +31,7 @@ class Media:
         self._file_faults: dict[int, int] = {}
         self._cartridge_faults: dict[int, set[int]] = {}  # the visits that failed in a row
         self._dead: list[tuple[list[int], str]] = []  # files with no copy left to try, and why
+        self._doomed: deque[tuple[TaskQueue, Ints, str]] = deque()  # their readers, yet to be held
 
     def cartridge(self, file: int) -> int:
         detour = self.detours.get(file)
@@ -80,6 +84,8 @@ class Media:
         for known in (self.detours, self.unreadable, self._file_faults, self._cartridge_faults):
             known.clear()
         self._unchecked.clear()
+        self.rerouted |= bool(self._doomed)
+        self._doomed.clear()
         self._recheck = True
 
     def hold_tasks(self, on_disk: Container[int]) -> None:
@@ -100,11 +106,25 @@ class Media:
         while self._dead:
             files, why = self._dead.pop()
             missing = np.array([file for file in files if file not in on_disk], np.int32)
-            for queue, tasks in self._queues.open_readers(missing):
+            self._doomed += [(*readers, why) for readers in self._queues.open_readers(missing)]
+        if self._doomed:
+            self._hold_some()
+
+    def _hold_some(self) -> None:
+        allowance = MAX_TASKS_HELD
+        while self._doomed and allowance:
+            queue, tasks, why = self._doomed.popleft()
+            if len(tasks) > allowance:
+                self._doomed.append((queue, tasks[allowance:], why))
+                tasks = tasks[:allowance]
+            allowance -= len(tasks)
+            if queue.live and len(tasks := tasks[queue.campaign.state[tasks] == TaskState.OPEN]):
                 self._context.set_tasks(queue.id, tasks, TaskState.UNREADABLE, why)
                 if queue.campaign.spec.out_of_retries == "defer":
                     self._context.set_tasks(queue.id, tasks, TaskState.DEFERRED, why)
                 self.rerouted = True
+        if self._doomed:
+            self._context.wake(self._context.now)
 
     def _check_some(self) -> None:
         for cartridge in sorted(self._unchecked)[:MAX_CARTRIDGES_CHECKED]:

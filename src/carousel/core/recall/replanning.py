@@ -14,7 +14,7 @@ from carousel.core.catalog.campaign import LAST_CLAIMING
 from carousel.core.catalog.records import Cause, Phase, TaskState
 from carousel.core.context import Context
 from carousel.core.peers import shares
-from carousel.core.plan.demand import Demand, Ints, Want
+from carousel.core.plan.demand import Demand, Ints, Want, distinct
 from carousel.core.plan.guard import Guard
 from carousel.core.plan.planner import Plan
 from carousel.core.plan.proposals import Proposal, propose, refusal
@@ -149,9 +149,8 @@ class Replanner:
         if len(abandoned := tasks[waits & (state == TaskState.ABANDONED)]):
             context.set_tasks(queue.id, abandoned, TaskState.DEFERRED, "to be retried")
         if waits.any():
-            self._retried[queue.id] = np.union1d(
-                self._retried.get(queue.id, tasks[:0]), tasks[waits]
-            )
+            earlier = self._retried.get(queue.id, tasks[:0])
+            self._retried[queue.id] = distinct(np.concatenate([earlier, tasks[waits]]))
             self.replan()
         if waits.any() and any(self._buffer.shares):
             self._answers.append(then)

@@ -49,7 +49,7 @@ class TaskQueue(Backlog):
         self.cramped: dict[Run, int] = {}  # attempts whose outputs, of these sizes, wait for room
         self.tries: dict[int, int] = {}  # task: attempts that have started and are over
         self.overdue: set[int] = set()  # tasks that may have a second attempt beside the first
-        self.held: set[int] = set()
+        self.held = self.count_held()  # how many wait for their owner, as last counted
         self.held_bytes = 0
         self.awaited: list[int] = []  # the nodes that are away with inputs of its open tasks
         # Tasks that are known to fail say nothing about a release, so the breaker leaves them out.
@@ -143,6 +143,9 @@ class TaskQueue(Backlog):
     def failing(self) -> bool:
         """Its breaker has tripped, and it has tasks left to probe with."""
         return self.breaker.tripped and self.open_tasks > 0
+
+    def count_held(self) -> int:
+        return sum(self.campaign.facts.counts[TaskState.HELD : TaskState.DEFERRED])
 
     def feel_pulse(self, now: float, durations: Durations) -> None:
         """Bring `stuck` up to date."""

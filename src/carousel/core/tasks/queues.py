@@ -6,12 +6,13 @@ from collections import deque
 from typing import NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from carousel.core.buffer.copies import Buffer, Copy
 from carousel.core.catalog.files import parts_of
 from carousel.core.catalog.records import TaskFlag, TaskState
 from carousel.core.context import Context
-from carousel.core.plan.demand import Ints
+from carousel.core.plan.demand import Flags, Ints, distinct
 from carousel.core.tasks.attempts import TaskQueue
 from carousel.core.tasks.backlog import PARKED
 from carousel.core.tasks.readers import Readers
@@ -51,15 +52,13 @@ class TaskQueues:
         self.searches: deque[_Search] = deque()  # left for later steps
         self._allowance = MAX_INPUTS_SEARCHED
         self._unweighed: set[TaskQueue] = set()  # their held tasks have changed in this step
+        self._maybe_held: dict[TaskQueue, list[Ints]] = {}  # all that are held, while those are few
         self._indexed: list[TaskQueue] = []
         self.add_new()
 
     def add_new(self) -> None:
         for campaign in self._context.catalog.campaigns[len(self.all) :]:
             queue = TaskQueue(campaign, self._context.settings.pools)
-            if any(campaign.facts.counts[TaskState.HELD : TaskState.DEFERRED]):
-                held = np.isin(campaign.state, HELD_STATES, kind="table")
-                queue.held = set(np.flatnonzero(held).tolist())
             if campaign.facts.failures and campaign.unfinished:
                 deferred = campaign.flags & np.uint8(TaskFlag.WAS_DEFERRED)
                 queue.suspect[np.flatnonzero(campaign.failures | deferred)] = True
@@ -236,14 +235,12 @@ class TaskQueues:
         self.requeue(queue, task, avoid)
 
     def states_changed(self, queue: TaskQueue, tasks: Ints, state: TaskState) -> None:
-        if state in HELD_STATES:
-            queue.held.update(tasks.tolist())
-        elif queue.held:
-            queue.held.difference_update(tasks.tolist())
-        self._unweighed.add(queue)
+        if state in HELD_STATES and queue in self._maybe_held:
+            self._maybe_held[queue].append(tasks)
+        self.recount_held(queue)
 
-    def won_while_held(self, queue: TaskQueue, task: int) -> None:
-        queue.held.remove(task)
+    def recount_held(self, queue: TaskQueue) -> None:
+        queue.held = queue.count_held()
         self._unweighed.add(queue)
 
     def reopen(self, queue: TaskQueue, tasks: Ints) -> None:
@@ -283,20 +280,25 @@ class TaskQueues:
 
     def weigh_held(self, queue: TaskQueue) -> None:
         inputs = self._held_inputs(queue)
-        staged = np.unique(inputs[self._buffer.servable[inputs]])
+        staged = distinct(inputs[self._buffer.servable[inputs]])
         held_bytes = int(self._files.size[staged].sum())
         if held_bytes != queue.held_bytes:
             queue.held_bytes, self.churn_bytes = held_bytes, math.inf
 
     def _held_inputs(self, queue: TaskQueue) -> Ints:
         """With repeats, and at least those that are on disk."""
-        held = queue.held if queue.live else ()
-        if self.readers is None or len(held) <= max(FEW_HELD, len(self._buffer.by_file)):
-            return queue.campaign.tasks.inputs_of(np.fromiter(held, np.int32))
+        state, nothing = queue.campaign.state, np.zeros(0, np.int32)
+        parts = self._maybe_held.pop(queue, None)
+        if not (queue.live and queue.held and self.readers) or queue.campaign.step:
+            return nothing
+        if queue.held <= max(FEW_HELD, len(self._buffer.by_file)):
+            tasks = np.concatenate(parts) if parts else np.flatnonzero(_is_held(state))
+            self._maybe_held[queue] = [held := distinct(tasks[_is_held(state[tasks])])]
+            return queue.campaign.tasks.inputs_of(held)
         for campaign, files, tasks in self.readers.of(self._buffer.files(), WIDE_READERS):
             if campaign == queue.id:
-                return files[np.isin(queue.campaign.state[tasks], HELD_STATES)]
-        return np.zeros(0, np.int32)
+                return files[_is_held(state[tasks])]
+        return nothing
 
     def wanted(self, file: int) -> bool:
         """Whether an open task reads a claimed file. Held tasks stage nothing more."""
@@ -324,7 +326,7 @@ class TaskQueues:
             queue = self.all[campaign]
             tasks = tasks[queue.campaign.state[tasks] == TaskState.OPEN]
             if queue.live and len(tasks):
-                found.append((queue, np.unique(tasks)))
+                found.append((queue, distinct(tasks)))
         return found
 
     def _prefetch_readers(self, readers: Readers, files: list[int]) -> None:
@@ -370,6 +372,10 @@ class TaskQueues:
                 return self.input_bytes(queue, task)
         queue.missing[task] = left
         return None
+
+
+def _is_held(states: NDArray[np.uint8]) -> Flags:
+    return np.asarray((states == int(TaskState.HELD)) | (states == int(TaskState.UNREADABLE)))
 
 
 def _starts(queue: TaskQueue, tasks: Ints) -> Ints:

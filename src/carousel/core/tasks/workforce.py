@@ -160,8 +160,8 @@ class Workforce:
                     self.cancel([run])
             if task in queue.tries:
                 del queue.tries[task]
-            if queue.held and task in queue.held:
-                self._queues.won_while_held(queue, task)
+            if queue.held and queue.held != queue.count_held():
+                self._queues.recount_held(queue)
                 was_held = True
             if queue.resting and task in queue.resting:  # its worker had been given up
                 queue.end_rest(task)

@@ -105,9 +105,7 @@ def _by_owner(context: Context, of: Observed, queue: TaskQueue) -> Why | None:
         return None
     verbs = [f"carousel {verb} {name}" for verb in ("retry", "defer", "abandon")]
     if queue.held:
-        message = (
-            f"{size(queue.held_bytes)} of buffer is kept for {count(len(queue.held), 'held task')}"
-        )
+        message = f"{size(queue.held_bytes)} of buffer is kept for {count(queue.held, 'held task')}"
         if counts[TaskState.UNREADABLE] > counts[TaskState.HELD]:
             message += f", {counts[TaskState.UNREADABLE]:,} with an input that cannot be read"
             if latest := queue.campaign.facts.unreadable:
