@@ -38,3 +38,50 @@ def test_the_room_of_a_node_that_is_away_is_not_lent_after_a_restore(ending):
         site.command(ChangeNode(node="s1", verb="destroyed"))
     site.wait(100)
     assert shares(site)[1:] == [10 if ending == "returns" else 13.333] * 3
+
+
+def roomy_site() -> Site:
+    site = Site(tidy(120), shares=[10] * 4, pools={"grid": (1, 50)})
+    for node in site.nodes.storage.values():
+        node.most_bytes = site.cap_bytes
+    site.fail_over()
+    return site
+
+
+def restore(site: Site) -> None:
+    site.catalog.apply(RestoredFromBackup(site.now, first_id(3)))
+    site.fail_over()
+    for _, hello in site.nodes.wire.sent:
+        if isinstance(hello, StorageHello):
+            hello.last_share_bytes = hello.share_bytes
+    site.wait(1_000)
+
+
+@pytest.mark.parametrize("retired", ["before the backup", "since"])
+def test_a_node_that_has_been_retired_costs_no_room_after_a_restore(retired):
+    site = roomy_site()
+    site.command(ChangeNode(node="s4", verb="drain"))
+    site.wait(100)
+    site.nodes.storage["s4"].kill(site.now)
+    if retired == "since":
+        for facts in site.catalog.site.nodes:
+            facts.draining, facts.share_bytes = False, site.cap_bytes // 4
+    restore(site)
+    assert min(shares(site)[:3]) >= 10
+    for name in "s4", "s3":
+        site.command(ChangeNode(node=name, verb="drain"))
+    site.wait(100)
+    assert shares(site)[:3] == [20, 20, 0]
+
+
+def test_the_room_of_a_node_that_the_backup_lacks_is_not_lent():
+    site = roomy_site()
+    for name in "s2", "s3":
+        site.command(ChangeNode(node=name, verb="drain"))
+    site.wait(100)
+    site.nodes.storage["s4"].kill(site.now)
+    del site.catalog.site.nodes[site.catalog.node_ids.pop("s4")]
+    for facts in site.catalog.site.nodes:
+        facts.draining, facts.share_bytes = False, site.cap_bytes // 3
+    restore(site)
+    assert sum(node.share_bytes for node in site.catalog.site.nodes) == site.cap_bytes // 2

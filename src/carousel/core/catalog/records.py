@@ -284,6 +284,10 @@ class ShareChanged(Record):
     share_bytes: int
 
 
+class SharesKnown(Record):
+    """After a restore: a node that has yet to say what share it last had can have had none."""
+
+
 class WrittenOff(Record):
     """Until the node returns, its copies count as gone and its receipts are not accepted. Those
     copies are numbered below `floor`, and are used again unless it was declared `destroyed`.
@@ -524,7 +528,7 @@ AnyRecord = (
     | NoticeSent | CallRepeated | DeleteEnded
     | Absent | DeletesWrittenOff | TapeRelieved
     | CopiesListed | SplitChosen | OrdersProven | LaterSweep | OutputsVouched
-    | NodeTidied | AttemptsVoided | SupersededCounted
+    | NodeTidied | AttemptsVoided | SupersededCounted | SharesKnown
 )  # fmt: skip
 
 

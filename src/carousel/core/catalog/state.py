@@ -79,6 +79,7 @@ class SiteFacts(msgspec.Struct):
     read_floor: int = 0  # of its latest relief
     superseded_counted: bool = False
     put_last: dict[int, bytes] = {}  # as in the latest OrdersProven
+    learned_bytes: int | None = None  # from a restore to SharesKnown: the last shares told so far
 
 
 class Catalog:
@@ -115,6 +116,7 @@ class Catalog:
             r.Blamed: self._blamed,
             r.NodeJoined: self._node_joined,
             r.ShareChanged: self._share_changed,
+            r.SharesKnown: self._shares_known,
             r.WrittenOff: self._written_off,
             r.Absent: self._absent,
             r.DeletesWrittenOff: self._deletes_written_off,
@@ -536,13 +538,21 @@ class Catalog:
             self.node_ids[record.name] = len(self.site.nodes)
             floor = self.site.restored_floor  # it may have joined in the part that a backup lacks
             self.site.nodes.append(Node(len(self.site.nodes), record.name, copy_floor=floor))
+            self.site.nodes[-1].share_known = self.site.learned_bytes is None
         node = self.site.nodes[self.node_ids[record.name]]
         node.incarnation, node.url = record.incarnation, record.url
         node.most_bytes, node.standing = record.most_bytes, "good"
 
     def _share_changed(self, record: r.ShareChanged) -> None:
         node = self.site.nodes[record.node]
+        if not node.share_known and self.site.learned_bytes is not None:
+            self.site.learned_bytes += record.share_bytes
         node.share_bytes, node.share_known = record.share_bytes, True
+
+    def _shares_known(self, _: r.SharesKnown) -> None:
+        self.site.learned_bytes = None
+        for node in self.site.nodes:
+            node.share_bytes, node.share_known = node.share_bytes * node.share_known, True
 
     def _written_off(self, record: r.WrittenOff) -> None:
         node = self.site.nodes[record.node]
@@ -641,7 +651,7 @@ class Catalog:
         self.site.nodes[record.node].vouched = record.incarnation, record.restored_floor
 
     def _restored(self, record: r.RestoredFromBackup) -> None:
-        self.site.restored_floor = record.floor
+        self.site.restored_floor, self.site.learned_bytes = record.floor, 0
         self.site.people.restored()
         for campaign in self.campaigns:
             campaign.facts.floor = record.floor

@@ -115,6 +115,7 @@ class Roster:
         self.barriers.advance()
         if not self._changed:
             return False
+        self._close_accounts()
         self._changed = False
         for node in self._context.node_at.values():
             self._adjust(node)
@@ -151,13 +152,30 @@ class Roster:
             node.target_bytes = targets[node.facts.name]
             _set_usable(node)
 
+    def _close_accounts(self) -> None:
+        """After a restore: once every node has told its last share, or those told make the cap."""
+        context = self._context
+        if (learned_bytes := context.catalog.site.learned_bytes) is None:
+            return
+        names = context.settings.storage_nodes.keys() | context.catalog.node_ids.keys()
+        told = sum(node.facts.share_known for node in context.nodes)
+        # Each share is rounded down.
+        if told == len(names) or learned_bytes + len(names) > context.settings.cap_bytes:
+            context.record(r.SharesKnown(context.now))
+
+    def _spare_bytes(self) -> int:
+        """After a restore, the nodes that have not been heard may hold all the rest of the cap."""
+        context = self._context
+        cap_bytes, learned_bytes = context.settings.cap_bytes, context.catalog.site.learned_bytes
+        room_bytes = cap_bytes if learned_bytes is None else min(learned_bytes, cap_bytes)
+        return room_bytes - sum(n.facts.share_bytes for n in context.nodes if n.facts.share_known)
+
     def _adjust(self, node: LiveNode) -> None:
         context, facts = self._context, node.facts
         if node.peer is None or facts.id in self._unconfirmed:
             return
-        spare_bytes = context.settings.cap_bytes - sum(n.facts.share_bytes for n in context.nodes)
-        all_known = all(other.facts.share_known for other in context.nodes)
-        if facts.share_bytes < node.target_bytes and spare_bytes > 0 and all_known:
+        spare_bytes = self._spare_bytes()
+        if facts.share_bytes < node.target_bytes and spare_bytes > 0:
             share_bytes = min(node.target_bytes, facts.share_bytes + spare_bytes)
             context.record(r.ShareChanged(context.now, facts.id, share_bytes))
         # After the cap was lowered, the others may hold more than it leaves for them.
