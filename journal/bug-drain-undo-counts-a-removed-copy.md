@@ -13,3 +13,6 @@ the same gap with a copy that goes bad, a node leaves such copies out of its ans
 `a_copy_that_goes_bad_before_its_order_ends_is_not_called_stored`. The tester's script now holds, with its trigger and without.
 
 **Cost.** Nothing that we know of.
+
+**On the way.** Since that rerun, a witness that is still needed is not called `drained`, so the script waits in vain and cannot set its
+scene up. Waiting for the alarm that says so instead, it holds.
