@@ -1,6 +1,8 @@
 """Promise 3 across nodes, and the barrier behind promise 1."""
 
 from carousel.core.catalog.bulk import FileBatch
+from carousel.core.catalog.records import SplitChosen
+from carousel.core.peers.shares import options
 from carousel.errors import Conflict
 from carousel.protocol.commands import ChangeCampaign, ChangeNode, ChangeTasks
 from carousel.protocol.storage import BarrierPassed, StorageHello
@@ -96,9 +98,14 @@ def test_the_last_two_nodes_cannot_be_drained():
     assert shares(core) == [0, 450, 450]
 
 
-def test_one_node_gets_room_for_a_file_that_an_even_split_would_not_hold():
+def test_a_plan_may_give_one_node_room_for_a_file_that_an_even_split_would_not_hold():
     core = Harness()
     large = inventory(2, first=50).drop_columns("size").append_column("size", [[400, 5_000]])
     core.engine.add_files(0, 0, ("large", FileBatch(large)))
+    core.settle()
+    assert shares(core) == [300, 300, 300]
+    context = core.engine.context
+    split = options(context.settings, core.catalog, {})[0][1]
+    context.record(SplitChosen(context.now, split))
     core.settle()
     assert shares(core) == [600, 150, 150]
