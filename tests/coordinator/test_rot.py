@@ -7,7 +7,7 @@ import polars as pl
 import pyarrow as pa
 import pytest
 
-from carousel.consensus import blobs
+from carousel.consensus import backup, blobs
 from carousel.consensus.blobs import BlobStore
 from carousel.coordinator import ledger, tables
 from carousel.errors import Unavailable
@@ -114,3 +114,15 @@ async def test_a_rotten_list_of_skipped_inputs_is_not_served(tmp_path: Path) -> 
             assert (await session.get(url)).status == 200
             rot(path, b"PAR1", b"PAR2")
             assert (await session.get(url)).status == Unavailable.http_status
+
+
+@needs_etcd
+async def test_a_backup_passes_over_a_rotten_copy_and_has_it_replaced(tmp_path: Path) -> None:
+    async with started(tmp_path) as cluster:
+        leader = await cluster.leader()
+        name = await leader.publish(b"an inventory")
+        await leader.append(b"named", (name,))
+        await cluster.settled()
+        rot(path := cluster.keepers["c1"].log.blobs.path(name), b"an", b"no")
+        await backup.download(cluster.site, tmp_path / "backup.tar")
+        await cluster.until(lambda: path.read_bytes() == b"an inventory")

@@ -3,11 +3,11 @@
 import asyncio
 import hashlib
 import io
-import os
 import tarfile
 import time
 from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable, Generator, Iterator
-from contextlib import aclosing, closing, suppress
+from contextlib import aclosing, closing
+from functools import partial
 from pathlib import Path
 from typing import IO, Any, cast
 
@@ -162,8 +162,6 @@ async def _stream(cluster: str, history: History, blobs: BlobStore) -> AsyncGene
     names = await asyncio.to_thread(history.blobs)
     with blobs.keeping(names):  # a checkpoint may drop them while a slow reader is served
         for name in names:
-            with suppress(checked.Damaged):  # `obtain` then gets a good copy, if there is one
-                await asyncio.to_thread(checked.check, blobs.path(name))
             await blobs.obtain(name)
         pieces = _tar(manifest, history, [blobs.path(name) for name in names])
         with closing(pieces):
@@ -172,20 +170,18 @@ async def _stream(cluster: str, history: History, blobs: BlobStore) -> AsyncGene
 
 
 def _tar(manifest: Manifest, history: History, blobs: list[Path]) -> Generator[bytes, None, None]:
-    def member(name: str, size_bytes: int, read: Callable[[int], bytes]) -> Iterator[bytes]:
+    def member(name: str, size_bytes: int, pieces: Iterator[bytes]) -> Iterator[bytes]:
         info = tarfile.TarInfo(name)
         info.size, info.mtime = size_bytes, int(manifest.taken_at)
         yield info.tobuf()
-        while piece := read(CHUNK_BYTES):
-            yield piece
+        yield from pieces
         yield bytes(-size_bytes % tarfile.BLOCKSIZE)
 
     for name, data in (
         (MANIFEST, msgspec.json.encode(manifest)),
         (LOG, b"".join(history.frames())),
     ):
-        yield from member(name, len(data), io.BytesIO(data).read)
+        yield from member(name, len(data), iter(partial(io.BytesIO(data).read, CHUNK_BYTES), b""))
     for path in blobs:
-        with path.open("rb") as file:
-            yield from member(BLOBS + path.name, os.fstat(file.fileno()).st_size, file.read)
+        yield from member(BLOBS + path.name, path.stat().st_size, checked.watch(path, CHUNK_BYTES))
     yield bytes(2 * tarfile.BLOCKSIZE)

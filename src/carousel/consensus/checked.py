@@ -63,6 +63,17 @@ def check_many(paths: Sequence[Path], *, often: bool) -> None:
             _passed[path] = now, changed[path]
 
 
+def watch(path: Path, piece_bytes: int) -> Iterator[bytes]:
+    """The bytes as they are, for a receiver that checks them. A bad copy is only noted."""
+    digest = hashlib.sha256()
+    with _reporting(path), path.open("rb") as file:
+        while piece := file.read(piece_bytes):
+            digest.update(piece)
+            yield piece
+    if digest.hexdigest() != path.name:
+        suspect(path)
+
+
 def note(path: Path) -> Path:
     return path.parent / NOTES / path.name
 

@@ -25,14 +25,18 @@ class Uploads:
         self._folder = folder
         self._kept_bytes = 0  # as last counted, with all that has come since
         self._arriving: set[Path] = set()
+        self._received: set[Path] = set()  # or still arriving
         shutil.rmtree(folder, ignore_errors=True)
         folder.mkdir()
 
     def clear(self) -> None:
-        """At the end of a term: nobody can use them, and the disk may have to be emptied."""
-        with suppress(OSError):
-            for path in self._folder.iterdir():
-                path.unlink()
+        """At the end of a term: nobody can use them, and the disk may have to be emptied.
+
+        Answers that are under way are left to finish.
+        """
+        while self._received:
+            with suppress(OSError):
+                self._received.pop().unlink()
 
     def fresh(self) -> Path:
         """Its name is its id."""
@@ -49,6 +53,7 @@ class Uploads:
         if (request.content_length or 0) > MAX_UPLOAD_BYTES:
             raise too_large
         self._arriving.add(path := self.fresh())
+        self._received.add(path)
         try:
             with path.open("wb") as file:
                 async for chunk in request.content.iter_chunked(CHUNK_BYTES):
@@ -75,6 +80,7 @@ class Uploads:
         found = [(path.stat(), path) for path in self._folder.iterdir()]
         self._kept_bytes = sum(stat.st_size for stat, _ in found)
         room_bytes = self._kept_bytes + shutil.disk_usage(self._folder).free
+        self._received &= {path for _, path in found}
         most_bytes = min(MAX_KEPT_BYTES, room_bytes // 2)
         for stat, path in sorted(found, key=lambda pair: pair[0].st_mtime):
             crowded = self._kept_bytes + coming_bytes > most_bytes
