@@ -277,3 +277,13 @@ def test_the_one_node_that_can_stage_a_wanted_file_is_not_drained():
     site.wait(60)
     assert isinstance(site.command(ChangeNode(node="s4", verb="drain")), Conflict)
     assert site.command(ChangeNode(node="s1", verb="drain")).changed
+
+
+def test_a_campaign_whose_hung_tasks_are_withdrawn_is_hung_no_more():
+    site = Site(tidy(1))
+    site.submit("hung", each([0]), FOR_EVER_S, estimate_s=10)
+    queue = site.engine.scheduler.queues.all[0]
+    site.until(lambda: queue.stuck, within_s=1_000)
+    site.tell("hung", "suspend")
+    site.wait(100)
+    assert not queue.stuck

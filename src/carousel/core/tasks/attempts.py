@@ -62,7 +62,7 @@ class TaskQueue(Backlog):
         self.last_served = 0  # rises with the ids of attempts
         self.breaker = Breaker()
         self.times = RunTimes(spec.estimate_s)
-        self.stuck = False  # it has had tasks to run, and no result, for far too long
+        self._overdue = False  # at the last pulse
         self._pulse = (0, math.inf)  # `times.done_bytes`, and since when it has had work with that
 
     def configure(self, pools: tuple[str, ...]) -> None:
@@ -147,15 +147,25 @@ class TaskQueue(Backlog):
     def count_held(self) -> int:
         return sum(self.campaign.facts.counts[TaskState.HELD : TaskState.DEFERRED])
 
+    @property
+    def at_work(self) -> bool:
+        return bool(self.runs or self.ready or self.again or self.resting)
+
+    @property
+    def stuck(self) -> bool:
+        """It has had tasks to run, and no result, for far too long."""
+        return self._overdue and self.at_work
+
     def feel_pulse(self, now: float, durations: Durations) -> None:
         """Bring `stuck` up to date."""
         times, (done_bytes, since) = self.times, self._pulse
-        if self.stalled or not (self.runs or self.ready or self.again or self.resting):
+        if self.stalled or not self.at_work:
             since = math.inf
         elif done_bytes != times.done_bytes or since == math.inf:
             since = now
         self._pulse = times.done_bytes, since
-        self.stuck = now - since > durations.stall_s and now - since > self.patience_s(durations)
+        still_s = now - since
+        self._overdue = still_s > durations.stall_s and still_s > self.patience_s(durations)
 
     def mean_run_s(self) -> float | None:
         """Run times that have been seen take over from the owner's estimate."""
