@@ -287,3 +287,13 @@ def test_a_campaign_whose_hung_tasks_are_withdrawn_is_hung_no_more():
     site.tell("hung", "suspend")
     site.wait(100)
     assert not queue.stuck
+
+
+@pytest.mark.parametrize(("lost", "file"), [("s2", 20), ("s3", 20), ("s1", 0)])
+def test_a_file_of_most_of_the_cap_can_be_staged_after_the_loss_of_a_lesser_node(lost, file):
+    site = Site(inventory([0] * 21, [FILE_BYTES] * 20 + [42 * FILE_BYTES]), shares=(60, 60, 60))
+    lower_the_cap(site, 60)
+    site.nodes.storage[lost].kill(site.now)
+    site.wait(100)
+    site.submit("one", each([file]))
+    finish(site, "one", 1_000)

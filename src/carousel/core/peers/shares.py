@@ -9,7 +9,9 @@ from carousel.core.plan.demand import Ints
 
 Shares = dict[str, int]  # by node
 # The records that can change the ideal split.
-MOVED_BY = r.NodeJoined | r.WrittenOff | r.NodeDraining | r.FilesCorrected | r.Declared
+MOVED_BY = (
+    r.NodeJoined | r.WrittenOff | r.NodeDraining | r.FilesAdded | r.FilesCorrected | r.Declared
+)
 
 
 def targets(settings: Settings, catalog: Catalog, *, with_draining: bool = False) -> Shares:
@@ -43,8 +45,22 @@ def options(settings: Settings, catalog: Catalog, used: Shares) -> tuple[list[Sh
 
 
 def ideal(settings: Settings, catalog: Catalog, *, with_draining: bool = False) -> Shares:
-    """In proportion to the most that each node will stage."""
-    return _in_proportion(_most(settings, catalog, with_draining=with_draining), settings.cap_bytes)
+    """In proportion to the most that each node will stage.
+
+    A lost node's share is not lent, so all but one have no more than the largest file leaves of
+    the cap. For a file that nobody may ever read, they give up less than half.
+    """
+    most, cap_bytes = _most(settings, catalog, with_draining=with_draining), settings.cap_bytes
+    even = _in_proportion(most, cap_bytes)
+    if len(even) < 2 or catalog.files.largest_bytes <= cap_bytes - max(even.values()):
+        return even
+    roomiest, size = max(most, key=most.__getitem__), catalog.files.size
+    others = {name: share_bytes for name, share_bytes in even.items() if name != roomiest}
+    served = (size <= most[roomiest]) & (size < cap_bytes - max(others.values()) / 2)
+    left_bytes = cap_bytes - int(size.max(initial=0, where=served))
+    others = {name: min(share_bytes, left_bytes) for name, share_bytes in others.items()}
+    given_bytes = sum(even.values()) - even[roomiest] - sum(others.values())
+    return even | others | {roomiest: min(even[roomiest] + given_bytes, most[roomiest])}
 
 
 def roomy(
