@@ -13,14 +13,18 @@ from tests.scheduler.rig import Site, each, tidy
 EACH_BYTES = 65  # an output of one byte, on a node
 
 
-def test_a_campaign_whose_destination_takes_nothing_keeps_to_its_part_of_the_area():
+@pytest.mark.parametrize("read", [False, True], ids=["alone", "read by a step"])
+def test_a_campaign_whose_destination_takes_nothing_keeps_to_its_part_of_the_area(read):
     site = Works(400)
     for node in site.nodes.storage.values():
         node.output_limit_bytes = 200 * EACH_BYTES * 2 // len(site.nodes.storage)
         node.set_full(False)
-    site.submit("sick", each(range(380)), destination=c.Destination(url="/nowhere", drop=True))
+    site.head("sick", each(range(380)), destination=c.Destination(url="/nowhere", drop=True))
+    if read:
+        site.step("step", "sick")
     site.wait(5_000)
     assert 80 <= site.status("sick").committed < 150
+    assert "its destination" in site.status("sick").why.message
     site.submit("well", each(range(380, 400)))
     site.until(lambda: site.status("well").committed == 20, within_s=5_000)
     site.command(c.Amend(campaign="sick", destination=c.DestinationChange(remove=True)))
@@ -42,6 +46,8 @@ def test_a_drain_is_refused_if_its_outputs_would_fill_the_other_nodes():
     refusal = drain(int(8.2 * held_bytes))
     assert isinstance(refusal, Conflict) and "add a node" in str(refusal)
     assert not core.catalog.site.nodes[0].draining
+    core.say("s2", OutputSpace(0, 100 * held_bytes, False))  # but it has the other copies
+    assert isinstance(core.command(c.ChangeNode(node="s1", verb="drain")), Conflict)
     assert drain(7 * held_bytes).changed
 
 

@@ -1,6 +1,7 @@
 """What the output areas have room for. The core knows no output's size, and goes by the mean."""
 
 import numpy as np
+from numpy.typing import NDArray
 
 from carousel.core.catalog.campaign import Campaign
 from carousel.core.catalog.state import COMMITTED
@@ -46,23 +47,33 @@ def review_drain(context: Context, node: LiveNode) -> None:
     staying = [each for each in good if each not in leaving]
     if not all(each.output_limit_bytes for each in staying):  # this leader has yet to hear of it
         return
-    rooms = [max(FREE_AGAIN_FRACTION * n.output_limit_bytes - n.output_bytes, 0) for n in staying]
-    room_bytes, moving_bytes = int(sum(rooms)), sum(each.output_bytes for each in leaving)
-    if moving_bytes > room_bytes:  # with their spares, which do not move
-        held_bytes = _held_bytes(context, [each.facts.id for each in leaving])
-        moving_bytes = min(moving_bytes, held_bytes)
-    if moving_bytes > room_bytes:
-        raise Conflict(
-            f"about {size(moving_bytes)} of outputs would have to move, and the other nodes have "
-            f"room for {size(room_bytes)}: add a node, or delete outputs, before draining "
-            f"{node.facts.name}"
-        )
+    rooms = {
+        each.facts.id: max(FREE_AGAIN_FRACTION * each.output_limit_bytes - each.output_bytes, 0)
+        for each in staying
+    }
+    all_bytes, most_bytes = sum(rooms.values()), sum(each.output_bytes for each in leaving)
+    if most_bytes <= all_bytes - max(rooms.values(), default=0):
+        return
+    # Spares do not move, and no node can take an output of which it has, or gets, the other copy.
+    beside = _moving_bytes(context, [each.facts.id for each in leaving])
+    twice_bytes = sum(beside[each.facts.id] for each in leaving) / OUTPUT_COPIES
+    needs = [(beside.sum(), all_bytes)]
+    needs += [(beside[other] + twice_bytes, all_bytes - its) for other, its in rooms.items()]
+    for need_bytes, room_bytes in needs:
+        if (need_bytes := min(need_bytes, most_bytes)) > room_bytes:
+            raise Conflict(
+                f"about {size(int(need_bytes))} of outputs would have to move to nodes that have "
+                f"room for {size(int(room_bytes))}: add a node, or delete outputs, before "
+                f"draining {node.facts.name}"
+            )
 
 
-def _held_bytes(context: Context, nodes: list[int]) -> int:
-    total_bytes = 0.0
+def _moving_bytes(context: Context, leaving: list[int]) -> NDArray[np.float64]:
+    """Of the copies on these nodes, by the id of the node with the other. The last is NO_NODE's."""
+    beside = np.zeros(len(context.nodes) + 1)
     for campaign in context.catalog.campaigns:
         for page in pages(campaign):
             holders = campaign.holders[page][kept(campaign, page)]
-            total_bytes += np.count_nonzero(np.isin(holders, nodes)) * mean_bytes(campaign)
-    return int(total_bytes)
+            others = holders[:, ::-1][np.isin(holders, leaving)] % len(beside)
+            beside += np.bincount(others, minlength=len(beside)) * mean_bytes(campaign)
+    return beside

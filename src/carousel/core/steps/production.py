@@ -121,12 +121,16 @@ class Production:
             if self._is_halted(reader.campaign):
                 reader.queue.allow(0)
 
+    def holds_back(self, root: Campaign) -> bool:
+        return root in self._backed_up
+
     def _hold_back(self) -> None:
         """One campaign's destination must not fill the output area for all."""
         before, self._backed_up = self._backed_up, set(self._context.backed_up)
         for root in before | self._backed_up:
-            for member in root.family if root.id not in self._turnovers else ():
-                self._queues.all[member.id].allow(0 if root in self._backed_up else None)
+            held = root in self._backed_up
+            for member in root.family if held or root.id not in self._turnovers else ():
+                self._queues.all[member.id].allow(0 if held else None)  # or its turnover has said
         if before - self._backed_up:
             self._context.wake(self._context.now)
 

@@ -76,7 +76,10 @@ def waiting_for_readers(production: Production, queue: TaskQueue) -> Why | None:
     """For a campaign that has tasks ready, and may not start them."""
     if queue.allowance is None or queue.allowance > 0 or not queue.ready_tasks():
         return None
-    if not passes_through(root := queue.campaign.root):  # a redo has halted it for a moment
+    if production.holds_back(root := queue.campaign.root):
+        message = "its outputs fill their part of the output area until its destination has them"
+        return Why(limit="outputs", message=message)
+    if not passes_through(root):  # a redo has halted it for a moment
         return None
     readers = [reader for reader, _ in live_readers(root) if not reader.ended]
     if queue.runs and not any(root.facts.counts[TaskState.COMMITTED :]):
