@@ -27,6 +27,16 @@ _TEXT = re.compile(
     r"""|(?:\bin|;;)\s++\(?[^\s()|;]++(?: ?\| ?[^\s()|;]++)++\)""",
     re.DOTALL,
 )
+_HERE_DOCUMENT = re.compile(
+    r"""(?<!<)<<-? ?(['"]?)(?P<end>[A-Za-z_]\w{0,63}+)\1(?P<rest>[^\n]{0,999}+)"""
+    r"""(?:\n[^\n]*+){0,999}?\n\t*+(?P=end)(?![^\n])"""
+)
+# A test or a sum, in which `|` is an operator, unless it runs a command.
+_EXPRESSION = re.compile(
+    r"\[\[ (?:(?!\$\(| \]\])[^`\n]){0,999}+ \]\]"
+    r"|\(\((?:[^()`]|(?<!\$)\([^()`]{0,99}+\)){0,999}+\)\)"
+)
+_TAKES_A_VALUE = re.compile(r"[-+][A-Za-z]*[oO]c?|--rcfile|--init-file")
 _CANNOT_FAIL = re.compile(
     r"(?:^|(?<=[;&(\n`]))[ \t]*+(?:echo|printf|seq|yes)\b[^|;&()\n`]*+\|(?!\|)"
 )
@@ -68,17 +78,26 @@ def check_pipelines(words: Sequence[str]) -> None:
     shells = [at for at, name in enumerate(names) if name in SHELLS and not name.endswith("csh")]
     if not shells or any("pipefail" in word for word in words):
         return
-    for at in range(shells[0] + 1, len(words)):
-        if re.fullmatch(r"-[a-z]*c[a-z]*", words[at]):
-            script = next((word for word in words[at:] if not word.startswith("-")), "")
-            if _PIPE.search(_CANNOT_FAIL.sub("_ ", _TEXT.sub(_code_in, script))):
-                raise BadInput(
-                    "the script has a pipeline, and a shell would hide the failure of any stage but"
-                    ' the last, so that a cut-off output would commit: use ["bash", "-eo",'
-                    ' "pipefail", "-c", SCRIPT]. If a stage is meant to fail, as before `head` or'
-                    ' as `grep` does with no match, say so with "+o" in place of "-eo"'
-                )
-            return
+    for script in (_script_in(words[at + 1 :]) for at in shells):
+        code = _TEXT.sub(_code_in, _HERE_DOCUMENT.sub(r"\g<rest>", script))
+        if _PIPE.search(_CANNOT_FAIL.sub("_ ", _EXPRESSION.sub("_", code))):
+            raise BadInput(
+                "the script has a pipeline, and a shell would hide the failure of any stage but"
+                ' the last, so that a cut-off output would commit: use ["bash", "-eo",'
+                ' "pipefail", "-c", SCRIPT]. If a stage is meant to fail, as before `head` or'
+                ' as `grep` does with no match, say so with "+o" in place of "-eo"'
+            )
+
+
+def _script_in(arguments: Sequence[str]) -> str:
+    """What a shell is given with `-c`. Its options end at the first word that is none."""
+    given = False
+    for before, word in zip(["", *arguments], arguments, strict=False):
+        if word.startswith(("-", "+")):
+            given |= bool(re.fullmatch(r"-[A-Za-z]*", word)) and "c" in word
+        elif not _TAKES_A_VALUE.fullmatch(before):
+            return word * given
+    return ""
 
 
 def _code_in(text: re.Match[str]) -> str:

@@ -2,7 +2,7 @@
 
 An exit status does not tell: a shell reports only the last stage of a pipeline, and a program may
 exit with 0 on TERM. So a keeper traces its command. The kernel stops a traced process when it
-forks or gets a signal, and otherwise lets it run at full speed.
+forks, execs or gets a signal, and otherwise lets it run at full speed.
 
 A signal says who sent it, except KILL, one that is left pending, and one that `sigwait` takes
 without asking. A seccomp filter therefore shows the keeper the signals that the command itself
@@ -45,6 +45,7 @@ PTRACE_SEIZE, PTRACE_INTERRUPT, PTRACE_LISTEN = 0x4206, 0x4207, 0x4208
 PTRACE_SYSCALL, PTRACE_GET_SYSCALL_INFO = 24, 0x420E
 MARK_RETURNS, RETURNED = 1, SIGTRAP | 0x80  # an option, and the stops that it marks
 EVENT_FORK, EVENT_VFORK, EVENT_CLONE, EVENT_SECCOMP, EVENT_STOP = 1, 2, 3, 7, 128
+EVENT_EXEC = 4
 BIRTHS = (EVENT_FORK, EVENT_VFORK, EVENT_CLONE)
 KILL_WITH_TRACER = 1 << 20
 SI_USER, SI_QUEUE, SI_TKILL, SI_KERNEL = 0, -1, -6, 0x80
@@ -78,7 +79,7 @@ _libc.ptrace.argtypes = [ctypes.c_long, ctypes.c_long, ctypes.c_void_p, ctypes.c
 
 def seize(pid: int) -> bool:
     """Trace a process and all that it starts. False where the machine forbids that."""
-    options = sum(1 << event for event in (*BIRTHS, EVENT_SECCOMP)) | KILL_WITH_TRACER
+    options = sum(1 << event for event in (*BIRTHS, EVENT_EXEC, EVENT_SECCOMP)) | KILL_WITH_TRACER
     return not _libc.ptrace(PTRACE_SEIZE, pid, None, options | MARK_RETURNS)
 
 
@@ -133,6 +134,13 @@ def name_of(pid: int) -> str:
     return "?"
 
 
+def identity(pid: int) -> tuple[int, bytes]:
+    """With its time of birth, since its number may be used again."""
+    with contextlib.suppress(OSError, IndexError), open(f"/proc/{pid}/stat", "rb") as file:
+        return pid, file.read().rpartition(b")")[2].split()[19]
+    return pid, b""
+
+
 class Tracer:
     """What a command's processes do to one another is their own business. The rest is recorded."""
 
@@ -148,6 +156,7 @@ class Tracer:
         self._tied: dict[int, tuple[str, int]] = {}
         # Threads that may read a signal from a signalfd. They stop at every system call.
         self._stepped: set[int] = set()
+        self.stdouts: dict[int, str] = {}  # by process: where its output went when it began
 
     def stopped(self, thread: int, status: int) -> None:
         """Look at a stopped thread, and let it go on as if nobody had."""
@@ -158,6 +167,8 @@ class Tracer:
         with contextlib.suppress(OSError):
             if event in BIRTHS:
                 self._forked(thread)
+            elif event == EVENT_EXEC:
+                self.stdouts[thread] = os.readlink(f"/proc/{thread}/fd/1")
             elif event == EVENT_SECCOMP:
                 call, first, second, third = _call_of(thread)
                 waits = call == CALLS.sigtimedwait
@@ -194,6 +205,7 @@ class Tracer:
                 self._died(thread, -status)
         self._live.discard(thread)
         self._stepped.discard(thread)
+        self.stdouts.pop(thread, None)
         self._ended[thread] = time.monotonic()
         if len(self._ended) > REMEMBERED:
             self._forget(next(iter(self._ended)))

@@ -139,6 +139,8 @@ class _Attempt:
     def __init__(self, order: dict[str, Any], log: int) -> None:
         self.status: int | None = None  # the command's own
         self.unheard: tuple[int, str] | None = None  # a bad end that nobody else has waited for
+        self._answered: set[tuple[int, bytes]] = set()  # processes whose bad ends do not count
+        self._log = f"pipe:[{os.fstat(log).st_ino}]"
         tripwire, self._taut = os.pipe()
         os.set_inheritable(tripwire, True)
         command, keeper = socket.socketpair()
@@ -196,7 +198,7 @@ class _Attempt:
         if self.status is None and pid == self.pid:
             self.status = status
         elif status > 0 and status != 128 + signal.SIGPIPE and not self.tracer.dismissed(pid):
-            failed = status, tracer.name_of(pid)
+            failed = None if self._has_answered(pid) else (status, tracer.name_of(pid))
         if self.traced:
             self.tracer.look_for_pending(pid)
         # Untraced, there is no telling who sent a signal. Commands dismiss their helpers with TERM.
@@ -208,6 +210,15 @@ class _Attempt:
         os.waitpid(pid, 0)
         if not self.traced or resource.getrusage(resource.RUSAGE_CHILDREN) != before:
             self.unheard = self.unheard or failed
+
+    def _has_answered(self, pid: int) -> bool:
+        """Whether it wrote to a pipe, and ended while the command could still act on that, as the
+        `grep` of `os.popen("grep ...").read()` does. Such a process may be reported twice.
+        """
+        stdout = self.tracer.stdouts.get(pid, "")
+        if self.status is None and stdout.startswith("pipe:") and stdout != self._log:
+            self._answered.add(tracer.identity(pid))
+        return tracer.identity(pid) in self._answered
 
     def kill(self) -> None:
         # The group goes at one stroke, which a tree that forks quickly cannot outrun.

@@ -1,0 +1,56 @@
+"""The guards against cut-off outputs let sound commands through."""
+
+import sys
+
+import pytest
+
+from carousel.errors import BadInput
+from carousel.protocol import template
+
+PROBES = [
+    "os.popen('grep absent /dev/null').read()",
+    "(probe := subprocess.Popen(['false'], stdout=subprocess.PIPE)).stdout.read()",
+]
+UNTIL_IT_HAS_ENDED = "os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOWAIT)"
+
+
+@pytest.mark.parametrize("probe", PROBES)
+async def test_a_helper_whose_answer_the_command_has_read_need_not_be_waited_for(bench, probe):
+    script = f"import os, subprocess; subprocess.Popen.__del__ = id; {probe}; {UNTIL_IT_HAS_ENDED}"
+    assert await bench.run(sys.executable, "-c", f"{script}; print()", ">", "x") == {"x": b"\n"}
+
+
+async def test_a_helper_that_writes_to_the_log_must_still_be_waited_for(bench):
+    script = f"import os; os.spawnlp(os.P_NOWAIT, 'false', 'false'); {UNTIL_IT_HAS_ENDED}"
+    assert (await bench.fail(sys.executable, "-c", script)).cause == "exit 1 in the background"
+
+
+@pytest.mark.parametrize(
+    "command",
+    [
+        ["bash", "-c", "[[ a =~ ^(b|a)$ ]]"],
+        ["bash", "-c", "echo $((1|2)); ((n |= (4|8)))"],
+        ["bash", "-c", "cat <<EOF\na|b\nEOF\ncat <<-'END' >x\n\tc|d\n\tEND"],
+        ["bash", "select.sh", "-c", "mu|e"],
+    ],
+)
+def test_a_bar_that_is_no_pipe_is_accepted(command):
+    assert template.check(command, []) is None
+
+
+@pytest.mark.parametrize(
+    "command",
+    [
+        ["bash", "-Eeuc", "zcat x | sort"],
+        ["bash", "-o", "errexit", "--norc", "-eO", "extglob", "-c", "zcat x | sort"],
+        ["bash", "-c", "[[ -n $(zcat x | sort) ]]"],
+        ["bash", "-c", "echo $(( $(zcat x | wc -l) + 1 ))"],
+        ["bash", "-c", "reco <<EOF | sort\na\nEOF"],
+        ["bash", "-c", "reco <<EOF\na\nEOF\nzcat x | sort"],
+        ["bash", "-c", "[[ -e x ]] && zcat x | sort && [[ -e y ]]"],
+        ["bash", "wrapper.sh", "sh", "-c", "zcat x | sort"],
+    ],
+)
+def test_a_pipeline_among_those_is_still_refused(command):
+    with pytest.raises(BadInput, match="pipefail"):
+        template.check(command, [])
