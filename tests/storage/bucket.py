@@ -99,6 +99,8 @@ class Bucket:
         elif request.method == "DELETE" and "uploadId" in query:
             self.aborted.append(int(query["uploadId"]))
         elif request.method == "DELETE":
+            if not self._allows(request, key):
+                return web.Response(status=412)
             self.objects.pop(key, None)
         elif key not in self.objects:
             return web.Response(status=404 if self.lists else 403)

@@ -174,3 +174,29 @@ async def test_one_file_that_cannot_be_replaced_holds_up_no_other(carousel):
     async with bucket.up():
         await asyncio.to_thread(play)
     assert bucket.objects["stuck/f000.dat"] == b"new\n"
+
+
+async def test_a_campaign_that_comes_during_a_removal_is_not_delivered_by_that_file(carousel):
+    bucket, url, key = carousel.bucket, "s3://results/late", "late/0/old"
+    removing, go = asyncio.Event(), asyncio.Event()
+
+    async def before(*request: str) -> None:
+        if request == ("DELETE", key):
+            removing.set()
+            await go.wait()
+
+    def come_late() -> None:
+        keys = {"destination": {"url": url, "path": "{task}/{file}", "drop": True}}
+        carousel("submit", carousel.campaign("late", sh("echo 1 > old"), RAW, **keys))
+        eventually(lambda: carousel.client.campaign("late").committed == FILES, 60)
+
+    bucket.before = before
+    async with bucket.up():
+        await asyncio.to_thread(run, carousel, "early", "echo 1 > old", url, path="{task}/{file}")
+        await asyncio.to_thread(redo, carousel, "early", "echo 2 > new", "--task", 0)
+        await removing.wait()
+        await asyncio.to_thread(come_late)
+        await asyncio.sleep(1)  # in which it could be delivered
+        go.set()
+        await asyncio.to_thread(carousel, "wait", "early", "late")
+    assert bucket.objects[key] == b"1\n"

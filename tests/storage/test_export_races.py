@@ -5,13 +5,19 @@ import errno
 import http.client
 import os
 import threading
+from functools import partial
 from pathlib import Path
 
+import numpy as np
 import pytest
 
+from carousel.coordinator.sharers import Maker, leave_each_to_one
+from carousel.core.interface import Commit
 from carousel.errors import BadInput
 from carousel.protocol import destination
 from carousel.protocol import storage as m
+from carousel.protocol.commands import Destination
+from carousel.protocol.worker import OutputFile
 from carousel.storage.export import s3
 from carousel.storage.export.drafts import Drafts
 from carousel.storage.export.place import Draft
@@ -160,6 +166,48 @@ async def test_old_files_go_only_once_the_new_ones_are_there(rig, tmp_path):
     (root / "reco/task/new").write_bytes(b"theirs")
     assert (await replace(rig, root, await apart(rig, 2, {"new": b"2"}, old.version))).refused
     assert tree(root / "reco/task") == {"old": b"1", "new": b"theirs"}
+
+
+async def test_a_late_removal_spares_the_object_that_has_taken_the_old_ones_place(rig, bucket):
+    bucket.objects, heir = {"x": b"old"}, await parcel(rig, 2, {"y": b"2"})
+    heir.superseded = [version(1, {"x": b"old"})]
+    arrived, go = hold(bucket, "DELETE", "x")
+    async with bucket.up():
+        slow = asyncio.create_task(replace(rig, URL, heir))
+        await arrived.wait()
+        bucket.objects["x"] = b"new"
+        go.set()
+        assert (await slow).delivered == [2]
+    assert bucket.objects == {"x": b"new", "y": b"2"}
+
+
+async def test_a_late_removal_spares_the_file_that_has_taken_the_old_ones_place(
+    rig, tmp_path, monkeypatch
+):
+    def overtaken(call, path, *rest, **more):
+        if Path(path) == root / "x" and (tmp_path / "new").exists():
+            os.replace(tmp_path / "new", path)
+        call(path, *rest, **more)
+
+    await deliver(rig, root := tmp_path / "out", old := await parcel(rig, 1, {"x": b"old"}))
+    (tmp_path / "new").write_bytes(b"new")
+    heir = await parcel(rig, 2, {"y": b"2"})
+    heir.superseded = [old.version]
+    for call in ("rename", "unlink"):
+        monkeypatch.setattr(os, call, partial(overtaken, getattr(os, call)))
+    assert (await replace(rig, root, heir)).delivered == [2]
+    assert tree(root) == {"x": b"new", "y": b"2"}
+
+
+def test_an_old_file_of_several_heirs_is_left_to_the_one_that_writes_to_its_path():
+    def commit(task: int, *names: str, superseded=()) -> Commit:
+        files = [OutputFile(name, 1, bytes([task])) for name in names]
+        return Commit(0, task, task, 1, files, list(superseded))
+
+    old = commit(0, "x", "gone")
+    heirs = [commit(1, "y", superseded=[old]), commit(2, "x", superseded=[old])]
+    leave_each_to_one(heirs, [Maker(0, "s", np.arange(3), [Destination(url=URL, path="{file}")])])
+    assert [[f.name for f in it.superseded[0].files] for it in heirs] == [["gone"], ["x"]]
 
 
 async def test_two_tasks_may_trade_the_names_of_their_files(rig, tmp_path):

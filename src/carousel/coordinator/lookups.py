@@ -12,7 +12,7 @@ import polars as pl
 from carousel.coordinator.ledger import Pages
 from carousel.coordinator.offload import Offload
 from carousel.coordinator.replica import Replica
-from carousel.coordinator.sharers import Maker, spare_shared
+from carousel.coordinator.sharers import Maker, leave_each_to_one, spare_shared
 from carousel.coordinator.steps import forerunners
 from carousel.core.catalog.campaign import Campaign, Step
 from carousel.core.catalog.state import COMMITTED
@@ -99,6 +99,7 @@ def read(
         found[task].superseded.append(replaced[row])
     if sharers and (stale := [old for commit in found.values() for old in commit.superseded]):
         spare_shared(ledger, stale, members, sharers)
+        leave_each_to_one(list(found.values()), members)
     return list(found.values())
 
 

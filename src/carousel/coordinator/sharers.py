@@ -4,7 +4,8 @@ either stands, that copy is not the other's to replace.
 
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
+from itertools import product
 from pathlib import Path
 
 import numpy as np
@@ -17,9 +18,11 @@ from carousel.core.interface import Commit
 from carousel.protocol import destination
 from carousel.protocol.commands import Destination
 from carousel.protocol.location import place_of
+from carousel.protocol.worker import OutputFile
 
 # All that rendering a path may add or take away.
 _TIDIED = r"%[0-9A-F]{2}|[/.\x00-\x1f\x7f]"
+Named = tuple[int, int, str, bytes]  # a file: its campaign, task, name and SHA-256
 
 
 @dataclass(frozen=True, slots=True)
@@ -37,27 +40,65 @@ class Maker:
         return pl.Series(names).cast(pl.String)
 
 
+def _placed(commits: list[Commit], makers: Sequence[Maker]) -> dict[Named, set[str]]:
+    """The whole paths that each of their files may have."""
+    paths: defaultdict[Named, set[str]] = defaultdict(set)
+    for maker in makers:
+        its = [commit for commit in commits if commit.campaign == maker.id]
+        names = maker.task_names().gather(np.array([commit.task for commit in its], np.int64))
+        for commit, task in zip(its, names, strict=True):
+            for there, file in product(maker.destinations, commit.files):
+                path = destination.render(
+                    there.path,
+                    campaign=maker.name,
+                    task=task,
+                    file=file.name,
+                    attempt=commit.attempt,
+                    revision=commit.revision,
+                )
+                paths[_named(commit, file)].add(place_of(there.url) + path)
+    return paths
+
+
+def _named(commit: Commit, file: OutputFile) -> Named:
+    return commit.campaign, commit.task, file.name, file.sha256 or b""
+
+
+def leave_each_to_one(commits: list[Commit], makers: Sequence[Maker]) -> None:
+    """These are delivered side by side, and several may supersede one file. It is left to those
+    that write to its path, or else to the first, so that no removal meets a new file.
+    """
+    paths = _placed([*commits, *(old for it in commits for old in it.superseded)], makers)
+    writes = [{path for file in it.files for path in paths[_named(it, file)]} for it in commits]
+
+    def spots(old: Commit, file: OutputFile) -> set[tuple[str, bytes | None]]:
+        return {(path, file.sha256) for path in paths[_named(old, file)]}
+
+    taken = {
+        spot
+        for commit, its in zip(commits, writes, strict=True)
+        for old in commit.superseded
+        for file in old.files
+        for spot in spots(old, file)
+        if spot[0] in its
+    }
+    for commit, its in zip(commits, writes, strict=True):
+        for place, old in enumerate(commit.superseded):
+            mine = [
+                f for f in old.files if paths[_named(old, f)] & its or not spots(old, f) <= taken
+            ]
+            taken.update(spot for file in mine for spot in spots(old, file))
+            commit.superseded[place] = replace(old, files=mine)
+
+
 def spare_shared(
     ledger: pl.LazyFrame, stale: list[Commit], makers: Sequence[Maker], sharers: Sequence[Maker]
 ) -> None:
     """Take each file that a standing output shares out of these superseded ones."""
-    suspects: defaultdict[tuple[str, bytes], list[tuple[int, int, str]]] = defaultdict(list)
-    for maker in makers:
-        its = [old for old in stale if old.campaign == maker.id]
-        names = maker.task_names().gather(np.array([old.task for old in its], np.int64))
-        for old, task in zip(its, names, strict=True):
-            for there in maker.destinations:
-                for file in old.files:
-                    path = destination.render(
-                        there.path,
-                        campaign=maker.name,
-                        task=task,
-                        file=file.name,
-                        attempt=old.attempt,
-                        revision=old.revision,
-                    )
-                    whole = place_of(there.url) + path
-                    suspects[whole, file.sha256].append((old.campaign, old.task, file.name))
+    suspects: defaultdict[tuple[str, bytes], list[Named]] = defaultdict(list)
+    for named, paths in _placed(stale, makers).items():
+        for path in paths:
+            suspects[path, named[-1]].append(named)
     schema = {"path": pl.String, "sha256": pl.Binary}
     wanted = pl.DataFrame(list(suspects), schema=schema, orient="row")
     shared = {
@@ -67,7 +108,7 @@ def spare_shared(
         for file in suspects.get(found, ())
     }
     for old in stale:
-        old.files = [f for f in old.files if (old.campaign, old.task, f.name) not in shared]
+        old.files = [f for f in old.files if _named(old, f) not in shared]
 
 
 def _alike(

@@ -33,14 +33,16 @@ class Deliveries:
         self._turns = Turns()
         self._owing: set[Route] = set()  # with `drop`, and perhaps with outputs to deliver
         for campaign in context.catalog.campaigns:
-            self._open(campaign)
+            self._open(campaign, guarding=False)
 
-    def _open(self, campaign: Campaign) -> None:
+    def _open(self, campaign: Campaign, guarding: bool = True) -> None:
         self._former = [route for route in self._former if route.busy]
         if former := self._routes.pop(campaign.id, None):
             former.close()
             self._former.append(former)
         if destination := campaign.destination:
+            for route in (*self._routes.values(), *self._former) if guarding else ():
+                route.guard()
             self._routes[campaign.id] = Route(
                 self._context,
                 self._needs,

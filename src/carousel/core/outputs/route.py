@@ -300,6 +300,14 @@ class Route:
         willing = any(its.queue and its.resume_at <= now for its in self._senders.values())
         return self.busy or (not self._closed and (self._reading or willing))
 
+    def guard(self) -> None:
+        """Another campaign has got a destination, which may share what the ledger has let go."""
+        catalog, campaign = self._context.catalog, self.campaign
+        unguarded = (self._in_hand or self.busy) and not self._turns.has(self._stir)
+        if unguarded and replacing.sharers(catalog, campaign, self.destination):
+            self._turns.take(self._stir, campaign, self.destination)
+            self._stir()
+
     def _put_back(self) -> None:
         """What waits out an outage must not keep the turn, so it is looked up again afterwards."""
         waiting = [sender for sender in self._senders.values() if sender.queue]

@@ -282,9 +282,9 @@ def _folders(path: str) -> Iterator[str]:
 
 def _remove(job: _Job, stale: set[tuple[str, bytes]]) -> None:
     for path, sha256 in stale:
-        if _has(job.place, path, sha256):
+        if (found := job.place.find(path)) and found.sha256 == sha256:
             job.check_wanted()
-            job.place.remove(path)
+            job.place.remove(path, found)
 
 
 def _cause(error: Exception) -> str:

@@ -61,7 +61,8 @@ class Azure:
     def abort_all(self, path: str) -> None:
         """Committing a blob drops all its other blocks."""
 
-    def delete(self, path: str) -> None:
+    def delete(self, path: str, over: str = ANY) -> None:
+        """The library has no condition for this."""
         with _outages(), contextlib.suppress(FileNotFoundError):
             self._store.delete(path)
 

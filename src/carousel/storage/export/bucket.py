@@ -39,7 +39,8 @@ class Store(Protocol):
     def abort_all(self, path: str) -> None:
         """Whoever began them, as far as the credentials allow."""
 
-    def delete(self, path: str) -> None: ...
+    def delete(self, path: str, over: str = ANY) -> None:
+        """If the object has that tag. Not every store heeds the condition."""
 
 
 class Bucket:
@@ -115,7 +116,7 @@ class Bucket:
             return True
         if found and found.tag == tag:  # it is what this node wrote, and no later output's file
             write.check_wanted()
-            self._store.delete(path)
+            self.remove(path, found)
         raise Unavailable(f"{path} did not read back as it was written")
 
     def find(self, path: str) -> Found | None:
@@ -130,8 +131,8 @@ class Bucket:
     def clear_for(self, path: str) -> None:
         """A bucket has no folders."""
 
-    def remove(self, path: str) -> None:
-        self._store.delete(path)
+    def remove(self, path: str, found: Found) -> None:
+        self._store.delete(path, found.tag)
 
     def discard(self, draft: Draft) -> None:
         if draft.upload_id:

@@ -48,7 +48,7 @@ class Folder:
     def mark(self) -> str:
         """It gets one if it has none. A mark is a folder, so moving all files away leaves it."""
         with contextlib.suppress(FileNotFoundError, ValueError):
-            return min(os.listdir(self._marks))
+            return min(mark.name for mark in self._marks.iterdir() if mark.is_dir())
         mark = secrets.token_hex(8)
         with os.scandir(self._root) as entries:
             if not (self._first or any(entries)):
@@ -128,9 +128,16 @@ class Folder:
                 return None
             raise
 
-    def remove(self, path: str) -> None:
+    def remove(self, path: str, found: Found) -> None:
+        """No unlink has a condition, so the file is first taken aside and looked at again."""
         target = self._target(path)
-        target.unlink(missing_ok=True)
+        aside = target.with_name(f".carousel-{secrets.token_hex(8)}.aside")
+        with contextlib.suppress(FileNotFoundError):
+            if streams.stamp(target) == found.tag:
+                os.rename(target, aside)
+                if streams.stamp(aside) != found.tag and streams.sha256_of(aside) != found.sha256:
+                    os.link(aside, target)
+                aside.unlink()
         files.sync(target.parent)
 
     def clear_for(self, path: str) -> None:

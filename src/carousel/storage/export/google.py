@@ -48,7 +48,7 @@ class _Authorizer:
             )
         absent = request.headers.pop("If-None-Match", None) and "0"
         generation = request.headers.pop("If-Match", absent)
-        if generation and request.method == "PUT":  # an upload in parts may have no condition
+        if generation and request.method != "POST":  # an upload in parts may have no condition
             request.headers["x-goog-if-generation-match"] = generation
 
 

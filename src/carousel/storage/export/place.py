@@ -50,7 +50,8 @@ class Place(Protocol):
 
     def find(self, path: str) -> Found | None: ...
 
-    def remove(self, path: str) -> None: ...
+    def remove(self, path: str, found: Found) -> None:
+        """A file that has taken the place of the one that was found stays."""
 
     def clear_for(self, path: str) -> None:
         """Files below this path have been removed, and it is to be a file itself."""

@@ -115,8 +115,8 @@ class S3:
                 if upload["Key"] == key:
                     self.abort(path, upload["UploadId"])
 
-    def delete(self, path: str) -> None:
-        self._call("delete_object", path, (404,))
+    def delete(self, path: str, over: str = ANY) -> None:
+        self._call("delete_object", path, (404, _TAKEN), **_only(over))
 
     def _tag_in(self, answer: Any) -> str | None:
         if answer is None:
