@@ -1,9 +1,9 @@
-# Each target sets up what it needs in .venv. Nothing needs root, or starts a system service.
+# Each target sets up what it needs in .venv. Only `open-bugs` needs root. None starts a system service.
 PYTHON ?= python3
 VENV ?= .venv
 export PATH := $(abspath $(VENV))/bin:$(PATH)
 
-.PHONY: demo install test lint etcd
+.PHONY: demo install test open-bugs lint etcd
 
 demo: install
 	$(VENV)/bin/carousel demo
@@ -11,7 +11,11 @@ demo: install
 install: $(VENV)/installed etcd
 
 test: $(VENV)/installed-dev etcd
-	$(VENV)/bin/pytest --numprocesses=auto --maxprocesses=6 --dist=worksteal $(TESTS)
+	$(VENV)/bin/pytest --numprocesses=auto --maxprocesses=6 --dist=worksteal -m "not open_bug" $(TESTS)
+
+# The known issues that take a real cluster to show. Each is expected to fail. These need root.
+open-bugs: $(VENV)/installed-dev etcd
+	$(VENV)/bin/pytest --numprocesses=auto --maxprocesses=12 -m open_bug -rxXs tests/open_bugs
 
 lint: $(VENV)/installed-dev
 	$(VENV)/bin/ruff check .

@@ -140,27 +140,40 @@ Names that begin with `r` and a number were known from earlier entries.
 | entry | about |
 | --- | --- |
 | [bad-files-pass-for-an-outage](bug-bad-files-pass-for-an-outage.md) | Ten bad files in a row, with nothing else left to read, pass for an outage of the site |
+| [drain-waits-for-shared-input](bug-drain-waits-for-shared-input.md) | A drain waits for the last reader of a shared input on that node |
+| [r03-old-disk-copies-deleted](bug-r03-old-disk-copies-deleted.md) | Claimed copies that an old disk brings back are deleted |
+| [r03-spare-deleted-as-other-is-lost](bug-r03-spare-deleted-as-other-is-lost.md) | A spare is deleted although the other copy has been lost since the delete was sent |
+| [r04-queued-campaign-has-no-claims](bug-r04-queued-campaign-has-no-claims.md) | A queued campaign is accepted with no claims, and its staged inputs are deleted |
 | [r16-rewritten-file-passes-for-repack](bug-r16-rewritten-file-passes-for-repack.md) | With no checksum, a file that was written anew at the same size passes for a repack |
+| [r20-paused-campaign-stops-sharer](bug-r20-paused-campaign-stops-sharer.md) | A paused campaign stops a healthy one that shares its inputs |
 | [r24-power-cut-needs-operator](bug-r24-power-cut-needs-operator.md) | With three witnesses, a power cut that one coordinator and one witness do not survive needs an operator |
+| [r25-hot-file-stops-linked-campaign](bug-r25-hot-file-stops-linked-campaign.md) | A node that is stopped in good order with a shared input stops its readers for the whole grace |
+| [r26-bad-files-fill-the-budget](bug-r26-bad-files-fill-the-budget.md) | A campaign whose staged files are all bad is probed for ever |
+| [r34-node-and-leader-lost-together](bug-r34-node-and-leader-lost-together.md) | A storage node that is away for 7 s together with the leader has its files read again |
 
 ### Fixed
 
 | entry | about |
 | --- | --- |
 | [abandon-takes-more-than-asked](bug-abandon-takes-more-than-asked.md) | `abandon` gave up tasks that were held while it asked |
+| [alarm-names-no-such-command](bug-alarm-names-no-such-command.md) | An alarm advised `carousel node undrain`, which is no command |
 | [amend-false-deletes-outputs](bug-amend-false-deletes-outputs.md) | `amend --intermediate false` turned the setting on, and outputs were deleted |
 | [amend-hides-that-redo-keeps-command](bug-amend-hides-that-redo-keeps-command.md) | An `amend` with a setting and a command did not say that running redos keep their command |
 | [amend-intermediate-deletes-past-outputs](bug-amend-intermediate-deletes-past-outputs.md) | `amend --intermediate` deleted earlier outputs with no word and no question |
+| [amend-misses-reconnecting-worker](bug-amend-misses-reconnecting-worker.md) | `pause` and `amend` missed the attempts that waited on a worker between two links |
 | [amend-spills-into-other-redos](bug-amend-spills-into-other-redos.md) | `amend` of one redo also changed every later redo of the same campaign |
 | [amend-stray-word-is-a-command](bug-amend-stray-word-is-a-command.md) | `amend --keep-logs true` made `true` the campaign's command |
 | [amended-env-cuts-off-workers](bug-amended-env-cuts-off-workers.md) | Amendments added up to an environment that no link could carry |
+| [aside-by-any-submit](bug-aside-by-any-submit.md) | Any submission made a stalled campaign stand aside, and deleted its staged files |
 | [assign-leaves-shared-behind](bug-assign-leaves-shared-behind.md) | `assign STEP` left `STEP.shared` with the old owner |
 | [audit-stops-reading-after-4-gib-ever](bug-audit-stops-reading-after-4-gib-ever.md) | Once a cluster had ever made 4 GiB of outputs, `audit` never read one again |
+| [backup-of-large-catalog-times-out](bug-backup-of-large-catalog-times-out.md) | `backup` gave up on a catalog that took its disk over a minute to read |
 | [bad-copy-that-cannot-be-removed-is-never-reported](bug-bad-copy-that-cannot-be-removed-is-never-reported.md) | A bad copy that could not be removed was never reported, and `audit` called the node clean |
 | [bad-key-stops-all-delivery](bug-bad-key-stops-all-delivery.md) | A key that the store rejected stopped the delivery of good outputs |
 | [bad-sector-keeps-coordinator-down](bug-bad-sector-keeps-coordinator-down.md) | One unreadable bulk file ended a coordinator at every start |
 | [bare-wait-answers-for-supplier](bug-bare-wait-answers-for-supplier.md) | `wait` with no name answered for a supplier or a redo, and not for the work that it belongs to |
 | [broken-joiner-keeps-the-seat](bug-broken-joiner-keeps-the-seat.md) | A coordinator that could not finish joining kept a healthy one out for ever |
+| [buffer-limit-is-passed](bug-buffer-limit-is-passed.md) | New reads passed `limit --buffer` |
 | [cached-input-unchecked](bug-cached-input-unchecked.md) | A shared input that had rotted in a worker's cache was given to tasks |
 | [cancel-says-it-frees-nothing](bug-cancel-says-it-frees-nothing.md) | Cancelling one of two steps said that it frees nothing, and deleted the parent's intermediate outputs |
 | [cancelled-wait-exits-0-undelivered](bug-cancelled-wait-exits-0-undelivered.md) | A hook heard of a cancelled campaign's end before its outputs were delivered |
@@ -178,12 +191,15 @@ Names that begin with `r` and a number were known from earlier entries.
 | [cta-folder-leaves-listings-out](bug-cta-folder-leaves-listings-out.md) | A folder of CTA listings was taken in without those in `HX0002.gz`, or behind a link |
 | [damaged-sector-in-sqlite-crashes-node](bug-damaged-sector-in-sqlite-crashes-node.md) | A zeroed sector in a node's database ended the node at every start |
 | [data-option-never-founds](bug-data-option-never-founds.md) | A first start with `--data`, as the manual has it, never formed a cluster |
+| [dead-destination-with-step-halts-site](bug-dead-destination-with-step-halts-site.md) | A dead destination still filled the output area, if a step read its campaign's outputs |
 | [deep-folder-kills-worker](bug-deep-folder-kills-worker.md) | A task that left folders 1,000 deep ended its whole worker |
 | [deep-redirect-kills-workers](bug-deep-redirect-kills-workers.md) | A redirect to a name 1,500 folders deep ended each worker |
 | [degraded-is-zero-with-most-nodes-gone](bug-degraded-is-zero-with-most-nodes-gone.md) | When most storage nodes fell silent together, no output counted as degraded for 15 s |
 | [deposed-leader-denies-campaign](bug-deposed-leader-denies-campaign.md) | A leader that had been replaced said that a new campaign did not exist |
 | [done-while-outputs-are-owed](bug-done-while-outputs-are-owed.md) | A campaign was `done` while written-off nodes had outputs that its destination lacked |
 | [drain-fills-the-others-for-good](bug-drain-fills-the-others-for-good.md) | A drain was accepted though the other nodes lacked room, and stopped all dispatch even once undone |
+| [drain-fills-the-smaller-node](bug-drain-fills-the-smaller-node.md) | A drain that could not fit was accepted when one of the other nodes was large |
+| [drain-strands-large-file](bug-drain-strands-large-file.md) | The only node that could stage a running campaign's files was let drain |
 | [drain-undo-counts-a-removed-copy](bug-drain-undo-counts-a-removed-copy.md) | Draining and undraining the target of a copy left outputs with one copy, unseen |
 | [drained-nodes-hide-too-large-output](bug-drained-nodes-hide-too-large-output.md) | Beside two drained nodes, an output larger than any area waited for ever |
 | [drop-takes-shared-copies](bug-drop-takes-shared-copies.md) | `drop` on `STEP.shared` removed copies that the step had yet to read |
@@ -194,18 +210,24 @@ Names that begin with `r` and a number were known from earlier entries.
 | [empty-supplier-kills-every-leader](bug-empty-supplier-kills-every-leader.md) | An output of `STEP.shared` with no file killed every leader, again after each restart |
 | [expired-credentials-kill-nodes](bug-expired-credentials-kill-nodes.md) | S3 credentials that ran out ended every storage node |
 | [failover-kills-a-node-with-a-full-disk](bug-failover-kills-a-node-with-a-full-disk.md) | A storage node with a full disk died at the next change of leader, and at every start after it |
+| [failover-makes-manifest-404](bug-failover-makes-manifest-404.md) | A manifest that was being written at a failover ended in a bare 404 |
 | [failures-stops-naming-after-100](bug-failures-stops-naming-after-100.md) | After 100 bad files, `failures` named no further one |
 | [fallback-misses-unreaped-crash](bug-fallback-misses-unreaped-crash.md) | Where `ptrace` is forbidden, the crash of a young child whose parent ignores CHLD went unseen |
+| [fast-clock-silences-stall-alarm](bug-fast-clock-silences-stall-alarm.md) | A leader whose clock was ahead silenced the next one's stall alarms |
 | [fetch-crawls-past-paused-node](bug-fetch-crawls-past-paused-node.md) | A fetch waited 30 s for a hung storage node at each output |
 | [fetch-misses-file-and-folder-clash](bug-fetch-misses-file-and-folder-clash.md) | A fetch was not refused beforehand if one file lay where another needed a folder |
+| [final-and-duplicate-park-for-ever](bug-final-and-duplicate-park-for-ever.md) | A task whose attempt exited with a final code, and its duplicate with another, stayed open for ever |
 | [finish-tile](bug-finish-tile.md) | The page gave a finish time while a campaign had no forecast |
 | [finish-while-undelivered](bug-finish-while-undelivered.md) | A campaign had a finish time while its destination was failing |
 | [finished-trial-widens-redos](bug-finished-trial-widens-redos.md) | A step's finished trial made a redo of one task supersede a whole group |
 | [flipped-row-loses-copy-uncounted](bug-flipped-row-loses-copy-uncounted.md) | A flipped bit in a row's task made the leader remove a good copy and go on counting it |
 | [follower-dies-of-dropped-entry](bug-follower-dies-of-dropped-entry.md) | A follower ended when the log dropped an entry that it had applied |
 | [from-disk-too-many-files](bug-from-disk-too-many-files.md) | `backup --from-disk` failed with over 1,020 bulk files |
+| [frozen-behind-hung-task](bug-frozen-behind-hung-task.md) | A queued campaign that waited for one hung task stopped all reads |
+| [full-campaign-blocks-cartridge](bug-full-campaign-blocks-cartridge.md) | A campaign with no room for its next file kept others from that cartridge |
 | [full-disk-cannot-be-emptied](bug-full-disk-cannot-be-emptied.md) | A storage node whose disk was full could not delete outputs |
 | [gained-checksum-is-not-checked](bug-gained-checksum-is-not-checked.md) | A checksum that `inventory add` gave to a staged file was never checked |
+| [guard-kept-for-sick](bug-guard-kept-for-sick.md) | The room kept for a campaign that could not run stopped a healthy one |
 | [half-stored-outputs-fill-the-areas](bug-half-stored-outputs-fill-the-areas.md) | First copies of different attempts filled every output area, and nothing committed again |
 | [hash-in-url-cuts-prefix](bug-hash-in-url-cuts-prefix.md) | A `#` in a bucket's URL cut its prefix short |
 | [held-step-tasks-halt-the-site](bug-held-step-tasks-halt-the-site.md) | A step's held tasks let its intermediate parent fill the output area |
@@ -222,9 +244,14 @@ Names that begin with `r` and a number were known from earlier entries.
 | [killed-ingest-leaves-half](bug-killed-ingest-leaves-half.md) | An `ingest` that was killed left a whole inventory beside half of its cartridges |
 | [large-delete-stops-all-commits](bug-large-delete-stops-all-commits.md) | No task of any campaign could commit while many large outputs were being deleted |
 | [large-delivery-order-cuts-off-storage](bug-large-delivery-order-cuts-off-storage.md) | An order for outputs with many files outgrew a frame, and cut storage nodes off for ever |
+| [large-file-no-gap](bug-large-file-no-gap.md) | A large file found no node with room beside a sick campaign's small ones |
+| [large-file-waits-for-dead-node](bug-large-file-waits-for-dead-node.md) | After the loss of any node, a file of most of the cap was never staged |
+| [late-campaign-loses-shared-file](bug-late-campaign-loses-shared-file.md) | A campaign that was submitted during a redo was delivered by a file that the redo then removed |
 | [late-command-undoes-later-one](bug-late-command-undoes-later-one.md) | A command that the client had given up and sent again arrived late, and undid the commands after it |
+| [late-commit-crashes-leader](bug-late-commit-crashes-leader.md) | A commit from a worker that had been given up ended the leader |
 | [late-failure-commits](bug-late-failure-commits.md) | A process that failed just after the command went unseen, and its cut-off output committed |
 | [late-step-deposes-every-leader](bug-late-step-deposes-every-leader.md) | A step that found a backlog of outputs with many files deposed every leader |
+| [later-sweep-is-spent](bug-later-sweep-is-spent.md) | A task that was deferred after its campaign's later sweep never got one |
 | [latin1-locale-kills-storage-nodes](bug-latin1-locale-kills-storage-nodes.md) | Under a Latin-1 locale, delivering a Greek name ended the storage nodes |
 | [latin1-locale-kills-workers](bug-latin1-locale-kills-workers.md) | Under a Latin-1 locale, an input with a Greek letter in its name ended each worker |
 | [latin1-task-name-kills-every-leader](bug-latin1-task-name-kills-every-leader.md) | A task name that was not UTF-8 ended every leader |
@@ -235,16 +262,23 @@ Names that begin with `r` and a number were known from earlier entries.
 | [lone-needs-more-than-16-mb](bug-lone-needs-more-than-16-mb.md) | A single coordinator needed more free room than it said |
 | [lone-old-folder-passes-after-restart](bug-lone-old-folder-passes-after-restart.md) | A single coordinator's old folder was refused once, and accepted after a restart |
 | [long-command-stalls-leader](bug-long-command-stalls-leader.md) | A plan with a command of 28 MB cost the leader its term |
+| [long-estimate-freezes-failures](bug-long-estimate-freezes-failures.md) | A task with no retry left stayed open for hours after a campaign with a long estimate |
+| [long-estimate-stops-rounds](bug-long-estimate-stops-rounds.md) | One campaign's long estimate stopped the probes and verdicts of all others for hours |
 | [lost-election-by-pauses-alone](bug-lost-election-by-pauses-alone.md) | Pauses of the leader alone could leave a lost bid that rolled the catalog back |
 | [lost-election-rolls-back-catalog](bug-lost-election-rolls-back-catalog.md) | After a follower had lost a bid for the lead, the next full restart rolled the catalog back to that moment |
+| [lower-cap-is-passed](bug-lower-cap-is-passed.md) | A cap that was lowered was passed by new reads |
 | [maintenance-page-holds-every-task](bug-maintenance-page-holds-every-task.md) | A maintenance page with status 200 in place of each download had every task held |
+| [many-campaigns-crash-every-checkpoint](bug-many-campaigns-crash-every-checkpoint.md) | After some thousands of campaigns, every checkpoint ended the leader |
 | [many-results-never-reported](bug-many-results-never-reported.md) | A worker with 72 large results lost its link three times a second |
+| [missing-files-depose-every-leader](bug-missing-files-depose-every-leader.md) | Missing files beside many held tasks cost every leader the lead |
 | [mistyped-azure-url-kills-storage-nodes](bug-mistyped-azure-url-kills-storage-nodes.md) | A mistyped Azure URL ended every storage node, at every start |
 | [name-becomes-option-in-script](bug-name-becomes-option-in-script.md) | In a script, a name that begins with `-` was taken as an option |
 | [named-operator-gets-backup](bug-named-operator-gets-backup.md) | A named operator could download the backup |
 | [nested-prefixes-overwrite](bug-nested-prefixes-overwrite.md) | Two campaigns that reached one object through nested prefixes overwrote each other |
 | [new-checksum-spares-staged-copy](bug-new-checksum-spares-staged-copy.md) | A staged copy was served on after its entry had gained a checksum that it did not have |
+| [no-alarm-beside-failing](bug-no-alarm-beside-failing.md) | A bad release's probes hid the stall of the campaign that it held up |
 | [no-destination-deletes-undelivered](bug-no-destination-deletes-undelivered.md) | `amend --no-destination` said that undelivered outputs stay, and intermediate ones were deleted at once |
+| [one-bad-file-stops-redo-and-neighbour](bug-one-bad-file-stops-redo-and-neighbour.md) | One file that could not be replaced stopped the rest of its redo, and a campaign beside it |
 | [one-cut-off-coordinator-blocks-the-start](bug-one-cut-off-coordinator-blocks-the-start.md) | One coordinator that was cut off from the witnesses, or from the others' etcd, blocked the start |
 | [one-etcd-member-answers-before-fsync](bug-one-etcd-member-answers-before-fsync.md) | One coordinator on an early etcd answered before its fsync |
 | [one-full-disk-blocks-the-start](bug-one-full-disk-blocks-the-start.md) | One coordinator with a full disk kept the two healthy ones at the gate |
@@ -261,6 +295,7 @@ Names that begin with `r` and a number were known from earlier entries.
 | [passing-read-error-sets-all-outputs-aside](bug-passing-read-error-sets-all-outputs-aside.md) | One failed read of a node's database made it give up all its outputs |
 | [path-hides-further-column](bug-path-hides-further-column.md) | A further column of inputs was missed if the campaign had a `path` |
 | [paused-node-overwrites-fix](bug-paused-node-overwrites-fix.md) | A storage node that woke from a pause completed its upload on top of the fix |
+| [paused-step-takes-every-slot](bug-paused-step-takes-every-slot.md) | Attempts that waited to store outputs for a paused step kept every slot |
 | [pending-signal-commits](bug-pending-signal-commits.md) | A TERM that a program noticed and left pending went unseen |
 | [plain-requests-get-500](bug-plain-requests-get-500.md) | Some plain requests got a bare 500 |
 | [progress-chart](bug-progress-chart.md) | The page's progress chart rose past 100% after a redo |
@@ -285,6 +320,7 @@ Names that begin with `r` and a number were known from earlier entries.
 | [r17-short-outage-holds-few-files](bug-r17-short-outage-holds-few-files.md) | An outage of a site's library while only a few files were wanted had them held as unreadable |
 | [r22-dead-destination-halts-all](bug-r22-dead-destination-halts-all.md) | One campaign's dead destination filled the output area, and every other campaign stopped |
 | [r24-drained-node-stays-witness](bug-r24-drained-node-stays-witness.md) | A witness was called `drained`, and once it was stopped one more fault ended all commits |
+| [r25-new-leader-reads-nothing](bug-r25-new-leader-reads-nothing.md) | A new leader read nothing for anybody while a node was down whose room joined tasks needed |
 | [r28-second-sqlite-damage](bug-r28-second-sqlite-damage.md) | The second damage to a node's database stopped the node until someone removed a folder |
 | [r29-payload-reads-secrets](bug-r29-payload-reads-secrets.md) | Where namespaces are refused, as in a container, a payload could read the cluster's tokens |
 | [r29-root-payload-lifts-cover](bug-r29-root-payload-lifts-cover.md) | Under a worker that runs as root, a payload unmounted the cover and read the tokens |
@@ -292,6 +328,7 @@ Names that begin with `r` and a number were known from earlier entries.
 | [r30-owner-webhook-to-loopback](bug-r30-owner-webhook-to-loopback.md) | An owner's webhook could reach services on the leader's own machine |
 | [r31-named-operator-hook-reads-secrets](bug-r31-named-operator-hook-reads-secrets.md) | A named operator could read the cluster's secrets through a command hook |
 | [r32-node-sees-operators-token](bug-r32-node-sees-operators-token.md) | A storage node was sent the operator's token at each fetch |
+| [r36-restore-leaks-outputs](bug-r36-restore-leaks-outputs.md) | Outputs that a restore had forgotten filled the output area, and no command removed them |
 | [read-only-spell-leaks-output-room](bug-read-only-spell-leaks-output-room.md) | After a read-only spell, an empty output area refused every output until its node restarted |
 | [readable-key-is-used](bug-readable-key-is-used.md) | A signing key that others could read was used without a word |
 | [readable-outputs-count-as-lost](bug-readable-outputs-count-as-lost.md) | Outputs on two read-only nodes counted as lost, and were never copied off |
@@ -311,31 +348,40 @@ Names that begin with `r` and a number were known from earlier entries.
 | [redo-removes-other-campaigns-file](bug-redo-removes-other-campaigns-file.md) | A redo replaced a file by which another campaign's output had been delivered and dropped |
 | [redo-stray-tasks-are-a-command](bug-redo-stray-tasks-are-a-command.md) | `redo --task 1 2 3` redid task 1 with the command `2 3` |
 | [redo-supersedes-what-cannot-be-remade](bug-redo-supersedes-what-cannot-be-remade.md) | A redo superseded a sound output whose raw file was retired, so it could never be made again |
+| [redo-swapped-names-never-deliver](bug-redo-swapped-names-never-deliver.md) | A redo in which two tasks traded their files' names was never delivered |
 | [refetch-after-write-error](bug-refetch-after-write-error.md) | A repeated fetch verified files in the kernel's cache that the disk had refused |
 | [refused-checkpoint-comes-to-life](bug-refused-checkpoint-comes-to-life.md) | A checkpoint that etcd had refused was taken for real at the next start, which then waited for ever |
+| [refused-debt-is-never-rescued](bug-refused-debt-is-never-rescued.md) | A healthy campaign beside sick ones stopped for good, with room for its next task |
 | [refused-redo-changes-command](bug-refused-redo-changes-command.md) | A `redo --revision` that was refused had withdrawn the revision and changed the command |
 | [refused-redo-changes-the-campaign](bug-refused-redo-changes-the-campaign.md) | A dry run promised a redo that was then refused half-way |
 | [refused-step-is-accepted](bug-refused-step-is-accepted.md) | `submit` of a step exited 2, and the step was running |
 | [refused-step-is-submitted](bug-refused-step-is-submitted.md) | A step whose shared file was refused was accepted all the same |
 | [remainder-swaps-shared-inputs](bug-remainder-swaps-shared-inputs.md) | Tasks that were run again from a remainder got their shared inputs in another order |
+| [removed-pool-crashes-leader](bug-removed-pool-crashes-leader.md) | A pool taken out of cluster.toml ended the leader |
 | [renew-destroys-site-certificate](bug-renew-destroys-site-certificate.md) | `renew` and `replace-coordinator` overwrote a site's own key |
 | [repack-breaks-large-inventory](bug-repack-breaks-large-inventory.md) | After one file moved, an inventory with 2 GiB of datasets' names took no more work |
 | [repeated-delete-takes-more](bug-repeated-delete-takes-more.md) | A repeated delete took outputs that had been superseded since |
 | [repeated-redo-has-no-claims](bug-repeated-redo-has-no-claims.md) | A redo that rode out a failover was answered before it had claims |
 | [replace-flag-sticks-to-steps](bug-replace-flag-sticks-to-steps.md) | One `redo --replace-superseded` made every later redo remove a step's old files |
 | [replace-superseded-spares-wrong-files](bug-replace-superseded-spares-wrong-files.md) | A bad file was spared because another task had the same name and bytes at another path |
+| [replans-for-ever](bug-replans-for-ever.md) | The leader planned without end once the one node that a campaign fitted was written off |
 | [respelt-destination-keeps-bad-files](bug-respelt-destination-keeps-bad-files.md) | Another spelling of a destination left superseded files in place |
 | [restore-by-wrong-clock-ruins-ids](bug-restore-by-wrong-clock-ruins-ids.md) | A backup from a clock that was years behind restored into a cluster that could never work |
+| [restore-exceeds-cap-with-added-node](bug-restore-exceeds-cap-with-added-node.md) | After a restore the buffer passed its cap if the absent node had been added since the backup |
+| [restore-exceeds-the-cap](bug-restore-exceeds-the-cap.md) | After a restore, the room of a node that was away was lent to the others |
 | [restore-leaves-token-on-nodes](bug-restore-leaves-token-on-nodes.md) | Storage nodes honoured a named token for a minute after a restore had revoked it |
 | [restore-revives-cached-content](bug-restore-revives-cached-content.md) | After a restore, a worker served a file's old content from its cache |
 | [restore-says-nothing-is-lost](bug-restore-says-nothing-is-lost.md) | After one restore, `restore` of a longer backup said that nothing was lost |
+| [restore-shrinks-buffer-for-good](bug-restore-shrinks-buffer-for-good.md) | After a restore the nodes gave up most of their shares if one had been drained since the backup |
 | [restore-with-old-witnesses](bug-restore-with-old-witnesses.md) | With a saved `cluster.toml`, `restore` believed former witnesses |
+| [restore-with-retired-node-freezes-shares](bug-restore-with-retired-node-freezes-shares.md) | After a restore no share could grow again if a node had ever been retired |
 | [resumed-step-never-runs](bug-resumed-step-never-runs.md) | A large step never ran again after `suspend` and `resume` |
 | [retried-task-leaves-step-done](bug-retried-task-leaves-step-done.md) | A step passed for complete while a retried task of its parent waited for room |
 | [reused-pid-hides-outside-signal](bug-reused-pid-hides-outside-signal.md) | A stranger's TERM passed for the command's own, if its sender had the id of an ended process |
 | [revoked-token-finishes-request](bug-revoked-token-finishes-request.md) | A request whose body came after its token was revoked was carried out |
 | [rotten-ledger-is-believed](bug-rotten-ledger-is-believed.md) | A rotten segment of the ledger made the manifest name files that were never made |
 | [rotten-ledger-kills-leader](bug-rotten-ledger-kills-leader.md) | A damaged block of the ledger ended the leader at a delivery |
+| [rotten-skipped-list-is-served](bug-rotten-skipped-list-is-served.md) | A rotten list of skipped inputs was served unchecked |
 | [rotten-task-list-is-spread](bug-rotten-task-list-is-spread.md) | A rotten task list was copied to all coordinators under a good checksum |
 | [rotten-task-list-is-used](bug-rotten-task-list-is-used.md) | One flipped bit in the leader's task list gave a task another task's input |
 | [rotten-task-list-spreads-to-all](bug-rotten-task-list-spreads-to-all.md) | One flipped bit on the leader's disk became part of every coordinator's catalog |
@@ -345,13 +391,18 @@ Names that begin with `r` and a number were known from earlier entries.
 | [scratch-with-space-splits-paths](bug-scratch-with-space-splits-paths.md) | A space in the scratch's path split `{output}` in a script, and `rm` took a user's folder |
 | [second-failover-ends-command](bug-second-failover-ends-command.md) | A long command gave up at once at its second failover |
 | [second-header-differs](bug-second-header-differs.md) | A second header with its optional columns in another order was taken for a repeat |
+| [seed-73000181](bug-seed-73000181.md) | A claimed copy was deleted because its read rested on a correction that was lost |
 | [shared-file-is-the-log](bug-shared-file-is-the-log.md) | With `keep_logs` on `STEP.shared`, tasks got the log of `cp` for their shared file |
+| [shared-input-deposes-every-leader](bug-shared-input-deposes-every-leader.md) | A large campaign with shared inputs cost every leader the lead |
 | [shared-redo-reaches-another-owner](bug-shared-redo-reaches-another-owner.md) | A redo of one's own `STEP.shared` superseded another owner's outputs |
+| [sharer-removes-the-new-file](bug-sharer-removes-the-new-file.md) | Of two tasks that had shared a file, one removed it just as the other had replaced it |
+| [sibling-removes-the-new-file](bug-sibling-removes-the-new-file.md) | One heir of a dissolved task removed the file that another had just delivered in the old one's place |
 | [sigwait-without-info](bug-sigwait-without-info.md) | A TERM that a program took with `sigwaitinfo(set, NULL)` went unseen |
 | [silent-source-stops-all-repair](bug-silent-source-stops-all-repair.md) | A source that fell silent during an order to copy stopped all repair for many minutes |
 | [slow-link-never-delivers](bug-slow-link-never-delivers.md) | A large output never reached S3 over a link of under 100 Mbit/s |
 | [small-page-faults](bug-small-page-faults.md) | The page had six small faults |
 | [small-upload-swells-leader](bug-small-upload-swells-leader.md) | An upload of 729 bytes took 2 GB of the leader's memory |
+| [stall-passes-for-a-slow-disk](bug-stall-passes-for-a-slow-disk.md) | A leader that stood still for 2 s during a trial of its disk gave up the lead |
 | [step-gets-log-for-shared-file](bug-step-gets-log-for-shared-file.md) | A step's tasks read an empty log in place of their calibration |
 | [step-mixes-datasets](bug-step-mixes-datasets.md) | A step mixed datasets that files had been given after they were first listed |
 | [step-never-runs-after-outage](bug-step-never-runs-after-outage.md) | A large step never ran again after its storage nodes had been away |
@@ -373,7 +424,10 @@ Names that begin with `r` and a number were known from earlier entries.
 | [suppliers-step-redo-replaces-other-output](bug-suppliers-step-redo-replaces-other-output.md) | A redo for a step that read `STEP.shared` put a calibration in the place of another campaign's output |
 | [survivor-crashes-after-restore](bug-survivor-crashes-after-restore.md) | A follower ended when the log dropped an entry that it had applied, after a restore |
 | [suspended-attempts-keep-their-room](bug-suspended-attempts-keep-their-room.md) | The outputs of attempts that could no longer win stayed, and kept other campaigns from running |
+| [sweep-waits-for-stalled](bug-sweep-waits-for-stalled.md) | A later sweep waited for a campaign that could read nothing |
+| [too-large-bars-newcomers](bug-too-large-bars-newcomers.md) | One campaign's oversized file kept every campaign with several inputs a task queued |
 | [two-fetches-lose-outputs](bug-two-fetches-lose-outputs.md) | Two fetches into one folder overwrote each other, and both deleted their outputs |
+| [unclaimed-large-file-ends-redundancy](bug-unclaimed-large-file-ends-redundancy.md) | One large file in the inventory put the whole cap on one node |
 | [uncovered-counts-lost-as-done](bug-uncovered-counts-lost-as-done.md) | `inventory list --campaign` called a file done whose output was lost |
 | [uncovered-list-drops-hash-names](bug-uncovered-list-drops-hash-names.md) | A list that we wrote lost the names that begin with `#` when it was read back |
 | [unflushed-output-commits-zeros](bug-unflushed-output-commits-zeros.md) | An output that the worker's disk had refused committed with zeros in its place |
@@ -383,13 +437,17 @@ Names that begin with `r` and a number were known from earlier entries.
 | [unquoted-number-respelt](bug-unquoted-number-respelt.md) | An unquoted `+2` or `0o644` in a command was passed on in other digits |
 | [unreadable-note-kills-node-for-good](bug-unreadable-note-kills-node-for-good.md) | A note of a delivery that gave an I/O error ended the node at every start |
 | [unreadable-object-overwritten](bug-unreadable-object-overwritten.md) | An object that the nodes might not read was overwritten by a large output |
+| [unreadable-task-stops-the-rest](bug-unreadable-task-stops-the-rest.md) | One task on an unreadable cartridge stopped the rest of its campaign |
+| [unstarted-node-takes-share](bug-unstarted-node-takes-share.md) | A storage node that had never started took a share of the cap |
 | [up-stops-a-working-cluster](bug-up-stops-a-working-cluster.md) | `up` stopped the healthy nodes that it had started because another hung |
 | [upgrade-counts-superseded-bytes](bug-upgrade-counts-superseded-bytes.md) | After the upgrade, a campaign that was redone under 0.1.0 counted its superseded outputs' bytes |
 | [variables-not-refused](bug-variables-not-refused.md) | A variable was accepted if other text touched it |
 | [verify-misses-lost-cartridge](bug-verify-misses-lost-cartridge.md) | `library verify` passed a library that had lost a cartridge |
 | [wait-cancelled-undelivered](bug-wait-cancelled-undelivered.md) | `wait` exited with 0 for a cancelled campaign whose outputs were not delivered |
 | [wait-zero-undelivered](bug-wait-zero-undelivered.md) | `wait` let a script go on while a cancelled campaign's destination was empty |
+| [waiting-attempt-beside-paused](bug-waiting-attempt-beside-paused.md) | A paused campaign kept others' attempts waiting on a busy worker |
 | [waiting-tasks-not-in-books](bug-waiting-tasks-not-in-books.md) | The books left out the tasks that a suspended open campaign had announced |
 | [waiting-tasks-vanish](bug-waiting-tasks-vanish.md) | Tasks that an open campaign had yet to let in vanished when it was cancelled |
+| [wide-task-bars-the-worker](bug-wide-task-bars-the-worker.md) | A task that needed all cores kept a worker idle for as long as one other task ran |
 | [woken-node-delivers-superseded](bug-woken-node-delivers-superseded.md) | A storage node that woke from a pause carried out a delivery order that had lapsed long before |
 | [zero-limit-submit-kills-leaders](bug-zero-limit-submit-kills-leaders.md) | A submission under a buffer limit of 0 ended each leader in turn |
