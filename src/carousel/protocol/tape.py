@@ -70,6 +70,12 @@ class TakeBack(Message):
     copies: list[int]
 
 
+class OnHold(Message):
+    """All the cartridges that an operator keeps out of the drives."""
+
+    cartridges: list[str]
+
+
 class Visit(Row):
     visit: int
     cartridge: str
@@ -106,6 +112,7 @@ class TapeHello(Message):
     visits: list[Visit]
     obstacles: list[Obstacle] = []
     name: str = TAPE
+    reads_unasked: bool = False  # to test its site, so it is told which cartridges are `OnHold`
 
 
 class ReadFailure(Row):

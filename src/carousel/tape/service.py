@@ -12,7 +12,7 @@ from carousel.eventlog import EventLog
 from carousel.net.link import LeaderLink
 from carousel.protocol.base import Message
 from carousel.protocol.storage import Complaints, Directory
-from carousel.protocol.tape import TAPE, Recall, TakeBack
+from carousel.protocol.tape import TAPE, OnHold, Recall, TakeBack
 from carousel.storage.client import StorageClient
 from carousel.storage.probe import OwnDisk
 from carousel.tape import server
@@ -100,7 +100,7 @@ class _Service:
         if self._lookout.complaints != Complaints([]):
             self._link.send(self._lookout.complaints)
         hello = self._backend.hello()
-        hello.name = self._name
+        hello.name, hello.reads_unasked = self._name, isinstance(self._backend, Gateway)
         return hello
 
     def _complain(self) -> None:
@@ -114,5 +114,7 @@ class _Service:
                 self._courier.update(self._lookout.view())
             case Recall() if not self._stopping:
                 self._backend.recall(message)
+            case OnHold(cartridges) if isinstance(self._backend, Gateway):
+                self._backend.keep_off(cartridges)
             case TakeBack(copies):
                 self._backend.take_back(copies)

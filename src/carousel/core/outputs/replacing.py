@@ -20,15 +20,20 @@ Wake = Callable[[], None]
 REPLACEABLE = np.uint8(TaskFlag.REPLACEABLE)
 
 
-def replaces(campaign: Campaign, now: Destination, commit: Commit) -> bool:
-    """Whether this output takes the place of those that it supersedes. A step is redone in place,
-    so there the word of the redo that superseded each task's latest output counts too.
+def replaced(campaign: Campaign, now: Destination, commit: Commit) -> list[Commit]:
+    """Those of the outputs that this one supersedes whose files are to go. A step is redone in
+    place, so there the word of the redo that superseded each task's latest output counts too.
     """
-    if now.replace_superseded or not (campaign.step and commit.superseded):
-        return now.replace_superseded
+    if now.replace_superseded:
+        return commit.superseded
+    if not (campaign.step and commit.superseded):
+        return []
+    keys, flags = campaign.step.key.values, campaign.flags
     rows = sorted(old.task for old in commit.superseded)
-    latest = dict(zip(campaign.step.key.values[rows].tolist(), rows, strict=True))
-    return bool((campaign.flags[list(latest.values())] & REPLACEABLE).all())
+    asked = {keys[row]: bool(flags[row] & REPLACEABLE) for row in rows}
+    if not asked.get(keys[commit.task], True):
+        return []
+    return [old for old in commit.superseded if asked[keys[old.task]]]
 
 
 def stale_at(campaign: Campaign, now: Destination) -> list[tuple[Campaign, Destination]]:

@@ -505,7 +505,10 @@ class Route:
         context.timers.set(overdue_at, self._overdue, node.facts.id, token)
 
     def _replaces(self, commit: Commit) -> bool:
-        return replacing.replaces(self.campaign, self.destination, commit)
+        return self.destination.replace_superseded or bool(self._replaced(commit))
+
+    def _replaced(self, commit: Commit) -> list[Commit]:
+        return replacing.replaced(self.campaign, self.destination, commit)
 
     def _overdue(self, node: int, token: int) -> None:
         sender = self._senders.get(node)
@@ -526,7 +529,7 @@ class Route:
     def _parcel(self, commit: Commit, name: str) -> Parcel:
         superseded = [
             _version(earlier, old, template, self._holders(earlier, old.task))
-            for old in commit.superseded
+            for old in self._replaced(commit) or commit.superseded
             for earlier in [self._context.catalog.campaigns[old.campaign]]
             for template in dict.fromkeys(d.path for d in self._those_here(earlier.destinations))
         ]
@@ -558,8 +561,8 @@ class Route:
         flags = SETTLED if self.destination.drop and not awaited else r.TaskFlag.DELIVERED
         context.record(r.OutputsFlagged(context.now, self.campaign.id, r.pack(tasks), flags))
         replaced: defaultdict[int, list[int]] = defaultdict(list)  # tasks, by campaign
-        for commit in filter(self._replaces, commits):
-            for old in commit.superseded:
+        for commit in commits:
+            for old in self._replaced(commit):
                 replaced[old.campaign].append(old.task)
         for campaign, its in replaced.items():
             if self._those_here(context.catalog.campaigns[campaign].destinations[-1:]):

@@ -10,13 +10,14 @@ from carousel.core.catalog import records as r
 from carousel.core.context import Context
 from carousel.core.interface import Peer
 from carousel.core.peers.presence import DOWN, UP, Kind, Presence
-from carousel.protocol.tape import TakeBack, TapeHello, TapeReport
+from carousel.protocol.tape import OnHold, TakeBack, TapeHello, TapeReport
 
 
 class TapeServices:
     def __init__(self, context: Context) -> None:
         self._context = context
         self._standbys: dict[Peer, TapeHello] = {}  # what each would say in a hello now
+        self._told_of_holds: dict[Peer, None] = {}
         names, recorded = context.settings.tape_services, context.catalog.site.tape_service
         expected = [context.presences.expect(Kind.TAPE, name, context.now) for name in names]
         self.on_duty: Presence = expected[names.index(recorded) if recorded in names else 0]
@@ -27,6 +28,9 @@ class TapeServices:
         context = self._context
         context.presences.price_a_mount(hello.timing.mount_s + hello.timing.unmount_s)
         context.presences.put_on_duty(self.on_duty.name)
+        if hello.reads_unasked:
+            self._told_of_holds[peer] = None
+            self._tell_holds(peer)
         if hello.name == self.on_duty.name:
             return True
         self._standbys[peer] = replace(hello, visits=[])
@@ -44,6 +48,16 @@ class TapeServices:
 
     def gone(self, peer: Peer) -> None:
         self._standbys.pop(peer, None)
+        self._told_of_holds.pop(peer, None)
+
+    def applied(self, record: r.Record) -> None:
+        for peer in self._told_of_holds if isinstance(record, r.CartridgeHeld) else ():
+            self._tell_holds(peer)
+
+    def _tell_holds(self, peer: Peer) -> None:
+        catalog = self._context.catalog
+        names = [catalog.files.cartridge_names[held] for held in catalog.site.held_cartridges]
+        self._context.send(peer, OnHold(names))
 
     def relieve(self) -> tuple[Peer, TapeHello] | None:
         """If the one on duty is down, turn to a standby that is up, and return its hello."""

@@ -220,7 +220,7 @@ class Turnover:
         waiting = any(reader.queue.open_tasks for reader in readers)  # if drained: in a redo
         if drained and not (awaited or self._doubtful) and (not waiting or stuck()):
             self._unwanted = max(kept - len(self._held_for(readers)) - self.leftovers, 0)
-        if drained and waiting and stuck():
+        if drained and waiting and stuck() and not self._outage():
             drained = not self._regroup(readers)
         allowance = allowed()
         for queue in queues:
@@ -236,6 +236,11 @@ class Turnover:
         if cramped and any(q.pools & pools and q.slots and q.lacks_slots for q in others):
             return [run for queue in queues for run in queue.take_cramped()]
         return []
+
+    def _outage(self) -> bool:
+        """Room that is only out of reach is no reason to break a task up."""
+        nodes = self._context.nodes
+        return any(node.away for node in nodes) or sum(node.accepting for node in nodes) < COPIES
 
     def _held_for(self, readers: list[Reader]) -> Ints:
         """The keys of the outputs that steps claim, while none of those can go on."""

@@ -124,6 +124,9 @@ class Gateway:
         if self._client.troubles or self._health.failing:
             self._client.changed.set()
 
+    def keep_off(self, cartridges: Iterable[str]) -> None:
+        self._witness.on_hold = frozenset(cartridges)
+
     def take_back(self, copies: Iterable[int]) -> None:
         jobs = [self._jobs[copy] for copy in copies if copy in self._jobs]
         for job in jobs:

@@ -49,6 +49,7 @@ class Witness:
         self._last: deque[Served] = deque(maxlen=KEPT)
         self._failed_at_s: float | None = None  # first, since the site last served a file
         self._turn = 0
+        self.on_hold: frozenset[str] = frozenset()  # cartridges
 
     @property
     def knows_any(self) -> bool:
@@ -94,6 +95,7 @@ class Witness:
         places = await self._client.locate(list(known)) if known else {}
         fit = ("TAPE", "DISK", "DISK_AND_TAPE") if download else ("TAPE", "UNAVAILABLE")
         files = [file for file in known.values() if places[file.path].locality in fit]
+        files = [file for file in files if file.cartridge not in self.on_hold]
         doubted = set() if download else {job.visit.cartridge for job in suspects}
         others = [file for file in files if file.cartridge not in doubted]
         failing_s = time.monotonic() - self._failed_at_s if self._failed_at_s else 0
