@@ -21,3 +21,6 @@ leave no such order, the others still wait.
 
 **On the way.** Putting whatever is stalled last, with no record, was suggested. Stalling is soft state, so the next
 leader would not have found that order.
+
+**With all of the scheduler's fixes.** `bench/schedule.py` met 12 of 12 targets, and `--hard` 10 of 10, on seed 1:
+`helix` took 67.3 days, as before. That run came before four small later fixes. The leader's CPU time was not compared.

@@ -297,3 +297,18 @@ def test_a_file_of_most_of_the_cap_can_be_staged_after_the_loss_of_a_lesser_node
     site.wait(100)
     site.submit("one", each([file]))
     finish(site, "one", 1_000)
+
+
+def test_a_drain_does_not_wait_for_ever_for_a_campaign_that_may_start_no_task():
+    site = Site(tidy(140), shares=(33, 33, 33))
+    site.command(Limit(drives=0))
+    site.submit("older", [list(range(65))])
+    site.tell("older", "suspend")
+    site.submit("held-back", [list(range(80, 120))], estimate_s=100)
+    queue = site.engine.scheduler.queues.all[1]
+    queue.allow(0)
+    site.command(Limit(lift=True))
+    site.until(lambda: queue.ready)
+    site.tell("older", "resume")
+    site.submit("healthy", groups(range(120, 140), 2))
+    finish(site, "healthy", 2_000)

@@ -396,7 +396,10 @@ class Scheduler(Observed):
 
     def _in_motion(self) -> bool:
         running = any(queue.runs or queue.again for queue in self.queues.running.values())
-        return running or self.visits.reading or self.blame.unsettled
+        if running or self.visits.reading or self.blame.unsettled:
+            return True
+        # Only a round finds that tasks which may not start have waited too long.
+        return any(q.at_work and not (q.stalled or q.stuck) for q in self.queues.live.values())
 
     def _set_round(self) -> None:
         """It comes forward whenever a campaign needs it sooner, whatever the others' run times."""
