@@ -1,5 +1,6 @@
 """Tables as blobs: Arrow files, which are checked whenever they are opened."""
 
+from collections import Counter
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
@@ -12,6 +13,7 @@ import pyarrow.parquet as pq
 from carousel.consensus import checked
 from carousel.core.catalog import bulk
 from carousel.errors import BadInput, NotFound, TooLarge
+from carousel.inputs import other_cells
 from carousel.inputs.values import MAX_FILE_NAME_BYTES
 from carousel.protocol.api import MAX_ROWS, UPLOAD_GONE
 
@@ -145,13 +147,19 @@ def upload_weight(path: Path, most_rows: int) -> int:
         groups = map(file.metadata.row_group, range(file.metadata.num_row_groups))
         chunks = [group.column(n) for group in groups for n in range(group.num_columns)]
         texts = [column.path for column in file.schema if column.physical_type == "BYTE_ARRAY"]
-    weight = max(rows, sum(chunk.total_uncompressed_size for chunk in chunks) // ROW_BYTES)
+    counts = Counter[str]()  # a list has several values in a row
+    for chunk in chunks:
+        counts[chunk.path_in_schema] += chunk.num_values
+    weight = max(
+        rows, *counts.values(), sum(chunk.total_uncompressed_size for chunk in chunks) // ROW_BYTES
+    )
     if weight > most_rows or any("DELTA" in name for chunk in chunks for name in chunk.encodings):
         return max(weight, most_rows + 1)  # the latter cannot be read as dictionaries
     size_bytes = 0
     with _upload(path, texts) as file:
         for batch in file.iter_batches(columns=texts):
-            for name, column in zip(batch.column_names, batch.columns, strict=True):
+            for name, cells in zip(batch.column_names, batch.columns, strict=True):
+                column = cells.flatten() if pa.types.is_large_list(cells.type) else cells
                 if not pa.types.is_dictionary(column.type):
                     continue  # decimals
                 lengths = pc.binary_length(column.dictionary).take(column.indices)
@@ -169,6 +177,8 @@ def _require_plain(schema: pa.Schema) -> None:
         raise BadInput(f"an upload may have {MAX_UPLOAD_COLUMNS} columns at most")
     plain = pa.string(), pa.large_string(), pa.string_view(), pa.float64(), pa.null()
     for field in schema:
+        if field.name in other_cells.COLUMNS and field.type == other_cells.TYPE:
+            continue
         kind = field.type.value_type if pa.types.is_dictionary(field.type) else field.type
         if not (kind in plain or pa.types.is_integer(kind) or pa.types.is_decimal128(kind)):
             raise BadInput(f"the upload's column {field.name!r} has {kind}, not text or numbers")

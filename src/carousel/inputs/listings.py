@@ -6,10 +6,10 @@ from pathlib import Path
 
 import polars as pl
 
-from carousel.inputs import values
+from carousel.inputs import other_cells, values
 from carousel.inputs.lookup import repeated
 from carousel.inputs.source import Source, shown
-from carousel.inputs.tables import OTHER, TRIMMED, read_lines
+from carousel.inputs.tables import TRIMMED, read_lines
 
 PLACEHOLDER = re.compile(r"\{([^{}]*)\}")
 SCOPED_PATH = 'a template, such as path = "/prefix/{scope}/{hash}/{name}"'
@@ -79,13 +79,10 @@ def to_paths(source: Source, rows: pl.DataFrame, template: str) -> pl.DataFrame:
 
     if "scope" in rows.columns:
         refuse_namesakes(source, rows, rows.select(path(pl.col("name"))).to_series())
-    # A task table's other columns may name a file either way.
-    others = [
-        pl.concat_list(pl.nth(place), pl.nth(place).list.eval(path(pl.element())))
-        for place, column in enumerate(rows.columns)
-        if column.startswith(OTHER)
-    ]
-    return rows.with_columns(*others, name=path(pl.col("name"))).drop("scope", strict=False)
+    if (cells := other_cells.of(rows)).height:  # they may name a file either way
+        filled = cells.with_columns(text=path(pl.col("text")))
+        rows = other_cells.attach(rows, pl.concat([cells, filled]))
+    return rows.with_columns(name=path(pl.col("name"))).drop("scope", strict=False)
 
 
 def refuse_namesakes(source: Source, rows: pl.DataFrame, files: pl.Series) -> None:

@@ -12,14 +12,13 @@ from numpy.typing import NDArray
 
 from carousel.core.catalog.records import Patterns
 from carousel.errors import BadInput
-from carousel.inputs import companions, grouping, matching, values
+from carousel.inputs import companions, grouping, matching, other_cells, values
 from carousel.inputs.companions import Companions
 from carousel.inputs.grouping import Ids
 from carousel.inputs.inventory import listed
 from carousel.inputs.lookup import ABSENT, Index
 from carousel.inputs.selection import Rules, more_inputs, unpack
 from carousel.inputs.source import Source, shown
-from carousel.inputs.tables import OTHER
 from carousel.protocol.base import NO_CHECKSUM
 from carousel.protocol.commands import MAX_INPUTS_PER_TASK
 
@@ -255,13 +254,14 @@ def _matched(
     else:
         index = Index(files)
         for rows in frames:
-            others = [column for column in rows.columns if column.startswith(OTHER)]
-            for column in others:
-                cells = rows.select("line", text=rows[column]).explode("text").drop_nulls()
-                for place in np.flatnonzero(matching.by_path(cells["text"], index) != ABSENT)[:1]:
-                    line, text = cells.row(int(place))
-                    raise source.error(line, more_inputs(column, text))
-            yield rows.drop(others), matching.by_path(rows["name"], index)
+            cells = other_cells.of(rows)
+            for place in np.flatnonzero(matching.by_path(cells["text"], index) != ABSENT)[:1]:
+                line, heading, text = cells.row(int(place))
+                raise source.error(line, more_inputs(heading, text))
+            yield (
+                rows.drop(other_cells.COLUMNS, strict=False),
+                matching.by_path(rows["name"], index),
+            )
 
 
 def _look_up(

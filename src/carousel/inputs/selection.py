@@ -13,7 +13,7 @@ import pyarrow as pa
 
 from carousel.core.catalog.records import Patterns
 from carousel.errors import BadInput, VersionMismatch
-from carousel.inputs import values
+from carousel.inputs import other_cells, values
 from carousel.inputs.source import Source, shown
 from carousel.inputs.tables import FILE_NAMES, OTHER, Columns, read_table
 from carousel.protocol.commands import MAX_INPUTS_PER_TASK, Strict
@@ -48,7 +48,7 @@ class Rules(Strict, frozen=True, kw_only=True):
 
 def pack(rules: Rules, rows: pl.DataFrame) -> pa.Table:
     """`rows` has `name` and `line`, and may have a `scope`, `size` and `adler32`. A task table has
-    `task`, and for each column that is not read, a list of the texts that must not name a file.
+    `task`, and may have `other_cells`.
     """
     table = rows.to_arrow(compat_level=pl.CompatLevel.oldest())
     metadata = {_VERSION_KEY: str(VERSION).encode(), _RULES_KEY: msgspec.json.encode(rules)}
@@ -75,8 +75,8 @@ def unpack(selection: pa.Table) -> tuple[Rules, Source, pl.DataFrame]:
     rules = rules_of(selection)
     needed = {"name", "line", "task"} if rules.kind == "tasks" else {"name", "line"}
     names = selection.column_names
-    texts = pa.large_list(pa.large_string())
-    others = {it.name for it in selection.schema if it.name.startswith(OTHER) and it.type == texts}
+    others = {it.name for it in selection.schema if it.type == other_cells.TYPE}
+    others &= other_cells.COLUMNS.keys()
     if not needed <= set(names) <= needed | _OPTIONAL | others or len(set(names)) < len(names):
         raise BadInput(f"the selection must have the columns {', '.join(sorted(needed))}")
     source, rows = Source(rules.source, rules.unit), pl.DataFrame(selection)
@@ -120,7 +120,7 @@ def read_task_table(path: Path) -> tuple[Source, pl.DataFrame]:
         and (texts := _other_texts(source, rows.with_columns(text=cells[column]), column))
         is not None
     ]
-    return source, rows.with_columns(others)
+    return source, other_cells.attach(rows, pl.concat(others)) if others else rows
 
 
 def _refuse_lookalikes(source: Source, rows: pl.DataFrame) -> None:
@@ -135,7 +135,7 @@ def _refuse_lookalikes(source: Source, rows: pl.DataFrame) -> None:
     )
 
 
-def _other_texts(source: Source, rows: pl.DataFrame, column: str) -> pl.Series | None:
+def _other_texts(source: Source, rows: pl.DataFrame, column: str) -> pl.DataFrame | None:
     """Refuse a column that plainly has inputs. Whether any other does, only the inventory tells."""
     kind = rows.schema["text"]
     if (kind.inner if isinstance(kind, pl.List) else kind) not in (
@@ -156,11 +156,7 @@ def _other_texts(source: Source, rows: pl.DataFrame, column: str) -> pl.Series |
         (text.str.extract(top) == name.str.extract(top)) | bool(_INPUT_HEADING.search(column)),
         lambda row: more_inputs(column, row["text"]),
     )
-    cells = cells.filter(text.str.len_bytes() <= values.MAX_FILE_NAME_BYTES)
-    texts = cells.group_by("line").agg("text")
-    return (
-        rows.select("line").join(texts, "line", "left", maintain_order="left")["text"].alias(column)
-    )
+    return cells.select("line", heading=pl.lit(column), text="text")
 
 
 def more_inputs(column: str, text: str) -> str:
