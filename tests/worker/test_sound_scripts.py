@@ -54,3 +54,14 @@ def test_a_bar_that_is_no_pipe_is_accepted(command):
 def test_a_pipeline_among_those_is_still_refused(command):
     with pytest.raises(BadInput, match="pipefail"):
         template.check(command, [])
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bug-cut-output-still-commits.md")
+async def test_a_substitution_does_not_hide_a_failure(bench):
+    await bench.fail("bash", "-ec", "sort <(echo half; exit 1); sleep 0.2; echo done", ">", "x")
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bug-unwaited-probe-fails-sound-payload.md")
+async def test_an_untraced_helper_whose_answer_was_read_need_not_be_waited_for(bench):
+    script = f"import os, subprocess; {PROBES[1]}; {UNTIL_IT_HAS_ENDED}; print()"
+    await bench.run(sys.executable, "-c", script, ">", "x", trace_processes=False)

@@ -178,6 +178,9 @@ class Redos:
                 f"one too. If they should, `carousel amend {named.name}` first; or let it end"
             )
         reach.refuse_losses(self._catalog, ends)
+        for end in ends:
+            if (there := self._destination(end.root, redo)) and there.replace_superseded:
+                reach.refuse_replacement(end)
         if len(models := self._models(redo, parts)) > 1:
             raise Conflict(
                 f"the outputs that this makes again need the commands or environments of both "
