@@ -63,5 +63,6 @@ async def test_a_substitution_does_not_hide_a_failure(bench):
 
 @pytest.mark.xfail(strict=True, reason="journal/bug-unwaited-probe-fails-sound-payload.md")
 async def test_an_untraced_helper_whose_answer_was_read_need_not_be_waited_for(bench):
-    script = f"import os, subprocess; {PROBES[1]}; {UNTIL_IT_HAS_ENDED}; print()"
-    await bench.run(sys.executable, "-c", script, ">", "x", trace_processes=False)
+    script = f"import os, subprocess; subprocess.Popen.__del__ = id; {PROBES[1]}; print()"
+    command = sys.executable, "-c", f"{script}; {UNTIL_IT_HAS_ENDED}", ">", "x"
+    await bench.run(*command, trace_processes=False)
