@@ -93,10 +93,24 @@ def test_a_new_checksum_is_no_mere_move(stored, verb, gained):
     assert stored.offer(later, verb) == {}
 
 
-@pytest.mark.parametrize("heading", ["cksum", "CHKSUM", "file_checksum", "Checksum (Adler32)"])
+@pytest.mark.parametrize("heading", ["checksum", "ADLER", "Checksum (Adler32)"])
 def test_a_checksum_is_read_under_its_usual_headings(stored, heading):
     table = stored.read(f"file,vid,fseq,size,{heading}\n/a,T,1,5,0a1b2c3d\n")
     assert table["adler32"].to_pylist() == [0x0A1B2C3D]
+
+
+@pytest.mark.parametrize("heading", ["cksum", "CHKSUM", "csum", "file_checksum", "checksum_value"])
+def test_a_checksum_of_no_stated_kind_is_neither_guessed_at_nor_dropped(stored, heading):
+    def read(more: str, cells: str) -> list[int]:
+        text = f"file,vid,fseq,size,{heading}{more}\n/a,T,1,5,{cells}\n"
+        return stored.read(text)["adler32"].to_pylist()
+
+    for more, cells in ("", "4038471504"), ("", "0a1b2c3d"), (",cksum_type", "0a1b2c3d,"):
+        with pytest.raises(BadInput, match=r"line 2: .* call its column 'adler32'"):
+            read(more, cells)
+    assert read(",cksum_type", "0a1b2c3d,ADLER32") == read("", "adler32=0a1b2c3d") == [0x0A1B2C3D]
+    assert read(",adler32", "4038471504,ff") == [0xFF]
+    assert read("", "") == [-1]
 
 
 def test_a_checksum_beside_an_empty_adler32_is_not_dropped_in_silence(stored):

@@ -44,7 +44,8 @@ COLUMNS = Columns(
         "order": ("order", "fseq", "seq", "sequence"),
         "dataset": ("dataset",),
         "adler32": ("adler32", "adler", "adler32checksum", "checksumadler32", "adler32hex"),
-        "checksum": ("checksum", "cksum", "chksum", "csum", "checksumvalue", "filechecksum"),
+        "checksum": ("checksum",),
+        "cksum": ("cksum", "chksum", "csum", "checksumvalue", "filechecksum"),  # of any kind
         "checksum_type": (
             *("checksumtype", "checksumalgorithm", "checksumalgo", "checksumname", "cksumtype"),
             *("csumtype", "algorithm", "algo", "hashtype"),
@@ -109,6 +110,10 @@ def _as_labelled(source: Source, cells: pl.DataFrame) -> pl.DataFrame:
             pl.col("unit").cast(pl.String).str.contains(r"(?i)^(?:[kmgtp]i?b?|blocks?)$"),
             lambda row: f"the unit is {shown(row['unit'])}; give each size in bytes, exactly",
         )
+    if "cksum" in cells.columns and "checksum" not in cells.columns:
+        cells = cells.rename({"cksum": "checksum"})
+        if "adler32" not in cells.columns:
+            _refuse_unstated_kind(source, cells)
     if "checksum" not in cells.columns:
         return cells
     foreign = pl.lit(False)
@@ -136,6 +141,23 @@ def _as_labelled(source: Source, cells: pl.DataFrame) -> pl.DataFrame:
         ),
     )
     return cells.rename({"checksum": "adler32"})
+
+
+def _refuse_unstated_kind(source: Source, cells: pl.DataFrame) -> None:
+    """A CRC, such as cksum(1) prints, looks like an Adler-32, and would fail every recall."""
+    checksum = pl.col("checksum").cast(pl.String).str.to_lowercase()
+    stated = checksum.is_in(values.NO_CHECKSUM_WORDS) | checksum.str.contains(r"^ad(?:ler|[:= ])")
+    if "checksum_type" in cells.columns:
+        stated |= pl.col("checksum_type").is_not_null()
+    source.refuse(
+        cells,
+        checksum.is_not_null() & ~stated,
+        lambda row: (
+            f"nothing says what kind of checksum {shown(row['checksum'])} is. If it is an "
+            "Adler-32, call its column 'adler32'. If not, as with what `cksum` prints, delete "
+            "the column, to check by size alone"
+        ),
+    )
 
 
 def locate(path: Path, paths: Path | None, refusal: Conflict) -> Conflict:

@@ -21,7 +21,7 @@ _ONCE_GROUPED = r"^[1-9][0-9]{0,2}[.,][0-9]{3}$"
 # Joiners do show between the letters of some scripts, and in emoji.
 _UNSEEN = r"[\p{Cf}--\u200c\u200d]|(^|[ -~])\p{Cf}+|\p{Cf}+([ -~]|$)"
 _NUMBER_COLUMNS = ("size", "position", "second_position")
-_NO_CHECKSUM = ["", "-", "-1", "none", "(none)", "null", "na", "n/a", "nan"]
+NO_CHECKSUM_WORDS = ["", "-", "-1", "none", "(none)", "null", "na", "n/a", "nan"]
 _HEX_PREFIX = r"^(?:(?:adler-?32|ad)\s*[:= ]\s*)?(?:0x)?"
 
 
@@ -110,7 +110,7 @@ def adler32(source: Source, frame: pl.DataFrame) -> pl.Series:
         given = cells.is_not_null() & numbers.ne_missing(NO_CHECKSUM)
     else:
         lower = text(source, frame, "adler32", MAX_LABEL_BYTES, optional=True).str.to_lowercase()
-        given = ~lower.fill_null("").is_in(_NO_CHECKSUM)
+        given = ~lower.fill_null("").is_in(NO_CHECKSUM_WORDS)
         # Hex has 8 digits at most, so a column with longer numbers and no letter is decimal.
         present = lower.filter(given)
         if present.str.contains(r"^[0-9]+$").all() and present.str.contains(r"^[1-9].{8}").any():
