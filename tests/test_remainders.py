@@ -1,0 +1,319 @@
+"""What fixes have left open. Each test says what should hold, and is expected to fail."""
+
+import asyncio
+import shutil
+from contextlib import AsyncExitStack
+from dataclasses import replace
+from types import SimpleNamespace
+
+import aiohttp
+import msgspec
+import numpy as np
+import pytest
+
+from carousel.client import AsyncClient
+from carousel.coordinator import checkpoints, superseding
+from carousel.coordinator import leader as leading
+from carousel.coordinator import node as coordinator
+from carousel.core.catalog import records as r
+from carousel.core.outputs import route
+from carousel.errors import CarouselError, TooLarge
+from carousel.net import security, wire
+from carousel.protocol import commands as c
+from carousel.protocol.worker import Assign, Input
+from tests.cli.test_step_books import writing
+from tests.cli.test_steps import RUNS, parent, start, step
+from tests.consensus.rig import needs_etcd, serve_witness
+from tests.coordinator.test_callers import campaign
+from tests.coordinator.test_calls import PAUSE, RESUME, head, post, small
+from tests.coordinator.test_leading import FILES, playing
+from tests.scheduler.productions import Works
+from tests.scheduler.rig import FILE_BYTES, Site, each, inventory, tidy
+from tests.scheduler.test_stored_redos import store
+from tests.storage.rig import rig_of
+from tests.support.payloads import attempt
+from tests.support.sites import PATIENCE_S, make_site, running, until
+from tests.tape.test_site_trouble import downloads, scene
+
+
+def known(reason: str):
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+
+
+def need(condition) -> None:
+    """A scene that cannot be set up fails the test for real."""
+    if not condition:
+        pytest.fail("the scene is not as planned")
+
+
+@known("a redo supersedes at once, before it has read its inputs")
+def test_a_redo_that_cannot_read_its_file_leaves_the_last_output_of_that_file():
+    site = Works()
+    site.head("reco")
+    site.settle()
+    site.nodes.tape.drives.unreadable.add("T0")
+    site.redo("reco", [1])
+    site.wait(10_000)
+    need(site.status("fix").unreadable == 1)
+    assert 1 in site.kept("reco")
+
+
+def roomy(table, shares) -> Site:
+    site = Site(table, shares)
+    for node in site.nodes.storage.values():
+        node.most_bytes = site.cap_bytes
+    site.fail_over()
+    site.wait(100)
+    return site
+
+
+@known("for a file of half the cap one node gets all of it, and a lost node's share is not lent")
+def test_small_files_are_read_after_the_loss_of_the_node_that_has_room_for_a_large_one():
+    sizes = [FILE_BYTES] * 200 + [16 * FILE_BYTES]
+    site = roomy(inventory([file // 20 for file in range(201)], sizes), (10, 10, 10))
+    site.submit("large", each([200]), seconds=10**6)
+    site.submit("small", each(range(200)))
+    site.until(lambda: site.reads[200])
+    max(site.nodes.storage.values(), key=lambda node: node.share_bytes).kill(site.now)
+    need(site.status("small").committed < 200)
+    site.wait(20_000)
+    assert site.status("small").committed == 200
+
+
+@known("an absent node's old share counts against a cap that has been lowered")
+def test_files_are_read_under_a_lowered_cap_while_an_empty_node_is_away():
+    site = Site(tidy(20), shares=(10, 10, 10))
+    site.nodes.storage["s1"].kill(site.now)
+    settings = site.nodes.settings
+    site.nodes.settings = lambda *given: replace(settings(*given), cap_bytes=10 * FILE_BYTES)
+    site.fail_over()
+    site.offer("reco", each(range(20)))
+    site.wait(20_000)
+    need(site.catalog.campaigns)
+    assert site.status("reco").committed == 20
+
+
+@known("a paused step keeps its claims, though its reading makes no output go")
+def test_another_owners_paused_step_does_not_stop_a_production():
+    site = Works(200)
+    for node in site.nodes.storage.values():
+        node.output_limit_bytes = 100
+    site.fail_over()
+    site.head("reco")
+    site.step("peek", "reco")
+    site.tell("peek", "pause")
+    site.step("merge", "reco")
+    for number, owner in enumerate(("alice", "bob", "alice")):
+        site.engine.context.record(r.OwnerChanged(site.now, number, owner))
+    need(site.amend("reco", intermediate=True).changed)
+    site.wait(20_000)
+    need(site.status("merge").committed)
+    assert site.status("reco").committed == 200
+
+
+@known("a withdrawal and its redo are two steps, and between them the outputs stand")
+async def test_no_output_of_a_withdrawn_revision_is_listed_as_committed(tmp_path, monkeypatch):
+    async def refused(*_):
+        raise TooLarge("the buffer has just shrunk")
+
+    monkeypatch.setattr(superseding, "_declare", refused)
+    async with playing(tmp_path) as (rig, client), rig.coordinator():
+        await rig.submit(client)
+        await until(lambda: len(rig.acknowledged()) == FILES)
+        with pytest.raises(CarouselError, match="is withdrawn, but"):
+            await client.command(c.Redo(campaign="reco", name="fix", revision=1, command=["new"]))
+        assert "committed" not in set((await client.manifest("reco"))["state"].to_pylist())
+
+
+@known("the attempts of one step are queued at once, whatever their link may have waiting")
+def test_the_attempts_that_one_step_gives_a_worker_fit_its_link(monkeypatch):
+    monkeypatch.setattr(leading, "_add_names", lambda *_: None)
+    attempts, sizes = [attempt(number) for number in range(40)], []
+    for one in attempts:
+        one.inputs = [Input(0, 0, "s1", 1, path="x" * 4_096)] * 1_000
+    hub = SimpleNamespace(send=lambda peer, message: sizes.append(len(wire._encode(message))))
+    leading.Leader._send(SimpleNamespace(catalog=None, hub=hub), [(1, Assign(attempts))])
+    assert sum(sizes) <= wire.MAX_QUEUED_BYTES
+
+
+@known("the bulk files of ended campaigns are never merged or dropped")
+async def test_ended_campaigns_do_not_use_up_a_cluster(tmp_path, monkeypatch):
+    monkeypatch.setattr(checkpoints, "MAX_BULK_FILES", 20)
+    async with small(tmp_path) as (_, client):
+        for number in range(20):
+            spec, tasks = campaign(tmp_path, f"c{number}")
+            tasks = tasks.slice(number % 5, 1 + number // 5)
+            refusal = await asyncio.gather(client.submit((spec, tasks)), return_exceptions=True)
+            assert not isinstance(refusal[0], TooLarge)
+            await client.command(c.ChangeCampaign(campaign=spec.name, verb="cancel"))
+
+
+@known("delivery's window is counted in outputs, whatever their number of files")
+def test_a_slow_destination_keeps_a_bounded_number_of_files_in_memory(monkeypatch):
+    monkeypatch.setattr(route, "LOOKUP_FILES", 100)
+    held, committed = [], route.Route.committed
+
+    def weighed(self, result):
+        committed(self, result)
+        queues = [sender.queue.values() for sender in self._senders.values()]
+        held.append(sum({one.task: len(one.files) for queue in queues for one in queue}.values()))
+
+    monkeypatch.setattr(route.Route, "committed", weighed)
+    site = Works(200)
+    site.makes["split"] = lambda _: [f"ccd{n}" for n in range(50)]
+    site.head("split", destination=c.Destination(url="/slow"))
+    site.wait(5_000)
+    need(len(held) == 200)
+    assert max(held) <= 10 * route.LOOKUP_FILES
+
+
+async def get(rig, path: str, role: str) -> tuple[int, str]:
+    token = {"Authorization": f"Bearer {security.token(rig.site, role)}"}
+    url = rig.site.url(rig.site.coordinator("c1")) + path
+    async with aiohttp.ClientSession() as session, session.get(url, headers=token) as reply:
+        return reply.content_type, await reply.text()
+
+
+@known("a campaign's detail has its whole specification, whoever asks")
+async def test_a_viewer_cannot_read_the_values_of_a_campaigns_env(tmp_path):
+    async with small(tmp_path) as (rig, client):
+        change = c.SettingsChange(env={"PASSWORD": "made-up"})
+        await client.command(c.Amend(campaign="reco", settings=change))
+        _, text = await get(rig, "/v1/campaigns/reco", "viewer")
+        need("PASSWORD" in text)
+        assert "made-up" not in text
+
+
+@known("the HTTP server refuses a long address before the API sees it")
+async def test_the_error_for_a_long_address_is_json(tmp_path):
+    async with small(tmp_path) as (rig, _):
+        kind, _ = await get(rig, "/v1/campaigns/" + "x" * 9_000, "viewer")
+        assert kind == "application/json"
+
+
+@known("a follower passes on only GET")
+@needs_etcd
+async def test_a_follower_answers_head_as_it_does_get(tmp_path):
+    site = make_site(tmp_path / "cluster", coordinators=3)
+    async with AsyncExitStack() as stack:
+        for name in site.cluster.witnesses:
+            await stack.enter_async_context(running(serve_witness(site, name)))
+        for one in site.cluster.coordinator:
+            await stack.enter_async_context(
+                running(coordinator.run(site, one.name, site.data(one.name)))
+            )
+        client = await stack.enter_async_context(AsyncClient(site))
+        name = next(x.name for x in (await client.status()).coordinators if x.role != "leader")
+        url = f"{site.url(site.coordinator(name))}/v1/status"
+        token = {"Authorization": f"Bearer {security.token(site, 'viewer')}"}
+        session = await stack.enter_async_context(aiohttp.ClientSession(headers=token))
+
+        async def status(method: str) -> int:
+            async with session.request(method, url) as reply:
+                return reply.status
+
+        async with asyncio.timeout(PATIENCE_S):
+            while await status("GET") != 200:
+                await asyncio.sleep(0.1)
+        assert await status("HEAD") == 200
+
+
+@known("only a copy with `Carousel-Call` can be told from a new request")
+async def test_a_late_copy_of_a_plain_call_does_not_undo_a_later_call(tmp_path):
+    async with small(tmp_path) as (rig, client):
+        body = msgspec.json.encode(PAUSE)
+        reader, writer = await asyncio.open_connection("127.0.0.1", rig.site.coordinator("c1").port)
+        need(await post(rig, body, {}) == 200)
+        await client.command(RESUME)
+        writer.write(head(security.token(rig.site, "operator"), body) + body)
+        await reader.readline()
+        writer.close()
+        assert (await client.campaign("reco")).state != "paused"
+
+
+@known("a payload has the whole `env` in one message, and an earlier release stored any size")
+def test_the_payload_of_a_stored_campaign_fits_a_frame(monkeypatch):
+    site, sizes = Site(tidy(1)), []
+    send = site._outbox._send
+
+    def weighed(sends):
+        sizes.extend(len(wire._encode(message)) for _, message in sends)
+        send(sends)
+
+    monkeypatch.setattr(site._outbox, "_send", weighed)
+    env = {f"X{number}": "x" * 2**20 for number in range(65)}
+    store(site, c.CampaignSpec(name="reco", command=["true"], env=env), each([0]))
+    site.wait(500)
+    assert max(sizes) <= wire.MAX_FRAME_BYTES
+
+
+@known("a node offers its configured room, whatever its disk has")
+async def test_a_node_offers_no_more_buffer_than_its_disk_holds(tmp_path, monkeypatch):
+    monkeypatch.setattr(shutil, "disk_usage", lambda _: SimpleNamespace(free=10**9, total=10**9))
+    async with rig_of(make_site(tmp_path / "cluster", cap_bytes=10**10, storage=2)) as rig:
+        assert rig.hello().most_bytes <= 10**9
+
+
+@known("a campaign keeps 100 groups of failures of each kind")
+def test_every_bad_file_of_a_campaign_is_named():
+    site, reasons = Site(tidy(150)), [f"/raw/{file} is missing" for file in range(150)]
+    site.command(c.Limit(drives=0))
+    site.submit("reco", each(range(150)))
+    for task, reason in enumerate(reasons):
+        site.engine.context.set_tasks(0, np.array([task]), r.TaskState.UNREADABLE, reason)
+    named = site.catalog.campaigns[0].facts.failure_groups["input"]
+    need(reasons[-1] in named)
+    assert named.keys() == set(reasons)
+
+
+@known("the gateway has no sound file to try until it has copied one")
+async def test_an_outage_before_the_first_read_holds_no_file(tmp_path, monkeypatch):
+    async with scene(tmp_path, monkeypatch, sizes=[10**9], cartridges=1) as it:
+        it.refuse = downloads(403)
+        await it.submit()
+        row = await it.when(lambda row, alarms: row.unreadable or "fails every file" in alarms)
+        assert not row.unreadable
+
+
+@pytest.fixture(scope="module")
+def carousel(tmp_path_factory):
+    yield from start(tmp_path_factory.mktemp("remainders"), RUNS)
+
+
+@known("old files leave a destination only with a delivery")
+def test_a_superseded_file_with_no_successor_leaves_the_destination(carousel):
+    out = carousel.folder / "out"
+    parent(carousel, "named", writing("old", "a.root"))
+    keys = {"destination": {"url": str(out), "replace_superseded": True}}
+    step(carousel, "picks", "named", files="*.root", keys=keys)
+    carousel("wait", "picks")
+    carousel("redo", "named", "--task", 0, "--name", "gz", "--yes", "--", *writing("new", "a.gz"))
+    carousel.client.wait(["gz", "picks"])
+    assert "a0 old\n" not in [path.read_text() for path in out.glob("picks/*/merged")]
+
+
+@known("a redo of a step does not copy its shared files from tape again")
+def test_a_step_is_redone_though_its_shared_files_have_been_deleted(carousel):
+    parent(carousel, "reco")
+    step(carousel, "merge", "reco", files="*.txt", files_per_task=8, shared=["/b/b1"])
+    carousel("wait", "merge")
+    carousel("outputs", "merge.shared", "--delete", "--yes")
+    carousel("redo", "merge", "--name", "again", "--task", 0, "--yes")
+    carousel.client.wait(["merge"])
+    assert carousel.client.campaign("merge").state == "done"
+
+
+@known("a restore names the redos that it loses, and cannot replay them")
+def test_an_output_that_a_redo_has_superseded_does_not_stand_after_a_restore(tmp_path):
+    for carousel in start(tmp_path, RUNS):
+        parent(carousel, "reco", writing("bad", "out"))
+        carousel("wait", "reco")
+        carousel("backup", "old.tar")
+        carousel("redo", "reco", "--task", 0, "--name", "fix", "--yes", "--", *writing("ok", "out"))
+        carousel("wait", "fix")
+        carousel.local.stop("c1")
+        carousel("restore", "old.tar", "--name", "c1", "--yes")
+        carousel.local.start("c1")
+        carousel.local.wait_ready()
+        row = carousel.client.campaign("reco")
+    assert row.redone == 1 or row.committed < row.tasks

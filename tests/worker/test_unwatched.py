@@ -1,0 +1,62 @@
+"""What a worker with `--no-require-ptrace` misses where ptrace is forbidden."""
+
+import asyncio
+import contextlib
+import os
+import signal
+import sys
+
+import pytest
+
+from carousel.worker import endings
+from carousel.worker.job import NoResult
+from tests.support.sites import until
+
+TAKES_TERM = """
+import os, signal, sys, time
+signal.signal(signal.SIGTERM, lambda *_: sys.exit(0))
+print("half", flush=True)
+with open(os.environ["PIDS"] + ".new", "w") as file:
+    print(os.getpid(), file=file)
+os.rename(file.name, os.environ["PIDS"])
+time.sleep(600)
+"""
+IGNORES_CHILDREN = """
+import ctypes, os, signal
+signal.signal(signal.SIGCHLD, signal.SIG_IGN)
+if not os.fork():
+    print("half", flush=True)
+    ctypes.string_at(8)
+try:
+    os.wait()
+except ChildProcessError:
+    pass
+"""
+
+
+def unseen(reason: str):
+    mark = pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+    return pytest.mark.parametrize("ptrace", [True, pytest.param(False, marks=mark)])
+
+
+@pytest.fixture(autouse=True)
+def machine(bench, ptrace, monkeypatch):
+    monkeypatch.setattr(endings, "PREEMPTION_NOTICE_S", 0)
+    bench.runner._processes._may_trace = bench.runner._processes._require_ptrace = ptrace
+
+
+@unseen("without ptrace, a signal that the command handles is not seen")
+async def test_a_command_that_exits_0_on_a_strangers_term_commits_nothing(bench):
+    run = asyncio.create_task(bench.run(sys.executable, "-c", TAKES_TERM, ">", "x"))
+    await until(bench.pids.exists)
+    os.kill(int(bench.pids.read_text()), signal.SIGTERM)
+    with contextlib.suppress(NoResult):
+        await run
+    assert not bench.storage.outputs
+
+
+@unseen("without ptrace, the crash of a child that nobody reaps is not seen")
+async def test_a_crash_under_a_parent_that_ignores_its_children_commits_nothing(bench):
+    with contextlib.suppress(NoResult):
+        await bench.run(sys.executable, "-c", IGNORES_CHILDREN, ">", "x")
+    assert not bench.storage.outputs
