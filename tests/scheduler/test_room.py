@@ -129,6 +129,7 @@ def test_a_large_new_file_waits_for_its_share_until_the_running_tasks_can_do_wit
     site.finish("fours")
     site.until(lambda: site.used_bytes == 3 * FILE_BYTES)
     assert shares(site) == [3.5, 0.5]
+    site.finish()
 
 
 @pytest.mark.parametrize("fail_over", [False, True])

@@ -7,6 +7,7 @@ import subprocess
 import pytest
 
 from carousel.client import Client
+from carousel.storage.export.folder import MARKS
 from carousel.storage.output_index import Layout
 from tests.storage.bucket import Bucket
 from tests.storage.rig import spoil_output
@@ -87,7 +88,7 @@ def test_a_file_in_the_way_is_kept_and_named_until_it_is_moved(carousel):
 
     shutil.move(folder / "f003.dat", carousel.folder / "notes")
     wait(lambda: client.campaign("copy").delivered == 10 and not alarms(carousel))
-    delivered = {path.name: path.read_bytes() for path in folder.rglob("*") if path.is_file()}
+    delivered = {path.name: path.read_bytes() for path in folder.iterdir() if path.name != MARKS}
     assert delivered == dict(list(carousel.contents.items())[:10])
 
 

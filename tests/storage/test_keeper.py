@@ -378,6 +378,7 @@ async def test_a_draining_node_keeps_its_spares_while_their_holders_are_in_doubt
         return m.OutputListing in heard
 
     await until(listed)
+    assert cluster.on_disk("s1") == list(range(5))
     await cluster.start("s2", "s3", "s4")
     await cluster.healthy(range(5))
     await cluster.drained("s1")

@@ -40,8 +40,10 @@ def holders(stored) -> list[str]:
     return sorted(receipt.node for receipt in stored.receipts)
 
 
-def lost(rig) -> set[int]:
-    return {key.attempt for report in rig.leader.of(m.OutputsLost) for key in report.keys}
+def lost(rig) -> list[OutputKey]:
+    """Each once, since a node repeats its report."""
+    keys = {key.attempt: key for report in rig.leader.of(m.OutputsLost) for key in report.keys}
+    return [keys[attempt] for attempt in sorted(keys)]
 
 
 def layout(rig, name: str = "s1") -> Layout:
@@ -81,7 +83,7 @@ async def test_several_files_come_back_as_they_went_in(rig, tmp_path, data):
     with pytest.raises(Corrupt):
         await rig.operator.save_output(KEY, ["s1"], stored.sha256, files)
     assert not [path for path in (tmp_path / "back").rglob("*") if path.is_file()]
-    assert await until(lambda: lost(rig)) == {KEY.attempt}
+    assert await until(lambda: lost(rig)) == [KEY]
 
     await rig.operator.save_output(KEY, ["s1", "s3", "s2"], stored.sha256, files)
     assert [path.read_bytes() for path, _ in files] == list(contents.values())
@@ -201,7 +203,7 @@ async def test_a_node_copies_from_another_and_says_what_it_could_not(rig, data):
     answer = await rig.ask(lambda token: m.CopyOutputs([KEY, bad, unknown], "s1", token), "s3")
     assert answer.stored == [KEY] and unknown in answer.absent
     assert await rig.listing("s3") == [KEY.attempt] and await read(rig, "s3") == data
-    assert await until(lambda: lost(rig)) == {bad.attempt}
+    assert await until(lambda: lost(rig)) == [bad]
 
     await rig.stop("s2")
     answer = await rig.ask(lambda token: m.CopyOutputs([KEY, bad], "s2", token), "s3")
@@ -218,8 +220,8 @@ async def test_the_scrub_finds_rot_and_missing_files(rig, monkeypatch):
     layout(rig).file(3).unlink()
     monkeypatch.setattr(scrub, "SCRUB_REST_S", 0.2)
     await rig.start("s1")
-    await until(lambda: lost(rig) == {1, 2, 3})
     keys = [OutputKey(0, n, n) for n in range(len(contents))]
+    await until(lambda: lost(rig) == keys[1:4])
     assert (await rig.ask(lambda token: m.CheckOutputs(token, keys))).missing == [1, 2, 3]
 
 

@@ -16,14 +16,12 @@ MAX_SEEDS = 100
 SMALL = ["split"]
 
 
+@pytest.mark.parametrize("discards", [True, False])
 @pytest.mark.parametrize("first", range(0, 30, 5))
-def test_each_output_is_read_once_under_faults_and_redos(first):
-    seen = sum((ProductionTrial(seed).run() for seed in range(first, first + 5)), Counter())
+def test_each_output_is_read_once_under_faults_and_redos(first, discards):
+    trials = (ProductionTrial(seed, discards=discards) for seed in range(first, first + 5))
+    seen = sum((trial.run() for trial in trials), Counter())
     assert seen["TasksFormed"] and seen["commits"]
-
-
-def test_no_output_goes_with_a_file_that_was_not_read():
-    assert sum(ProductionTrial(seed, discards=False).run()["commits"] for seed in range(10, 16))
 
 
 def test_a_redo_reaches_as_far_in_small_slices(monkeypatch):

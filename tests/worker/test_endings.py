@@ -76,7 +76,7 @@ def no_notice(monkeypatch):
 def anywhere(request, bench):
     """Whether the machine allows ptrace."""
     bench.runner._processes._may_trace = request.param == "with ptrace"
-    bench.runner._processes._require_ptrace = False
+    bench.runner._processes._require_ptrace = request.param == "with ptrace"
     return request.param == "with ptrace"
 
 

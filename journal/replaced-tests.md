@@ -1,0 +1,35 @@
+# Are the tests that changed with the fixes as strict as before?
+
+A model that wrote none of the changes read every change since e457525 to a test, checker or benchmark of that
+release. No seed, time limit or number of tasks had been eased. Six files had lost something, and are strict again.
+They pass, so the looser forms had hidden no bug.
+
+## Made strict again
+
+| test | what it had lost | now |
+|---|---|---|
+| `trials/test_production.py` | All 30 seeds ran with `discard_unread`, and only six with the default | All 30 run both ways |
+| `storage/test_outputs.py` | Reports of lost outputs were compared by attempt alone | By the whole key. They may repeat, as the node now does on purpose |
+| `storage/test_delivery.py` | To pass over the marks' folder, it passed over every folder | Only that one |
+| `storage/test_keeper.py` | The test of a draining node's spares no longer looked at its disk | It checks that they are there while their holders are away |
+| `scheduler/test_room.py` | The test of a large new file stopped before the work had ended | It runs to the end, with an empty buffer |
+| `worker/test_endings.py` | The half with ptrace also ran with `--no-require-ptrace` | That half has the default |
+
+## As strict, or stricter
+
+| test | change | verdict |
+|---|---|---|
+| `consensus/test_stored.py` | A longer log beats a later epoch | The old assertion was the bug. Its scene, two refused entries, cannot arise: `BaseTerm.append` has one in flight, and ends the term if it fails |
+| `consensus/test_local.py`, `coordinator/test_old_disk.py` | Witnesses run. The old folder must refuse, where it used to serve | Stricter. The torn append's test clears the marks, which such an append never gets |
+| `coordinator/test_leading.py`, `test_finding.py`, `cli/test_security.py` | The site has no witnesses | None ever ran in these tests. That a single coordinator now needs them to start is a cost of the fix |
+| `storage/test_keeper.py`, `scheduler/test_absent.py` | A drain is over when the catalog counts no output on the node, not when its disk is empty | A drain now removes nothing, on purpose, and that is asserted. The long `repair_order_s` is the old behaviour, in which no order lapsed |
+| `storage/test_outputs.py` | A bad copy is reported missing, not unlisted. A second damaged database is set aside | Both follow from keeping data. The latter's test is in `test_bad_copies.py` |
+| `storage/test_deletes.py` | It waits for `Removed` before the last barrier | It still forbids an acknowledgement while the file stays, and now checks that its bytes count |
+| `storage/bucket.py`, `conftest.py`, `scheduler/test_corrections.py`, `cli/test_notices.py`, `formats/test_halfway.py`, `inputs/test_inventory.py` | Real conditions on writes; hidden errors fail a test; a check that was vacuous is real; more is asserted | Stricter |
+| `trials/production.py`, `trials/meanings.py` | A dissolved task excuses no unread file; a new rule for outputs read in part; tasks never let in are counted | Stricter, or as exact |
+| `cli/test_steps.py`, `checker/production.py` | They set `discard_unread` | It names the behaviour that they had. So the checker on real processes does not try the new default |
+| `core/test_roster.py`, `scheduler/test_room.py` | The split moves for a file that a campaign wants, not for any file | The same splits are expected |
+| `worker/test_node.py`, `test_command.py`, `test_pilot.py`, `test_reuse.py` | An attempt's bug spares the worker. A worker that cannot hide secrets refuses to start | The old assertions were the bugs. The case without namespaces is now skipped on a machine with no Landlock |
+| `cli/test_upkeep.py`, `test_whole_results.py`, `inputs/test_everyday.py` | Commands name `pipefail` | The first two still run without it, and the third only parses |
+| `test_ownership.py` | Two more fields of the context have a named owner | Any other writer still fails it |
+| `storage/rig.py`, `test_crashes.py`, `test_export.py`, `core/test_notices.py`, `trials/test_planted_bugs.py`, `bench/` | New messages, names and the marks' folder | The same checks and loads |
