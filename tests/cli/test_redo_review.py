@@ -171,3 +171,14 @@ def test_an_open_campaign_takes_refused_files_in_once_they_fit(own):
     own("limit", "--lift")
     eventually(lambda: own.client.campaign("open").committed == 9)
     own("close", "open")
+
+
+def test_copying_a_shared_file_again_does_not_cost_the_last_trace_of_a_retired_file(own):
+    parent(own, "reco", intermediate=True, discard_unread=True)
+    step(own, "merge", "reco", shared=["/a/a0"], **BY_DATASET)
+    own("wait", "merge")
+    removed(own, "reco")
+    own("outputs", "merge.shared", "--delete", "--yes")
+    own("inventory", "retire", "/b/b2", "--yes")
+    said = refused(own, "merge.shared", "--name", "again", "--task", 0)
+    assert "1 output of merge" in said and "/b/b2 has been retired" in said

@@ -142,7 +142,10 @@ async def _reviewed(
             await asyncio.sleep(0)
     else:  # the core checks them again
         parts = await asyncio.to_thread(redos.select, command, named)
-    ends = await asyncio.to_thread(reach.dead_ends, leading.catalog, command, parts)
+    if leading.catalog.campaign(command.campaign).root.supplies:
+        ends = reach.dead_ends(leading.catalog, command, parts)
+    else:
+        ends = await asyncio.to_thread(reach.dead_ends, leading.catalog, command, parts)
     redos.review(command, parts, ends)
     return parts, reach.in_words(ends)
 

@@ -7,12 +7,13 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import NDArray
 
-from carousel.core.catalog.campaign import Campaign
+from carousel.core.catalog.campaign import Campaign, Step
 from carousel.core.catalog.claims import gone
 from carousel.core.catalog.records import Phase, TaskFlag, TaskState
 from carousel.core.catalog.state import Catalog
 from carousel.core.catalog.steps import any_in_runs
 from carousel.core.steps.cascade import spent
+from carousel.core.steps.shared_files import outdated
 from carousel.errors import Conflict
 from carousel.protocol.commands import Redo
 from carousel.units import count
@@ -50,12 +51,13 @@ class DeadEnd:
 
 
 def dead_ends(catalog: Catalog, redo: Redo, parts: Sequence[Part]) -> list[DeadEnd]:
-    """Any thread may call this."""
+    """Any thread may call this, but for the redo of a supplier."""
     families: defaultdict[Campaign, list[Part]] = defaultdict(list)
     for part in parts:
         families[catalog.campaigns[part.campaign].root].append(part)
     if not (len(catalog.files.retired) or any(map(spent, families))):
         return []
+    of_supplier = bool(catalog.campaign(redo.campaign).root.supplies)
     stuck: dict[Campaign, Flags] = {}  # this and the next are by key
     bad: dict[Campaign, Flags] = {}
     ends: dict[Campaign, DeadEnd] = {}
@@ -65,7 +67,12 @@ def dead_ends(catalog: Catalog, redo: Redo, parts: Sequence[Part]) -> list[DeadE
         blocked, cause = _blocked(catalog, root, keys)
         tainted = np.zeros(len(keys), np.bool_)
         if step := root.step:
-            tainted |= step.supplier in families
+            if step.supplier and step.supplier in families:  # a copy that is gone was not bad
+                copies = np.concatenate([part.keys for part in families[step.supplier]])
+                tainted |= outdated(catalog, step.supplier)[copies].any()
+            if of_supplier and not step.parent.step:
+                lacking, why = _lacking(catalog, step, keys)
+                blocked, cause = blocked | lacking, cause or why
             if step.parent in families:
                 sources, counts = step.sources_of(keys)
                 blocked |= any_in_runs(stuck[step.parent][sources], counts)
@@ -97,6 +104,14 @@ def _blocked(catalog: Catalog, root: Campaign, keys: Tasks) -> tuple[Flags, str]
         blocked = np.isin(keys, tasks.tasks_at(retired), kind="table")
         files = np.intersect1d(tasks.inputs_of(keys[blocked][:1]), catalog.files.retired)
     return blocked, f"{catalog.files.names[int(files[0])]} has been retired" if len(files) else ""
+
+
+def _lacking(catalog: Catalog, step: Step, keys: Tasks) -> tuple[Flags, str]:
+    """Likewise, for an input that is gone. A supplier's redo leaves those to a later one."""
+    sources, counts = step.sources_of(keys)
+    blocked, cause = _blocked(catalog, step.parent, sources)
+    blocked[blocked] = gone(catalog, step.parent, sources[blocked])
+    return any_in_runs(blocked, counts), cause * bool(blocked.any())
 
 
 def refuse_losses(catalog: Catalog, ends: Sequence[DeadEnd]) -> None:
