@@ -29,6 +29,7 @@ from tests.coordinator.test_calls import PAUSE, RESUME, head, post, small
 from tests.coordinator.test_leading import FILES, playing
 from tests.scheduler.productions import Works
 from tests.scheduler.rig import FILE_BYTES, Site, each, inventory, tidy
+from tests.scheduler.test_hangs import lower_the_cap
 from tests.scheduler.test_stored_redos import store
 from tests.storage.rig import rig_of
 from tests.support.payloads import attempt
@@ -317,3 +318,14 @@ def test_an_output_that_a_redo_has_superseded_does_not_stand_after_a_restore(tmp
         carousel.local.wait_ready()
         row = carousel.client.campaign("reco")
     assert row.redone == 1 or row.committed < row.tasks
+
+
+@known("the other nodes keep half of their even share, and a lost node's share is not lent")
+def test_a_file_of_nearly_the_whole_cap_is_read_after_the_loss_of_a_lesser_node():
+    site = Site(inventory([0] * 21, [FILE_BYTES] * 20 + [52 * FILE_BYTES]), shares=(60, 60, 60))
+    lower_the_cap(site, 60)
+    site.nodes.storage["s3"].kill(site.now)
+    site.wait(100)
+    site.submit("one", each([20]))
+    site.wait(20_000)
+    assert site.status("one").committed
