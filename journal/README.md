@@ -119,6 +119,8 @@ the project began. Commit `84f9ff9` is the first whole version, and `25bf687` is
 | [checking-histories](checking-histories.md) | checking a rehearsal's history by cause, not by clock |
 | [independent-check](independent-check.md) | checking the promises from outside |
 | [faults-on-real-machines](faults-on-real-machines.md) | the same on separate machines |
+| [replaced-tests](replaced-tests.md) | a check of the tests that changed with the bugs' fixes |
+| [fixing-bugs](fixing-bugs.md) | what the attacks on the fixes found, and which scripts no longer reach their fault |
 
 ## Past runs and releases
 

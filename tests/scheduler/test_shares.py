@@ -126,7 +126,7 @@ def test_arrivals_abandon_no_task_that_is_half_read():
         site.wait(300)
         site.submit(f"r{number}", each(range(200 * number + 3, 200 * number + 13)), priority=1)
     site.finish()
-    assert site.ends["merge"] < 1.3 * 2_400 * READ_S / 4
+    assert site.ends["merge"] < 1.25 * 2_400 * READ_S / 4
 
 
 def test_a_later_pass_leaves_its_second_reads_until_the_first_has_ended():

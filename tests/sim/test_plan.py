@@ -78,10 +78,14 @@ def test_bad_requests_are_refused(shell):
 
 
 @pytest.mark.parametrize(
-    "name",
-    ["helix", "busy", "sparse", "urgent", "scattered"],
+    ("name", "within"),
+    [
+        *((name, 0.05) for name in ("helix", "busy", "sparse", "scattered")),
+        ("urgent", 0.10),
+        pytest.param("urgent", 0.05, marks=pytest.mark.xfail(strict=True, reason="a known issue")),
+    ],
 )
-def test_the_forecast_is_near_the_simulation(tmp_path, name):
+def test_the_forecast_is_near_the_simulation(tmp_path, name, within):
     """The last campaign is planned, and submitted, once the others are under way."""
     site = scenario.load(workload(tmp_path, name, cap_tb=100, files=8_000, cartridges=240))
     *others, last = [replace(campaign, start_s=0) for campaign in site.campaigns]
@@ -97,8 +101,6 @@ def test_the_forecast_is_near_the_simulation(tmp_path, name):
             super().review(spec, tasks, then)
 
     simulated_s = world.simulate(site, Asked).summary.campaigns[-1].end_s - 4_000
-    # The urgent one takes under a day, and a single late task moves its end by a twentieth.
-    within = 0.10 if name == "urgent" else 0.05
     assert answers[0].finish_s == pytest.approx(simulated_s, rel=within)
 
 

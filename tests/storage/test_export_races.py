@@ -149,6 +149,21 @@ async def test_googles_store_replaces_only_the_superseded_generation(rig, bucket
     assert list(bucket.objects.values()) == [SMALL, LARGE, b"mine"]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Google's uploads have no condition")
+async def test_a_late_upload_to_google_does_not_land_on_another_file(rig, bucket, monkeypatch):
+    for name, value in bucket.google_environment().items():
+        monkeypatch.setenv(name, value)
+
+    async def overtake(method: str, key: str) -> None:
+        if method == "POST" and bucket.uploads:
+            bucket.objects[key] = b"theirs"
+
+    bucket.before = overtake
+    async with bucket.up():
+        await deliver(rig, "gs://results", await parcel(rig, 1, {"x": LARGE}))
+    assert len(bucket.objects["x"]) == len(b"theirs")
+
+
 async def test_two_files_of_one_output_may_not_have_one_path(rig, tmp_path):
     root, template = tmp_path / "out", "{campaign}/{task}.root"
     old, fix = await parcel(rig, 1, {"data": b"1"}), await parcel(rig, 2, {"data": b"1", "s": b"2"})

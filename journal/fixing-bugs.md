@@ -1,0 +1,26 @@
+# Fixing some 290 bugs at once
+
+Model testers had shown about 250 bugs of 0.2.0 on real processes, and three more testers then found some 35 others. They were fixed side by side, by root cause. Each has [an entry](README.md#bugs).
+
+## The fixes had bugs too
+
+Further model testers, who had written none of it, then read the changes and attacked them. They found some 30 bugs, over half of them new. Every fix had passed its own test and its script, so those say little about its neighbours.
+
+- **Two right fixes made a wrong one.** Task tables sent their further columns as lists, just as uploads came to refuse lists, and every such table was refused. The test of the first called the reader and not a leader,
+  and its script counted *any* refusal as the cure. A refusal has to be checked for its words.
+- **A window that was judged narrow was not.** [A removal](bug-sibling-removes-the-new-file.md) was left as a check and then a delete, and another fix gave it a rival in plain use.
+- **Stricter rules hit sound work:** [a payload's probes](bug-unwaited-probe-fails-sound-payload.md), and [a column's heading](bug-cksum-column-taken-for-adler.md).
+
+## Scripts that no longer reach their fault
+
+They end with no verdict, and were not changed. Each held when its fix went in, and each bug has its test.
+
+| scripts | why | since |
+| --- | --- | --- |
+| amend-false-deletes-outputs, cancel-says-it-frees-nothing, bare-wait-answers-for-supplier, drop-takes-shared-copies, both suppliers-step-redo, no-destination-deletes-undelivered, redo-gridlocks-output-area, redo-no-intermediate-ignored | their commands have a pipeline, which [is now refused](bug-r13-pipeline-commits-cut-output.md) without the word `pipefail` | copies with that word in a comment hold |
+| slow-link-never-delivers, unstarted-node-takes-share | the same | a copy of the second holds |
+| refused-checkpoint-comes-to-life, lone-needs-more-than-16-mb | they swell the log with a long `reason`, which is refused | |
+| one-stuck-unlink-hangs-submit, commit-on-a-given-up-node-is-never-repaired, drain-undo-counts-a-removed-copy | they wait for what no longer happens: an unlink under the first name, a lone first copy, a needed witness that is `drained` | the first and last hold when adapted |
+| many-campaigns-crash-every-checkpoint | it outlasted 25 minutes on a busy machine | it would also hold if checkpoints merely failed with an alarm, which has not been ruled out at its size |
+
+That eleven scripts wrote a harmless pipeline shows how wide that refusal is. A narrower cure is left to try: accept the command, and have the tracer fail the attempt if a stage of *that* shell exits non-zero other than by `SIGPIPE`.
