@@ -142,11 +142,13 @@ Names that begin with `r` and a number were known from earlier entries.
 | entry | about |
 | --- | --- |
 | [bad-files-pass-for-an-outage](bug-bad-files-pass-for-an-outage.md) | Ten bad files in a row, with nothing else left to read, pass for an outage of the site |
+| [cut-output-still-commits](bug-cut-output-still-commits.md) | A cut-off input commits through `<(...)`, and did so behind `bash -Eeuc` |
 | [drain-waits-for-shared-input](bug-drain-waits-for-shared-input.md) | A drain waits for the last reader of a shared input on that node |
 | [r03-old-disk-copies-deleted](bug-r03-old-disk-copies-deleted.md) | Claimed copies that an old disk brings back are deleted |
 | [r03-spare-deleted-as-other-is-lost](bug-r03-spare-deleted-as-other-is-lost.md) | A spare is deleted although the other copy has been lost since the delete was sent |
 | [r04-queued-campaign-has-no-claims](bug-r04-queued-campaign-has-no-claims.md) | A queued campaign is accepted with no claims, and its staged inputs are deleted |
 | [r16-rewritten-file-passes-for-repack](bug-r16-rewritten-file-passes-for-repack.md) | With no checksum, a file that was written anew at the same size passes for a repack |
+| [r18-forecasts-are-early](bug-r18-forecasts-are-early.md) | Forecasts can be far too early, and `why` can omit the remedy that helps |
 | [r20-paused-campaign-stops-sharer](bug-r20-paused-campaign-stops-sharer.md) | A paused campaign stops a healthy one that shares its inputs |
 | [r24-power-cut-needs-operator](bug-r24-power-cut-needs-operator.md) | With three witnesses, a power cut that one coordinator and one witness do not survive needs an operator |
 | [r25-hot-file-stops-linked-campaign](bug-r25-hot-file-stops-linked-campaign.md) | A node that is stopped in good order with a shared input stops its readers for the whole grace |
@@ -178,9 +180,11 @@ Names that begin with `r` and a number were known from earlier entries.
 | [buffer-limit-is-passed](bug-buffer-limit-is-passed.md) | New reads passed `limit --buffer` |
 | [cached-input-unchecked](bug-cached-input-unchecked.md) | A shared input that had rotted in a worker's cache was given to tasks |
 | [cancel-says-it-frees-nothing](bug-cancel-says-it-frees-nothing.md) | Cancelling one of two steps said that it frees nothing, and deleted the parent's intermediate outputs |
+| [cancelled-redo-splits-group](bug-cancelled-redo-splits-group.md) | Cancelling a half-done redo split a step's task for good |
 | [cancelled-wait-exits-0-undelivered](bug-cancelled-wait-exits-0-undelivered.md) | A hook heard of a cancelled campaign's end before its outputs were delivered |
 | [checkpoint-memory-grows](bug-checkpoint-memory-grows.md) | Each merge of the ledger took 2 GB more than the one before |
 | [checksum-heading-is-ignored](bug-checksum-heading-is-ignored.md) | Checksums under a heading such as `cksum`, or beside an empty `adler32`, were dropped in silence |
+| [cksum-column-taken-for-adler](bug-cksum-column-taken-for-adler.md) | An inventory's column `cksum` was taken for Adler-32, which made sound files unreadable |
 | [clean-up-crosses-mounts](bug-clean-up-crosses-mounts.md) | The worker emptied a shared folder that a command had left mounted in its scratch |
 | [close-crashes-leader](bug-close-crashes-leader.md) | Closing an open campaign whose step was far behind ended the leader |
 | [comment-swallows-rows](bug-comment-swallows-rows.md) | A comment with an open quote swallowed the rows below it |
@@ -222,6 +226,7 @@ Names that begin with `r` and a number were known from earlier entries.
 | [finish-tile](bug-finish-tile.md) | The page gave a finish time while a campaign had no forecast |
 | [finish-while-undelivered](bug-finish-while-undelivered.md) | A campaign had a finish time while its destination was failing |
 | [finished-trial-widens-redos](bug-finished-trial-widens-redos.md) | A step's finished trial made a redo of one task supersede a whole group |
+| [flag-ignored-after-dissolve](bug-flag-ignored-after-dissolve.md) | `redo --replace-superseded` replaced nothing for tasks whose forerunners an earlier redo had dissolved |
 | [flipped-row-loses-copy-uncounted](bug-flipped-row-loses-copy-uncounted.md) | A flipped bit in a row's task made the leader remove a good copy and go on counting it |
 | [follower-dies-of-dropped-entry](bug-follower-dies-of-dropped-entry.md) | A follower ended when the log dropped an entry that it had applied |
 | [from-disk-too-many-files](bug-from-disk-too-many-files.md) | `backup --from-disk` failed with over 1,020 bulk files |
@@ -229,9 +234,11 @@ Names that begin with `r` and a number were known from earlier entries.
 | [full-campaign-blocks-cartridge](bug-full-campaign-blocks-cartridge.md) | A campaign with no room for its next file kept others from that cartridge |
 | [full-disk-cannot-be-emptied](bug-full-disk-cannot-be-emptied.md) | A storage node whose disk was full could not delete outputs |
 | [gained-checksum-is-not-checked](bug-gained-checksum-is-not-checked.md) | A checksum that `inventory add` gave to a staged file was never checked |
+| [gateway-stages-from-held-cartridge](bug-gateway-stages-from-held-cartridge.md) | The gateway had the site mount a cartridge that was on hold |
 | [guard-kept-for-sick](bug-guard-kept-for-sick.md) | The room kept for a campaign that could not run stopped a healthy one |
 | [half-stored-outputs-fill-the-areas](bug-half-stored-outputs-fill-the-areas.md) | First copies of different attempts filled every output area, and nothing committed again |
 | [hash-in-url-cuts-prefix](bug-hash-in-url-cuts-prefix.md) | A `#` in a bucket's URL cut its prefix short |
+| [held-back-campaign-freezes-reads](bug-held-back-campaign-freezes-reads.md) | A campaign that was held back for its destination kept a drain of the buffer from ending |
 | [held-step-tasks-halt-the-site](bug-held-step-tasks-halt-the-site.md) | A step's held tasks let its intermediate parent fill the output area |
 | [hook-calls-partial-step-complete](bug-hook-calls-partial-step-complete.md) | A hook was told that a step was complete, though it lacked an input |
 | [hook-error-shows-address](bug-hook-error-shows-address.md) | A failing command hook showed its secret address to every viewer |
@@ -280,6 +287,7 @@ Names that begin with `r` and a number were known from earlier entries.
 | [new-checksum-spares-staged-copy](bug-new-checksum-spares-staged-copy.md) | A staged copy was served on after its entry had gained a checksum that it did not have |
 | [no-alarm-beside-failing](bug-no-alarm-beside-failing.md) | A bad release's probes hid the stall of the campaign that it held up |
 | [no-destination-deletes-undelivered](bug-no-destination-deletes-undelivered.md) | `amend --no-destination` said that undelivered outputs stay, and intermediate ones were deleted at once |
+| [no-pipeline-refused-as-one](bug-no-pipeline-refused-as-one.md) | Scripts with no pipeline were refused for having one |
 | [one-bad-file-stops-redo-and-neighbour](bug-one-bad-file-stops-redo-and-neighbour.md) | One file that could not be replaced stopped the rest of its redo, and a campaign beside it |
 | [one-cut-off-coordinator-blocks-the-start](bug-one-cut-off-coordinator-blocks-the-start.md) | One coordinator that was cut off from the witnesses, or from the others' etcd, blocked the start |
 | [one-etcd-member-answers-before-fsync](bug-one-etcd-member-answers-before-fsync.md) | One coordinator on an early etcd answered before its fsync |
@@ -287,6 +295,7 @@ Names that begin with `r` and a number were known from earlier entries.
 | [one-stuck-unlink-hangs-submit](bug-one-stuck-unlink-hangs-submit.md) | One staged file that could not be unlinked made every later `submit` hang |
 | [open-campaign-stays-refused](bug-open-campaign-stays-refused.md) | An open campaign never took in files that had once not fitted |
 | [others-step-removes-intermediates](bug-others-step-removes-intermediates.md) | Another owner's step made a campaign's outputs go, once that was made intermediate |
+| [outage-dissolves-redone-task](bug-outage-dissolves-redone-task.md) | A storage node's outage dissolved a step's waiting task for want of room |
 | [outdated-misses-redos](bug-outdated-misses-redos.md) | `inventory outdated CAMPAIGN` left out the outputs of its redos |
 | [outdated-misses-steps](bug-outdated-misses-steps.md) | A step went on with the old content of a corrected shared file, and `outdated` denied it |
 | [overwrite-removes-valid-file](bug-overwrite-removes-valid-file.md) | `--fetch --overwrite` under a redo's name removed a file that a later redo had made again |
@@ -345,6 +354,7 @@ Names that begin with `r` and a number were known from earlier entries.
 | [redo-more-files-never-read](bug-redo-more-files-never-read.md) | After a redo whose outputs had more files, a step never read the further ones, and they were deleted |
 | [redo-no-intermediate-ignored](bug-redo-no-intermediate-ignored.md) | `amend REDO --no-intermediate` was accepted, and the redo's outputs were deleted |
 | [redo-of-cancelled-step-runs-nothing](bug-redo-of-cancelled-step-runs-nothing.md) | A redo of a cancelled step said that its tasks ran again, and none did |
+| [redo-overwrites-last-sound-copy](bug-redo-overwrites-last-sound-copy.md) | A redo let a partial output replace the only copy of a sound one at the destination |
 | [redo-removes-anothers-files](bug-redo-removes-anothers-files.md) | `redo --replace-superseded` removed the only copies of what another owner's step had delivered |
 | [redo-removes-file-shared-meanwhile](bug-redo-removes-file-shared-meanwhile.md) | A redo removed a file by which an output that committed meanwhile had just been delivered |
 | [redo-removes-other-campaigns-file](bug-redo-removes-other-campaigns-file.md) | A redo replaced a file by which another campaign's output had been delivered and dropped |
@@ -422,11 +432,14 @@ Names that begin with `r` and a number were known from earlier entries.
 | [step-waits-for-ever-on-shared](bug-step-waits-for-ever-on-shared.md) | A step whose shared copies were deleted stayed `running` for ever after a redo |
 | [store-maintenance-page-holds-campaign](bug-store-maintenance-page-holds-campaign.md) | An object store's maintenance page was taken for somebody's file at every path |
 | [submit-exits-2-accepted](bug-submit-exits-2-accepted.md) | `submit --skip-unknown` exited 2 for a campaign that was accepted |
+| [suppliers-redo-supersedes-what-cannot-be-remade](bug-suppliers-redo-supersedes-what-cannot-be-remade.md) | The redo of `STEP.shared` that `why` advises superseded a sound output whose raw file was retired |
 | [suppliers-step-redo-kills-every-leader](bug-suppliers-step-redo-kills-every-leader.md) | A redo for a step that read `STEP.shared` killed each leader in turn |
 | [suppliers-step-redo-replaces-other-output](bug-suppliers-step-redo-replaces-other-output.md) | A redo for a step that read `STEP.shared` put a calibration in the place of another campaign's output |
 | [survivor-crashes-after-restore](bug-survivor-crashes-after-restore.md) | A follower ended when the log dropped an entry that it had applied, after a restore |
 | [suspended-attempts-keep-their-room](bug-suspended-attempts-keep-their-room.md) | The outputs of attempts that could no longer win stayed, and kept other campaigns from running |
 | [sweep-waits-for-stalled](bug-sweep-waits-for-stalled.md) | A later sweep waited for a campaign that could read nothing |
+| [task-table-with-extra-column-refused](bug-task-table-with-extra-column-refused.md) | A task table with any further column of text was refused |
+| [task-table-with-path-crashes-submit](bug-task-table-with-path-crashes-submit.md) | `submit` crashed on a task table with `path` and a further column that had no text |
 | [too-large-bars-newcomers](bug-too-large-bars-newcomers.md) | One campaign's oversized file kept every campaign with several inputs a task queued |
 | [two-fetches-lose-outputs](bug-two-fetches-lose-outputs.md) | Two fetches into one folder overwrote each other, and both deleted their outputs |
 | [unclaimed-large-file-ends-redundancy](bug-unclaimed-large-file-ends-redundancy.md) | One large file in the inventory put the whole cap on one node |
@@ -441,6 +454,7 @@ Names that begin with `r` and a number were known from earlier entries.
 | [unreadable-object-overwritten](bug-unreadable-object-overwritten.md) | An object that the nodes might not read was overwritten by a large output |
 | [unreadable-task-stops-the-rest](bug-unreadable-task-stops-the-rest.md) | One task on an unreadable cartridge stopped the rest of its campaign |
 | [unstarted-node-takes-share](bug-unstarted-node-takes-share.md) | A storage node that had never started took a share of the cap |
+| [unwaited-probe-fails-sound-payload](bug-unwaited-probe-fails-sound-payload.md) | A sound payload failed for a helper that it had read from and never waited for |
 | [up-stops-a-working-cluster](bug-up-stops-a-working-cluster.md) | `up` stopped the healthy nodes that it had started because another hung |
 | [upgrade-counts-superseded-bytes](bug-upgrade-counts-superseded-bytes.md) | After the upgrade, a campaign that was redone under 0.1.0 counted its superseded outputs' bytes |
 | [variables-not-refused](bug-variables-not-refused.md) | A variable was accepted if other text touched it |
