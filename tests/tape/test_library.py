@@ -284,7 +284,8 @@ async def test_generated_files_take_no_disk_and_arrive_over_tls_as_their_recipe_
     for dataset, size in (("large", "17MB"), ("small", "10kB")):
         Shell(tmp_path)("library", "generate", 4, size, "--dataset", dataset)
     assert "0 damaged" in Shell(tmp_path)("library", "verify")
-    assert sum(path.stat().st_size for path in (site.folder / "tape").iterdir()) < 2_000
+    kept = [path for path in (site.folder / "tape").rglob("*") if path.is_file()]
+    assert sum(path.stat().st_size for path in kept) < 2_000
     text = {"adler32": pl.String}
     files = pl.read_csv(site.folder / "*.csv", schema_overrides=text).with_row_index("id")
     async with rigged(site, files) as rig, rig.tape():
