@@ -294,10 +294,15 @@ class Worker:
     def free_in_s(self, needs: Resources, now: float) -> float:
         """About how long it is until it has room for such a task. An attempt is expected to take
         the typical time, or else as long again as it has overrun that.
+
+        One that fills the gap is left out until it has run for as long as the worker had been
+        kept before it. Otherwise each slow one would open a gap for the next, without end.
         """
 
         def left_s(run: Run) -> float:
             age_s = 0 if run.started == NOT_STARTED else now - run.started
+            if run.kept_since < math.inf and age_s <= max(run.started - run.kept_since, 0):
+                return 0
             return abs((run.queue.times.typical_s or 0) - age_s)
 
         taken = self.taken
@@ -308,6 +313,12 @@ class Worker:
             if self.has(needs, taken):
                 return seconds
         return 0
+
+    def fill_gap(self, attempts: list[int], now: float) -> None:
+        """These were given while it is kept for a more urgent task."""
+        since = min([now, *[run.kept_since for run in self.runs.values() if run.in_slot]])
+        for attempt in attempts:
+            self.runs[attempt].kept_since = since
 
     def take(self, attempt: int, queue: TaskQueue, task: int, size: int) -> "Run":
         """Enter the attempt in the books of the worker and of the queue."""
@@ -344,6 +355,7 @@ class Run(msgspec.Struct, eq=False):
     started: float = NOT_STARTED
     in_slot: bool = True
     needs: Resources | None = None  # as they were when it was assigned
+    kept_since: float = math.inf  # if it fills a gap: since when its worker has been kept
 
 
 def _amounts(resources: Resources) -> tuple[int, int, int]:

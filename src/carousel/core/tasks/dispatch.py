@@ -229,6 +229,8 @@ class Dispatcher:
                 continue
             if given := self._attempts(queue, worker, most):
                 attempts += given
+                if kept_s < math.inf:
+                    worker.fill_gap([one.attempt for one in given], self._context.now)
                 durable_first |= queue.find_inputs is not None
                 if queue.allowance is not None:
                     queue.allowance -= len(given)
