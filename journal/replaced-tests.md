@@ -33,3 +33,14 @@ They pass, so the looser forms had hidden no bug.
 | `cli/test_upkeep.py`, `test_whole_results.py`, `inputs/test_everyday.py` | Commands name `pipefail` | The first two still run without it, and the third only parses |
 | `test_ownership.py` | Two more fields of the context have a named owner | Any other writer still fails it |
 | `storage/rig.py`, `test_crashes.py`, `test_export.py`, `core/test_notices.py`, `trials/test_planted_bugs.py`, `bench/` | New messages, names and the marks' folder | The same checks and loads |
+
+## Later changes
+
+Another model, which wrote none of them, read the later changes to existing tests, and the cases that 0d07e40 replaced. None eases a test.
+
+| test | change | verdict |
+|---|---|---|
+| `tape/test_library.py` | It sums the files at any depth, where it summed the top folder's entries | As strict. The bound is still 2,000 bytes, and the new register's files count (512 of 1,320 bytes). Only that folder's own block of 4,096 is left out |
+| `sim/test_plan.py` | `urgent` is also held to 5%, as a strict expected failure | As strict as e457525: 10% for `urgent`, 5% for the rest. The 5% that c9876db eased before that release is recorded, not met: the plan is 8.3% early |
+| `scheduler/test_shares.py` | A bound goes from 1.3 back to its first value, 1.25 | Stricter, and it passes |
+| `inputs/test_places_and_sums.py` | `cksum`, `CHKSUM` and `file_checksum` are no longer read as Adler-32 by their heading alone | As strict. The old cases asserted [the bug](bug-cksum-column-taken-for-adler.md). Each must now be refused with its line and remedy, and give the same exact value once its kind is stated, so ignoring the column still fails |
