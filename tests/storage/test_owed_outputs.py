@@ -83,3 +83,26 @@ def test_an_order_is_bounded_by_the_names_that_it_lists(monkeypatch):
     trials = (Trial(seed, ["delivered", "split"], ["destination_down"]) for seed in range(3))
     assert sum((trial.run() for trial in trials), Counter())["deliveries"]
     assert 1e6 < max(sizes) < 3e6
+
+
+def test_a_redo_goes_on_while_its_outputs_wait_for_names_that_its_later_tasks_have(tmp_path):
+    def command(shift: int) -> list[str]:
+        name = f"run$(((10#${{CAROUSEL_INPUT: -7:3}} + {shift}) % 80))"
+        return ["bash", "-c", f'head -c 50000 /dev/urandom > "$CAROUSEL_OUTPUT/{name}"']
+
+    def delivered() -> bool:
+        carousel("retry", "fix")
+        return carousel.json("status", "fix")["delivered"] == 80
+
+    carousel = Shell(tmp_path)
+    write_files(tmp_path / "raw", 80, 10)
+    carousel.init("--time-scale", 5_000, "--coordinators", 1, "--slots", 2, "--output-size", "2MB")
+    carousel("library", "ingest", "raw", "--cartridge-size", "1MB")
+    there = {"url": "out", "path": "{file}", "drop": True, "replace_superseded": True}
+    with carousel.cluster():
+        carousel("inventory", "add", "cluster/raw.csv")
+        file = carousel.campaign("a", command(0), {"datasets": ["raw"]}, destination=there)
+        carousel("submit", file, "--wait")
+        carousel("redo", "a", "--revision", 1, "--name", "fix", "--yes", "--", *command(40))
+        eventually(delivered, 90)
+    assert len(tree(tmp_path / "out")) == 80

@@ -11,7 +11,7 @@ from carousel.core.catalog import records as r
 from carousel.core.catalog.campaign import Campaign
 from carousel.core.context import Context
 from carousel.core.outputs.needs import Need, Needs
-from carousel.core.outputs.replacing import Turns
+from carousel.core.outputs.replacing import Turns, stale_at
 from carousel.core.outputs.room import fills_its_part, mean_bytes
 from carousel.core.outputs.route import Route
 from carousel.core.peers.node import LiveNode
@@ -112,6 +112,8 @@ class Deliveries:
         }
         for route in self._owing:
             gone = self._needs.count(route.campaign.id, Need.STRANDED, Need.LOST)
+            if route.refused and stale_at(route.campaign, route.destination):
+                gone += route.refused  # only its other tasks may free those paths
             waiting[route.campaign.root] += max(route.owed - gone, 0) * mean_bytes(route.campaign)
         backed_up = {root for root, its in waiting.items() if fills_its_part(context, its)}
         if backed_up != context.backed_up:
