@@ -13,3 +13,5 @@ to go when room is short, with the same race.
 
 **Test.** `tests/scheduler/test_open_bugs.py`, `test_a_spare_whose_unlink_is_slow_is_kept_if_the_other_copy_is_lost`,
 is expected to fail.
+
+The tester's script now holds, probably because it slows an unlink under a name that the copy no longer has by then. The expected failure in `tests/scheduler/test_open_bugs.py` still shows the bug.
