@@ -39,6 +39,7 @@ MOVES: dict[int, tuple[Place, ...]] = {
 class Rest:
     input_bytes: int
     until: float
+    for_input: bool  # one could not be fetched, so a new copy ends it
 
 
 class Backlog:
@@ -104,10 +105,10 @@ class Backlog:
         prefetch.objects(entries)
         return [entry[1] for entry in entries]
 
-    def rest(self, task: int, size: int, until: float) -> None:
+    def rest(self, task: int, size: int, until: float, *, for_input: bool = False) -> None:
         """With no end, it waits for a worker that has time for it."""
         self._move(task, RESTING)
-        self.resting[task] = Rest(size, until)
+        self.resting[task] = Rest(size, until, for_input)
         self.resting_bytes += size
         if until == math.inf:
             self.outlasting[task] = None

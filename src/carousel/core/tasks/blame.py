@@ -171,7 +171,9 @@ class Blame:
             return
         if ended.outcome == "worker":
             self._strike_host(run, first=True)
-        self.retries.after_setback(run, ended.cause or ended.outcome)
+        self.retries.after_setback(
+            run, ended.cause or ended.outcome, for_input=ended.outcome == "input"
+        )
 
     def _returned(self, run: Run, ended: Ended) -> None:
         queue, worker, seconds = run.queue, run.worker, ended.seconds

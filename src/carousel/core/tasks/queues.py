@@ -125,6 +125,8 @@ class TaskQueues:
                 taken = queue.place_at[task] or task in queue.runs
                 if taken or not queue.live or queue.campaign.state_at[task]:
                     queue.missing.pop(task, None)  # a count that skips a file would be too high
+                    if task in queue.resting and queue.resting[task].for_input:
+                        self.wake(queue, task)
                     continue
                 size = copy.size if queue.single else self._count_down(queue, task)
                 if size is not None:
@@ -221,12 +223,14 @@ class TaskQueues:
         self.churn_bytes += before_bytes - queue.ready_bytes
         return taken
 
-    def rest(self, queue: TaskQueue, task: int, until: float = math.inf) -> bool:
+    def rest(
+        self, queue: TaskQueue, task: int, until: float = math.inf, *, for_input: bool = False
+    ) -> bool:
         """Keep a task out of the queues until `wake`. False if it needs no further attempt."""
         taken = queue.place_at[task] or task in queue.runs
         if taken or not queue.live or queue.campaign.state_at[task]:
             return False
-        queue.rest(task, size := self.input_bytes(queue, task), until)
+        queue.rest(task, size := self.input_bytes(queue, task), until, for_input=for_input)
         self.churn_bytes += size
         return True
 
@@ -359,8 +363,12 @@ class TaskQueues:
 
     def _staged_wide(self, readers: Readers, file: int) -> None:
         for campaign, numbers, base in readers.views(file):
-            self.all[campaign].missing.clear()
-            self.offer(self.all[campaign], numbers, base=base)
+            queue = self.all[campaign]
+            queue.missing.clear()
+            for task, rest in list(queue.resting.items()):
+                if rest.for_input and file in queue.campaign.inputs(task):
+                    self.wake(queue, task)
+            self.offer(queue, numbers, base=base)
 
     def _count_down(self, queue: TaskQueue, task: int) -> int | None:
         """The task's input bytes, if all its inputs are staged."""

@@ -41,12 +41,13 @@ class Retries:
         """`failures` counts this one, which ran for `seconds`."""
         self._pause(run, self._pause_s(run.queue, failures - 1) - seconds)
 
-    def after_setback(self, run: Run, cause: str) -> None:
+    def after_setback(self, run: Run, cause: str, *, for_input: bool = False) -> None:
         """An input could not be fetched, or the worker was at fault."""
         setbacks = self._of(run)
         setbacks.count, setbacks.cause = setbacks.count + 1, cause
         if setbacks.count > FREE_SETBACKS:
-            self._pause(run, self._pause_s(run.queue, setbacks.count - FREE_SETBACKS - 1))
+            seconds = self._pause_s(run.queue, setbacks.count - FREE_SETBACKS - 1)
+            self._pause(run, seconds, for_input=for_input)
         else:
             self._pause(run, 0)
 
@@ -99,10 +100,10 @@ class Retries:
         )
         return Backoff(first_s, MAX_PAUSE_FACTOR * first_s, PAUSE_FACTOR).after(earlier)
 
-    def _pause(self, run: Run, seconds: float) -> None:
+    def _pause(self, run: Run, seconds: float, *, for_input: bool = False) -> None:
         queue, task, host = run.queue, run.task, run.worker.host.name
         until = self._context.now + seconds
-        if self._queues.rest(queue, task, until):
+        if self._queues.rest(queue, task, until, for_input=for_input):
             if seconds > 0:
                 self._context.timers.set(until, self._pause_over, queue, task, host)
             else:
