@@ -293,7 +293,8 @@ class Controls:
                 raise Conflict(f"{name} is connected, so its disk is not gone: drain it instead")
             record = r.WrittenOff(context.now, facts.id, context.next_id, destroyed=True)
             what = f"{name} is written off for good, and its share goes to the other nodes"
-            return _Change(what, [] if facts.standing == "destroyed" else [record])
+            same = facts.standing == "destroyed" and facts.share_known
+            return _Change(what, [] if same else [record])
         if change.verb == "write_off":
             if node.peer is not None:
                 raise Conflict(f"{name} is connected, so there is no need to go on without it")

@@ -656,7 +656,7 @@ class Catalog:
         for campaign in self.campaigns:
             campaign.facts.floor = record.floor
         for node in self.site.nodes:  # the file ids of their copies may now mean other files
-            node.copy_floor, node.share_known = record.floor, node.standing == "destroyed"
+            node.copy_floor, node.share_known = record.floor, False  # also if destroyed then
 
 
 def _opened(campaign: Campaign, count: int) -> None:

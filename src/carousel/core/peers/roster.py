@@ -52,9 +52,10 @@ class Roster:
 
     def _learn_share(self, facts: Node, hello: StorageHello) -> None:
         """A backup has the shares of its time. The last that the nodes had add up to the cap too,
-        so these are safe whatever a node that is away may hold.
+        so these are safe whatever a node that is away may hold. One with a new disk can vouch only
+        for what it holds: the rest of its share in the backup may be another's by now.
         """
-        last_bytes = facts.share_bytes if hello.last_share_bytes is None else hello.last_share_bytes
+        last_bytes = hello.last_share_bytes or 0
         held_bytes = sum([copy.size for copy in hello.staged + hello.arriving])
         self._context.record(
             r.ShareChanged(self._context.now, facts.id, max(last_bytes, held_bytes))
