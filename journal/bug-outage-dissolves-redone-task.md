@@ -14,5 +14,5 @@ fix.
 
 **Cost.** A redo that really lacks room waits until an absent node is back or written off.
 
-**On the way.** A first run may still form short groups in such an outage, as in e457525; those replace
-nothing.
+**On the way.** A first run's short groups in such an outage were left, as they replace nothing. That was
+wrong: see [outage-splits-first-group](bug-outage-splits-first-group.md).

@@ -225,7 +225,7 @@ class Turnover:
         allowance = allowed()
         for queue in queues:
             queue.allow(-(-allowance // max(len(wanting), 1)))
-        if starved and gathered and stuck():
+        if starved and gathered and stuck() and not self._outage():
             for reader in readers:
                 reader.former.flush()
             self._context.wake(self._context.now)
