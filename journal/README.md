@@ -144,6 +144,7 @@ Names that begin with `r` and a number were known from earlier entries.
 | [bad-files-pass-for-an-outage](bug-bad-files-pass-for-an-outage.md) | Ten bad files in a row, with nothing else left to read, pass for an outage of the site |
 | [cut-output-still-commits](bug-cut-output-still-commits.md) | A cut-off input commits through `<(...)`, and did so behind `bash -Eeuc` |
 | [drain-waits-for-shared-input](bug-drain-waits-for-shared-input.md) | A drain waits for the last reader of a shared input on that node |
+| [guards-let-cut-output-through](bug-guards-let-cut-output-through.md) | A cut-off output commits under `\| tee`, or from a pipeline in a here-document |
 | [r03-old-disk-copies-deleted](bug-r03-old-disk-copies-deleted.md) | Claimed copies that an old disk brings back are deleted |
 | [r03-spare-deleted-as-other-is-lost](bug-r03-spare-deleted-as-other-is-lost.md) | A spare is deleted although the other copy has been lost since the delete was sent |
 | [r04-queued-campaign-has-no-claims](bug-r04-queued-campaign-has-no-claims.md) | A queued campaign is accepted with no claims, and its staged inputs are deleted |
@@ -154,6 +155,8 @@ Names that begin with `r` and a number were known from earlier entries.
 | [r25-hot-file-stops-linked-campaign](bug-r25-hot-file-stops-linked-campaign.md) | A node that is stopped in good order with a shared input stops its readers for the whole grace |
 | [r26-bad-files-fill-the-budget](bug-r26-bad-files-fill-the-budget.md) | A campaign whose staged files are all bad is probed for ever |
 | [r34-node-and-leader-lost-together](bug-r34-node-and-leader-lost-together.md) | A storage node that is away for 7 s together with the leader has its files read again |
+| [traded-names-wait-exits-3](bug-traded-names-wait-exits-3.md) | `wait` exits with 3 while two tasks of a redo are trading names |
+| [unread-large-file-stops-campaign](bug-unread-large-file-stops-campaign.md) | A large file that nobody reads leaves the nodes too little room when one is lost |
 
 ### Fixed
 
@@ -175,6 +178,7 @@ Names that begin with `r` and a number were known from earlier entries.
 | [bad-copy-that-cannot-be-removed-is-never-reported](bug-bad-copy-that-cannot-be-removed-is-never-reported.md) | A bad copy that could not be removed was never reported, and `audit` called the node clean |
 | [bad-key-stops-all-delivery](bug-bad-key-stops-all-delivery.md) | A key that the store rejected stopped the delivery of good outputs |
 | [bad-sector-keeps-coordinator-down](bug-bad-sector-keeps-coordinator-down.md) | One unreadable bulk file ended a coordinator at every start |
+| [bad-sector-parks-the-task](bug-bad-sector-parks-the-task.md) | A task went on waiting for over a minute after its unreadable input had been replaced |
 | [bare-wait-answers-for-supplier](bug-bare-wait-answers-for-supplier.md) | `wait` with no name answered for a supplier or a redo, and not for the work that it belongs to |
 | [broken-joiner-keeps-the-seat](bug-broken-joiner-keeps-the-seat.md) | A coordinator that could not finish joining kept a healthy one out for ever |
 | [buffer-limit-is-passed](bug-buffer-limit-is-passed.md) | New reads passed `limit --buffer` |
@@ -296,6 +300,7 @@ Names that begin with `r` and a number were known from earlier entries.
 | [open-campaign-stays-refused](bug-open-campaign-stays-refused.md) | An open campaign never took in files that had once not fitted |
 | [others-step-removes-intermediates](bug-others-step-removes-intermediates.md) | Another owner's step made a campaign's outputs go, once that was made intermediate |
 | [outage-dissolves-redone-task](bug-outage-dissolves-redone-task.md) | A storage node's outage dissolved a step's waiting task for want of room |
+| [outage-splits-first-group](bug-outage-splits-first-group.md) | A storage node's outage closed a step's half-gathered group |
 | [outdated-misses-redos](bug-outdated-misses-redos.md) | `inventory outdated CAMPAIGN` left out the outputs of its redos |
 | [outdated-misses-steps](bug-outdated-misses-steps.md) | A step went on with the old content of a corrected shared file, and `outdated` denied it |
 | [overwrite-removes-valid-file](bug-overwrite-removes-valid-file.md) | `--fetch --overwrite` under a redo's name removed a file that a later redo had made again |
@@ -381,10 +386,14 @@ Names that begin with `r` and a number were known from earlier entries.
 | [restore-by-wrong-clock-ruins-ids](bug-restore-by-wrong-clock-ruins-ids.md) | A backup from a clock that was years behind restored into a cluster that could never work |
 | [restore-exceeds-cap-with-added-node](bug-restore-exceeds-cap-with-added-node.md) | After a restore the buffer passed its cap if the absent node had been added since the backup |
 | [restore-exceeds-the-cap](bug-restore-exceeds-the-cap.md) | After a restore, the room of a node that was away was lent to the others |
+| [restore-freezes-shares-for-retired-node](bug-restore-freezes-shares-for-retired-node.md) | After a restore a retired node let shares shrink, but never grow |
 | [restore-leaves-token-on-nodes](bug-restore-leaves-token-on-nodes.md) | Storage nodes honoured a named token for a minute after a restore had revoked it |
+| [restore-lends-room-of-added-node](bug-restore-lends-room-of-added-node.md) | After a restore the room of an absent node that was added since the backup was lent to the others |
+| [restore-lends-share-of-rebuilt-node](bug-restore-lends-share-of-rebuilt-node.md) | After a restore the buffer passed its cap if the absent node had been rebuilt since the backup |
 | [restore-revives-cached-content](bug-restore-revives-cached-content.md) | After a restore, a worker served a file's old content from its cache |
 | [restore-says-nothing-is-lost](bug-restore-says-nothing-is-lost.md) | After one restore, `restore` of a longer backup said that nothing was lost |
 | [restore-shrinks-buffer-for-good](bug-restore-shrinks-buffer-for-good.md) | After a restore the nodes gave up most of their shares if one had been drained since the backup |
+| [restore-with-new-disk-passes-cap](bug-restore-with-new-disk-passes-cap.md) | After a restore the buffer passed its cap if one node had a new disk and another was away |
 | [restore-with-old-witnesses](bug-restore-with-old-witnesses.md) | With a saved `cluster.toml`, `restore` believed former witnesses |
 | [restore-with-retired-node-freezes-shares](bug-restore-with-retired-node-freezes-shares.md) | After a restore no share could grow again if a node had ever been retired |
 | [resumed-step-never-runs](bug-resumed-step-never-runs.md) | A large step never ran again after `suspend` and `resume` |
@@ -441,6 +450,7 @@ Names that begin with `r` and a number were known from earlier entries.
 | [task-table-with-extra-column-refused](bug-task-table-with-extra-column-refused.md) | A task table with any further column of text was refused |
 | [task-table-with-path-crashes-submit](bug-task-table-with-path-crashes-submit.md) | `submit` crashed on a task table with `path` and a further column that had no text |
 | [too-large-bars-newcomers](bug-too-large-bars-newcomers.md) | One campaign's oversized file kept every campaign with several inputs a task queued |
+| [traded-names-with-drop-deadlock](bug-traded-names-with-drop-deadlock.md) | A redo with `drop` stopped for good, when its first tasks took names that its later ones had |
 | [two-fetches-lose-outputs](bug-two-fetches-lose-outputs.md) | Two fetches into one folder overwrote each other, and both deleted their outputs |
 | [unclaimed-large-file-ends-redundancy](bug-unclaimed-large-file-ends-redundancy.md) | One large file in the inventory put the whole cap on one node |
 | [uncovered-counts-lost-as-done](bug-uncovered-counts-lost-as-done.md) | `inventory list --campaign` called a file done whose output was lost |
@@ -465,5 +475,6 @@ Names that begin with `r` and a number were known from earlier entries.
 | [waiting-tasks-not-in-books](bug-waiting-tasks-not-in-books.md) | The books left out the tasks that a suspended open campaign had announced |
 | [waiting-tasks-vanish](bug-waiting-tasks-vanish.md) | Tasks that an open campaign had yet to let in vanished when it was cancelled |
 | [wide-task-bars-the-worker](bug-wide-task-bars-the-worker.md) | A task that needed all cores kept a worker idle for as long as one other task ran |
+| [wide-urgent-task-starves](bug-wide-urgent-task-starves.md) | An urgent task that needed all cores starved behind a lesser campaign with some long tasks |
 | [woken-node-delivers-superseded](bug-woken-node-delivers-superseded.md) | A storage node that woke from a pause carried out a delivery order that had lapsed long before |
 | [zero-limit-submit-kills-leaders](bug-zero-limit-submit-kills-leaders.md) | A submission under a buffer limit of 0 ended each leader in turn |
