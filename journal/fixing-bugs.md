@@ -24,3 +24,8 @@ They end with no verdict, and were not changed. Each held when its fix went in, 
 | many-campaigns-crash-every-checkpoint | it outlasted 25 minutes on a busy machine | it would also hold if checkpoints merely failed with an alarm, which has not been ruled out at its size |
 
 That eleven scripts wrote a harmless pipeline shows how wide that refusal is. A narrower cure is left to try: accept the command, and have the tracer fail the attempt if a stage of *that* shell exits non-zero other than by `SIGPIPE`.
+
+## A test that failed now and then
+
+`test_staged_files_leave_room_on_the_disk_and_never_stop_dispatch` failed once under load. Its stand-in for the disk showed the first node's staged files to the second node too, which rightly called itself full at its next look, a second later.
+With a pause of 3 s added it failed every time, and passes now that each node has a disk of its own. Its sizes and assertions are as they were.

@@ -105,8 +105,9 @@ async def test_small_outputs_are_deleted_from_a_disk_with_no_block_left(site, mo
 async def test_staged_files_leave_room_on_the_disk_and_never_stop_dispatch(tmp_path, monkeypatch):
     site, size = make_site(tmp_path / "cluster", storage=2, output_bytes=10**6), 20 << 20
 
-    def disk_usage(_):
-        staged = sum(path.stat().st_size for path in site.data("s1").glob("buffer/*"))
+    def disk_usage(folder):
+        """Each node has a disk of its own."""
+        staged = sum(path.stat().st_size for path in folder.parent.glob("buffer/*"))
         return SimpleNamespace(free=(260 << 20) - staged)
 
     monkeypatch.setattr(shutil, "disk_usage", disk_usage)
