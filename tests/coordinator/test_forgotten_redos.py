@@ -1,14 +1,21 @@
-"""A restore names the redos that it loses, also when the coordinators' disks are gone."""
+"""A restore names the redos that it loses and holds their campaigns, whatever disks are gone."""
 
 from pathlib import Path
 
 import pytest
 
+from carousel.client import Client
+from carousel.consensus.frames import KEPT_REDONE
+from carousel.consensus.interface import ANY_CAMPAIGN, Restored
 from carousel.coordinator import batches
 from carousel.core.catalog import records as r
-from carousel.protocol.commands import CampaignSpec
+from carousel.protocol.base import first_id
+from carousel.protocol.commands import CampaignSpec, ChangeCampaign
 from tests.consensus.rig import Rig, needs_etcd, started
 from tests.consensus.test_recovery import carousel
+from tests.scheduler.productions import Works
+from tests.storage.test_export import tree
+from tests.support.clusters import Shell, write_files
 
 
 def declared(name: str, parent: int | None) -> r.Declared:
@@ -39,3 +46,98 @@ async def test_a_restore_names_the_redos_since_the_backup(tmp_path: Path, size: 
             cluster.wipe(name)
         report = await carousel(cluster.site, "restore", path, "--dry-run")
         assert report["forgotten_redos"] == ["mended", "step-mended"]
+
+
+def superseded(campaign: int) -> r.TasksChanged:
+    return r.TasksChanged(0, campaign, r.pack([0]), r.TaskState.SUPERSEDED, 0, "redone")
+
+
+async def held_by_restoring(cluster: Rig, path: Path) -> list[int]:
+    await cluster.kill(*cluster.coordinators)
+    for name in cluster.coordinators:
+        cluster.wipe(name)
+    await carousel(cluster.site, "restore", path, "--yes")
+    cluster.start(*cluster.coordinators)
+    taken = (await cluster.leader()).taken
+    return sorted([item for item in taken if isinstance(item, Restored)][-1].redone)
+
+
+@pytest.mark.parametrize("size", [1, pytest.param(3, marks=needs_etcd)])
+async def test_each_restore_knows_the_campaigns_that_were_redone_since(tmp_path, size: int) -> None:
+    early, late, after = (tmp_path / name for name in ("early", "late", "after"))
+    async with started(tmp_path, size) as cluster:
+        await record(cluster, superseded(0), superseded(1))
+        await carousel(cluster.site, "backup", early)
+        await record(cluster, r.RevisionWithdrawn(0, 2, 1, 0))
+        await carousel(cluster.site, "backup", late)
+        for number in range(20):
+            await record(cluster, superseded(1), declared(f"fix-{number}", 1))
+        assert await held_by_restoring(cluster, early) == [1, 2]
+        await carousel(cluster.site, "backup", after)
+        assert await held_by_restoring(cluster, late) == [1]
+        assert await held_by_restoring(cluster, early) == [1, 2]
+        assert await held_by_restoring(cluster, after) == []
+
+
+async def test_all_are_held_only_if_too_many_were_redone_since_the_backup(tmp_path) -> None:
+    early, late = tmp_path / "early", tmp_path / "late"
+    async with started(tmp_path, 1) as cluster:
+        await carousel(cluster.site, "backup", early)
+        for number in range(5 * KEPT_REDONE):
+            await record(cluster, superseded(number))
+        await carousel(cluster.site, "backup", late)
+        await record(cluster, superseded(3))
+        assert await held_by_restoring(cluster, late) == [3]
+        assert ANY_CAMPAIGN in await held_by_restoring(cluster, early)
+
+
+def test_what_is_made_from_a_held_campaign_is_held_with_it():
+    site = Works(4)
+    site.head("reco")
+    site.head("other")
+    site.step("skim", "reco")
+    site.settle()
+    site.catalog.apply(r.RestoredFromBackup(site.now, first_id(2), True, redone=[0]))
+    site.restart()
+    site.step("merge", "skim", {"files_per_task": 2})
+    site.settle()
+    status = site.status()
+    assert [row.ending for row in status.campaigns] == ["held", "complete", "held", "held"]
+    assert [alarm.commands for alarm in status.alarm_details] == [("carousel resume reco",)]
+    site.command(ChangeCampaign(campaign="reco", verb="resume"))
+    assert {row.ending for row in site.status().campaigns} == {"complete"}
+
+
+@pytest.mark.parametrize("again", [True, False], ids=["given again", "not given again"])
+def test_outputs_that_a_forgotten_redo_replaced_are_not_handed_out(tmp_path, again: bool):
+    shell, results = Shell(tmp_path), tmp_path / "results"
+    write_files(tmp_path / "raw", 3, 100)
+    shell.init("--time-scale", 5_000, "--coordinators", 1)
+    redo = ["redo", "reco", "--name", "fix", "--revision", 1, "--replace-superseded", "--yes"]
+    redo += ["--", "echo", "good", ">", "new"]
+    with shell.cluster() as local, Client(shell.site) as client:
+        client.add_inventory(tmp_path / shell.json("library", "ingest", "raw")["inventory"])
+        command, destination = ["echo", "bad", ">", "old"], {"url": "results"}
+        reco = shell.campaign("reco", command, {"datasets": ["raw"]}, destination=destination)
+        shell("submit", reco, "--wait")
+        shell("backup", "catalog.tar")
+        shell(*redo)
+        shell("wait", "reco")
+        local.stop("c1")
+        assert "are held" in shell("restore", "catalog.tar", "--yes")
+        local.start()
+        local.wait_ready()
+        row = client.campaign("reco")
+        assert (row.ending, row.delivered) == ("held", 0)
+        assert "carousel resume reco" in shell("outputs", "reco", "--fetch", "got", status=2)
+        assert not (tmp_path / "got").exists()
+        if again:
+            shell(*redo)
+            shell("wait", "reco", status=3)
+            assert not client.campaign("fix").delivered
+        shell("resume", "reco")
+        shell("wait", "reco")
+        shell("outputs", "reco", "--fetch", "got")
+    wanted = b"good\n" if again else b"bad\n"
+    assert list(tree(tmp_path / "got").values()) == [wanted] * 3
+    assert sum(data == wanted for data in tree(results).values()) == 3

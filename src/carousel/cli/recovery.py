@@ -108,16 +108,17 @@ def _losses(report: "Report") -> str:
         "Tasks that were committed since will run again, and their first outputs stay on the "
         "storage nodes.\nThe files in the buffer are deleted, and read from tape again.\n"
         "Campaigns, inventories and decisions since must be given again."
-    ) + _forgotten(report.forgotten_redos)
+    ) + _forgotten(report)
 
 
-def _forgotten(redos: list[str]) -> str:
+def _forgotten(report: "Report") -> str:
     from carousel.consensus.frames import KEPT_REDOS
 
+    redos = report.forgotten_redos
     names = ", ".join(redos) + ", and perhaps earlier ones" * (len(redos) >= KEPT_REDOS)
-    return bool(redos) * (
-        f"\nThese redos are forgotten: {names}. The outputs that they superseded count as good "
-        "again until you repeat them."
+    return bool(redos) * f"\nThese redos are forgotten: {names}." + report.holds_campaigns * (
+        "\nCampaigns whose outputs were redone since are held, and `status` names them. Give the "
+        "redos again, and then `resume` each campaign."
     )
 
 

@@ -6,18 +6,20 @@ found and verified in any file that holds it whole, with no index.
 
 import hashlib
 import struct
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from enum import IntEnum
 from mmap import mmap
+from typing import NamedTuple
 
 import msgspec
 
-from carousel.consensus.interface import Checkpoint, Entry, Restored
+from carousel.consensus.interface import ANY_CAMPAIGN, Checkpoint, Entry, Restored
 from carousel.errors import Corrupt, VersionMismatch
 
 FORMAT = 1
 KEPT_REDOS = 8
+KEPT_REDONE = 64
 GENESIS = bytes(32)  # the digest of the empty log
 
 # Entries hold users' text, which must never pass for a frame. So the prefix is escaped inside one.
@@ -32,6 +34,23 @@ class Kind(IntEnum):
     RESTORED = 2
     BASE = 3
     HEAD = 4
+
+
+class Redone(NamedTuple):
+    """The last entry that superseded outputs of a campaign. These sort by time, across restores."""
+
+    origin: int  # of the head that it made
+    sequence: int
+    campaign: int
+
+
+def latest_redone(known: Iterable[Redone]) -> tuple[Redone, ...]:
+    """One for each campaign. Where there are too many, one for any stands for the earliest."""
+    latest = sorted({one.campaign: one for one in sorted(known)}.values())
+    if len(latest) > KEPT_REDONE:
+        earlier, latest = latest[:-KEPT_REDONE], latest[-KEPT_REDONE:]
+        latest.insert(0, earlier[-1]._replace(campaign=ANY_CAMPAIGN))
+    return tuple(latest)
 
 
 class Head(msgspec.Struct, array_like=True, frozen=True):
@@ -51,6 +70,7 @@ class Head(msgspec.Struct, array_like=True, frozen=True):
     origin: int = 0  # the log has not been restored since this generation; 0 if it is not known
     # The last few, each with its entry. So the witnesses have them too.
     redos: tuple[tuple[int, str], ...] = ()
+    redone: tuple[Redone, ...] = ()  # a restore keeps these, since another may follow
 
     @property
     def rank(self) -> tuple[int, int, int]:

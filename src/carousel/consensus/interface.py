@@ -7,6 +7,8 @@ from typing import Protocol
 import msgspec
 from aiohttp import web
 
+ANY_CAMPAIGN = -1
+
 
 class Entry(msgspec.Struct, array_like=True):
     """One step of the log. Sequence numbers start at 1 and have no gaps."""
@@ -15,6 +17,7 @@ class Entry(msgspec.Struct, array_like=True):
     data: bytes
     blobs: list[str] = []  # bulk files that `data` names
     redos: list[str] = []  # that it begins. A restore that loses them must say so
+    redone: list[int] = []  # campaigns whose outputs it supersedes or withdraws
 
 
 class Checkpoint(msgspec.Struct, array_like=True):
@@ -32,6 +35,7 @@ class Restored(msgspec.Struct, array_like=True):
     epoch: int
     keeps_shares: bool = True  # releases up to 0.2.0 went on with the backup's shares of the cap
     lossless: bool = False  # the witnesses vouched that the backup had the log's last entry
+    redone: list[int] = []  # as in the entries that it is known to have lost, or ANY_CAMPAIGN
 
 
 class Lost(Exception):

@@ -40,6 +40,7 @@ class Report(msgspec.Struct):
     )
     epoch: int  # of the first leader to come
     forgotten_redos: list[str] = []  # as far as they are known, and the last few only
+    holds_campaigns: bool = False  # those whose outputs were redone since, by these or by others
 
 
 @dataclass(frozen=True, slots=True)
@@ -74,17 +75,23 @@ async def restore(
             report = Report(manifest.taken_at, manifest.sequence, lost_entries, exact, epoch + 1)
             redos = (known.mark or max(heads)).redos
             report.forgotten_redos = [one[1] for one in redos if one not in history.head.redos]
+            telling = [known.mark] if known.mark else heads
+            redone = frames.latest_redone(one for head in telling for one in head.redone)
+            end = history.head.origin, manifest.sequence
+            since = [one.campaign for one in redone if (one.origin, one.sequence) > end]
+            report.holds_campaigns = bool(since)
             if dry_run:
                 return report
             generation = max(known.floor, history.head.generation) + 1 + skip
             sequence, roster = manifest.sequence + 1, peers.roster
             lossless = exact and not lost_entries
-            restored = Restored(sequence, epoch + 1, keeps_shares=False, lossless=lossless)
+            restored = Restored(
+                sequence, epoch + 1, keeps_shares=False, lossless=lossless, redone=since
+            )
             link = frames.encode_link(history.head.digest, restored)
             digest = frames.digest_of(link)
-            head = Head(
-                generation, epoch, sequence, digest, roster.digest, generation, history.head.redos
-            )
+            head = Head(generation, epoch, sequence, digest, roster.digest, generation)
+            head = replace(head, redos=history.head.redos, redone=redone)
             seed = History(history.base, [*history.links, link], head)
             note = Unsealed(generation, max(known.knew, max(heads).generation), time.time())
             await in_thread(lambda: _plant(site, folder, path, seed, note))

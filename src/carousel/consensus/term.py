@@ -40,6 +40,9 @@ class BaseTerm(ABC):
         if entry.redos:
             redos = (*head.redos, *((entry.sequence, name) for name in entry.redos))
             head = replace(head, redos=redos[-frames.KEPT_REDOS :])
+        if entry.redone:
+            redone = (frames.Redone(head.origin, head.sequence, one) for one in entry.redone)
+            head = replace(head, redone=frames.latest_redone([*head.redone, *redone]))
         self._appending = True
         try:
             await self._secure(entry)

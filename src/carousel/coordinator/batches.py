@@ -10,7 +10,10 @@ from carousel.core.catalog.records import (
     Committed,
     Declared,
     Record,
+    RevisionWithdrawn,
     StepRedone,
+    TasksChanged,
+    TaskState,
     blobs_of,
 )
 from carousel.errors import VersionMismatch
@@ -56,6 +59,14 @@ def to_entries(batch: Batch, data: bytes, after: int) -> list[Entry]:
         *(blob for segment in batch.sealed for blob in (segment.commits, segment.failures)),
     ]
     entries[-1].redos = [name for record in batch.records if (name := _redo_begun(record))]
+    entries[-1].redone = sorted(
+        {
+            record.campaign
+            for record in batch.records
+            if type(record) is RevisionWithdrawn
+            or (type(record) is TasksChanged and record.state == TaskState.SUPERSEDED)
+        }
+    )
     return entries
 
 

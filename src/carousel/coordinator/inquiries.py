@@ -13,6 +13,7 @@ from carousel.consensus import checked
 from carousel.coordinator import manifest, steps
 from carousel.coordinator.context import LeaderContext
 from carousel.coordinator.ledger import Pages
+from carousel.core.catalog.account import redo_forgotten
 from carousel.core.catalog.campaign import LAST_CLAIMING, NO_NODE, Campaign, Step
 from carousel.core.catalog.records import TaskFlag, TaskState
 from carousel.core.catalog.state import OTHERS
@@ -20,7 +21,7 @@ from carousel.core.catalog.steps import NONE
 from carousel.core.catalog.succession import unreplaced
 from carousel.core.outputs import deletion
 from carousel.core.steps.cascade import head_of
-from carousel.errors import NotFound
+from carousel.errors import Conflict, NotFound
 from carousel.protocol.api import (
     CampaignDetail,
     FailureGroup,
@@ -121,6 +122,8 @@ async def write_manifest(
     leading: LeaderContext, campaign: Campaign, part: ManifestPart, with_inputs: bool, path: Path
 ) -> None:
     await _hear_from_nodes(leading)
+    if alarm := redo_forgotten(campaign):
+        raise Conflict(alarm.text)
     wanted = None
     if part == "remainder" and campaign.step:
         wanted, campaign = await steps.remainder(leading.catalog, campaign), head_of(campaign)

@@ -8,7 +8,16 @@ from typing import Any, cast
 import msgspec
 
 from carousel.consensus import checked
-from carousel.consensus.interface import Blobs, Checkpoint, Entry, Log, Lost, Restored, Term
+from carousel.consensus.interface import (
+    ANY_CAMPAIGN,
+    Blobs,
+    Checkpoint,
+    Entry,
+    Log,
+    Lost,
+    Restored,
+    Term,
+)
 from carousel.coordinator import batches, tables
 from carousel.coordinator.batches import Batch, Segment
 from carousel.coordinator.ledger import Ledger, campaigns_in
@@ -74,7 +83,9 @@ class Replica:
                         await self._restore(item)
                     case Restored():
                         facts = first_id(item.epoch), item.keeps_shares, item.lossless
-                        self.catalog.apply(r.RestoredFromBackup(0, *facts))
+                        known = range(len(self.catalog.campaigns))
+                        redone = [n for n in known if {n, ANY_CAMPAIGN}.intersection(item.redone)]
+                        self.catalog.apply(r.RestoredFromBackup(0, *facts, redone))
                     case _:
                         await self._begin(item)
                         return cast(Term, item)

@@ -16,7 +16,7 @@ from carousel.core.catalog.campaign import Campaign
 from carousel.core.catalog.records import Phase, TaskState
 from carousel.core.context import Context, Scheduling
 from carousel.core.outputs.delivery import Deliveries
-from carousel.core.outputs.redirect import change_destination
+from carousel.core.outputs.redirect import accept_outputs, change_destination
 from carousel.core.outputs.room import review_drain
 from carousel.core.steps.removals import foresee
 from carousel.errors import BadInput, Conflict, NotFound
@@ -150,6 +150,12 @@ class Controls:
 
     def _change_campaign(self, campaign: Campaign, verb: str) -> _Change:
         now, facts, name = self._context.now, campaign.facts, campaign.name
+        accepted = (
+            accept_outputs(now, campaign) if verb == "resume" and facts.redo_forgotten else []
+        )
+        stand = f"the outputs of {name} count as good, whatever redos the restore has forgotten"
+        if accepted and facts.phase == Phase.CANCELLED:
+            return _Change(stand, accepted)
         if verb != "cancel":
             self._live(name)
 
@@ -167,7 +173,7 @@ class Controls:
             if pause:
                 return _Change(f"{name} is paused, and keeps its claims", records)
             records += move(Phase.QUEUED, facts.phase == Phase.SUSPENDED)
-            return _Change(f"{name} may run", records)
+            return _Change(f"{name} may run" + f"; {stand}" * bool(accepted), records + accepted)
         phase = Phase.SUSPENDED if verb == "suspend" else Phase.CANCELLED
         if facts.phase != phase and campaign.ended:
             return _Change(f"{name} has finished", [])

@@ -7,7 +7,14 @@ from carousel.core.catalog.campaign import Campaign, Step
 from carousel.core.catalog.records import Phase, TaskState
 from carousel.core.catalog.state import Catalog
 from carousel.core.catalog.steps import Ints
-from carousel.core.catalog.succession import DELIVERED, Seen, left_behind, replaced, withdrawn
+from carousel.core.catalog.succession import (
+    DELIVERED,
+    Seen,
+    forgotten_redo,
+    left_behind,
+    replaced,
+    withdrawn,
+)
 from carousel.protocol.alarms import Alarm
 from carousel.protocol.status import CampaignStatus, Status, Why
 from carousel.units import count
@@ -34,6 +41,9 @@ def fold(catalog: Catalog, status: Status) -> None:
         row.outputs_deleted = facts.deleted
         void = len(rows_void := withdrawn(campaign))
         row.delivered = _delivered(campaign, rows_void)
+        if campaign.root.facts.redo_forgotten:  # it may have replaced their files
+            row.undelivered += row.delivered * bool(campaign.destination)
+            row.delivered = 0
         row.committed, row.superseded = row.committed - void, row.superseded + void
         if facts.declared.patterns and not campaign.ended:
             _show_growth(campaign, row)
@@ -55,6 +65,25 @@ def fold(catalog: Catalog, status: Status) -> None:
             _show_left_behind(catalog, rows[campaign.id], campaign)
         elif campaign is campaign.root and len(campaign.family) > 1:
             _fold_family(campaign, rows[campaign.id], [rows[m.id] for m in campaign.family[1:]])
+    for campaign, row in zip(catalog.campaigns, rows, strict=True):
+        if alarm := redo_forgotten(campaign):
+            status.add_alarms([alarm] * (alarm.subject == campaign.name))
+            if row.state in ("done", "cancelled", "delivering", "held", "idle"):
+                commands = list(alarm.commands)
+                why = Why(limit="owner", message=alarm.message, commands=commands, blocked=True)
+                row.keep_open("held", why)
+
+
+def redo_forgotten(campaign: Campaign) -> Alarm | None:
+    """Why its outputs are neither listed nor delivered, if that is so."""
+    if not (root := forgotten_redo(campaign)):
+        return None
+    message = (
+        f"a restore has forgotten a redo that may have superseded outputs of {root.name}. They are "
+        "held back, with all that is made from them. `resume` calls them good, so first give each "
+        "forgotten redo again"
+    )
+    return Alarm("redo_unfinished", root.name, message, (f"carousel resume {root.name}",))
 
 
 def _delivered(campaign: Campaign, void: Ints) -> int:

@@ -82,6 +82,7 @@ class Facts(msgspec.Struct):
     earlier_marks: dict[str, str] = {}  # by each place that it has delivered to; "" for no mark
     # By node: the highest attempt whose output it has lost before that was delivered.
     lost_holders: dict[int, int] = {}
+    redo_forgotten: bool = False  # of a root: from a restore that lost one, until OutputsAccepted
 
 
 class Campaign:

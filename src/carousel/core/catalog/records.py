@@ -455,6 +455,13 @@ class RestoredFromBackup(Record):
     floor: int
     keeps_shares: bool = False  # these two as in the log's entry
     lossless: bool = False
+    redone: list[int] = []  # campaigns whose outputs a redo may have superseded since the backup
+
+
+class OutputsAccepted(Record):
+    """The owner's word that a family's outputs stand, whatever redos a restore has forgotten."""
+
+    campaign: int  # its root
 
 
 class TokenIssued(Record):
@@ -534,7 +541,7 @@ AnyRecord = (
     | NoticeSent | CallRepeated | DeleteEnded
     | Absent | DeletesWrittenOff | TapeRelieved
     | CopiesListed | SplitChosen | OrdersProven | LaterSweep | OutputsVouched
-    | NodeTidied | AttemptsVoided | SupersededCounted | SharesKnown
+    | NodeTidied | AttemptsVoided | SupersededCounted | SharesKnown | OutputsAccepted
 )  # fmt: skip
 
 

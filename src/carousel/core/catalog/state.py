@@ -145,6 +145,7 @@ class Catalog:
             r.OutputsVouched: self._outputs_vouched,
             r.Noted: lambda note: self.apply(notes.typed(note)),
             r.RestoredFromBackup: self._restored,
+            r.OutputsAccepted: self._outputs_accepted,
             **dict.fromkeys(get_args(PeopleRecord), lambda record: self.site.people.apply(record)),
             **dict.fromkeys(get_args(HookRecord), lambda record: self.site.hooks.apply(record)),
         }
@@ -682,6 +683,13 @@ class Catalog:
             if not record.lossless:  # the file ids of its copies may now mean other files
                 node.copy_floor = record.floor
             node.share_known = record.keeps_shares  # also if it was destroyed then
+        for number in record.redone:
+            self.campaigns[number].root.facts.redo_forgotten = True
+
+    def _outputs_accepted(self, record: r.OutputsAccepted) -> None:
+        campaign = self.campaigns[record.campaign]
+        campaign.facts.redo_forgotten = False
+        _decided(campaign, record, "outputs accepted after a restore that forgot a redo")
 
 
 def _opened(campaign: Campaign, count: int) -> None:

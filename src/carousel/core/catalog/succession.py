@@ -110,6 +110,16 @@ def withdrawn(member: Campaign) -> Ints:
     return np.asarray(rows[member.state[rows] == TaskState.COMMITTED])
 
 
+def forgotten_redo(campaign: Campaign) -> Campaign | None:
+    """Its root, or one whose outputs it stems from, if a restore has forgotten a redo of that.
+    Nobody then knows which of its outputs stand, so they neither count as good nor as superseded.
+    """
+    root, step = campaign.root, campaign.step
+    makers = filter(None, (step.parent, step.supplier) if step else ())
+    own = root if root.facts.redo_forgotten else None
+    return next(filter(None, map(forgotten_redo, makers)), own)
+
+
 def states(member: Campaign) -> NDArray[np.uint8]:
     """A copy of its tasks' states, in which those outputs are SUPERSEDED already."""
     state = member.state.copy()

@@ -80,6 +80,9 @@ class Deliveries:
             self._open(campaigns[-1])
         elif isinstance(record, r.DestinationChanged):
             self._open(campaigns[record.campaign])
+        elif isinstance(record, r.OutputsAccepted):
+            for route in [route for route in routes.values() if route.withheld]:
+                self._open(route.campaign)
         elif isinstance(record, r.Growing):
             for route in routes.values():
                 route.review_soon()

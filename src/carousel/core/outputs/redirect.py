@@ -2,6 +2,7 @@
 
 import numpy as np
 from msgspec.structs import asdict, replace
+from numpy.typing import NDArray
 
 from carousel.core.catalog import records as r
 from carousel.core.catalog.campaign import Campaign
@@ -36,7 +37,7 @@ def change_destination(
         if new is None and len(due):
             records.append(r.OutputsFlagged(now, member.id, r.pack(due), r.TaskFlag.KEPT))
         if new and member.destinations and _asks_more(member.destinations[-1], new):
-            flags = np.where(member.state == COMMITTED, member.flags & np.uint8(SETTLED), 0)
+            flags = _settled(member)
             if len(kept := np.flatnonzero(flags == DELIVERED)):
                 records.append(r.DeliveriesUndone(now, member.id, r.pack(kept)))
             anew += len(kept)
@@ -53,6 +54,20 @@ def change_destination(
             f"it does not apply to the {count(left_behind, 'output')} delivered and dropped before"
         )
     return "; ".join(parts), records
+
+
+def accept_outputs(now: float, root: Campaign) -> list[r.Record]:
+    """A forgotten redo may have replaced delivered files, so they are looked for again."""
+    records: list[r.Record] = []
+    for member in root.family:
+        if member.destination and len(kept := np.flatnonzero(_settled(member) == DELIVERED)):
+            records.append(r.DeliveriesUndone(now, member.id, r.pack(kept)))
+    return [*records, r.OutputsAccepted(now, root.id)]
+
+
+def _settled(member: Campaign) -> NDArray[np.uint8]:
+    """Whether each valid output has been delivered, and whether dropped."""
+    return np.where(member.state == COMMITTED, member.flags & np.uint8(SETTLED), 0)
 
 
 def _asks_more(old: Destination, new: Destination) -> bool:

@@ -94,6 +94,8 @@ class Route:
     ) -> None:
         self.campaign, self.destination = campaign, destination
         self.refusal: tuple[str, Refusal] | None = None  # the latest, with its task's name
+        # It then takes nothing in hand. Only a restore, and so a new leader, begins that.
+        self.withheld = bool(succession.forgotten_redo(campaign))
         self._context, self._needs = context, needs
         self._stir, self._overtaking = partial(stir, self), partial(overtaking, self)
         self._turns, self._reach = turns, reach(destination, campaign.name)
@@ -192,7 +194,7 @@ class Route:
     def committed(self, result: Result) -> None:
         if self._counts:
             self._counts[0] += 1
-        if len(self._in_hand) >= WINDOW_OUTPUTS:
+        if len(self._in_hand) >= WINDOW_OUTPUTS or self.withheld:
             self._sweep_in(0)
             return
         self._in_hand.add(result.task)
@@ -233,7 +235,7 @@ class Route:
 
     def review_soon(self) -> None:
         """The files of a dissolved task may have been replaced by now."""
-        if not (self.campaign.step and self.campaign.step.dissolved):
+        if self.withheld or not (self.campaign.step and self.campaign.step.dissolved):
             return
         self._freed = True
         if not self._review_due:
@@ -474,7 +476,7 @@ class Route:
             if self._sweep_at is None or context.now < self._sweep_at:
                 return
             self._sweep_at = None
-            if not self.owed:
+            if self.withheld or not self.owed:
                 return
             self._cursor = 0
             if self.refused:
