@@ -131,6 +131,27 @@ def test_a_redo_spares_a_file_that_another_campaign_has_too(carousel, below):
     carousel("amend", first, "--no-destination")
 
 
+THROUGH_A_LINK = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-redo-removes-file-behind-a-link.md"
+)
+
+
+@pytest.mark.parametrize(
+    "below", ["", pytest.param("deep/", marks=THROUGH_A_LINK)], ids=["same-folder", "nested"]
+)
+def test_so_it_does_if_that_campaign_names_the_folder_by_a_link(carousel, below):
+    first, second = f"direct{len(below)}", f"linked{len(below)}"
+    folder, link = carousel.folder / first, carousel.folder / second
+    run(carousel, first, "echo one > $1", folder, path=below + "{file}", drop=True)
+    link.symlink_to(folder / below)
+    run(carousel, second, "echo one > $1", link.as_uri(), path="{file}", drop=True)
+    redo(carousel, first, "echo two > $1")
+    eventually(lambda: carousel.client.campaign(f"{first}-fix").state in ("held", "done"))
+    left = set(tree(folder).values())
+    carousel("amend", first, "--no-destination")
+    assert b"one\n" in left and b"two\n" not in left
+
+
 def test_a_redo_replaces_a_file_that_other_tasks_have_at_other_paths(carousel):
     folder = carousel.folder / "alike"
     run(carousel, "alike", "echo bad > status; touch marker", folder, path="{task}/{file}")

@@ -8,6 +8,7 @@ files may meet those takes in anything new.
 from collections.abc import Callable
 
 import numpy as np
+from msgspec.structs import replace
 
 from carousel.core.catalog.campaign import Campaign
 from carousel.core.catalog.records import TaskFlag
@@ -56,12 +57,26 @@ def sharers(
 ) -> list[tuple[int, Destination]]:
     """The campaigns, and their destinations past and present, that may have one of those files."""
     stale = stale_at(campaign, now)
+    marks = {_mark(member, there) for member, there in stale} - {""}
     return [
         (other.id, theirs)
         for other in (catalog.campaigns if stale else ())
-        for theirs in dict.fromkeys(other.destinations)
+        for theirs in _with_aliases(other, marks, now.url)
         if any(_may_meet(member, there, other, theirs) for member, there in stale)
     ]
+
+
+def _with_aliases(campaign: Campaign, marks: set[str], url: str) -> list[Destination]:
+    """A folder with one of these marks is the one at `url`, by a link or another mount."""
+    its = campaign.destinations
+    aliases = [replace(there, url=url) for there in its if _mark(campaign, there) in marks]
+    return list(dict.fromkeys(its + aliases))
+
+
+def _mark(campaign: Campaign, there: Destination) -> str:
+    facts, place = campaign.facts, place_of(there.url)
+    latest = place == place_of(campaign.destinations[-1].url)
+    return (latest and facts.folder_mark) or facts.earlier_marks.get(place, "")
 
 
 def _may_meet(one: Campaign, ours: Destination, other: Campaign, theirs: Destination) -> bool:
