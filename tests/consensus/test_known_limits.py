@@ -1,9 +1,11 @@
-"""What the witnesses cannot tell. The README's known issues describe each."""
+"""What keeps coordinators waiting, or should. The README's known issues describe each."""
 
+import shutil
 from pathlib import Path
 
 import pytest
 
+from carousel.consensus import room
 from tests.consensus.rig import needs_etcd, started
 
 known = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
@@ -31,3 +33,17 @@ async def test_three_witnesses_outlast_a_blackout_with_two_losses(tmp_path: Path
         stuck = "nothing else can show"
         await cluster.until(lambda: not (why := cluster.waiting()["c1"]) or stuck in why)
         assert cluster.waiting()["c1"] is None
+
+
+@known
+async def test_a_single_coordinator_returns_at_16_mb_whatever_its_log(tmp_path, monkeypatch):
+    async with started(tmp_path, 1) as cluster:
+        leader = await cluster.leader()
+        for _ in range(8):
+            await leader.append(bytes(10**6))
+        await cluster.stop("c1")
+        usage = shutil.disk_usage(tmp_path)._replace(free=17 * 10**6)
+        monkeypatch.setattr(room.shutil, "disk_usage", lambda _: usage)
+        cluster.start("c1")
+        await cluster.until(lambda: cluster.keepers["c1"].term or "room" in str(cluster.waiting()))
+        assert cluster.keepers["c1"].term

@@ -22,7 +22,7 @@ class BugShows(Exception):
 
 @pytest.mark.open_bug
 @pytest.mark.timeout(LIMIT_S + 60)
-@pytest.mark.xfail(raises=BugShows, reason="a known issue")
+@pytest.mark.xfail(strict=True, raises=BugShows, reason="a known issue")
 @pytest.mark.parametrize("script", SCRIPTS, ids=lambda path: path.stem)
 def test_the_promise_holds(script):
     if os.geteuid():

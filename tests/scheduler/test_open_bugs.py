@@ -8,6 +8,7 @@ from carousel.protocol.storage import Restarting
 from tests.scheduler.rig import Site, each, groups, tidy
 from tests.scheduler.test_absent import holder
 from tests.scheduler.test_bystanders import wide_tasks_waiting
+from tests.scheduler.test_gridlock import roll_back
 from tests.scheduler.test_known_faults import staged
 from tests.scheduler.test_last_copies import given_up_with_the_leader
 from tests.scheduler.test_room import COLUMNS, ROWS
@@ -66,3 +67,32 @@ def test_a_task_with_room_does_not_wait_with_a_wide_one_that_shares_its_input():
     site.submit("single", each(range(60, 96, 6)))
     site.wait(3_000)
     assert site.status("single").committed == 6
+
+
+def test_a_new_leader_orders_reads_while_it_waits_for_a_node_that_holds_nothing():
+    site = Site(tidy(20))
+    site.command(Limit(drives=0))
+    site.submit("reco", each(range(20)))
+    site.nodes.storage["s3"].kill(site.now)
+    site.fail_over()
+    site.command(Limit(lift=True))
+    site.wait(6)
+    assert site.engine.scheduler.buffer.by_file
+
+
+def test_every_claimed_copy_that_an_old_disk_brings_back_stays():
+    site, firsts = Site(tidy(36), shares=(8,)), range(0, 36, 6)
+    site.command(Limit(drives=0))
+    site.submit("late", groups(range(36), 6))
+    roll_back(site, firsts)
+    site.wait(100)
+    assert [copy.file for copy in site.nodes.storage["s1"].staged.values()] == list(firsts)
+
+
+def test_a_paused_campaign_does_not_stop_one_that_shares_its_inputs():
+    site = Site(tidy(200), shares=(30,))
+    site.submit("paused", each(range(200)))
+    site.tell("paused", "pause")
+    site.submit("healthy", each(range(200)))
+    site.wait(20_000)
+    assert site.status("healthy").committed == 200

@@ -6,6 +6,7 @@ import time
 import pytest
 
 from carousel.tape import conditions
+from carousel.tape.rest.witness import UNSURE_POLLS
 from tests.tape.test_site_trouble import FILES, POLL_S, downloads, scene
 
 COMMAND = ["echo", "x", ">", "x"]
@@ -108,6 +109,17 @@ async def test_an_outage_before_the_first_file_holds_nothing(tmp_path, monkeypat
         it.refuse = lambda request: None
         assert (await books(it, lambda more, _: not more.open)).committed == 1
         await it.leaves_nothing()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-long-outage-holds.md")
+async def test_nor_does_a_long_one_at_a_site_with_few_cartridges(tmp_path, monkeypatch):
+    async with scene(tmp_path, monkeypatch, cartridges=2) as it:
+        spoil(it, ["T0", "T1"], 3_600)
+        await listed_and_asked_for(it, "/raw/1/1 *")
+        await books(it, lambda more, alarms: more.unreadable or "fails every file" in alarms)
+        for _ in range(UNSURE_POLLS):
+            await asyncio.sleep(10 * POLL_S)
+            assert not it.client.campaign("more").unreadable
 
 
 async def test_the_alarm_says_when_no_file_can_test_the_site(tmp_path, monkeypatch):

@@ -4,6 +4,7 @@ import ctypes
 import errno
 import os
 import resource
+import tempfile
 
 import pytest
 
@@ -53,7 +54,26 @@ async def test_neither_a_small_temporary_file_nor_a_large_output_hides_the_loss(
 
 
 @pytest.mark.xfail(strict=True, reason="journal/bug-lost-temporary-writes.md")
-async def test_nor_does_a_small_one_outside_the_working_folder(bench):
-    script = "cd $CAROUSEL_OUTPUT; echo a > t; cksum t; rm t"
+@pytest.mark.parametrize(
+    "writes", ["echo a > t", f"yes | head -c {BYTES} > t; truncate -s {2 * BYTES} sparse"]
+)
+async def test_nor_does_one_outside_the_working_folder(bench, writes):
+    script = f"cd $CAROUSEL_OUTPUT; {writes}; cksum t; rm t"
     with pytest.raises(OSError, match="Input/output error"):
         await bench.run("sh", "-c", script, ">", "x")
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bug-lost-temporary-writes.md")
+async def test_nor_does_one_on_another_file_system(bench, monkeypatch, tmp_path):
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as other:
+        if (failing := os.stat(other).st_dev) == tmp_path.stat().st_dev:
+            pytest.skip("there is no other file system")
+
+        def syncfs(folder):
+            ctypes.set_errno(errno.EIO)
+            return -(os.fstat(folder).st_dev == failing)
+
+        monkeypatch.setattr(writeback._libc, "syncfs", syncfs)
+        script = f"cd {other}; head -c {BYTES} /dev/zero > t; cksum t; rm t"
+        with pytest.raises(OSError, match="Input/output error"):
+            await bench.run("sh", "-c", script, ">", "x")
