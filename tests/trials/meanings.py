@@ -43,6 +43,7 @@ class Meanings:
         self._books = checker.books
         self._redone: set[tuple[str, int]] = set()  # each a root and a revision
         self._withdrawn: set[tuple[str, int]] = set()  # each a campaign and a revision
+        self._refused: set[tuple[str, int]] = set()  # each a root and a withdrawn revision
         self._payloads: dict[tuple[int, int, int], list[str]] = {}  # by epoch, campaign, revision
         self._ran: dict[int, list[str]] = {}  # by attempt
         self._commands: dict[tuple[str, int], list[str]] = {}  # by root and revision
@@ -123,6 +124,10 @@ class Meanings:
             stands = output.stands and output.revision == revision
             require(not stands, "a redone revision stands", f"attempt {output.attempt}")
 
+    def refused(self, root: str, revision: int) -> None:
+        """A redo has withdrawn this revision, and has then been refused."""
+        self._refused.add((root, revision))
+
     def answered(
         self, command: c.Command, tasks: list[int] | None, asked_at: int, changed: bool
     ) -> None:
@@ -163,10 +168,14 @@ class Meanings:
             states += [TaskState.OPEN] * (listed - len(root.states))
         deleted = sum(o.stands and o.attempt in self._books.deleted for o in self.outputs[row.name])
         # A redo that is refused after its revision has been withdrawn leaves void outputs standing.
-        void = sum(
-            o.stands and (o.account.declared.spec.name, o.revision) in self._withdrawn
+        revisions = [
+            o.revision
             for o in self.outputs[row.name]
-        )
+            if o.stands and (o.account.declared.spec.name, o.revision) in self._withdrawn
+        ]
+        unexplained = {n for n in revisions if (row.name, n) not in self._refused}
+        require(not unexplained, "withdrawn and never redone", f"{unexplained} of {row.name}")
+        void = len(revisions)
         require(not void or row.state != "done", "untrue account", f"{row}")
         wanted = states.count(TaskState.COMMITTED) - void, row.tasks - len(states) + void, deleted
         shown = row.committed, row.superseded, row.outputs_deleted

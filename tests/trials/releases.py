@@ -85,6 +85,8 @@ class Releases:
                     self._meanings.redone(root, redo.revision)
                 if answer.changed and self._rng.random() < SECOND_THOUGHTS:
                     self._think_again(root, redo, tasks)
+            elif redo.revision:
+                self._meanings.refused(root, redo.revision)
 
         self._owners.ask(withdraw, withdrawn)
 

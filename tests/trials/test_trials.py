@@ -115,6 +115,5 @@ def test_a_read_that_gave_way_to_a_copy_since_lost_is_awaited_while_its_node_is_
     assert reach([50008398])["commits"]
 
 
-@pytest.mark.xfail(strict=True, raises=Violation, reason="journal/bug-withdrawn-bytes-count.md")
 def test_the_bytes_of_a_withdrawn_revision_count_nowhere_though_its_redo_was_refused():
     assert reach([77190058])["commits"]

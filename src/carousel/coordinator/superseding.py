@@ -21,7 +21,13 @@ from carousel.core.campaigns.controls import require_at_most
 from carousel.core.campaigns.reach import Part
 from carousel.core.campaigns.redo import Named
 from carousel.core.catalog.campaign import Campaign
-from carousel.core.catalog.records import DeleteEnded, SupersededCounted, TaskState
+from carousel.core.catalog.records import (
+    DeleteEnded,
+    SupersededCounted,
+    TaskState,
+    WithdrawnCounted,
+)
+from carousel.core.catalog.succession import states
 from carousel.core.outputs import deletion
 from carousel.errors import BadInput, CarouselError, Conflict, TooLarge
 from carousel.inputs import lookup
@@ -65,6 +71,8 @@ async def finish_redos(leading: LeaderContext) -> NoReturn:
                     if not redos.repeat(command, None):
                         await _carry_out(leading, command, None)
             failed = bool(redos.unfinished())
+            with leading.leader.alone("counting the withdrawn outputs"):
+                await _count_withdrawn(leading)
         await asyncio.sleep(TRY_AGAIN_S * failed)
 
 
@@ -77,12 +85,29 @@ async def _count_superseded(leading: LeaderContext) -> None:
     await leading.leader.confirm()
     sums = {}
     for campaign in redone:
-        pages = leading.ledger.pages([campaign])
-        ((_, tasks, sizes),) = await leading.offload.run(
-            pages.rows, _outputs, pages, [campaign.id], None
-        )
+        _, tasks, sizes = await _sized(leading, campaign)
         sums[campaign.id] = int(sizes[campaign.state[tasks] == superseded].sum())
     leading.leader.feed(lambda now: leading.engine.context.record(SupersededCounted(now, sums)))
+
+
+async def _count_withdrawn(leading: LeaderContext) -> None:
+    """The caller holds `redo_lock`, so they stay the same meanwhile."""
+
+    def record(now: float, campaign: int, output_bytes: int) -> None:
+        leading.engine.context.record(WithdrawnCounted(now, campaign, output_bytes))
+
+    for campaign in leading.catalog.campaigns:
+        facts = campaign.facts
+        if facts.half_redone and facts.withdrawn_bytes is None and not campaign.step:
+            await leading.leader.confirm()
+            _, tasks, sizes = await _sized(leading, campaign)
+            void = (states(campaign) != campaign.state)[tasks]
+            leading.leader.feed(record, campaign.id, int(sizes[void].sum()))
+
+
+async def _sized(leading: LeaderContext, campaign: Campaign) -> deletion.Outputs:
+    pages = leading.ledger.pages([campaign])
+    return (await leading.offload.run(pages.rows, _outputs, pages, [campaign.id], None))[0]
 
 
 async def _carry_out(leading: LeaderContext, command: Redo, named: Named | None) -> Outcome:

@@ -40,6 +40,9 @@ def fold(catalog: Catalog, status: Status) -> None:
         row.committed_input_bytes -= facts.superseded_input_bytes
         row.outputs_deleted = facts.deleted
         void = len(rows_void := withdrawn(campaign))
+        if void:
+            row.output_bytes -= _withdrawn_bytes(campaign, rows_void, row.output_bytes)
+            row.committed_input_bytes -= catalog.input_bytes_of(campaign, rows_void)
         row.delivered = _delivered(campaign, rows_void)
         if campaign.root.facts.redo_forgotten:  # it may have replaced their files
             row.undelivered += row.delivered * bool(campaign.destination)
@@ -84,6 +87,15 @@ def redo_forgotten(campaign: Campaign) -> Alarm | None:
         "forgotten redo again"
     )
     return Alarm("redo_unfinished", root.name, message, (f"carousel resume {root.name}",))
+
+
+def _withdrawn_bytes(campaign: Campaign, void: Ints, standing_bytes: int) -> int:
+    """Only the ledger has their sizes, unless it is a step. They go by the mean until counted."""
+    if campaign.step:
+        return int(campaign.step.output_bytes.values[void].sum())
+    if (counted := campaign.facts.withdrawn_bytes) is not None:
+        return counted
+    return standing_bytes * len(void) // campaign.facts.counts[TaskState.COMMITTED]
 
 
 def _delivered(campaign: Campaign, void: Ints) -> int:

@@ -83,6 +83,7 @@ class Facts(msgspec.Struct):
     # By node: the highest attempt whose output it has lost before that was delivered.
     lost_holders: dict[int, int] = {}
     redo_forgotten: bool = False  # of a root: from a restore that lost one, until OutputsAccepted
+    withdrawn_bytes: int | None = None  # of the outputs of `half_redone`, once they are counted
 
 
 class Campaign:

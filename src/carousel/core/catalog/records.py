@@ -351,6 +351,13 @@ class SupersededCounted(Record):
     output_bytes: dict[int, int]  # by campaign
 
 
+class WithdrawnCounted(Record):
+    """The size of its outputs that are withdrawn and not yet superseded, from the ledger."""
+
+    campaign: int
+    output_bytes: int
+
+
 class OutputsMoved(Record):
     campaign: int
     tasks: bytes  # no repeats
@@ -542,6 +549,7 @@ AnyRecord = (
     | Absent | DeletesWrittenOff | TapeRelieved
     | CopiesListed | SplitChosen | OrdersProven | LaterSweep | OutputsVouched
     | NodeTidied | AttemptsVoided | SupersededCounted | SharesKnown | OutputsAccepted
+    | WithdrawnCounted
 )  # fmt: skip
 
 

@@ -130,6 +130,7 @@ class Catalog:
             r.NodeTidied: self._node_tidied,
             r.AttemptsVoided: self._attempts_voided,
             r.SupersededCounted: self._superseded_counted,
+            r.WithdrawnCounted: self._withdrawn_counted,
             r.OutputsMoved: self._outputs_moved,
             r.OutputsFlagged: self._outputs_flagged,
             r.DestinationChanged: self._destination_changed,
@@ -177,6 +178,11 @@ class Catalog:
             return None
         reading = self.campaigns[number].spec.outputs_of
         return self.campaigns[number] if reading and reading.shared else None
+
+    def input_bytes_of(self, campaign: Campaign, rows: Ints) -> int:
+        if step := campaign.step:
+            return int(step.size.values[step.key.values[rows]].sum())
+        return self.files.bytes_of(campaign.tasks.inputs_of(rows))
 
     def derive_claims(self) -> NDArray[np.int32]:
         """Claims from first principles. `files.claims` always equals this."""
@@ -379,13 +385,14 @@ class Catalog:
         campaign.facts.withdrawn.append(record.revision)
         if campaign.made_by(record.revision).any():
             campaign.facts.half_redone[record.revision] = record.at
+            campaign.facts.withdrawn_bytes = None
             campaign.facts.redoing |= {record.revision: record.redo} if record.redo else {}
         campaign.facts.floor = max(campaign.facts.floor, record.floor)
         _decided(campaign, record, f"revision {record.revision} withdrawn, to be redone")
 
     def _superseded(self, campaign: Campaign, record: r.TasksChanged) -> None:
         """It ends no claim. All of a campaign's tasks may come at once, so it goes by parts."""
-        facts, step, tasks = campaign.facts, campaign.step, r.unpack(record.tasks)
+        facts, tasks = campaign.facts, r.unpack(record.tasks)
         if any((campaign.state.take(part) < COMMITTED).any() for part in parts_of(tasks)):
             raise ValueError(f"tasks of {campaign.name} cannot become SUPERSEDED")
         for part in parts_of(tasks):
@@ -394,12 +401,11 @@ class Catalog:
             facts.counts[TaskState.SUPERSEDED] += valid
             campaign.state[part] = TaskState.SUPERSEDED
             campaign.touch(part)
-            facts.superseded_input_bytes += self.files.bytes_of(campaign.tasks.inputs_of(part))
-            if step:
-                facts.superseded_input_bytes += int(step.size.values[step.key.values[part]].sum())
+            facts.superseded_input_bytes += self.input_bytes_of(campaign, part)
             deleted = campaign.flags.take(part) & np.uint8(TaskFlag.DELETED)
             facts.deleted -= int(np.count_nonzero(deleted))
         facts.superseded_output_bytes += record.output_bytes
+        facts.withdrawn_bytes = None
         facts.half_redone = {
             n: at
             for n, at in facts.half_redone.items()
@@ -592,6 +598,9 @@ class Catalog:
         self.site.superseded_counted = True
         for number, output_bytes in record.output_bytes.items():
             self.campaigns[number].facts.superseded_output_bytes = output_bytes
+
+    def _withdrawn_counted(self, record: r.WithdrawnCounted) -> None:
+        self.campaigns[record.campaign].facts.withdrawn_bytes = record.output_bytes
 
     def _outputs_moved(self, record: r.OutputsMoved) -> None:
         campaign, tasks = self.campaigns[record.campaign], r.unpack(record.tasks)
