@@ -5,6 +5,7 @@ packets can be dropped in silence, a disk can fill, and a power cut loses what w
 """
 
 import fcntl
+import glob
 import os
 import shutil
 import signal
@@ -166,14 +167,18 @@ class Machine:
         """All its processes get only these cores. Other labs use the same group ids."""
         group, network = f"\nGid:\t{FIRST_GROUP + self.number}\t", os.readlink("/proc/self/ns/net")
 
-        def allow(cores: Iterable[int]) -> None:
-            for thread in Path("/proc").glob("[0-9]*/task/*"):
+        def allow(cores: Iterable[int]) -> int:
+            threads = 0
+            for thread in map(Path, glob.glob("/proc/[0-9]*/task/*")):  # pathlib's fails at an exit
                 with suppress(OSError):
                     ours = os.readlink(thread / "ns/net") == network
                     if ours and group in (thread / "status").read_text():
                         os.sched_setaffinity(int(thread.name), cores)
+                        threads += 1
+            return threads
 
-        allow(cores)
+        threads = allow(cores)
+        assert threads, f"no thread of {self.name} was found to confine"
         try:
             yield
         finally:

@@ -16,6 +16,7 @@ the reply to the stage, and then only in the gateway's folder.
 
 So pins in doubt are listed for the site's administrator, and those of a lost folder are at most `staged_bytes`.
 
-A model tester read a third way in the code, and did not run it: a maintenance front that answers a release with an empty 200. The site's own answer is the same, so nothing can tell.
+A model tester read a third way in the code: a maintenance front that answers a release with an empty 200. The site's own answer is the same, so nothing can tell.
+Asking afterwards whether the file is still on disk would not do: a released file may stay there, and a pin may be another user's.
 
-**Test.** Two in `tests/tape/test_left_pins.py` are expected to fail.
+**Test.** Three in `tests/tape/test_left_pins.py` are expected to fail.

@@ -1,5 +1,7 @@
 # A storage node that ran twice swapped its link with its twin, and the buffer passed its cap
 
+**Open.** Only that the newer waits some 15 s if the older falls silent. The rest is fixed.
+
 **Found** by model testers, on real processes, as a lead: a second bundle of a node, started on another port, as after a move. The two took the link from each other ten times a second, with no alarm. 0.2.0 has it too.
 With a campaign under way, the disks came to hold 640 kB under a cap of 600 kB, and 76 of 586 outputs were degraded. None was lost, and the audit was clean once the twin had stopped:
 an output's other copy is always under another name.
@@ -19,4 +21,5 @@ and `node_runs_twice` names both addresses. A restart is never delayed.
 It redials and logs some 20 times a second.
 
 A model tester measured two more costs. If the older falls silent, the newer is refused until the link's lease ends: commits resumed after 18 s, not 3. Letting it in at the first silence would give an empty twin the name at each short pause.
-And a twin that is left running becomes the older at the real node's next restart. Honest restarts took as long as before.
+Letting it in once the older is down would gain 4 s at most, and give away the share of a node that may only be paused. Neither was built, and the last test in `tests/core/test_roster.py` is expected to fail.
+And a twin that was left running [became the older](bug-twin-keeps-restarted-node-out.md) at the real node's next restart. Honest restarts took as long as before.

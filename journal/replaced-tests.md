@@ -96,3 +96,15 @@ The model above wrote these changes itself, or came before them. A fourth read t
 A model that had not written them found the first two as strict: old and new gave one verdict on 352 rows of `status`, and all 157 threads of a cluster were confined.
 The first accepts withdrawn outputs without checking that a redo was refused. Another model read the third, and found no verdict changed: the workload loses a parent
 that drops from its start, and gains an `amend --drop`.
+
+## Three tests that failed now and then
+
+A model that had not [changed them](fixing-bugs.md#tests-that-failed-now-and-then) broke what each guards. All three are as strict as before.
+
+| test | change | it still fails if |
+|---|---|---|
+| `storage/test_buffer.py`, the slow unlink | It waits until the unlink has begun | the barrier does not wait; the room is freed early; the hello omits the copy; an old connection's barrier is answered |
+| `worker/test_slow_flush.py` | It waits until the process has stopped | the cancel waits for the flush |
+| `rehearsal/test_rehearse.py`, no fencing | The planted bug also switches the rivals' guard off | the leader's write is fenced after all: with the rest still planted, nothing is reported. So the verdict comes from the missing fence. That guard has its own test, in `consensus/test_sick.py` |
+
+`Machine.confined` now asserts that it found a thread. Its first run in the lab then failed for another reason: `Path.glob` raises if a process ends during the scan of `/proc`. It uses `glob.glob`, and the next run got through.

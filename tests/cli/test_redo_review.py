@@ -209,6 +209,16 @@ def test_a_repeat_is_refused_if_it_differs_in_replace_superseded(carousel, in_pl
         assert not carousel.json("redo", *redo, *first, "--yes")["changed"]
 
 
+def test_the_refusal_of_a_repeat_that_adds_replace_superseded_says_what_amend_reaches(carousel):
+    parent(carousel, "adds", destination={"url": str(carousel.folder / "adds")})
+    carousel("wait", "adds")
+    redo = ("adds", "--name", "adds-fix", "--task", 0)
+    carousel("redo", *redo, "--yes")
+    said = " ".join(refused(carousel, *redo, "--replace-superseded").split())
+    assert "a repeat cannot add it" in said and "for outputs that have not been dropped" in said
+    assert carousel.json(*shlex.split(said.split("`")[1])[1:])["changed"]
+
+
 def test_a_steps_old_files_are_said_to_be_in_the_way_and_the_cure_cures(carousel):
     parent(carousel, "way")
     place = {"url": str(carousel.folder / "way")}

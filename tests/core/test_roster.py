@@ -1,13 +1,16 @@
 """Promise 3 across nodes, and the barrier behind promise 1."""
 
+import pytest
+
 from carousel.core.catalog.bulk import FileBatch
 from carousel.core.catalog.records import SplitChosen
 from carousel.core.peers.shares import options
 from carousel.core.views import peers
 from carousel.errors import Conflict
 from carousel.protocol.commands import ChangeCampaign, ChangeNode, ChangeTasks
-from carousel.protocol.storage import BarrierPassed, StorageHello
+from carousel.protocol.storage import BarrierPassed, Complaints, Silence, StorageHello
 from tests.core.harness import GRACE_S, Harness, inventory
+from tests.test_remainders import known
 
 
 def shares(core: Harness) -> list[int]:
@@ -69,6 +72,31 @@ def test_a_submission_claims_at_once_but_is_answered_only_after_every_barrier():
     core.join("s2")
     assert core.replies[request].changed
     assert campaign.may_run
+
+
+@pytest.mark.parametrize("noticed_s", [1, 3, 10])
+@pytest.mark.parametrize("finding", [("worker", Complaints(["s2"])), ("s2", Silence())])
+def test_the_time_that_a_node_took_to_be_noticed_counts_towards_the_wait(finding, noticed_s):
+    core = Harness()
+    core.deaf = {"s2"}
+    core.submit("reco", [[0]])
+    core.wait(noticed_s)
+    core.say(*finding)
+    if (left_s := core.context.durations.fence_s - noticed_s) > 0:
+        core.wait(left_s - 0.5)
+        assert core.requests not in core.replies
+        core.wait(0.5)
+    assert core.catalog.site.nodes[1].deletes_written_off_at == core.now
+    assert core.requests in core.replies
+
+
+@known("journal/bug-slow-node-is-noticed-late.md")
+def test_a_submission_waits_no_longer_for_a_node_that_has_yet_to_be_noticed():
+    core = Harness()
+    core.deaf = {"s2"}
+    core.submit("reco", [[0]])
+    core.wait(core.context.durations.fence_s)
+    assert core.requests in core.replies
 
 
 def test_a_retry_waits_for_an_absent_node_until_it_is_written_off():
@@ -141,3 +169,45 @@ def test_a_twin_that_comes_while_the_node_has_no_link_gives_way():
     for incarnation in 2, 1, 2:
         core.join("s1", incarnation)
     assert core.catalog.site.nodes[0].incarnation == 1
+
+
+def gets_in(core: Harness, url: str, incarnation: int) -> bool:
+    core.connect("s1", StorageHello("s1", url, incarnation, 600, 0, [], [], 0, 100))
+    return core.context.nodes[0].peer == core.peer["s1"]
+
+
+def with_a_refused_twin() -> Harness:
+    core = Harness()
+    if not (gets_in(core, "twin", 2) and gets_in(core, "url/s1", 1)) or gets_in(core, "twin", 2):
+        pytest.fail("the twin is not refused")
+    return core
+
+
+@pytest.mark.parametrize("twin_is_first", [True, False])
+def test_a_refused_twin_does_not_keep_a_node_out_that_restarts(twin_is_first):
+    core = with_a_refused_twin()
+    for incarnation in 3, 4:
+        core.engine.gone(core.now, core.context.nodes[0].peer)
+        core.wait(1)
+        assert not twin_is_first or gets_in(core, "twin", 2)
+        alarms = peers.alarms(core.context, [])
+        assert not any("older process, at twin" in alarm.message for alarm in alarms)
+        assert gets_in(core, "url/s1", incarnation)
+        assert not gets_in(core, "twin", 2)
+
+
+def test_a_twin_that_has_long_been_the_node_keeps_the_name_when_the_old_machine_comes_back():
+    core = with_a_refused_twin()
+    core.engine.gone(core.now, core.context.nodes[0].peer)
+    assert gets_in(core, "twin", 2)
+    core.wait(GRACE_S)
+    assert gets_in(core, "url/s1", 3) and gets_in(core, "twin", 2)
+    assert not gets_in(core, "url/s1", 3)
+
+
+@known("journal/bug-storage-node-runs-twice.md")
+def test_the_newer_of_two_processes_takes_over_when_the_older_falls_silent():
+    core = with_a_refused_twin()
+    core.engine.receive(core.now, core.context.nodes[0].peer, [Silence()])
+    core.wait(5)
+    assert gets_in(core, "twin", 2)

@@ -8,6 +8,8 @@ from carousel.errors import Unavailable
 from carousel.protocol.storage import Address, Complaints, Directory
 from carousel.storage import lookout as module
 from carousel.storage.lookout import Lookout
+from carousel.storage.race import LEAST_PATIENCE_S
+from tests.test_remainders import known, need
 
 NAMES = ["s1", "s2", "s3", "s4", "s5"]
 
@@ -168,6 +170,23 @@ async def test_a_late_node_that_passes_its_probes_is_faulted_for_as_long_as_it_l
     rig.loses["s2"] = False
     await rig.run(module.RACE_GAP_TICKS.first_s + 4)
     assert not rig.silent()
+
+
+@known("journal/bug-slow-node-is-noticed-late.md")
+async def test_a_slow_node_that_passes_its_probes_is_faulted_within_two_seconds(monkeypatch):
+    async def soonest_loss(rig, name, others):
+        due = rig.ticks + LEAST_PATIENCE_S / module.TICK_S
+        while rig.ticks < due:
+            await asyncio.sleep(0)
+        return True
+
+    monkeypatch.setattr(Rig, "race", soonest_loss)
+    rig = Rig()
+    rig.lookout.watch("s2", lambda: False)
+    await rig.run(40)
+    rig.lookout.close()
+    need(rig.silent() == ["s2"])
+    assert rig.changes[0][0] * module.TICK_S <= 2
 
 
 @pytest.mark.parametrize("outcomes", [[None], [False], [True, True, False], [True, None]])

@@ -12,12 +12,8 @@ from tests.tape.test_gateway import SMALL, connected, inject, recorded
 from tests.test_remainders import known, need
 
 
-@pytest.mark.parametrize(
-    ("body", "listed"), [("<html>Closed for maintenance</html>", 1), ("{}", 0), ("\n", 0)]
-)
-async def test_a_release_that_some_page_answers_stays_on_record(
-    tmp_path, monkeypatch, body, listed
-):
+def answer_releases(monkeypatch, body: str) -> list[str]:
+    """A front answers them, and the site hears of none. Gives their paths, as they come."""
     application, answered = server._Front.application, []
 
     @web.middleware
@@ -33,10 +29,32 @@ async def test_a_release_that_some_page_answers_stays_on_record(
         return app
 
     monkeypatch.setattr(server._Front, "application", with_page)
+    return answered
+
+
+@pytest.mark.parametrize(
+    ("body", "listed"), [("<html>Closed for maintenance</html>", 1), ("{}", 0), ("\n", 0)]
+)
+async def test_a_release_that_some_page_answers_stays_on_record(
+    tmp_path, monkeypatch, body, listed
+):
+    answered = answer_releases(monkeypatch, body)
     async with connected(tmp_path, "eos", [SMALL]) as rig, rig.tape():
         await rig.check_bytes(rig.recall(1, "T0"))
         await until(lambda: answered and "releasing" not in recorded(rig))
     assert recorded(rig) == ["release_reply_lost"] * listed
+
+
+@known("the site's own answer is the same, and the API does not say who has a pin")
+async def test_the_pins_of_a_release_that_a_front_answers_with_nothing_go_or_are_listed(
+    tmp_path, monkeypatch
+):
+    answered = answer_releases(monkeypatch, "")
+    async with connected(tmp_path, "eos", [SMALL]) as rig:
+        async with rig.tape():
+            await rig.check_bytes(rig.recall(1, "T0"))
+            await until(lambda: answered and "releasing" not in recorded(rig))
+        assert recorded(rig) or not rig.remote.pinned()
 
 
 @known("only the lost reply has the request's id, and the API lists no requests")

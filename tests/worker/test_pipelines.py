@@ -3,6 +3,7 @@
 import gzip
 import os
 import random
+import shutil
 import signal
 import sys
 
@@ -252,6 +253,28 @@ async def test_a_campaign_can_leave_pipelines_to_its_scripts(bench, env):
 )
 async def test_every_dropped_failure_is_seen(bench, env, script, trace):
     await bench.fail("sh", "-c", script, ">", "x", env=env, trace_processes=trace)
+
+
+def unseen(*values):
+    reason = "journal/bug-cut-output-commits.md"
+    return pytest.param(*values, marks=pytest.mark.xfail(strict=True, reason=reason))
+
+
+@pytest.mark.parametrize(
+    ("shell", "job"),
+    [
+        ("bash", "zcat $IN"),
+        ("bash", "zcat absent"),
+        unseen("zsh", "zcat $IN"),
+        unseen("bash", "zcat absent 2>/dev/null"),
+    ],
+)
+async def test_a_failed_job_is_seen_in_any_shell_however_quiet(bench, env, shell, job):
+    if not shutil.which(shell):
+        pytest.skip(f"{shell} is not installed")
+    script = f"mkfifo f; {job} > f & sort f; echo; sleep 0.3; true"
+    why = await bench.fail(shell, "-c", script, ">", "x", env=env)
+    assert why.cause == "exit 1 in the background"
 
 
 @pytest.mark.xfail(strict=True, reason="journal/bug-sound-idioms-now-fail.md")

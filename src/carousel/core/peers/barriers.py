@@ -66,7 +66,7 @@ class Barriers:
         fenced = node.facts.standing != "good"
         # While the leader misses most nodes, it gives none up.
         if fences and not fenced and (node.given_up or presence.absent_from < math.inf):
-            due_at = max(presence.since, min(fences)) if presence.answers else presence.since
+            due_at = min(fences) if presence.answers else min(presence.since, *fences)
             due_at += context.durations.fence_s
             if fenced := context.now >= due_at:
                 self._write_off_deletes(node)

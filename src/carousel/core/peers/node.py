@@ -26,6 +26,7 @@ class Twin:
 
     incarnation: int
     url: str
+    older_url: str
     refused_at: float = -math.inf
 
 

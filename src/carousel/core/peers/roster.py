@@ -47,6 +47,8 @@ class Roster:
         node = self.node(hello.name)
         if node.peer is None or not node.twin or node.twin.incarnation != hello.incarnation:
             return False
+        if node.facts.incarnation == hello.incarnation:  # the link is its own
+            return False
         node.twin.refused_at = self._context.now
         return True
 
@@ -54,7 +56,7 @@ class Roster:
         context = self._context
         facts = self.node(hello.name).facts if hello.name in context.catalog.node_ids else None
         if facts and facts.incarnation != hello.incarnation:
-            _change_hands(self.node(hello.name), hello.incarnation)
+            self._change_hands(self.node(hello.name), hello)
         claimed = (hello.incarnation, hello.url, hello.most_bytes, "good")
         if not facts or (facts.incarnation, facts.url, facts.most_bytes, facts.standing) != claimed:
             context.record(r.NodeJoined(context.now, hello.name, *claimed[:3]))
@@ -65,6 +67,20 @@ class Roster:
         node.output_full = hello.output_bytes >= hello.output_limit_bytes
         self.barriers.hello(node, bool(hello.arriving))
         self._changed = True
+
+    def _change_hands(self, node: LiveNode, hello: StorageHello) -> None:
+        """A new incarnation passes for a restart, until the one before it comes back. A twin that
+        was lately refused stays the newer when the other restarts.
+        """
+        twin, lately = node.twin, self._context.now - self._context.durations.storage_grace_s
+        if twin and twin.refused_at > lately and hello.incarnation == twin.incarnation:
+            node.predecessor = node.facts.incarnation
+        elif hello.incarnation == node.predecessor:
+            node.twin = Twin(node.facts.incarnation, node.facts.url, hello.url)
+        else:
+            node.predecessor = node.facts.incarnation
+            if twin and not (twin.refused_at > lately and hello.url == twin.older_url):
+                node.twin = None
 
     def _learn_share(self, facts: Node, hello: StorageHello) -> None:
         """A backup has the shares of its time, so only what the nodes remember is safe. One with a
@@ -246,14 +262,6 @@ class Roster:
     def _ask_again(self, node: LiveNode) -> None:
         self._told.pop(node.facts.id, None)
         self._changed = True
-
-
-def _change_hands(node: LiveNode, incarnation: int) -> None:
-    """A new incarnation passes for a restart, until the one before it comes back."""
-    if incarnation == node.predecessor:
-        node.twin = Twin(node.facts.incarnation, node.facts.url)
-    else:
-        node.predecessor, node.twin = node.facts.incarnation, None
 
 
 def _set_usable(node: LiveNode) -> None:

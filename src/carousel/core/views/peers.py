@@ -49,10 +49,11 @@ def alarms(context: Context, workers: Iterable[Presence]) -> Iterator[Alarm]:
     for node in context.nodes:
         if alarm := _of_node(context, node, before):
             yield alarm
-        if node.twin and node.twin.refused_at > before:
+        twin = node.twin
+        if twin and twin.refused_at > before and twin.incarnation != node.facts.incarnation:
             message = (
                 f"storage node {node.facts.name} runs twice. The older process, at "
-                f"{node.facts.url}, is used, and the newer, at {node.twin.url}, is refused: "
+                f"{node.facts.url}, is used, and the newer, at {twin.url}, is refused: "
                 "stop one of them"
             )
             yield Alarm("node_runs_twice", node.facts.name, message, HELPS)
