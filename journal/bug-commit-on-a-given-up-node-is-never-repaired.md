@@ -14,4 +14,4 @@ held, with its trigger and without.
 **Cost.** Nothing that we know of.
 
 **On the way.** That rerun came before workers [held room on both nodes first](bug-half-stored-outputs-fill-the-areas.md). The script
-needs lone first copies, and since then cannot set its scene up.
+needs lone first copies, and since then cannot set its scene up. [An adapted copy](fixing-bugs.md#scripts-that-no-longer-reach-their-fault) holds.

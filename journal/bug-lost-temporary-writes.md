@@ -10,7 +10,7 @@ a temporary file, and then got room again. The command counted 8,196,096 of its 
 **Fix.** `syncfs` reports any write that a file system has lost since the descriptor was opened. The worker opens one before the command, and asks after it if the command
 dirtied more than its output and 128 KiB, or [made anything in its working folder](bug-many-outputs-hide-lost-writes.md). An error is the worker's own trouble.
 
-**Test.** `tests/worker/test_lost_writes.py`, which failed before the fix. The case of a small file outside the working folder is expected to fail.
+**Test.** `tests/worker/test_lost_writes.py`, which failed before the fix. The three cases that remain are expected to fail.
 
 **Rerun.** The first attempt fails with "No space left on device", and the second commits the right count. With a large pool nothing fails.
 

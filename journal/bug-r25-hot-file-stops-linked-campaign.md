@@ -1,6 +1,6 @@
 # A node that was stopped in good order with a shared input stopped its readers for the whole grace
 
-A model tester found it on real processes. A campaign stood for 57 s, since no worker had the file cached.
+**Open.** Only for a file that finds no room on the other nodes, or takes over 25 s to copy. A model tester found it on real processes. A campaign stood for 57 s, since no worker had the file cached.
 
 **Cause.** A node that says it is restarting is waited for, so that a restart costs no read. Reading the file again at once would break the promise that a restart of every node in turn recalls nothing.
 

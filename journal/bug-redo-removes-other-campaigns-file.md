@@ -10,7 +10,7 @@ lookup then spares each file whose whole path and SHA-256 a standing output has 
 Refusing the second campaign, as suggested, would have broken a use that the manual allows. Rendering every candidate's path in Python was too slow on paper, since an empty marker file gives
 millions of outputs one checksum. So paths are joined in columns, compared with all that tidying could change taken out, and only the survivors are rendered.
 
-**Left.** Places are compared by their text. Two paths that are one folder through a link are not known to be.
+**Left.** [Two paths that are one folder through a link](bug-redo-removes-file-behind-a-link.md).
 
 **Cost.** A scan of the sharers' part of the ledger for each batch of such a redo.
 

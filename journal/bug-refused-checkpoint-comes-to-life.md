@@ -18,6 +18,6 @@ exist.
 **Tests.** `tests/consensus/test_refused.py`.
 
 **Rerun.** The tester's script holds, with its trigger and without. That was with this fix alone: the script
-lengthens the log with long reasons, which another fix now refuses.
+lengthens the log with long reasons, which another fix now refuses. [An adapted copy](fixing-bugs.md#scripts-that-no-longer-reach-their-fault) holds.
 
 **Cost.** A seed may be longer by the entries between two checkpoints.

@@ -21,10 +21,22 @@ They end with no verdict, and were not changed. Each held when its fix went in, 
 
 | scripts | why | since |
 | --- | --- | --- |
-| refused-checkpoint-comes-to-life, lone-needs-more-than-16-mb | they swell the log with a long `reason`, which is refused | |
-| one-stuck-unlink-hangs-submit, commit-on-a-given-up-node-is-never-repaired, drain-undo-counts-a-removed-copy | they wait for what no longer happens: an unlink under the first name, a lone first copy, a needed witness that is `drained` | the first and last hold when adapted |
+| refused-checkpoint-comes-to-life, lone-needs-more-than-16-mb | they swell the log with a long `reason`, which is refused | adapted, see below |
+| one-stuck-unlink-hangs-submit, commit-on-a-given-up-node-is-never-repaired, drain-undo-counts-a-removed-copy | they wait for what no longer happens: an unlink under the first name, a lone first copy, a needed witness that is `drained` | adapted, see below |
 | many-campaigns-crash-every-checkpoint | it outlasted 25 minutes on a busy machine | it would also hold if checkpoints merely failed with an alarm, which has not been ruled out at its size |
 | fallback-misses-unreaped-crash | its worker lacks `--no-require-ptrace`, so it rightly runs no task | [a copy with that option](bug-fallback-misses-unreaped-crash.md) holds |
+
+Copies of the first five reach the same faults by other roads, on real processes. Each shows its bug on `e457525` and holds on the fixed code, and each control holds on both. Each was judged by one run.
+
+| script | the other road | on `e457525` |
+| --- | --- | --- |
+| refused-checkpoint-comes-to-life | some 9,500 drains of hosts with long names bring the checkpoint | the cluster never starts |
+| lone-needs-more-than-16-mb | 6,500 such drains. The room that is named must also suffice | it waits at 20 MB free, and names no figure |
+| one-stuck-unlink-hangs-submit | the unlink fails under each of the copy's names | `submit` has not returned in 45 s |
+| commit-on-a-given-up-node-is-never-repaired | the worker has both receipts, and is cut off from the leader until the node is given up | 5 of 8 outputs have one copy, and none is degraded |
+| drain-undo-counts-a-removed-copy | the drained node is no witness. Its spares do not count, and it is stopped | 22 outputs are lost with one disk |
+
+The second holds only because its verdict accepts a named figure, here 46 MB. The promised 16 MB are [a known issue](bug-lone-needs-more-than-16-mb.md).
 
 Eleven more had a harmless pipeline, which was refused for a time. Since [the tracer judges pipelines](bug-r13-pipeline-commits-cut-output.md), each holds unchanged, with its trigger and in its control:
 amend-false-deletes-outputs, cancel-says-it-frees-nothing, bare-wait-answers-for-supplier, drop-takes-shared-copies, both suppliers-step-redo, no-destination-deletes-undelivered,
