@@ -244,3 +244,18 @@ async def test_threads_follow_the_declared_cores_unless_the_campaign_sets_them(b
     command, cores = ("printenv", "OMP_NUM_THREADS", ">", "x"), Resources(cores=3)
     assert await bench.run(*command, resources=cores) == {"x": b"3\n"}
     assert await bench.run(*command, resources=cores, env={"OMP_NUM_THREADS": "5"}) == {"x": b"5\n"}
+
+
+EXECS_FROM_A_THREAD = """
+import os, sys, threading, time
+threading.Thread(target=time.sleep, args=[600]).start()
+threading.Thread(target=os.execvp, args=[sys.argv[1], sys.argv[1:]]).start()
+time.sleep(600)
+"""
+
+
+async def test_any_thread_may_start_another_program(bench, anywhere):
+    launcher = sys.executable, "-c", EXECS_FROM_A_THREAD
+    assert await bench.run(*launcher, "echo", ">", "x", time_limit_s=20) == {"x": b"\n"}
+    why = await bench.fail(*launcher, "sh", "-c", "echo; exit 3", ">", "x", time_limit_s=20)
+    assert why.cause == "exit 3"

@@ -100,6 +100,14 @@ def _ask(request: int, thread: int) -> bytes:
     return answer.raw
 
 
+def _other_id(thread: int) -> int:
+    """The id of the child that it has just made, or its own before the exec that it has made."""
+    other = ctypes.c_ulong()
+    if _libc.ptrace(PTRACE_GETEVENTMSG, thread, None, ctypes.byref(other)):
+        raise OSError(ctypes.get_errno(), "ptrace")
+    return other.value
+
+
 def _call_of(thread: int) -> list[int]:
     """The system call in which a thread has stopped, and its first three arguments."""
     with open(f"/proc/{thread}/syscall") as file:
@@ -179,7 +187,7 @@ class Tracer:
             if event in BIRTHS:
                 self._forked(thread, is_process=event != EVENT_CLONE)
             elif event == EVENT_EXEC:
-                self.pipelines.started(thread)
+                self._execed(thread)
             elif event == EVENT_SECCOMP:
                 call, first, second, third = _call_of(thread)
                 waits = call == CALLS.sigtimedwait
@@ -257,16 +265,27 @@ class Tracer:
             table.pop(pid, None)
 
     def _forked(self, parent: int, is_process: bool) -> None:
-        child = ctypes.c_ulong()
-        _libc.ptrace(PTRACE_GETEVENTMSG, parent, None, ctypes.byref(child))
-        new = child.value not in self._early  # otherwise it may even have ended by now
-        self._early.discard(child.value)
+        child = _other_id(parent)
+        new = child not in self._early  # otherwise it may even have ended by now
+        self._early.discard(child)
         if new:
-            self.born(child.value)
-        if parent in self._stepped and child.value in self._live:
-            self._step(child.value)
+            self.born(child)
+        if parent in self._stepped and child in self._live:
+            self._step(child)
         if new and is_process:
-            self.pipelines.born(child.value, int(describe(parent)["Tgid"][0]))
+            self.pipelines.born(child, int(describe(parent)["Tgid"][0]))
+
+    def _execed(self, process: int) -> None:
+        """The thread that did it has taken the process's id, and no end of its own is reported."""
+        # Linux then refuses every request until the stop has been collected, and not just seen.
+        # No other stop is, since such an exec may have replaced it by then.
+        with contextlib.suppress(ChildProcessError):
+            os.waitid(os.P_PID, process, os.WSTOPPED | os.WNOHANG)
+        self._stepped.discard(process)
+        if (former := _other_id(process)) != process:
+            self._early.discard(former)
+            self.ended(former, 0)
+        self.pipelines.started(process)
 
     def _died(self, thread: int, number: int) -> None:
         fields = describe(thread)
@@ -291,11 +310,7 @@ class Tracer:
 
     def _at_call(self, thread: int) -> None:
         moment, value = struct.unpack_from("B23xq", _ask(PTRACE_GET_SYSCALL_INFO, thread))
-        if moment == CALL_BEGINS:
-            if value == CALLS.execve:
-                self._stepped.discard(thread)
-            return
-        if value <= 0:
+        if moment == CALL_BEGINS or value <= 0:
             return
         call, first, address, _ = _call_of(thread)
         taken = []
