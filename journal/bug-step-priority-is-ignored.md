@@ -9,13 +9,16 @@ The forecast had the same gap.
 since steps go on when nothing is read.
 
 **The fix made a bug.** Another model tester gave an intermediate campaign priority 5, its step none, and a third campaign 1. The step starved, and paced its parent to a stop.
-Before, the step had weighed as much as the third. A step now ranks at least as high as a campaign that it paces, also once that has ended, since its outputs still fill the area.
+Before, the step had weighed as much as the third. A step now ranks at least as high as a campaign that it paces.
+
+**And that made another.** The lift first lasted after the campaign had ended, since its outputs still fill the area. A third model tester then amended the step to -10, and it kept every slot: 150 commits to a rival's none.
+The reason was wrong. A rival that lacks room for outputs takes no slots, so the step gets them whatever its rank. An ended campaign now lifts nothing. The test of the lift had used an ended one, and now uses one with a task left.
 
 **Not done.** Putting steps into the drives' ranks too would have been shorter. But a campaign that outranks only a step would then count as urgent, and get visits of its own.
 
 **Test.** `tests/scheduler/test_step_ranks.py`. Its cases failed without the fixes, but for those that show what stays the same.
 Its first version had one worker, whose eight tasks ended at one instant, and equals split the slots 7 to 1: slots that fall free together go to one campaign.
 
-**Rerun.** Both scripts hold, with their triggers and without.
+**Rerun.** The scripts hold, with their triggers and without.
 
 **Cost.** None on a site without steps. A step that has a lower priority than its parent now really gets fewer slots. A step's deadline goes by the tasks that it has formed so far.

@@ -13,11 +13,11 @@ def committed(site, *names):
     return sum(site.catalog.campaign(name).facts.counts[TaskState.COMMITTED] for name in names)
 
 
-def with_a_rival(on_tape=True, **reco):
+def with_a_rival(on_tape=True, done=TASKS, **reco):
     """A rival of priority 1 has every slot."""
     site = Works(TASKS, pools={"grid": (SLOTS, 1)}, drives=4)
-    site.head("reco", seconds=1, **reco)
-    site.until(lambda: committed(site, "reco") == TASKS)
+    site.head("reco", seconds=1, fails=dict.fromkeys(range(done, TASKS), 99), **reco)
+    site.until(lambda: committed(site, "reco") == done)
     if on_tape:
         site.head("rival", seconds=RUN_S, priority=1)
     else:
@@ -59,6 +59,12 @@ def test_a_step_goes_first_to_meet_its_deadline(site):
 
 @pytest.mark.parametrize(("intermediate", "least", "most"), [(True, 0.75, 1), (False, 0, 0.2)])
 def test_a_step_ranks_as_high_as_a_campaign_that_it_paces(intermediate, least, most):
-    site = with_a_rival(priority=2, intermediate=intermediate)
+    site = with_a_rival(done=TASKS - 1, priority=2, intermediate=intermediate)
     site.step("step", "reco", seconds=RUN_S)
     assert least <= share(site) <= most
+
+
+def test_a_campaign_that_has_ended_lifts_no_step():
+    site = with_a_rival(priority=2, intermediate=True)
+    site.step("step", "reco", seconds=RUN_S)
+    assert share(site) <= 0.2

@@ -9,6 +9,7 @@ from typing import Any, Concatenate, ParamSpec, Self, TypeVar
 
 from carousel.client.calls import PATIENCE_S, AsyncClient
 from carousel.config import Site
+from carousel.errors import BadInput
 
 P = ParamSpec("P")
 T = TypeVar("T")
@@ -62,6 +63,12 @@ class Client:
         self._thread.join()
 
     def _run(self, call: Coroutine[Any, Any, T]) -> T:
+        if threading.current_thread() is self._thread or not self._thread.is_alive():
+            call.close()
+            raise BadInput(
+                "a Client cannot be called once it is closed, from its own `watch`, or in a forked "
+                "process: make another Client there"
+            )
         future = asyncio.run_coroutine_threadsafe(call, self._loop)
         try:
             return future.result()

@@ -3,7 +3,7 @@
 import asyncio
 import logging
 import tempfile
-from collections.abc import AsyncIterator, Callable, Coroutine, Iterator, Sequence
+from collections.abc import AsyncIterator, Callable, Coroutine, Iterable, Iterator, Sequence
 from contextlib import asynccontextmanager, nullcontext, suppress
 from functools import partial
 from pathlib import Path
@@ -303,7 +303,7 @@ class AsyncClient:
 
     async def wait(
         self,
-        campaigns: Sequence[str] = (),
+        campaigns: Iterable[str] = (),
         timeout_s: float | None = None,
         watch: Callable[[list[CampaignStatus] | Unavailable], object] = lambda _: None,
         breaker_patience_s: float = BREAKER_PATIENCE_S,
@@ -315,7 +315,7 @@ class AsyncClient:
         running, and raises TimeoutError after `timeout_s`. `watch` is told of progress and outages.
         """
         wait = Wait(self.status, self._transport.never_up, watch, breaker_patience_s)
-        names = [campaigns] if isinstance(campaigns, str) else campaigns
+        names = [campaigns] if isinstance(campaigns, str) else list(campaigns)
         async with asyncio.timeout(timeout_s):
             return await wait.until_settled(names)
 

@@ -86,4 +86,4 @@ def priority_for_slots(campaign: Campaign) -> int:
     """A step that paces a campaign ranks at least as high, or a lesser one could stop them both."""
     step, own = campaign.step, campaign.facts.priority
     paced = step.parent.family if step and passes_through(step.parent) else []
-    return max([own, *map(priority_for_slots, paced)])
+    return max([own, *(priority_for_slots(member) for member in paced if not member.ended)])
