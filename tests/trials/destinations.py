@@ -118,14 +118,14 @@ class Destinations:
             return _path(version.template, version.campaign, parcel.task), version.attempt
 
         files, (path, attempt) = self.files[order.url], placed(parcel.version)
-        if attempt not in node.outputs:
+        if attempt not in node.outputs and not parcel.leaving:
             answer.absent.append(attempt)
             return
         stale = set(map(placed, parcel.superseded)) & files.items()
         for old, _ in stale if order.replace_superseded else ():
             self._checker.seen["superseded files replaced"] += 1
             del files[old]
-        if files.setdefault(path, attempt) == attempt:
+        if parcel.leaving or files.setdefault(path, attempt) == attempt:
             answer.delivered.append(attempt)
         else:
             self._checker.seen["deliveries refused"] += 1

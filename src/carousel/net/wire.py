@@ -62,6 +62,7 @@ SPEAKERS: dict[type[Message], tuple[Role, tuple[type[Message], ...]]] = {
             storage.Removed,
             storage.Restarting,
             storage.Staged,
+            storage.WroteLate,
         ),
     ),
 }

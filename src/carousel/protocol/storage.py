@@ -270,7 +270,7 @@ class Parcel(Row):
     version: Version
     superseded: list[Version] = []  # the destination may have their files
     holders: list[str] = []  # any of them may have begun to write it
-    leaving: bool = False  # nothing is written, and the files of `superseded` go
+    leaving: bool = False  # nothing is written, and those files of `superseded` go that it lacks
 
 
 class DeliverOutputs(Message):
@@ -302,6 +302,12 @@ class OutputsDelivered(Message):
     outage: str = ""  # the destination failed, and the rest were not tried
     failed: list[int] = []  # those that met the outage
     mark: str = ""  # of a folder
+
+
+class WroteLate(Message):
+    """An order for these had lapsed when the node ended it, so a write may have landed since."""
+
+    keys: list[OutputKey]
 
 
 class Readers(Message):

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import math
 import secrets
 import shutil
 import time
@@ -44,6 +45,7 @@ LAST_WORDS_S = 1.0
 LARGE_COPIES_AT_ONCE = 4
 RETRY_S = 1.0
 SILENCE_POLL_S = 0.05
+LATE_WRITES_S = 600.0
 SLOW_FAILURE_S = 3.0  # a copy that takes so long to fail ends its order
 EXAMINE = Backoff(0.1, 30)
 RELAPSE_S, MAX_RELAPSES = (
@@ -222,8 +224,26 @@ class StorageNode:
             case m.CopyOutputs():
                 self._answer(lambda: self._copy_all(message))
             case m.DeliverOutputs():
-                wanted = partial(self._order_holds, self._link.connection)
-                self._answer(lambda: self._exporter.deliver(message, wanted))
+                self._answer(partial(self._deliver, message, self._link.connection))
+
+    async def _deliver(self, order: m.DeliverOutputs, connection: int) -> m.OutputsDelivered:
+        answer = await self._exporter.deliver(order, partial(self._order_holds, connection))
+        if keys := [parcel.key for parcel in order.parcels if not parcel.leaving]:
+            self._spawn(self._tell_if_late(keys, connection))
+        return answer
+
+    async def _tell_if_late(self, keys: list[m.OutputKey], connection: int) -> None:
+        """Each leader is told, until one has had the time to act."""
+        link, enough_at = self._link, math.inf
+        while link.is_open(connection):
+            if link.hears_steadily:
+                return
+            await asyncio.sleep(SILENCE_POLL_S)
+        while not (link.is_open(connection) and time.monotonic() > enough_at):
+            if link.connected and link.connection != connection:
+                connection, enough_at = link.connection, time.monotonic() + LATE_WRITES_S
+                link.send(m.WroteLate(keys))
+            await asyncio.sleep(RETRY_S)
 
     def _order_holds(self, connection: int) -> bool:
         """On the thread that is about to act. A cut link or a paused leader brings no close, so it

@@ -10,6 +10,7 @@ from collections import defaultdict
 from carousel.core.catalog import records as r
 from carousel.core.catalog.campaign import Campaign
 from carousel.core.context import Context
+from carousel.core.outputs import verdicts
 from carousel.core.outputs.needs import Need, Needs
 from carousel.core.outputs.replacing import Turns, stale_at
 from carousel.core.outputs.room import (
@@ -22,7 +23,7 @@ from carousel.core.outputs.route import Route
 from carousel.core.peers.node import LiveNode
 from carousel.protocol.alarms import Alarm
 from carousel.protocol.status import CampaignStatus, Why
-from carousel.protocol.storage import OutputsDelivered
+from carousel.protocol.storage import OutputKey, OutputsDelivered
 from carousel.units import count
 
 _MILD = ("none", "drives", "slots", "buffer")  # limits that trouble with a destination goes before
@@ -93,7 +94,19 @@ class Deliveries:
 
     def answered(self, node: LiveNode, answer: OutputsDelivered) -> None:
         for route in [*self._routes.values(), *self._former]:
+            late = route.overdue_in(node, answer.token)
             route.answered(node, answer)
+            if late:
+                self.wrote_late(late)
+
+    def wrote_late(self, keys: list[OutputKey]) -> None:
+        """No redo has waited for these writes, so they may have brought its removed files back."""
+        for found in verdicts.of_keys(self._context.catalog, keys):
+            member, versions = found.campaign, found.campaign.root.versions
+            rows = found.tasks[found.won() & (member.state[found.tasks] == r.TaskState.SUPERSEDED)]
+            for heir, _, its in versions.locate(versions.keys(member, rows)) if len(rows) else ():
+                if route := self._routes.get(heir.id):
+                    route.remove_again(its)
 
     def joined(self) -> None:
         for route in self._routes.values():

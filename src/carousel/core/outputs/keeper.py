@@ -70,6 +70,8 @@ class OutputKeeper:
             self._repair.copied(node, message)
         elif isinstance(message, m.OutputsDelivered):
             self.deliveries.answered(node, message)
+        elif isinstance(message, m.WroteLate):
+            self.deliveries.wrote_late(message.keys)
         elif isinstance(message, m.OutputsLost):
             self._spares.lost(message.keys)
             self._needs.note_unreadable(node.facts.id, message.keys, message.unreadable)

@@ -4,12 +4,14 @@ Only a window of the outputs that are owed is in hand. New commits enter it as t
 found no place in it, or was refused, is found again by a sweep over the campaign's columns.
 
 Superseded files go with the delivery that replaces them. Those of a step's dissolved task may have
-no such delivery, and then get a parcel of their own, which any node can carry.
+no such delivery, and then get a parcel of their own, which any node can carry. So do
+those that a late write may have brought back.
 """
 
 from collections import defaultdict
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, field
+from dataclasses import replace as changed
 from functools import partial
 from itertools import islice
 
@@ -120,6 +122,8 @@ class Route:
         self._sweep_at: float | None = None
         self._vain_sweeps = 0
         self._leaving: set[int] = set()  # superseded tasks whose files are only to be removed
+        self._revived: set[int] = set()  # tasks whose superseded files may have come back
+        self._clearing: set[int] = set()  # those for which they are being removed again
         self._review_due = False
         self._freed = False  # old files have gone, which may have been in a refused output's way
         self._trying_again = False  # because of that
@@ -160,10 +164,11 @@ class Route:
 
     def outage(self) -> str:
         """A node's outage counts only while an output waits for that node."""
-        for node, sender in self._senders.items() if self.owed or self._leaving else ():
+        due = self.owed or self._leaving or self._clearing
+        for node, sender in self._senders.items() if due else ():
             if sender.outage and (sender.orders or sender.queue or sender.put_back):
                 return f"{self._context.nodes[node].facts.name}: {sender.outage}"
-        return self._ledger_trouble if self.owed or self._leaving else ""
+        return self._ledger_trouble if due else ""
 
     def waits_for(self) -> str:
         sent = [order.sent_at for order in self._orders()]
@@ -257,6 +262,35 @@ class Route:
             self._in_hand |= self._leaving
             self.review_soon()
         self._stir()
+
+    def remove_again(self, tasks: Tasks) -> None:
+        """The files that these supersede. Not if their own may be under an earlier path."""
+        campaign = self.campaign
+        one_path = len({there.path for there in self._those_here(campaign.destinations)}) == 1
+        if one_path and not self.withheld and replacing.stale_at(campaign, self.destination):
+            self._revived.update(tasks.tolist())
+            self._clear_revived()
+
+    def _clear_revived(self) -> None:
+        """A delivery or removal that is under way may be past the file, so it has to end first."""
+        campaign, in_hand = self.campaign, self._in_hand
+        if self._closed:
+            return
+        waiting = self._revived | (self._clearing - in_hand)
+        waiting = {task for task in waiting if campaign.state_at[task] == COMMITTED}
+        due = {t for t in waiting - in_hand if int(campaign.flags[t]) & r.TaskFlag.DELIVERED}
+        self._revived, self._clearing = waiting - due, (self._clearing & in_hand) | due
+        self._unread += sorted(due)
+        in_hand |= due
+        if self._revived or self._clearing:
+            self._context.timers.set(self._context.now + REVIEW_EVERY_S, self._clear_revived)
+        self._stir()
+
+    def overdue_in(self, node: LiveNode, token: int) -> list[OutputKey]:
+        sender = self._senders.get(node.facts.id)
+        order = sender.orders.get(token) if sender else None
+        commits = order.commits if order and order.overdue else []
+        return [OutputKey(c.campaign, c.task, c.attempt) for c in commits if not c.leaving]
 
     def retry(self) -> int:
         if refused := self.refused:
@@ -457,7 +491,10 @@ class Route:
         return campaign.state_at[task] == COMMITTED and not int(campaign.flags[task]) & SETTLED
 
     def _is_due(self, commit: Commit) -> bool:
-        return commit.task in self._leaving if commit.leaving else self._is_owed(commit.task)
+        task = commit.task
+        if task in self._clearing:
+            return commit.leaving and self.campaign.state_at[task] == COMMITTED
+        return task in self._leaving if commit.leaving else self._is_owed(task)
 
     def _stir_for(self, _: object) -> None:
         """The argument keeps the timers of different waits apart."""
@@ -512,6 +549,9 @@ class Route:
             self._in_hand.update(tasks)
             left = set(tasks).difference(commit.task for commit in commits)
             self._unread, self._sated = [*left, *self._unread], bool(left)
+            clearing = self._clearing
+            commits = [changed(c, leaving=True) if c.task in clearing else c for c in commits]
+            clearing -= {c.task for c in commits if c.leaving and not self._replaced(c)}
             self._queue_again(commits)
         self._stir()
 
@@ -637,7 +677,9 @@ class Route:
     def _record(self, commits: list[Commit], mark: str) -> None:
         if arrived := [commit for commit in commits if not commit.leaving]:
             self._record_arrivals(_tasks(arrived), mark)
-        self._leaving.difference_update(commit.task for commit in commits if commit.leaving)
+        left = {commit.task for commit in commits if commit.leaving}
+        self._leaving -= left
+        self._clearing -= left
         self._record_removals(commits)
 
     def _record_arrivals(self, tasks: Tasks, mark: str) -> None:

@@ -213,7 +213,8 @@ class Exporter:
     def _take_away(self, job: _Job, parcel: Parcel, name: str) -> None:
         job.place.check(job.mark)
         self._tidy(name, job.place)
-        self._remove(job, parcel, _stale(parcel))
+        ours = {path for path, _ in _placed(parcel.version, parcel.task)}
+        self._remove(job, parcel, {old for old in _stale(parcel) if old[0] not in ours})
         job.place.check(job.mark)
         self._drafts.forget(name)
 
