@@ -139,6 +139,13 @@ SOUND = [
     "(sh -c 'echo $$ > p; exec sleep 60' && kill $$) & "
     "until [ -s p ]; do sleep 0.1; done; kill $(cat p); sleep 0.3; ls",
     "timeout 0.1 sleep 60 & sleep 1; ls",
+    "timeout -s KILL --foreground 0.1 sleep 60 & sleep 1; ls",
+    "timeout --preserve-status 0.1 sleep 60 & sleep 1; ls",
+    "timeout --preserve-status 0.3 sh -c 'trap \"exit 255\" TERM; ls; sleep 60' & sleep 1; ls",
+    "timeout 60 timeout --preserve-status 0.1 sleep 60 & sleep 1; ls",
+    "timeout 60 no-such-program 2>/dev/null & sleep 0.3; ls",
+    "timeout 60 bash -c 'no-such-program 2>/dev/null; exit' & sleep 0.3; ls",
+    "echo 'cat absent || true; n=$(echo | grep -c x)' > s; bash s | cat",
 ]
 CHECKS_FOR_ITSELF = """
 import os, subprocess as s
@@ -206,6 +213,17 @@ async def test_a_job_that_its_shell_merely_reaps_was_not_waited_for(bench, env, 
     assert why.cause == "exit 1 in the background" and "|| true" in why.log_tail
 
 
+@pytest.mark.parametrize("shell", SHELLS)
+@pytest.mark.parametrize(
+    ("job", "status"),
+    [("60 sh -c 'echo half; exit 255'", 255), ("60 no-such-program", 127), ("soon ls", 125)],
+)
+async def test_a_job_under_timeout_is_excused_only_if_it_runs_out(bench, shell, job, status):
+    script = f"mkfifo f; timeout {job} > f & sort f; sleep 0.3; echo"
+    why = await bench.fail(shell, "-c", script, ">", "x")
+    assert why.cause == f"exit {status} in the background"
+
+
 @pytest.mark.parametrize(
     "script", ["tee >(gunzip > o) < $IN", "yes > >(sleep 0.1; exec <&-; sleep 0.1; cat absent)"]
 )
@@ -249,6 +267,7 @@ async def test_a_campaign_can_leave_pipelines_to_its_scripts(bench, env):
         ("echo please wait; mkfifo f; zcat $IN > f & sort f; sleep 0.3; true", True),
         ("bash -c 'g() { zcat $IN; }; mkfifo f; g > f & sort f; sleep 0.3; true'", True),
         ("timeout 0.1 sleep 60 & sleep 1; echo", True),
+        ("echo 'zcat $IN; rc=$?; n=$(echo | grep -c x); exit $rc' > s; bash s | cat", True),
     ],
 )
 async def test_every_dropped_failure_is_seen(bench, env, script, trace):
@@ -337,3 +356,16 @@ def test_a_fork_may_be_reported_after_the_child_has_ended(monkeypatch):
         watch.stopped(parent, tracer.EVENT_FORK << 8 | signal.SIGTRAP)
         assert [x.status for x in watch.pipelines._processes[parent].last_command] == [status]
         assert child in watch._ended and child not in watch._live
+
+
+@pytest.mark.parametrize("program", ["cat", "grep"])
+def test_subshells_may_be_nested_deeply(program):
+    chain = [pipelines._Process(None, "")]
+    for _ in range(sys.getrecursionlimit()):
+        shell = chain[-1]
+        shell.shell, shell.status = True, 1
+        chain.append(child := pipelines._Process(shell, ""))
+        shell.last_command = shell.suspects = [child]
+    child.shell, child.status, child.name, child.excused = False, 1, program, program == "grep"
+    assert chain[0].said_no() == (program == "grep")
+    assert chain[0].culprit() is (None if program == "grep" else child)

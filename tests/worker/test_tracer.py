@@ -2,6 +2,7 @@
 
 import os
 import signal
+import subprocess
 
 import pytest
 
@@ -38,3 +39,19 @@ def test_a_thread_that_execs_gives_up_its_id_and_is_stepped_no_more(watch, monke
     watch._stepped = {COMMAND, thread}
     watch.stopped(COMMAND, stop(tracer.EVENT_EXEC))
     assert (watch._live, watch._stepped, watch._early) == ({COMMAND}, set(), set())
+
+
+@pytest.mark.parametrize("late", ["in the group", "in another", "in a new one with its id"])
+def test_a_kill_of_a_group_covers_a_child_that_was_born_meanwhile(watch, late):
+    first = subprocess.Popen(["sleep", "600"], process_group=0)
+    watch.born(first.pid)
+    watch.sends(COMMAND, tracer.CALLS.kill, -first.pid, signal.SIGKILL)
+    child = subprocess.Popen(["sleep", "600"], process_group=first.pid * (late != "in another"))
+    if late == "in a new one with its id":
+        watch.born(first.pid)
+    with first, child:
+        first.kill()
+        child.kill()
+        os.waitid(os.P_PID, child.pid, os.WEXITED | os.WNOWAIT)
+        watch.ended(child.pid, -signal.SIGKILL)
+    assert watch.killed == (None if late == "in the group" else (signal.SIGKILL, "sleep"))

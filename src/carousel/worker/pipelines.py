@@ -116,12 +116,25 @@ class _Process:
 
     def said_no(self) -> bool:
         """Whether its status is only the answer of a `grep` or the like, its own or passed on."""
-        if self.status == 1 and ANSWERS_WITH_1.fullmatch(self.name):
+        left = [self]  # shells may be nested too deeply for recursion
+        while left:
+            process = left.pop()
+            if process.status == 1 and ANSWERS_WITH_1.fullmatch(process.name):
+                return True
+            if process.shell:
+                left += (x for x in process.last_command if x.status == process.status)
+            elif process.status == PASSES_ON.get(process.name):
+                left += process.last_command
+        return False
+
+    def is_harmless_timeout(self) -> bool:
+        """Whether it ran out, as `timeout 9 vmstat 1 &` should, or its program has an excuse."""
+        if self.name != "timeout" or self.status < TIME_IS_UP:
+            return False
+        if self.status == TIME_IS_UP or self.status - SIGNALLED in range(1, signal.NSIG):
             return True
-        if self.shell:
-            return any(x.status == self.status and x.said_no() for x in self.last_command)
-        passes_on = self.status == PASSES_ON.get(self.name)
-        return passes_on and any(x.said_no() for x in self.last_command)
+        # With `--preserve-status`, the excuse is that it was told to end.
+        return any(not x.culprit() for x in self.last_command)
 
     def may_explain(self, shell: "_Process") -> bool:
         """Whether a shell's failure may be due to this child's, and not to a later false test."""
@@ -133,16 +146,25 @@ class _Process:
 
     def culprit(self) -> "_Process | None":
         """If its status says that work broke off, and not just "no", the process where it did."""
-        if not self.suspect or self.is_probe():
-            return None
-        if not self.shell and self.status != PASSES_ON.get(self.name):
-            return self
-        passed_on = [x for x in self.last_command if x.status == self.status]
-        children = (x for x in self.suspects if not self.shell or x.may_explain(self))
-        if found := next(filter(None, (child.culprit() for child in children)), None):
-            return found
+        left = [(self, False)]  # a shell comes up again once its children are cleared
+        while left:
+            process, cleared = left.pop()
+            if cleared:
+                if process.shell and process.meant_to_fail():
+                    return process
+            elif process.suspect and not process.is_probe():
+                if not process.shell and process.status != PASSES_ON.get(process.name):
+                    return process
+                left.append((process, True))
+                for child in reversed(process.suspects):
+                    if not process.shell or child.may_explain(process):
+                        left.append((child, False))
+        return None
+
+    def meant_to_fail(self) -> bool:
+        """Whether a shell's status is its own, and no false test's."""
         meant = self.status != 1 or self.from_file or (self.script.means_1 and not self.captured())
-        return self if self.shell and meant and not passed_on else None
+        return meant and not any(x.status == self.status for x in self.last_command)
 
     def dropped(self) -> "_Process | None":
         """Its culprit, unless the script was told, as it is in `curl URL | tar x`."""
@@ -302,8 +324,8 @@ class Pipelines:
         )
 
         process.is_job |= process.may_be_job and _ignores_keys(pid)
-        ran_out = name == "timeout" and status >= TIME_IS_UP  # as `timeout 9 vmstat 1 &` should
-        if process.is_job and not process.pipes and not ran_out and process.culprit():
+        judged = process.is_job and not process.pipes and not process.is_harmless_timeout()
+        if judged and process.culprit():
             self._failed_job = self._failed_job or (status, name)
 
     def kills_itself(self, pid: int, number: int, name: str) -> None:

@@ -127,6 +127,11 @@ def describe(pid: int) -> dict[str, list[str]]:
     return _fields(f"/proc/{pid}/status")
 
 
+def _group(fields: dict[str, list[str]]) -> set[int]:
+    """A process's group, by the id that it has here. Some kernels do not show it."""
+    return {int(group) for group in fields.get("NSpgid", [])[:1]}
+
+
 def pid_of_pidfd(thread: int, pidfd: int) -> set[int]:
     return {int(pid) for pid in _fields(f"/proc/{thread}/fdinfo/{pidfd}").get("Pid", ())}
 
@@ -166,6 +171,8 @@ class Tracer:
         # By process: the signals that the command has sent it, and that it has not taken yet.
         self._due: dict[int, Counter[int]] = {}
         self._dismissals: dict[int, set[int]] = {}  # by process: the signals that others sent it
+        # A KILL for a group also reaches the children that are born while it is on its way.
+        self._killed_groups: set[int] = set()
         # By process: the parent with which it has asked to die, and of what signal.
         self._tied: dict[int, tuple[str, int]] = {}
         # Threads that may read a signal from a signalfd. They stop at every system call.
@@ -214,6 +221,7 @@ class Tracer:
     def born(self, thread: int) -> None:
         if thread in self._ended:  # the number is in use again
             self._forget(thread)
+        self._killed_groups.discard(thread)  # an id is not used again while a group has it
         self._live.add(thread)
 
     def exits(self, thread: int, status: int) -> None:
@@ -293,7 +301,8 @@ class Tracer:
             return
         parent, asked = self._tied.get(thread, ("", 0))
         orphaned = number == asked and parent != fields["PPid"][0]
-        if number not in self._dismissals.get(thread, ()) and not orphaned:
+        with_group = number == SIGKILL and _group(fields) & self._killed_groups
+        if number not in self._dismissals.get(thread, ()) and not orphaned and not with_group:
             self.killed = number, " ".join(fields["Name"])
 
     def _opens_signalfd(self, thread: int, mask_at: int) -> None:
@@ -382,6 +391,9 @@ class Tracer:
         for victim in self._victims(thread, call, target):
             if to_group or victim != process:
                 self._dismissals.setdefault(victim, set()).add(number)
+            if to_group and number == SIGKILL:
+                with contextlib.suppress(OSError):
+                    self._killed_groups |= _group(describe(victim))
             if victim == process and number == SIGKILL:
                 self.pipelines.kills_itself(process, number, name_of(process))
 
