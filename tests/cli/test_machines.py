@@ -105,3 +105,21 @@ def test_five_coordinators_each_run_from_a_bundle_of_its_own(tmp_path):
         run_campaign(carousel, "--cluster", "desk")
         fetched = carousel.json("outputs", "all", "--fetch", "out", "--cluster", "desk")["fetched"]
     assert fetched["files"] == 20
+
+
+def test_a_node_is_drained_only_once_it_has_given_back_its_share(tmp_path):
+    carousel, gate = archive(tmp_path, "--coordinators", 1), tmp_path / "gate"
+    carousel("node", "add", "s4")
+    waits = ["sh", "-c", f"until [ -e {gate} ]; do sleep 0.1; done; echo", ">", "line"]
+    with carousel.cluster(), Client(carousel.site) as client:
+
+        def s4():
+            return next(node for node in client.status().storage if node.name == "s4")
+
+        carousel("inventory", "add", "cluster/raw.csv")
+        carousel("submit", carousel.campaign("all", waits, {"datasets": ["raw"]}))
+        eventually(lambda: s4().buffer_bytes)
+        carousel("node", "drain", "s4")
+        gate.touch()
+        eventually(lambda: s4().state == "drained")
+        assert s4().share_bytes == 0

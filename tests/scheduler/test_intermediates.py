@@ -1,6 +1,7 @@
 """An intermediate output goes unasked only once its owner's steps have read all of it."""
 
 import pytest
+from msgspec.structs import replace
 
 from carousel.core.catalog import records as r
 from carousel.errors import BadInput
@@ -129,3 +130,36 @@ def test_such_outputs_stop_their_own_campaign_and_it_says_why():
     site.amend("reco", discard_unread=True)
     site.settle()
     assert site.kept("reco") == []
+
+
+def read_by_another_owner(files=6, output_limit_bytes=None):
+    site = Works(files)
+    for node in site.nodes.storage.values() if output_limit_bytes else ():
+        node.output_limit_bytes = output_limit_bytes
+    site.fail_over()
+    site.head("reco")
+    site.step("peek", "reco")
+    site.engine.context.record(r.OwnerChanged(site.now, 1, "bob"))
+    return site
+
+
+def test_an_amendment_that_an_earlier_release_recorded_means_what_it_did():
+    site = read_by_another_owner()
+    spec = replace(site.catalog.campaign("reco").spec, intermediate=True)
+    site.engine.context.record(r.Reconfigured(site.now, 0, spec, "intermediate"))
+    site.restart()
+    site.settle()
+    assert site.kept("reco") == []
+
+
+def test_why_names_the_step_whose_reading_makes_no_room_and_the_way_out_works():
+    site = read_by_another_owner(200, output_limit_bytes=100)
+    site.amend("reco", intermediate=True)
+    site.wait(20_000)
+    why = site.status("reco").why
+    assert why.blocked and "another owner's step (peek)" in why.message
+    site.engine.context.record(r.OwnerChanged(site.now, 1, None))
+    site.amend("reco", intermediate=False)
+    site.amend("reco", intermediate=True)
+    site.settle()
+    assert site.status("reco").committed == 200

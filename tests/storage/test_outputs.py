@@ -3,12 +3,15 @@
 import asyncio
 import hashlib
 import random
+import shutil
+import sqlite3
 import threading
+from types import SimpleNamespace
 
 import msgspec
 import pytest
 
-from carousel.errors import Conflict, Corrupt, Forbidden, NotFound, TooLarge
+from carousel.errors import Conflict, Corrupt, Forbidden, NoRoom, NotFound, TooLarge
 from carousel.protocol import storage as m
 from carousel.protocol.storage import OutputKey
 from carousel.protocol.worker import Input, OutputPart
@@ -307,3 +310,13 @@ async def test_each_file_of_an_output_is_an_input_from_any_good_copy(rig, tmp_pa
     part.output_sha256 = bytes(32)
     with pytest.raises(NotFound):
         await rig.worker.fetch(source)
+
+
+async def test_a_node_that_cannot_start_on_a_full_disk_says_so(tmp_path, monkeypatch):
+    def fails(_):
+        raise sqlite3.OperationalError("disk I/O error")
+
+    monkeypatch.setattr(shutil, "disk_usage", lambda _: SimpleNamespace(free=0))
+    monkeypatch.setattr(OutputIndex, "recover", fails)
+    with pytest.raises(NoRoom, match="free some"):
+        outputs.Outputs(tmp_path, 1_000, print)

@@ -73,7 +73,7 @@ class Watch:
         unchecked = engine.outputs.unchecked()
         for node in status.storage:
             node.checking = node.name in unchecked
-            emptied = node.state == "draining" and not node.buffer_bytes
+            emptied = node.state == "draining" and not (node.buffer_bytes or node.share_bytes)
             if emptied and not engine.outputs.holds_outputs(leader.catalog.node_ids[node.name]):
                 node.state = "drained"
         _keep_needed_witnesses(status, self._site.cluster.witnesses)

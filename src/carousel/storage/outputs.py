@@ -103,6 +103,8 @@ class Outputs:
                 on_failure.pop_all()
         except sqlite3.DatabaseError as error:
             failure = self._failure(error)
+            if shutil.disk_usage(folder).free < WAL_LIMIT_BYTES:  # SQLite may say only "I/O error"
+                failure = NoRoom(f"{failure}. Its disk has next to no room: free some")
             raise self._broken.result() if self._broken.done() else failure from None
 
     async def close(self) -> None:

@@ -69,7 +69,8 @@ def reconfigure(
         if change.env and encoded_bytes(spec) > encoded_bytes(member.spec):  # any may shrink
             require_small(spec, f"the settings of {member.name}")
         if spec != member.spec:
-            records.append(r.Reconfigured(context.now, member.id, spec, what))
+            onlookers = context.catalog.onlookers(member)
+            records.append(r.Reconfigured(context.now, member.id, spec, what, onlookers))
         if env != member.spec.env:
             command = (member is campaign and amend.command) or member.facts.commands[-1]
             payload = tuple(command), frozenset(env.items())

@@ -193,6 +193,7 @@ class Reconfigured(Record):
     campaign: int
     spec: CampaignSpec
     what: str  # for the campaign's history
+    onlookers: list[int] = []  # if it becomes intermediate: the steps whose reading frees nothing
 
 
 class PhaseChanged(Record):

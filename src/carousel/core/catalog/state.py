@@ -322,7 +322,7 @@ class Catalog:
         if (old.memory_bytes, old.time_limit_s) != (new.memory_bytes, new.time_limit_s):
             campaign.facts.shortfalls.clear()  # the owner's new figures are to start from
         if new.intermediate and not old.intermediate:
-            campaign.facts.onlookers = self.onlookers(campaign)
+            campaign.facts.onlookers = record.onlookers
         campaign.spec = campaign.facts.spec = new
         _decided(campaign, record, record.what)
 

@@ -5,7 +5,7 @@ from collections.abc import Iterator
 import numpy as np
 
 from carousel.core.catalog.campaign import Campaign
-from carousel.core.catalog.claims import live_readers, passes_through
+from carousel.core.catalog.claims import consumers, live_readers, passes_through
 from carousel.core.catalog.records import Phase, TaskState
 from carousel.core.steps.production import Production
 from carousel.core.steps.shared_files import SharedFiles
@@ -112,11 +112,17 @@ def waiting_for_readers(production: Production, queue: TaskQueue) -> Why | None:
             f"carousel amend {root.name} --{x}" for x in ("discard-unread", "no-intermediate")
         ]
         return Why(limit="outputs", message=message, commands=commands, blocked=True)
-    if not readers:
+    onlookers = [c.name for c, _ in live_readers(root) if c.id in root.facts.onlookers]
+    unconsumed = root.spec.intermediate and onlookers and not consumers(root, root.facts.onlookers)
+    if unconsumed or not readers:
         message = (
             "its outputs are intermediate, and fill their part of the output area: submit the step "
             "that reads them"
         )
+        if unconsumed:
+            message += (
+                f". None goes for being read by another owner's step ({', '.join(onlookers)})"
+            )
         keep = [f"carousel amend {root.name} --no-intermediate"]
         return Why(limit="outputs", message=message, commands=keep, blocked=not queue.runs)
     names = [reader.name for reader in readers]
