@@ -2,6 +2,9 @@
 
 A call that the site certainly did not carry out is repeated until it works. After a failure that
 leaves doubt, only calls that are safe to repeat are; stage and release raise `ReplyLost`.
+
+The leader orders nothing while the site is `down`, so no other call may come to show that it works.
+A call that keeps failing therefore makes its own control: a poll of a request that never was.
 """
 
 import asyncio
@@ -10,10 +13,10 @@ import logging
 import random
 import time
 import uuid
-from collections.abc import AsyncIterator, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from datetime import timedelta
 from pathlib import Path
-from typing import NamedTuple, TypeVar
+from typing import Literal, NamedTuple, TypeVar
 from urllib.parse import quote
 
 import aiohttp
@@ -55,6 +58,10 @@ class Refused(Exception):
     def __init__(self, status: int, detail: str) -> None:
         super().__init__(detail)
         self.status = status
+
+
+class _GaveWay(Refused):
+    """The call kept failing while the site answered others."""
 
 
 class Head(NamedTuple):
@@ -132,34 +139,55 @@ class SiteClient:
         """
         url = self._url("stage", request)
         try:
-            status = await self._call("GET", url, None, schema.Status, gives_way=True)
+            status = await self._call("GET", url, None, schema.Status, gives_way="to any")
         except Refused as refusal:
             log.warning("no news of request %s: %s", request, refusal)
             return {} if refusal.status == 404 else None
         return {schema.canonical(file.path): file for file in status.files}
 
-    async def cancel(self, request: str, paths: list[str]) -> None:
+    async def shuns(self, request: str, paths: list[str]) -> bool:
+        """Whether the site fails this request alone: it answers other polls, and with our
+        credentials it knows some of these files.
+        """
+        if not await self._answers_poll(str(uuid.uuid4())):
+            return False
+        url = self.base / "archiveinfo"
+        try:
+            data = await self._try("POST", url, schema.Paths(paths), is_control=True)
+            known = any(info.locality for info in _decode(data, list[schema.ArchiveInfo], url))
+        except (Refused, ReplyLost, _NotDone):
+            return False
+        return known and not await self._answers_poll(request)
+
+    async def cancel(self, request: str, paths: list[str]) -> bool:
+        """False if it is worth asking again later."""
         url = self._url("stage", request).joinpath("cancel", encoded=True)
-        with contextlib.suppress(Refused):  # the poll that follows shows where each file stands
-            await self._call("POST", url, schema.Paths(paths), schema.Body)
+        try:
+            await self._call("POST", url, schema.Paths(paths), schema.Body, gives_way="to any")
+        except Refused as refusal:  # the poll that follows shows where each file stands
+            return not isinstance(refusal, _GaveWay)
+        return True
 
     async def release(self, request: str, paths: list[str]) -> None:
         """A page that is not the API's, as during maintenance, is no reply."""
-        url = self._url("release", request)
-        await self._call("POST", url, schema.Paths(paths), object, repeatable=False)
+        url, body = self._url("release", request), schema.Paths(paths)
+        await self._call(
+            "POST", url, body, object, repeatable=False, hopeless=lambda: self.shuns(request, paths)
+        )
 
     async def forget(self, request: str) -> None:
         """Delete a request that holds nothing any more."""
+        url = self._url("stage", request)
         with contextlib.suppress(Refused):
-            await self._call(
-                "DELETE", self._url("stage", request), None, schema.Body, gives_way=True
-            )
+            await self._call("DELETE", url, None, schema.Body, gives_way="to any", matters=False)
 
     async def locate(self, paths: list[str]) -> dict[str, schema.ArchiveInfo]:
         """With neither a locality nor an error where the site will not say."""
         url, body = self.base / "archiveinfo", schema.Paths(list(dict.fromkeys(paths)))
         try:
-            answers = await self._call("POST", url, body, list[schema.ArchiveInfo], gives_way=True)
+            answers = await self._call(
+                "POST", url, body, list[schema.ArchiveInfo], gives_way="to work"
+            )
         except Refused:
             answers = []
         found = {schema.canonical(answer.path): answer for answer in answers}
@@ -228,12 +256,16 @@ class SiteClient:
         kind: type[T],
         repeatable: bool = True,
         final: Sequence[int] = (),
-        gives_way: bool = False,
+        gives_way: Literal["to work", "to any"] | None = None,
+        hopeless: Callable[[], Awaitable[bool]] | None = None,
+        matters: bool = True,
     ) -> T:
         """If `kind` is `Body`, any answer is ignored, and `object` takes any JSON or nothing. A
         status in `final` is never waited out.
 
-        A call that `gives_way` raises Refused if it keeps failing while other calls work.
+        A call that keeps failing raises Refused if it `gives_way` and others are answered, of
+        which its control is one only for "to any"; or if it has become `hopeless`. One that no
+        read waits for, and so never `matters`, is no trouble to report.
         """
         poll_s = self._config.poll_s / self._config.time_scale
         call, polls = object(), PAUSES.first_s
@@ -248,24 +280,47 @@ class SiteClient:
                     if not repeatable:
                         raise
                     failure = _NotDone(Unavailable(str(lost)))
+                except Refused as refusal:
+                    if self.base or not self._patient:
+                        raise
+                    why = f"{refusal}; if that lasts, check the url in [tape]"
+                    failure = _NotDone(Unavailable(why))  # discovery, perhaps in an outage
                 except _NotDone as not_done:
                     failure = not_done
                 if not self._patient:
                     raise failure.cause
-                self._note(call, failure.cause, polls)
-                busy = isinstance(failure.cause, TooFast)
+                lasts = polls >= 1 and not isinstance(failure.cause, TooFast)
+                controlled = lasts and bool(gives_way or hopeless)
+                alone = controlled and await self._answers_poll(str(uuid.uuid4()))
+                if alone and gives_way == "to any":
+                    raise _GaveWay(failure.cause.http_status, str(failure))
+                if alone and hopeless and polls >= PAUSES.last_s and await hopeless():
+                    raise _GaveWay(failure.cause.http_status, str(failure))
+                if matters:
+                    self._note(call, failure.cause, polls, alone)
                 pause_s = polls * poll_s * random.uniform(0.5, 1)
                 await asyncio.sleep(max(failure.retry_after_s, pause_s))
-                if gives_way and polls >= 1 and self._answers > answers and not busy:
-                    raise Refused(failure.cause.http_status, str(failure))
+                if gives_way and lasts and self._answers > answers:
+                    raise _GaveWay(failure.cause.http_status, str(failure))
                 polls = PAUSES.following(polls)
         finally:
             if self.troubles.pop(call, None):
                 self._set_down(self.down and bool(self.troubles))
                 self.changed.set()
 
-    def _note(self, call: object, cause: CarouselError, polls: float) -> None:
-        """A call has failed, and will pause for so many polls."""
+    async def _answers_poll(self, request: str) -> bool:
+        """At one try. That it does not know the request is an answer too."""
+        url = self._url("stage", request)
+        try:
+            _decode(await self._try("GET", url, None, is_control=True), schema.Status, url)
+        except Refused as refusal:
+            return refusal.status == 404
+        except (ReplyLost, _NotDone):
+            return False
+        return True
+
+    def _note(self, call: object, cause: CarouselError, polls: float, alone: bool) -> None:
+        """A call has failed, perhaps `alone`, and will pause for so many polls."""
         if time.monotonic() > self._warned_at + WARN_EVERY_S:
             self._warned_at = time.monotonic()
             log.warning("waiting for the site: %s", cause)
@@ -276,7 +331,7 @@ class SiteClient:
             kind = "credentials"
         if polls >= (PAUSES.last_s if kind == "busy" else 1):
             self.troubles[call] = (kind, str(cause))
-            self._set_down(self.down or kind != "busy")
+            self._set_down(self.down or (kind != "busy" and not alone))
             self.changed.set()
 
     async def _try_surely(
@@ -303,7 +358,12 @@ class SiteClient:
             self.changed.set()
 
     async def _try(
-        self, method: str, url: URL, body: schema.Body | None, final: Sequence[int] = ()
+        self,
+        method: str,
+        url: URL,
+        body: schema.Body | None,
+        final: Sequence[int] = (),
+        is_control: bool = False,
     ) -> bytes:
         try:
             headers, context = self._credentials.headers(), self._credentials.context()
@@ -325,7 +385,7 @@ class SiteClient:
         except http.UNREACHABLE as error:
             raise ReplyLost(f"{method} {url} got no answer: {type(error).__name__}") from None
         if response.status < 300 or response.status in (404, 429):
-            self._answers += 1
+            self._answers += not is_control
             self._set_down(False)
         if response.status < 300:
             return data

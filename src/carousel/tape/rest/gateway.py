@@ -10,7 +10,7 @@ import itertools
 import logging
 import math
 import time
-from collections import deque
+from collections import Counter, deque
 from collections.abc import Iterable
 from typing import Literal, NamedTuple
 
@@ -42,6 +42,7 @@ log = logging.getLogger(__name__)
 
 MAX_TRIES = 4  # stage calls for one read, and downloads of one staged file
 MAX_UNLISTED_POLLS = 10  # a site may take a moment to list a new request; then it has lost it
+MAX_SHUNNED_POLLS = 10  # it has also lost one whose polls it fails, while it answers others
 FULL_POLL_EVERY = 10  # the polls between stop at the oldest request that is still unfinished
 TOP_UP_SHARE = 0.25  # a short request waits until it would add this much to the site's queue
 INHERIT_S = 10.0  # from the first leader, until holds from before a restart are given up
@@ -88,6 +89,7 @@ class Gateway:
         self._accused = asyncio.Event()
         self._overdue: dict[Visit, None] = {}
         self._blocked: dict[Job, str] = {}  # staged, and their download has failed: why
+        self._shunned = Counter[str]()  # by request: such polls in a row
         self._reported: list[Obstacle] = []
         self._inherited: dict[str, list[Hold]] = {}
         for hold in self._holds.inherited:
@@ -354,13 +356,31 @@ class Gateway:
             if (files := await self._look(request, holds)) is not None:
                 for hold in holds:
                     await self._learn(visit, hold, files.get(hold.path), cancelled=False)
-            if not whole and any(hold in visit.requested for hold in holds):
-                break
+                if not whole and any(hold in visit.requested for hold in holds):
+                    break
+            elif why := await self._write_off(request, holds):
+                self._health.failed(why, len(holds))  # lest new requests pile up, if all fare so
+                for job in [visit.requested.pop(hold) for hold in reversed(holds)]:
+                    await self._stage_again(job, why)
+
+    async def _write_off(self, request: str, holds: list[Hold]) -> str | None:
+        """After a poll with no news. Says why, if the holds have been given up."""
+        if not await self._client.shuns(request, [hold.path for hold in holds]):
+            del self._shunned[request]
+            return None
+        self._shunned[request] += 1
+        if self._shunned[request] < MAX_SHUNNED_POLLS:
+            return None
+        del self._shunned[request]
+        self._holds.doubt(holds, "request_lost", why := f"the site keeps failing request {request}")
+        return why
 
     async def _look(self, request: str, holds: list[Hold]) -> dict[str, schema.FileStatus] | None:
         """None without news. To a token that it refuses, EOS shows every file as failed."""
-        files = await self._client.poll(request)
-        news = {path: schema.news(file) for path, file in (files or {}).items() if not file.state}
+        if (files := await self._client.poll(request)) is None:
+            return None
+        del self._shunned[request]
+        news = {path: schema.news(file) for path, file in files.items() if not file.state}
         if failed := [hold.path for hold in holds if news.get(hold.path) == "failed"]:
             if "on_disk" in news.values():
                 return files
@@ -385,8 +405,11 @@ class Gateway:
                 self._tasks.create_task(self._abandon(request, holds))
 
     async def _cancel(self, request: str, holds: list[Hold]) -> dict[str, schema.FileStatus] | None:
-        await self._client.cancel(request, [hold.path for hold in holds])
-        return await self._look(request, holds)
+        """None without news, or while the site may still stage some of them."""
+        heard = await self._client.cancel(request, [hold.path for hold in holds])
+        files = await self._look(request, holds)
+        news = {schema.news(files[hold.path]) for hold in holds if files and hold.path in files}
+        return files if heard or news.isdisjoint(("queued", "started")) else None
 
     async def _abandon(self, request: str, holds: list[Hold]) -> None:
         """Undo holds that no read needs, once the site says where they stand."""
@@ -397,6 +420,8 @@ class Gateway:
             if files is not None:
                 for hold in holds:
                     self._let_go(hold, files.get(hold.path))
+                return
+            if await self._write_off(request, holds):
                 return
             await asyncio.sleep(self._health.pause_s(tries))
 
