@@ -404,12 +404,16 @@ async def test_calls_cut_off_by_a_crash_are_reported_and_not_made_again(tmp_path
 
 
 @every_dialect
-async def test_a_node_checks_a_file_against_the_sites_own_checksum(tmp_path, dialect):
+@pytest.mark.parametrize(("spoilt", "outcome"), [(1, "node"), (2, "media")])
+async def test_a_node_checks_a_file_against_the_sites_own_checksum(
+    tmp_path, dialect, spoilt, outcome
+):
+    """The second download is the gateway's own. The file is blamed if that is wrong too."""
     async with connected(tmp_path, dialect, [LARGE]) as rig, rig.tape():
         await rig.check_bytes(rig.recall(1, "T0"))
-        inject(rig, conditions.BadReads(1, "corrupt"))
+        inject(rig, conditions.BadReads(spoilt, "corrupt"))
         unchecked = msgspec.structs.replace(rig.reads("T1")[0], adler32=-1)
-        assert await rig.outcomes(rig.recall(2, "T1", [unchecked])) == ["media"]
+        assert await rig.outcomes(rig.recall(2, "T1", [unchecked])) == [outcome]
     assert_clean(rig)
 
 

@@ -209,8 +209,12 @@ class SiteClient:
 
     async def serves_any_name(self, beside: str) -> bool:
         """A door that is closed for maintenance, or wants a login, has one page for every name."""
+        return await self.serves(f"{beside}.{uuid.uuid4()}")
+
+    async def serves(self, path: str) -> bool:
+        """Whether a download begins."""
         try:
-            async with self.download(f"{beside}.{uuid.uuid4()}"):
+            async with self.download(path):
                 return True
         except SourceBroke:
             return False

@@ -19,6 +19,11 @@ from carousel.tape.rest.client import SiteClient
 SMALL_DOWNLOADS = 64  # at once
 
 
+def fetcher(read: Read) -> str | None:
+    """The storage node that downloads it, or None for the gateway."""
+    return read.node if read.size > SMALL_BYTES else None
+
+
 class Copier:
     def __init__(self, client: SiteClient, courier: Courier, events: EventLog) -> None:
         self._client, self._courier, self._events = client, courier, events
@@ -36,7 +41,7 @@ class Copier:
             return ReadFailure(read.copy, "missing", detail)
         self._events.add("copying", time.time(), read.copy, read.file, path)
         try:
-            if read.size > SMALL_BYTES:
+            if fetcher(read):
                 self._events.flush()  # the order leaves in a thread, and outlives this process
                 return await self._courier.deliver(read, self._client.source(path))
             async with self._small, self._client.download(path) as (chunks, adler32):

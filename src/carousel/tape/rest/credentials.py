@@ -37,9 +37,19 @@ def _expiry_s(token: str) -> float | None:
 
 
 def _authorities_in(path: Path) -> bytes:
-    """A hashed folder has each under two hashes, beside revocation lists and policies."""
-    hashed = sorted(path.glob("????????.[0-9]")) if path.is_dir() else [path]
+    """A hashed folder has each under two hashes, beside revocation lists and policies. OpenSSL
+    passes over a damaged one there, but would refuse a whole file for it.
+    """
+    hashed = filter(_loads, sorted(path.glob("????????.[0-9]"))) if path.is_dir() else [path]
     return b"\n".join(dict.fromkeys(file.read_bytes() for file in hashed if file.is_file()))
+
+
+def _loads(authority: Path) -> bool:
+    try:
+        ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT).load_verify_locations(authority)
+    except OSError:
+        return False
+    return True
 
 
 class Credentials:

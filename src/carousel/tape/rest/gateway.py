@@ -31,7 +31,7 @@ from carousel.tape.backend import Send, hello_of, wait_until
 from carousel.tape.machine import timing_of
 from carousel.tape.rest import schema
 from carousel.tape.rest.client import Refused, ReplyLost, SiteClient
-from carousel.tape.rest.copying import Copier
+from carousel.tape.rest.copying import Copier, fetcher
 from carousel.tape.rest.health import FAILURES_IN_A_ROW, Finding, Health
 from carousel.tape.rest.holds import Hold, Holds, by_request
 from carousel.tape.rest.record import Record
@@ -445,7 +445,7 @@ class Gateway:
             self._turns.served(visit, hold.size)
             self._health.seen(job.path)
             self._start_copy(job, hold, named=bool(file and file.state))
-            await self._close_cases(download=False)
+            await self._close_cases(job, download=False)
             return
         self._let_go(hold, file)
         if cancelled:
@@ -507,17 +507,20 @@ class Gateway:
             elif found.verdict == "missing":
                 self._fail(job, "missing", f"{job.path}: {found.detail}")
             elif tries >= MAX_TRIES and not waits:
-                if broke.status in (403, 404):
-                    await self._accuse(
-                        job, _Charge("media", str(broke), True, self._health.failing)
-                    )
-                else:
-                    self._fail(job, "drive", str(broke))
+                await self._never_came(job, broke)
             else:
                 await asyncio.sleep(self._health.pause_s(tries))
                 continue
             break
         return True
+
+    async def _never_came(self, job: Job, broke: SourceBroke) -> None:
+        if broke.status not in (403, 404):
+            self._fail(job, "drive", str(broke))
+        elif fetcher(job.read) and await self._witness.gets(job, whole=False):
+            self._fail(job, "node", f"{broke}, though the site serves it to the tape service")
+        else:
+            await self._accuse(job, _Charge("media", str(broke), True, self._health.failing))
 
     async def _copied(self, job: Job, failure: ReadFailure | None) -> None:
         if failure and failure.cause in ("media", "missing"):
@@ -530,7 +533,7 @@ class Gateway:
         self._finish(job, failure)
         if not failure:
             self._witness.served(job)
-            await self._close_cases(download=True)
+            await self._close_cases(job, download=True)
 
     async def _came_wrong(self, job: Job, failure: ReadFailure) -> None:
         """Wrong entries may be any number, so these failures are not counted against the site."""
@@ -538,8 +541,11 @@ class Gateway:
             detail = f"it answers every download with some other page: {failure.detail}"
             self._health.failed(detail, FAILURES_IN_A_ROW)
             self._fail(job, "drive", detail)
-            return
-        if self._witness.knows_any:
+        elif (node := fetcher(job.read)) and await self._witness.gets(job, whole=True):
+            detail = f"on storage node {node}, {failure.detail}, though the tape service gets it"
+            self._health.failed(detail)
+            self._fail(job, "node", detail)
+        elif self._witness.knows_any:
             await self._accuse(job, _Charge(failure.cause, failure.detail, True, in_doubt=False))
         else:  # a sample's entry may be as wrong as this one
             self._health.served()
@@ -586,9 +592,13 @@ class Gateway:
         for job in filter(is_open, cases):
             await self._sentence(job, self._suspects.pop(job), works)
 
-    async def _close_cases(self, download: bool) -> None:
-        """The site has served another file since these failed."""
+    async def _close_cases(self, served: Job, download: bool) -> None:
+        """The site has served another file since these failed. A download speaks only for those
+        of the same machine, since the site may refuse another.
+        """
         for job in [job for job, charge in self._suspects.items() if charge.download is download]:
+            if download and fetcher(job.read) != fetcher(served.read):
+                continue
             if charge := self._suspects.pop(job, None):
                 await self._sentence(job, charge, None)
 

@@ -35,6 +35,10 @@ class Control(NamedTuple):
     cartridge: str
 
 
+def _control_of(job: Job) -> Control:
+    return Control(job.path, job.read.size, job.read.adler32, job.visit.cartridge)
+
+
 def _too_many_to_be_bad(files: list[Control], among: int) -> bool:
     """At a site that keeps all it reads, the samples that are not on disk are the bad ones. A
     cartridge may be bad as a whole.
@@ -79,10 +83,16 @@ class Witness:
     def served(self, job: Job) -> None:
         self._failed_at_s, self.at_a_loss = None, False
         if job.read.size:
-            file = Control(job.path, job.read.size, job.read.adler32, job.visit.cartridge)
+            file = _control_of(job)
             if len(self._first) < KEPT and all(x.cartridge != file.cartridge for x in self._first):
                 self._first.append(file)
             self._last.append(file)
+
+    async def gets(self, job: Job, whole: bool) -> bool:
+        """Whether the gateway itself may download a staged file, and if `whole`, gets it right."""
+        if whole:
+            return await self._downloads(_control_of(job))
+        return await self._client.serves(job.path)
 
     async def ask(
         self, suspects: Collection[Job], download: bool, wait: Callable[[], Awaitable[bool]]
@@ -146,6 +156,8 @@ class Witness:
             async with self._client.download(file.path) as (chunks, sites_own):
                 async for chunk in chunks:
                     size_bytes, adler32 = size_bytes + len(chunk), zlib.adler32(chunk, adler32)
+                    if size_bytes > file.size:
+                        break
         except SourceBroke:
             return False
         if file.adler32 is None:

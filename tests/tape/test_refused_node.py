@@ -1,0 +1,57 @@
+"""A site that serves some of our machines, and not others."""
+
+import asyncio
+import shutil
+
+import pytest
+from OpenSSL import crypto
+
+from carousel.net.ports import free_port
+from carousel.tape.rest import server
+from tests.support.sites import make_site, until
+from tests.tape.rig import site_tls
+from tests.tape.test_gateway import LARGE, SMALL, assert_clean, connected
+from tests.tape.test_stubborn_calls import Front
+
+
+def is_download(request, by_gateway):
+    """A node sends no User-Agent."""
+    ours = ("User-Agent" in request.headers) == by_gateway
+    return ours and request.method == "GET" and request.path.startswith("/raw")
+
+
+@pytest.mark.parametrize("status", [403, 404, 200])
+async def test_no_file_is_blamed_for_what_only_its_node_is_denied(tmp_path, monkeypatch, status):
+    Front(monkeypatch, lambda request: status * is_download(request, by_gateway=False))
+    async with connected(tmp_path, "dcache", [SMALL, LARGE]) as rig, rig.tape():
+        reads = rig.recall(1, "T0")
+        assert await rig.outcomes(reads) == ["staged", "node"]
+        assert "s1" in rig.failed()[reads[1].copy].detail
+    assert_clean(rig)
+
+
+async def test_nor_for_what_only_the_gateway_is_denied(tmp_path, monkeypatch):
+    front = Front(monkeypatch, lambda request: None)
+    async with connected(tmp_path, "dcache", [SMALL, LARGE], poll_s=500) as rig, rig.tape():
+        await rig.check_bytes(rig.recall(1, "T0"))
+        front.refuse = lambda request: 403 * is_download(request, by_gateway=True)
+        small, large = rig.reads("T1")
+        rig.recall(2, "T1", [small])
+        await until(lambda: len(front.refused) >= 4)
+        await asyncio.sleep(0.02)
+        rig.recall(3, "T1", [large])  # its node is served while the other is under suspicion
+        assert await rig.outcomes([small, large]) == ["drive", "staged"]
+
+
+async def test_nodes_are_not_sent_an_authority_that_cannot_be_parsed(tmp_path):
+    tls, files = site_tls(make_site(tmp_path / "other"), ask_certificate=False)
+    (folder := tmp_path / "hashed").mkdir()
+    name = crypto.load_certificate(crypto.FILETYPE_PEM, files.authority.read_bytes())
+    shutil.copy(files.authority, folder / f"{name.subject_name_hash():08x}.0")
+    (folder / "00000000.0").write_bytes(files.authority.read_bytes()[:200])
+    port = free_port()
+    site = connected(
+        tmp_path, "dcache", [LARGE], authorities=str(folder), url=f"davs://localhost:{port}"
+    )
+    async with site as rig, server.serve(rig.remote, port, None, tls), rig.tape():
+        await rig.check_bytes(rig.recall(1, "T0"))
