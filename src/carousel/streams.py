@@ -172,12 +172,15 @@ def sha256_of(path: Path) -> bytes:
         return hashlib.file_digest(file, "sha256").digest()
 
 
+def drop_cache(descriptor: int) -> None:
+    """So that the file is read from the disk: the kernel keeps pages that the disk has refused."""
+    os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_DONTNEED)
+
+
 def read_back(path: Path) -> tuple[bytes, str]:
-    """A file's SHA-256 and its `stamp`. It is read from the disk, since the kernel's cache keeps
-    pages that the disk has refused.
-    """
+    """A file's SHA-256 and its `stamp`, as the disk has it."""
     with path.open("rb") as file:
-        os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+        drop_cache(file.fileno())
         return hashlib.file_digest(file, "sha256").digest(), stamp(file.fileno())
 
 

@@ -149,6 +149,31 @@ def test_a_spare_that_waits_for_an_fsync_is_used_if_need_be_and_never_leaks(then
     assert site.reads[0] == 1
 
 
+def test_a_move_whose_copy_cannot_be_fsynced_is_tried_again_at_a_slackening_pace():
+    site, node = sharing_one_file()
+    site.tell("reco", "pause")
+    refused, others = [], [n for n in site.nodes.storage.values() if n is not node]
+    for other in others:
+
+        def receive(message, now, other=other, receive=other.receive):
+            if isinstance(message, SyncCopies):
+                refused.extend(message.copies)
+                other.lose(message.copies, now)
+            receive(message, now)
+
+        other.receive = receive
+    drain(site, node)
+    site.wait(60)
+    assert has_file_0(node) and 2 <= len(refused) <= 20
+    for other in others:
+        del other.receive
+    site.wait(10)
+    assert not has_file_0(node)
+    site.tell("reco", "resume")
+    site.finish()
+    assert site.reads[0] == 1
+
+
 def test_no_more_is_read_for_a_node_than_its_disk_holds_and_an_alarm_names_it():
     site = Site(tidy(60), pools={"grid": (1, 60)})
     node = site.nodes.storage["s1"]

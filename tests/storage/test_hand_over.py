@@ -53,21 +53,65 @@ async def test_a_copy_that_is_said_to_be_synced_outlives_a_power_cut(tmp_path, d
     assert path.suffix == ".ok" and path.read_bytes() == data
 
 
-async def test_a_copy_whose_fsync_has_failed_is_never_said_to_be_synced(rig, monkeypatch):
-    await staged_on_s1(rig, b"bytes")
-    sync, errors = files.sync, [OSError(errno.EIO, "Input/output error")]
+@pytest.fixture
+def fsync_errors(monkeypatch):
+    """Each fails one fsync of a copy."""
+    sync, errors = files.sync, []
 
-    def fails_once(path):
+    def failing(path):
         if path.suffix == ".new" and errors:
-            raise errors.pop()
+            raise OSError(errors.pop(), "refused")
         sync(path)
 
-    monkeypatch.setattr(files, "sync", fails_once)
+    monkeypatch.setattr(files, "sync", failing)
+    return errors
+
+
+async def gives_way_to_its_spare(rig):
     for count in (1, 2):
         rig.send(SyncCopies([1]))
         await until(lambda count=count: len(rig.leader.of(CopiesSynced)) == count)
     assert rig.leader.of(CopiesSynced) == [CopiesSynced([])] * 2
-    assert await rig.worker.fetch(Input(101, 1, "s1", 5)) == b"bytes"
+    await rig.barrier()
+    assert not rig.buffer_files("s1")
+    await until(lambda: 1 in rig.removed())
+
+
+@pytest.mark.parametrize("size", [5, 3 << 20])
+@pytest.mark.parametrize("error", [errno.EIO, errno.ENOSPC])
+async def test_a_copy_whose_fsync_has_failed_is_served_until_it_is_to_replace_a_spare(
+    rig, fsync_errors, size, error
+):
+    fsync_errors.append(error)
+    await staged_on_s1(rig, data := os.urandom(size))
+    await until(lambda: size == 5 or not fsync_errors)
+    assert await rig.worker.fetch(Input(101, 1, "s1", size)) == data
+    await gives_way_to_its_spare(rig)
+
+
+@pytest.mark.parametrize("on_disk", ["zeros", "an error"])
+async def test_a_restart_does_not_take_cached_bytes_for_written_ones(
+    rig, fsync_errors, monkeypatch, on_disk
+):
+    fsync_errors.append(errno.EIO)
+    await staged_on_s1(rig, os.urandom(3 << 20))
+    await until(lambda: not fsync_errors)
+    await rig.stop("s1")
+    (path,) = rig.buffer_files("s1")
+
+    def drop_cache(descriptor, offset, length, advice):
+        if advice == os.POSIX_FADV_DONTNEED and os.fstat(descriptor).st_ino == inode:
+            if on_disk == "an error":
+                raise OSError(errno.EIO, "Input/output error")
+            path.write_bytes(bytes(3 << 20))
+
+    inode = path.stat().st_ino
+    monkeypatch.setattr(os, "posix_fadvise", drop_cache)
+    await rig.start("s1")
+    if on_disk == "zeros":
+        assert not rig.buffer_files("s1")
+    else:
+        await gives_way_to_its_spare(rig)
 
 
 @pytest.mark.parametrize("fault", ["gone", "checksum", "no room", "unknown node"])

@@ -27,6 +27,6 @@ class SyncCopies(Message):
 
 
 class CopiesSynced(Message):
-    """Those of a SyncCopies that now would. One that has gone, or whose fsync failed, is not."""
+    """Those of a SyncCopies that now would. The others have gone, or are being removed."""
 
     copies: list[int]

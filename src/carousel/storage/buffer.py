@@ -61,6 +61,7 @@ class Entry:
     unreadable_since: float = math.inf
     unwritten: bool = False  # it was admitted, and has never been staged
     unsyncable: bool = False  # an fsync has failed, so the success of another would prove nothing
+    settling: asyncio.Task[None] | None = None  # one fsync at a time, since only one may fail
     batched: bool = False  # it is small, and is written and unlinked with others
     deadline: asyncio.Timeout | None = None  # ends the stream that writes it
     # For a staged copy that a leader has ordered away: whether that order still holds.
@@ -275,11 +276,16 @@ class Buffer:
                 self._remove(entry)
 
     async def sync(self, copies: list[int]) -> CopiesSynced:
-        """Their bytes, and then their names."""
+        """Their bytes, and then their names. The leader keeps a spare of each until it hears, so
+        one that cannot be fsynced is removed, and the spare counts again.
+        """
         entries = [e for copy in copies if (e := self._entries.get(copy)) and e.state == "staged"]
         for first in range(0, len(entries), SYNCS_AT_ONCE):
             batch = entries[first : first + SYNCS_AT_ONCE]
-            await asyncio.gather(*(self._settle(e) for e in batch if e.suffix == "new"))
+            await asyncio.gather(*(self._settling(e) for e in batch if e.suffix == "new"))
+        for entry in entries:
+            if entry.state == "staged" and entry.suffix != "ok":
+                self._condemn(entry, "cannot be fsynced")
         entries = [entry for entry in entries if entry.suffix == "ok"]
         try:
             await self._loop.run_in_executor(self._syncers, files.sync, self._folder)
@@ -354,10 +360,15 @@ class Buffer:
         try:
             if entry.suffix == "part" or os.stat(path).st_size != entry.size:
                 return False
-            return entry.suffix == "ok" or streams.adler32_of(path) == entry.adler32
+            if entry.suffix == "ok":
+                return True
+            with FileIO(path) as file:  # the last process may have seen its fsync fail
+                streams.drop_cache(file.fileno())
+            return streams.adler32_of(path) == entry.adler32
         except OSError as error:
             if not disk.is_damage(error):
                 raise
+            entry.unsyncable = True
             return not isinstance(error, FileNotFoundError)  # whoever fetches it checks it
 
     def _refusal(self, copy: int, size: int) -> CarouselError | None:
@@ -456,12 +467,17 @@ class Buffer:
 
     def _settle_later(self, entry: Entry) -> None:
         if entry.size > SMALL_BYTES and entry.suffix == "new":
-            self._chore(self._settle(entry))
+            self._settling(entry)
 
-    def _chore(self, work: Coroutine[None, None, None]) -> None:
+    def _settling(self, entry: Entry) -> asyncio.Task[None]:
+        entry.settling = entry.settling or self._chore(self._settle(entry))
+        return entry.settling
+
+    def _chore(self, work: Coroutine[None, None, None]) -> asyncio.Task[None]:
         task = self._loop.create_task(work)
         self._chores.add(task)
         task.add_done_callback(self._chores.discard)
+        return task
 
     async def _settle(self, entry: Entry) -> None:
         try:
@@ -470,9 +486,11 @@ class Buffer:
                 self._rename(entry, entry.adler32, "ok")
         except OSError as error:
             # It stays `new`, so both a fetcher and a restart will check it.
-            if entry.state == "staged" and entry.suffix == "new":
-                entry.unsyncable |= not isinstance(error, FileNotFoundError)
+            entry.unsyncable |= not isinstance(error, FileNotFoundError)
+            if entry.state == "staged":
                 log.warning("copy %d could not be fsynced: %s", entry.copy, error)
+        finally:
+            entry.settling = None
 
     def _remove(self, entry: Entry) -> None:
         entry.state = "leaving"

@@ -7,7 +7,16 @@ the second copy, and none need: either it fails, or the first goes, whatever the
 import heapq
 from dataclasses import dataclass, field
 
-from carousel.core.buffer.copies import MOVING, SHARED_CLAIMS, STAGED, Buffer, Copy, Store
+from carousel.core.buffer.copies import (
+    DELETING,
+    GONE,
+    MOVING,
+    SHARED_CLAIMS,
+    STAGED,
+    Buffer,
+    Copy,
+    Store,
+)
 from carousel.core.context import Context
 from carousel.protocol.room import TakeCopy
 
@@ -42,11 +51,12 @@ class Mover:
 
     def _try(self, store: Store, departure: _Departure) -> None:
         context = self._context
-        if any(old.state is not STAGED for old in departure.moves):
+        if any(old.state is GONE for old in departure.moves):  # a spare may yet have to stay
             departure.pause_s = 0
         if context.now >= departure.due_at:
             started = ((old, self._move(old)) for old in self._hottest(store))
-            departure.moves = {old: new for old, new in started if new}
+            spares = {old: new for old, new in departure.moves.items() if old.state is DELETING}
+            departure.moves = spares | {old: new for old, new in started if new}
             departure.pause_s = context.durations.move_check.following(departure.pause_s)
             departure.due_at = context.now + departure.pause_s
         context.wake(departure.due_at)
