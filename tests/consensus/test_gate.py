@@ -2,12 +2,13 @@
 
 import os
 import signal
+import time
 from pathlib import Path
 
 import pytest
 from msgspec.structs import replace
 
-from carousel.consensus import membership, rules
+from carousel.consensus import membership, rules, witness
 from carousel.consensus.blobs import BlobStore
 from carousel.errors import Unavailable
 from carousel.net import ports
@@ -293,3 +294,21 @@ async def test_one_coordinator_grows_to_three_only_with_all_present(tmp_path: Pa
         await cluster.kill("c3")
         cluster.start("c3")
         await cluster.settled()
+
+
+async def test_a_witness_that_is_needed_may_be_slow_to_seal(tmp_path: Path, monkeypatch) -> None:
+    write, seals = witness.Witness._write, set()
+
+    def slowly(self: witness.Witness, known: witness.Testimony) -> None:
+        if "s3" in self._path.parts and known.sealed > self._known.sealed:
+            seals.add(known.sealed)
+            time.sleep(2.3)
+        write(self, known)
+
+    async with started(tmp_path) as cluster:
+        await cluster.write(1)
+        await cluster.kill(*cluster.coordinators, *cluster.witnesses)
+        monkeypatch.setattr(witness.Witness, "_write", slowly)
+        cluster.start("c1", "c2", *cluster.witnesses)
+        assert (await cluster.leader()).catalog == cluster.acknowledged
+        assert seals

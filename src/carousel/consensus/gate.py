@@ -16,7 +16,7 @@ import msgspec
 from aiohttp import web
 from msgspec.structs import replace
 
-from carousel.consensus import member, room, rules, versions
+from carousel.consensus import marks, member, room, rules, versions
 from carousel.consensus.calls import procedure
 from carousel.consensus.folder import Folder
 from carousel.consensus.frames import GENESIS, Head
@@ -170,10 +170,7 @@ class Gate:
             raise Unavailable(INVITED)
         # After the seal, no earlier leader can acknowledge an entry past the mark that is read.
         number = rules.next_generation(disks.values(), heard.values())
-        sealed = await self._peers.testimonies(seal=number)
-        heard = {name: said for name, said in sealed.items() if name in heard}
-        if self._name not in rules.founders(roster, disks, heard):
-            raise Unavailable(rules.obstacle(roster, disks, heard) or "a fresher log than its own")
+        heard = await self._seal(number, disks, heard)
         if history.head.roster not in ("", roster.digest):
             await self._peers.bystanders(seal=number)  # or a former witness would vouch for ever
         generation = Generation(number, secrets.token_hex(8))
@@ -192,6 +189,24 @@ class Gate:
         head = replace(old, generation=number, epoch=epoch, roster=roster.digest, origin=origin)
         log.info("forming the cluster", extra={"generation": number, "sequence": head.sequence})
         return Ticket(generation, history=History(history.base, history.links, head))
+
+    async def _seal(
+        self, number: int, disks: dict[str, Disk], heard: dict[str, Testimony]
+    ) -> dict[str, Testimony]:
+        """A slow witness that is needed gets as long as a leader would give it. It is asked for the
+        same seal again, since a higher one would take it another fsync.
+        """
+        roster, ends_at = self._peers.roster, time.monotonic() + marks.PATIENCE.last_s
+        while not self.standing.generation:
+            answers = await self._peers.testimonies(seal=number)
+            sealed = {name: said for name, said in answers.items() if name in heard}
+            if self._name in rules.founders(roster, disks, sealed):
+                return sealed
+            if len(sealed) == len(heard) or time.monotonic() >= ends_at:
+                obstacle = rules.obstacle(roster, disks, sealed)
+                raise Unavailable(obstacle or "a fresher log than its own")
+            await asyncio.sleep(POLL_S)
+        raise Unavailable(INVITED)
 
     def _await_turn(
         self, present: dict[str, Standing], disks: dict[str, Disk], heard: dict[str, Testimony]
