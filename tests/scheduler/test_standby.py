@@ -82,3 +82,42 @@ def test_a_standby_that_is_missing_raises_an_alarm_also_under_a_new_leader():
     site.wait(6)
     (alarm,) = site.status().alarm_details
     assert alarm.commands == ("carousel tape tape2",)
+
+
+def stall_in_turn(site, stall_s, for_s):
+    """Their disks hang out of step. Returns when the duty changed."""
+    changes, on_duty, ends_at = [], site.catalog.site.tape_service, site.now + for_s
+    while site.now < ends_at:
+        for tape in site.nodes.tapes:
+            for _ in range(stall_s):
+                for each in site.nodes.tapes:
+                    each.send(Complaints([], each is tape))
+                site.wait(1)
+                site.dial()
+                if on_duty != (on_duty := site.catalog.site.tape_service):
+                    changes.append(site.now)
+    return changes
+
+
+@pytest.mark.parametrize("stall_s", [3, 15])
+def test_two_whose_disks_stall_in_turn_keep_the_duty_for_longer_and_longer(stall_s):
+    site, *_ = two_services()
+    changes = stall_in_turn(site, stall_s, 600)
+    assert 2 <= len(changes) <= 7
+    assert site.status("all").committed > 20
+
+
+@pytest.mark.parametrize(("fault", "within_s"), [("killed", 12), ("hangs", 45)])
+def test_one_that_fails_for_good_after_many_changes_is_still_relieved(fault, within_s):
+    site, *tapes = two_services()
+    stall_in_turn(site, 15, 200)
+    for tape in tapes:
+        tape.send(Complaints([]))
+    site.wait(61)
+    on_duty = roles(site).index("on_duty")
+    if fault == "killed":
+        tapes[on_duty].kill(site.now)
+    else:
+        tapes[on_duty].send(Complaints([], True))
+    site.wait(within_s)
+    assert roles(site)[1 - on_duty] == "on_duty"

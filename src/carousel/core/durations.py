@@ -41,6 +41,9 @@ class Durations:
     move_check: Backoff = Backoff(0.1, 6)  # between looks for hot files on a node that departs
     shrink_check_s: float = 6  # between asking whether a node has shrunk to its share
 
+    # Tape services.
+    relief: Backoff = Backoff(5, 160)  # a fault must last so long, once the duty keeps changing
+
     # Campaigns.
     start_wait_s: float = 60  # `submit` and `resume` wait so long for room, and then say "queued"
     between_turns_s: float = 0.005  # of a command whose work is too much for one step

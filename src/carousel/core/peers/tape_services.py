@@ -4,6 +4,8 @@ Reads are soft state, so relief is no more than a restart of the service with an
 that goes on reading after it was relieved can only waste a drive: the nodes refuse its copies.
 """
 
+import math
+
 import numpy as np
 from msgspec.structs import replace
 
@@ -14,6 +16,7 @@ from carousel.core.peers.presence import DOWN, UP, Kind, Presence
 from carousel.protocol.tape import OnHold, Sample, Samples, TakeBack, TapeHello, TapeReport
 
 SAMPLES = 64
+TURN_FACTOR = 30  # after a turn of duty so many times `_least_fault_s`, any fault will do
 
 
 class TapeServices:
@@ -22,6 +25,8 @@ class TapeServices:
         self._standbys: dict[Peer, TapeHello] = {}  # what each would say in a hello now
         self._testers: dict[Peer, None] = {}  # those that read files unasked
         self._samples_sent = 0
+        self._relieved_at = -math.inf
+        self._least_fault_s = 0.0  # for which one that is still connected is relieved
         names, recorded = context.settings.tape_services, context.catalog.site.tape_service
         expected = [context.presences.expect(Kind.TAPE, name, context.now) for name in names]
         self.on_duty: Presence = expected[names.index(recorded) if recorded in names else 0]
@@ -87,8 +92,28 @@ class TapeServices:
         context = self._context
         for peer in self._standbys if self.on_duty.state is DOWN else ():
             if (relief := context.presences.at[peer]).state is UP and relief.answers:
+                if context.now < (due_at := self._relief_due_at()):
+                    context.wake(due_at)
+                    return None
+                self._end_turn()
                 self.on_duty = relief
                 context.presences.put_on_duty(relief.name)
                 context.record(r.TapeRelieved(context.now, relief.name, context.next_id))
                 return peer, self._standbys.pop(peer)
         return None
+
+    def _relief_due_at(self) -> float:
+        """Each relief takes back every read, so two that falter in turn would never finish one."""
+        if self.on_duty.peer is None:
+            return -math.inf
+        least_s = self._least_fault_s
+        return min(self.on_duty.since + least_s, self._relieved_at + TURN_FACTOR * least_s)
+
+    def _end_turn(self) -> None:
+        now, backoff = self._context.now, self._context.durations.relief
+        longer_s = backoff.following(self._least_fault_s)
+        if now - self._relieved_at > 2 * TURN_FACTOR * longer_s:
+            self._least_fault_s = 0
+        elif self.on_duty.peer is not None:
+            self._least_fault_s = longer_s
+        self._relieved_at = now
