@@ -15,6 +15,7 @@ from tests.scheduler.rig import FILE_BYTES, Site, each, tidy
 from tests.scheduler.test_absent import bring_back
 from tests.scheduler.test_restored_shares import roomy_site
 from tests.scheduler.test_room import shares
+from tests.test_remainders import known, need
 
 
 def last_orders(site: Site) -> dict[str, SetShare]:
@@ -83,6 +84,79 @@ def test_an_absent_nodes_part_of_the_old_cap_counts_against_a_lowered_one(lowere
     site.command(ChangeNode(node="s4", verb="destroyed"))
     site.wait(100)
     assert shares(site)[:3] == [6.666] * 3
+
+
+def remembered_during_a_drain(site: Site, orders: dict[str, SetShare], *names) -> dict:
+    for name in names:
+        site.command(ChangeNode(node=name, verb="drain"))
+    site.wait(100)
+    old = dict(orders)
+    for name in names:
+        site.command(ChangeNode(node=name, verb="undrain"))
+    site.wait(100)
+    return old
+
+
+def away_and_drained(site: Site, *names: str) -> None:
+    """They hold their shares, and the backup has them as drained."""
+    for name in names:
+        site.nodes.storage[name].kill(site.now)
+        site.catalog.site.nodes[site.catalog.node_ids[name]].draining = True
+
+
+@pytest.mark.parametrize("ending", ["returns", "destroyed"])
+@pytest.mark.parametrize("drained", [["s4"], ["s3", "s4"]])
+@pytest.mark.parametrize("rolled_back", ["s1", "s2"])
+def test_a_rolled_back_disk_does_not_lend_an_absent_nodes_share(rolled_back, drained, ending):
+    site = roomy_site()
+    orders = last_orders(site)
+    old = remembered_during_a_drain(site, orders, *drained)
+    away_and_drained(site, "s4")
+    orders[rolled_back] = old[rolled_back]
+    for epoch in 9, 20:
+        restore(site, orders, epoch)
+        assert 20 <= sum(shares(site)[:3]) <= 30
+    if ending == "returns":
+        bring_back(site, site.nodes.storage["s4"])
+    else:
+        site.command(ChangeNode(node="s4", verb="destroyed"))
+    site.wait(100)
+    assert shares(site)[:3] == [13.333] * 3
+
+
+@pytest.mark.parametrize("away", [["s4"], ["s2", "s3", "s4"]])
+def test_one_node_is_not_believed_that_it_had_all_of_the_cap(away):
+    site = roomy_site()
+    orders = last_orders(site)
+    old = remembered_during_a_drain(site, orders, "s3", "s4")
+    away_and_drained(site, *away)
+    orders["s1"] = msgspec.structs.replace(old["s1"], share_bytes=site.cap_bytes)
+    restore(site, orders)
+    assert sum(shares(site)[: 4 - len(away)]) <= 40 - 10 * len(away)
+
+
+def test_the_disk_of_a_node_that_was_declared_destroyed_does_not_bring_its_share_back():
+    site = roomy_site()
+    orders, nodes = last_orders(site), site.nodes.storage
+    nodes["s1"].kill(site.now)
+    site.wait(100)
+    site.command(ChangeNode(node="s1", verb="destroyed"))
+    site.wait(100)
+    nodes["s4"].kill(site.now)
+    nodes["s1"].restart(site.now)
+    restore(site, orders)
+    assert 26 < sum(shares(site)[:3]) < 27
+
+
+@known("journal/bug-restore-believes-rolled-back-share.md")
+def test_shares_that_every_node_in_reach_remembers_wrongly_are_not_given():
+    site = roomy_site()
+    orders = last_orders(site)
+    old = remembered_during_a_drain(site, orders, "s4")
+    away_and_drained(site, "s4")
+    need(orders["s4"].share_bytes == 10 * FILE_BYTES)
+    restore(site, old)
+    assert sum(shares(site)[:3]) <= 30
 
 
 async def test_a_restore_that_an_earlier_release_made_leaves_the_shares_as_they_were():

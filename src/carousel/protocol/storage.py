@@ -72,6 +72,7 @@ class Sharing(msgspec.Struct, array_like=True, frozen=True):
 
     total_bytes: int = 0  # the most that all may hold: the cap, or more after it was lowered
     nodes: tuple[str, ...] = ()  # all that may hold a part
+    edition: int = 0  # it rises before room that a node has had goes to another
 
 
 class StorageHello(Message):

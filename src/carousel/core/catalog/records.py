@@ -287,6 +287,7 @@ class ShareChanged(Record):
     node: int
     share_bytes: int
     total_bytes: int = 0  # if the node has told it after a restore: what it was a part of
+    sharing_edition: int = 0  # of that `Sharing`; or, if a known share is lowered, the new one
 
 
 class SharesKnown(Record):

@@ -85,6 +85,8 @@ class SiteFacts(msgspec.Struct):
     put_last: dict[int, bytes] = {}  # as in the latest OrdersProven
     learned_bytes: int | None = None  # from a restore to SharesKnown: the last shares told so far
     learned_total_bytes: int = 0  # meanwhile: the most that any of those was a part of
+    learned_edition: int = 0  # and the latest edition told. Shares of earlier ones do not count
+    sharing_edition: int = 0  # as in `Sharing`
 
 
 class Catalog:
@@ -556,10 +558,15 @@ class Catalog:
         node.most_bytes, node.standing = record.most_bytes, "good"
 
     def _share_changed(self, record: r.ShareChanged) -> None:
-        node = self.site.nodes[record.node]
-        if not node.share_known and self.site.learned_bytes is not None:
-            self.site.learned_bytes += record.share_bytes
-            self.site.learned_total_bytes = max(self.site.learned_total_bytes, record.total_bytes)
+        site, node = self.site, self.site.nodes[record.node]
+        edition = record.sharing_edition
+        if node.share_known or site.learned_bytes is None:
+            site.sharing_edition = max(site.sharing_edition, edition)
+        else:
+            if edition > site.learned_edition:
+                site.learned_bytes, site.learned_edition = 0, edition
+            site.learned_bytes += record.share_bytes * (edition == site.learned_edition)
+            site.learned_total_bytes = max(site.learned_total_bytes, record.total_bytes)
         node.share_bytes, node.share_known = record.share_bytes, True
 
     def _shares_known(self, _: r.SharesKnown) -> None:
@@ -573,6 +580,7 @@ class Catalog:
         node.standing = "destroyed" if record.destroyed else "written_off"
         if record.destroyed:
             node.share_bytes, node.share_known, node.copy_floor = 0, True, record.floor
+            self.site.sharing_edition = record.floor
 
     def _absent(self, record: r.Absent) -> None:
         self.site.nodes[record.node].absent_s = record.seconds
@@ -685,6 +693,7 @@ class Catalog:
     def _restored(self, record: r.RestoredFromBackup) -> None:
         self.site.restored_floor = record.floor
         self.site.learned_bytes = None if record.keeps_shares else 0
+        self.site.learned_edition, self.site.sharing_edition = 0, record.floor
         self.site.people.restored()
         for campaign in self.campaigns:
             campaign.facts.floor = record.floor

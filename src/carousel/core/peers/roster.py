@@ -90,7 +90,8 @@ class Roster:
         self._enrol(sharing.nodes)
         held_bytes = sum([copy.size for copy in hello.staged + hello.arriving])
         share_bytes = max(hello.last_share_bytes or 0, held_bytes)
-        context.record(r.ShareChanged(context.now, facts.id, share_bytes, sharing.total_bytes))
+        total_bytes, edition = sharing.total_bytes, sharing.edition
+        context.record(r.ShareChanged(context.now, facts.id, share_bytes, total_bytes, edition))
 
     def _enrol(self, names: Iterable[str]) -> None:
         """Nodes that a backup lacks count as written off, so that they are waited for, shown and
@@ -210,14 +211,17 @@ class Roster:
         self._changed |= self._idle_bytes != before
 
     def _close_accounts(self) -> None:
-        """After a restore: once every node has told its last share, or those told are the total."""
+        """After a restore: once every node has told its last share, or those told are the total and
+        the others have had time to say otherwise.
+        """
         context = self._context
         if context.catalog.site.learned_bytes is None:
             return
         self._enrol(context.settings.storage_nodes)
         unheard_bytes = shares.unheard_bytes(context.settings, context.catalog)
         all_told = all(node.facts.share_known for node in context.nodes)
-        if all_told or unheard_bytes < len(context.nodes):  # each share is rounded down
+        waited = all(node.facts.share_known or node.given_up for node in context.nodes)
+        if all_told or (waited and unheard_bytes < len(context.nodes)):  # shares are rounded down
             context.record(r.SharesKnown(context.now))
 
     def _spare_bytes(self) -> int:
@@ -254,7 +258,7 @@ class Roster:
         self._changed = True
         held_bytes = max(share_bytes, buffer_bytes)
         if held_bytes < facts.share_bytes:
-            context.record(r.ShareChanged(context.now, facts.id, held_bytes))
+            context.record(r.ShareChanged(context.now, facts.id, held_bytes, 0, context.next_id))
         if facts.share_bytes > share_bytes:
             pause_s = context.durations.shrink_check_s
             context.timers.set(context.now + pause_s, self._ask_again, node)

@@ -35,21 +35,27 @@ class Outage(NamedTuple):
 
 
 def sharing(settings: Settings, catalog: Catalog) -> Sharing:
-    """The shares that the nodes remember never add up to more than its total, and no other node
-    has one. All that a leader may assume after a restore follows from that.
+    """No node but those named has a share. Those remembered under the latest edition, and what all
+    other nodes hold, never add up to more than its total. All that a leader may assume after a
+    restore follows from that.
     """
     site = catalog.site
     held_bytes = sum([node.share_bytes for node in site.nodes if node.share_known])
     names = sorted(settings.storage_nodes.keys() | catalog.node_ids.keys())
-    return Sharing(max(settings.cap_bytes, site.learned_total_bytes, held_bytes), tuple(names))
+    total_bytes = max(settings.cap_bytes, site.learned_total_bytes, held_bytes)
+    return Sharing(total_bytes, tuple(names), site.sharing_edition)
 
 
 def unheard_bytes(settings: Settings, catalog: Catalog) -> int:
-    """After a restore: the most that the nodes which have yet to tell their shares may hold."""
+    """After a restore: the most that the nodes which have yet to tell their shares may hold.
+    One node's word is not enough, since its disk may be an old one.
+    """
     site = catalog.site
     if site.learned_bytes is None:
         return 0
-    return max(max(settings.cap_bytes, site.learned_total_bytes) - site.learned_bytes, 0)
+    told = sum([node.share_known and node.standing != "destroyed" for node in site.nodes])
+    total_bytes = max(settings.cap_bytes, site.learned_total_bytes)
+    return max(total_bytes - site.learned_bytes * (told > 1), 0)
 
 
 def outage(settings: Settings, catalog: Catalog, nodes: list[LiveNode]) -> Outage | None:
