@@ -187,6 +187,20 @@ def test_a_campaign_that_found_no_room_is_tried_again_in_the_end():
     assert len(running(site, "large")) == 1
 
 
+def test_a_campaign_that_found_no_room_keeps_its_trial_until_an_attempt_is_in_its_way():
+    site = Works(40, pools={"grid": (1, 1), "cloud": (1, 1)})
+    site.head("far", each(OTHERS[:1]), seconds=FOR_EVER_S, pools=["cloud"])
+    site.head("large", each(range(10)), seconds=FOR_EVER_S, pools=["grid"])
+    site.until(lambda: len(site.runs) == 2)
+    cramp(site, "far")
+    cramp(site, "large")
+    site.submit("other", each(OTHERS[1:]), seconds=FOR_EVER_S, pools=["grid"])
+    site.until(lambda: running(site, "other"), within_s=1_000)
+    site.wait(400)
+    cramp(site, "other")
+    site.until(lambda: running(site, "large"), within_s=30)
+
+
 def test_an_attempt_that_has_found_room_keeps_its_slot_while_it_uploads():
     site = with_large_outputs()
     first, *_ = site.runs

@@ -158,6 +158,34 @@ async def test_an_output_that_has_waited_for_room_says_when_it_has_some(tmp_path
         assert (told[0], told[-1]) == (len(LARGE), None)
 
 
+async def test_an_output_with_one_copy_says_when_it_has_room_for_the_second(tmp_path, monkeypatch):
+    site = make_site(tmp_path / "cluster", storage=2, output_bytes=10 * len(LARGE))
+    check_room, receive, full = outputs.Outputs._check_room, outputs.Outputs.receive, []
+
+    async def breaks_off_once(area, key, *rest, new):
+        monkeypatch.setattr(outputs.Outputs, "receive", receive)
+        area.hold(key, None)
+        full.append(area)
+        raise Unavailable("the upload broke off")
+
+    def has_room(area, key, size):
+        if area in full:
+            raise NoRoom("another output has taken it")
+        check_room(area, key, size)
+
+    monkeypatch.setattr(outputs.Outputs, "receive", breaks_off_once)
+    monkeypatch.setattr(outputs.Outputs, "_check_room", has_room)
+    async with rig_of(site) as rig:
+        told = []
+        rig.worker.on_cramped.append(lambda _, size: told.append(size))
+        store = asyncio.create_task(rig.worker.store(KEY, "out", LARGE))
+        await until(lambda: told)
+        assert await rig.listing("s1") + await rig.listing("s2") == [KEY.attempt]
+        full.clear()
+        assert {receipt.node for receipt in (await store).receipts} == {"s1", "s2"}
+        assert (told[0], told[-1]) == (len(LARGE), None)
+
+
 async def test_room_that_is_held_and_not_used_comes_back(tmp_path, monkeypatch):
     monkeypatch.setattr(outputs, "HOLD_S", 0.01)
     area = outputs.Outputs(tmp_path / "outputs", 2 * len(LARGE), lambda _: None)

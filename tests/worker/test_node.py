@@ -10,11 +10,12 @@ import pytest
 
 from carousel import eventlog
 from carousel.errors import TooLarge, Unavailable
-from carousel.protocol.storage import Address, Directory
+from carousel.protocol.storage import Address, Directory, OutputKey
 from carousel.protocol.worker import (
     AskLog,
     Assign,
     Cancel,
+    Cramped,
     Input,
     Receipt,
     Report,
@@ -162,6 +163,28 @@ async def test_a_new_leader_learns_everything_and_nothing_runs_again(site):
     assert hello.connection == 2
     assert [result.attempt for result in leader.of(Report)[0].results] == [1]
     assert puppet.started == [1, 2, 3]
+
+
+@pytest.mark.parametrize("when", ["with no link", "on the next link"])
+async def test_room_that_is_found_around_a_change_of_link_is_told(site, when):
+    worker, key = make_worker(site, Puppet()), OutputKey(0, 1, 1)
+    async with running(worker.run()):
+        async with fake_leader(site) as leader:
+            await assign(leader, 1)
+            await until(lambda: told(leader, "started"))
+            (tell,) = worker._storage.on_cramped
+            tell(key, 5)
+            await until(lambda: told(leader, "cramped"))
+        await until(lambda: not worker._link.connected)
+        if when == "with no link":
+            tell(key, None)
+        async with fake_leader(site) as leader:
+            await until(lambda: leader.of(Report))
+            if when == "on the next link":
+                tell(key, None)
+            leader.broadcast(Assign([attempt(2)]))
+            await until(lambda: 2 in told(leader, "started"))
+    assert told(leader, "cramped")[-1:] == [Cramped(1, None)]
 
 
 async def test_what_ends_with_no_leader_is_told_to_the_next(site, caplog):

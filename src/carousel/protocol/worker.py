@@ -199,7 +199,7 @@ class Report(Message):
     results: list[Result] = []
     ended: list[Ended] = []
     draining: bool = False  # send no more work
-    cramped: list[Cramped] = []  # each change once on a connection
+    cramped: list[Cramped] = []  # each change, and on a new connection the last again
     logs: list[LogTail] = []
 
 

@@ -471,8 +471,8 @@ class StorageClient:
             asked: list[str] = []  # for room
             try:
                 careful = size > SMALL_BYTES or time.monotonic() < self._tight_until
-                if careful and not (receipts or holders):
-                    names = await self._find_room(key, size, asked, misses)
+                if careful and not holders:
+                    names = await self._find_room(key, size, receipts, asked, misses)
                     for tell in self.on_cramped if names and pause_s == RETRY.last_s else ():
                         tell(key, None)
                 else:
@@ -493,12 +493,12 @@ class StorageClient:
             pause_s = RETRY.following(pause_s)
 
     async def _find_room(
-        self, key: OutputKey, size: int, asked: list[str], misses: _Misses
+        self, key: OutputKey, size: int, stored: list[Receipt], asked: list[str], misses: _Misses
     ) -> list[str]:
-        """Two nodes that hold room for it, or none: a lone copy would keep others waiting."""
-        found: list[str] = []
-        while lacking := COPIES - len(found):
-            names = self._choose(lacking, [], {*asked, *misses.unfit})
+        """Nodes that hold room for all that it lacks, or none: a lone copy keeps others waiting."""
+        found, done = list[str](), [receipt.node for receipt in stored]
+        while lacking := COPIES - len(done) - len(found):
+            names = self._choose(lacking, [], {*done, *asked, *misses.unfit})
             if len(names) < lacking:
                 return []
             asked += names

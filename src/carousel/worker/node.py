@@ -106,7 +106,7 @@ class Worker:
         self._patience = Patience()
         self._silent: set[str] = set()  # storage nodes
         self._untold: list[Ended] = []  # ended while there was no leader
-        self._told_cramped: set[int] = set()  # on this connection
+        self._told_cramped: dict[int, int | None] = {}  # by attempt: the last word on it
         self._used = (0, 0, 0)  # as in Resources
         self._most_kept = max(KEPT_RESULTS_AT_LEAST, KEPT_RESULTS_PER_SLOT * offer.slots)
         self._report: Report | None = None
@@ -177,7 +177,7 @@ class Worker:
     def _hello(self) -> WorkerHello:
         now = time.monotonic()
         untold = self._untold + (self._report.ended if self._report else [])
-        self._untold, self._report, self._told_cramped = [], None, set()
+        self._untold, self._report = [], None
         jobs = [*self._waiting.values()]
         jobs += (held.job for held in self._running.values())
         jobs += (held.job for held in self._kept.values())
@@ -191,7 +191,8 @@ class Worker:
         for kept in self._kept.values():
             if not kept.storing:
                 self._offers.add(_result(kept))
-        self._link.send(Report([], self._offers.take(), untold, self.draining))
+        cramped = [Cramped(*told) for told in self._told_cramped.items() if self._stores(told[0])]
+        self._link.send(Report([], self._offers.take(), untold, self.draining, cramped))
         if (complaints := self._storage.lookout.complaints).nodes or complaints.own_disk:
             self._link.send(complaints)
         offer = self.offer
@@ -403,12 +404,14 @@ class Worker:
             self._fill()
 
     def _cramped(self, key: OutputKey, size: int | None) -> None:
-        number = key.attempt
-        news = (number in self._told_cramped) == (size is None)
-        if news and (number in self._running or number in self._kept):
-            self._told_cramped &= self._running.keys() | self._kept.keys()
-            self._told_cramped ^= {number}
+        number, told = key.attempt, self._told_cramped
+        if size != told.get(number) and self._stores(number):
+            self._told_cramped = {n: told[n] for n in told if self._stores(n)} | {number: size}
             self._next_report().cramped.append(Cramped(number, size))
+
+    def _stores(self, number: int) -> bool:
+        """Whether the attempt may be storing its output."""
+        return number in self._running or bool((kept := self._kept.get(number)) and kept.storing)
 
     def _next_report(self) -> Report:
         if self._report is None:

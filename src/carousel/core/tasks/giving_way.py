@@ -45,7 +45,7 @@ class GivingWay:
         for other in running if left else ():
             if self._can_use_slots(other):
                 runs = self._in_the_way(other, (run for run in left if run not in going))
-                going |= dict.fromkeys(runs[: self._most(other)])
+                going |= dict.fromkeys(self._granted(other, runs))
         self.stop(list(going))
 
     def stop(self, runs: list[Run]) -> None:
@@ -71,16 +71,17 @@ class GivingWay:
         held = queue.campaign.root in self._context.backed_up
         return not held and (queue.frees_room or not self._dispatcher.outputs_blocked)
 
-    def _most(self, queue: TaskQueue) -> int | None:
+    def _granted(self, queue: TaskQueue, runs: list[Run]) -> list[Run]:
         """Two campaigns that find no room would otherwise throw each other's work away for ever."""
         now = self._context.now
         if not queue.finds_no_room:
             self._tried_at.pop(queue, None)
-            return None
+            return runs
         if now < self._tried_at.setdefault(queue, now) + TRIAL_FACTOR * self._patience_s(queue):
-            return 0
-        self._tried_at[queue] = now
-        return 1
+            return []
+        if runs:
+            self._tried_at[queue] = now
+        return runs[:1]
 
     def _patience_s(self, queue: TaskQueue) -> float:
         """What is only slow gets as long as it would take to run the task again."""
