@@ -32,9 +32,9 @@ PACKING_SHARE = 1 / 16  # of the buffer: if gaps on the nodes could waste more, 
 class Blockage(NamedTuple):
     """The guard keeps room for a task that cannot run. With it, all that tells which others can."""
 
-    campaign: int
-    task: int
-    halted: frozenset[int]  # campaigns that run nothing
+    # None if it waits for a stalled campaign: `_rescue` moves on from one such task to the next.
+    task: tuple[int, int] | None
+    halted: frozenset[int]  # campaigns that run nothing, or then also those that wait likewise
     closed: frozenset[int]
     held_tasks: int
 
@@ -104,11 +104,26 @@ class Admission:
             return None
         (campaign, task), closed, live = first, self.closed, self._queues.live.values()
         halted = frozenset(q.id for q in live if not q.single and (q.stalled or q.stuck))
-        lacking = (file for file in campaign.inputs(task) if file not in self._buffer.by_file)
+        lacking = [file for file in campaign.inputs(task) if file not in self._buffer.by_file]
         shut = bool(closed) and not closed.isdisjoint(map(self._media.cartridge, lacking))
+        first_task: tuple[int, int] | None = campaign.id, task
         if not (shut or campaign.state_at[task] or campaign.id in halted):
-            return None
-        return Blockage(campaign.id, task, halted, closed, sum([q.held for q in live]))
+            held_up = self._held_up()
+            if not (campaign.id in held_up and self._kept_out(lacking)):
+                return None
+            first_task, halted = None, halted | held_up
+        return Blockage(first_task, halted, closed, sum([q.held for q in live]))
+
+    def _held_up(self) -> frozenset[int]:
+        """The campaigns with files that stay on tape until another's owner or pool acts."""
+        budgets = self.budgets
+        return frozenset(other for one, other in budgets.barring if one in budgets.standing)
+
+    def _kept_out(self, files: list[int]) -> bool:
+        if not (course := self.course):
+            return False
+        kinds = [course.progress.kind_of(file) for file in files if course.progress.has(file)]
+        return not course.gates.open_visit[kinds].all()
 
     def can_read_more(self, campaign: int) -> bool:
         """Whether it has files left on cartridges that may be mounted, or no plan has said yet."""
