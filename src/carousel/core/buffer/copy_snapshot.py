@@ -20,6 +20,11 @@ def unheard(context: Context) -> bool:
     return any(node.away and not node.presence.heard for node in context.nodes)
 
 
+def unheard_bytes(context: Context) -> int:
+    """The most that such nodes can hold."""
+    return sum([n.facts.share_bytes for n in context.nodes if n.away and not n.presence.heard])
+
+
 def aside(buffer: Buffer) -> Ints:
     """The files on nodes that are down. Until a write-off, promise 1 covers them if they return."""
     files = np.array(

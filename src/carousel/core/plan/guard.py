@@ -136,6 +136,7 @@ class Guard:
         self._due = fallback.due.data
         self._reviewed = False  # in this step
         self._idle_bytes, self._gap_bytes = 0.0, 0
+        self._open_turns = len(fallback.task)
         self._head = 0  # no earlier turn is unfinished
         self._seen = min(FRONT_TURNS, len(fallback.task))
         self._front: Ints = np.arange(self._seen)  # holds all unfinished turns before `_seen`
@@ -158,8 +159,17 @@ class Guard:
         """
         self._reviewed, self._idle_bytes, self._gap_bytes = False, idle_bytes, gap_bytes
 
+    def confine(self, turns: int | None) -> None:
+        """Grant nothing for the tasks after so many turns."""
+        self._open_turns = len(self._fallback.task) if turns is None else turns
+
+    def bars(self, file: int) -> bool:
+        return file < len(self._due) and self._due[file] >= self._open_turns
+
     def grant(self, file: int, size: int) -> bool:
         """Whether the file may be read now. Call `count` if it is."""
+        if self.bars(file):
+            return False
         if size + self._idle_bytes <= self._sure_bytes or not self._is_new_and_early(file):
             return True
         if not self._reviewed:
@@ -224,7 +234,7 @@ class Guard:
     def first_task(self) -> tuple[Campaign, int] | None:
         """The first that is unfinished."""
         fallback = self._fallback
-        while self._head < len(fallback.task):
+        while self._head < self._open_turns:
             campaign = self._campaigns[fallback.campaign.item(self._head)]
             task = fallback.task.item(self._head)
             if campaign.active and campaign.state_at[task] <= LAST_CLAIMING:

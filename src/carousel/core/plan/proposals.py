@@ -17,6 +17,7 @@ from carousel.core.plan.planner import (
     shortfall,
 )
 from carousel.core.plan.progress import Progress
+from carousel.core.plan.unheard import with_sure_first
 from carousel.errors import CarouselError, TooLarge
 from carousel.units import size
 
@@ -31,6 +32,7 @@ class Proposal:
     drain: bool  # an emptier buffer would let in one that it leaves out, or might give it a proof
     in_the_way: dict[int, frozenset[int]]  # for each that it leaves out: see `in_the_way`
     apart: frozenset[int]  # campaigns that read no file of any with several inputs a task
+    sure_turns: int = 0  # that may be read for, although it counts on a node that is unheard
 
 
 class Misfit(NamedTuple):
@@ -45,6 +47,7 @@ def propose(
     aside: Ints,
     yielding: frozenset[int] = frozenset(),
     halted: frozenset[int] | None = None,
+    unheard_bytes: int = 0,
 ) -> Proposal:
     """Plan for the active campaigns, and for as many of the waiting ones as fit beside them. One
     whose tasks each read a single file cannot gridlock the buffer, and so never waits.
@@ -52,7 +55,8 @@ def propose(
     If the live nodes are too few for any plan, it is made for `full_shares`: following that as far
     as room allows leaves a way to finish once the other nodes are back, with the files `aside`.
     The campaigns `yielding` would stand aside for one that they keep out. With `halted`, the
-    fixed order begins with a task that is blocked, and another order is sought.
+    fixed order begins with a task that is blocked, and another order is sought. With
+    `unheard_bytes`, all copies are known but at most so many, on nodes that have not been heard.
     """
     # A repack writes to the column of cartridges.
     running = replace(demand, cartridge=demand.cartridge.copy())
@@ -74,9 +78,12 @@ def propose(
             if larger:
                 plan, joiners = larger, [*joiners, want]
                 del left_out[want.campaign]
-    plan = plan or make_plan(demand)
+    plan, sure_turns = plan or make_plan(demand), 0
     if not (plan.certified or joiners) and sum(full_shares) > sum(demand.shares):
         plan = make_plan(replace(demand, shares=full_shares, leaving=np.r_[demand.leaving, aside]))
+        if unheard_bytes:
+            plan, sure_turns = with_sure_first(plan, demand.shares, unheard_bytes) or (plan, 0)
+            halted = None  # no other order can be proven
     if halted is not None:
         plan = with_blocked_last(plan, halted) or plan
     drain = not (plan.certified or plan.fallback) and len(demand.leaving) > 0
@@ -91,6 +98,7 @@ def propose(
             if yielding and want.campaign in left_out
         },
         _apart(including(waiting)),
+        sure_turns,
     )
 
 

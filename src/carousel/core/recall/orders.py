@@ -159,7 +159,7 @@ class Orders:
             if not owed and role == MINOR and course.spare_stakes_bytes < 0 and self._visits.open:
                 return Lack.ROOM, False, last
             if role and course.guard and not course.guard.grant(file, size):
-                if not owed:
+                if not (owed or course.guard.bars(file)):
                     return Lack.ROOM, False, last
                 lack = Lack.ROOM  # a debt further on may be nearer to its turn
                 continue

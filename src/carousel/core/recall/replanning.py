@@ -339,7 +339,8 @@ class Replanner:
         if self._blockage != admission.blockage():
             self._blockage = None
         halted = self._blockage.halted if self._blockage else None
-        work = partial(propose, demand, joiners, full_shares, aside, yielding, halted)
+        unheard = copy_snapshot.unheard_bytes(self._context) * (self._copies_known and not lent)
+        work = partial(propose, demand, joiners, full_shares, aside, yielding, halted, unheard)
         additions = Additions(self._context, queues, [queue.campaign for queue in waiting])
         sharing = Sharing(self._context, self._buffer, demand, joiners, self._gap_bytes())
         begun = _Begun(
@@ -422,6 +423,12 @@ class Replanner:
             return
         joined = any(w.joined for w in plan.demand.wants if w.campaign in proposal.joiners)
         overtaken = bool(guard and not guard.catch_up(on_disk))
+        if guard and proposal.sure_turns:
+            guard.confine(proposal.sure_turns)
+            counted = np.r_[plan.demand.on_disk, plan.demand.leaving]
+            overtaken |= any(map(guard.bars, np.setdiff1d(on_disk, counted).tolist()))
+        elif admission.guard:
+            admission.guard.confine(None)
         overtaken |= joined and not (self._still_fits(plan) and self._covers(plan))
         admission.follow(proposal.progress)
         complete = plan.certified and sharing.settled and not self._blind
@@ -446,7 +453,8 @@ class Replanner:
             self._obstacles = Obstacles(*map(max, begun.obstacles, self._count_obstacles()))
         # Admission stops while the buffer drains, or while a plan that was overtaken is made again.
         admission.apart = proposal.apart
-        admission.frozen = overtaken or self._blind or (proposal.drain and not begun.drained)
+        blind = self._blind and not proposal.sure_turns
+        admission.frozen = overtaken or blind or (proposal.drain and not begun.drained)
         self._stale |= overtaken
         admission.reconsider()
 

@@ -1,0 +1,59 @@
+"""Some tasks need the room of a node that a new leader has not heard, and others do not."""
+
+import pytest
+
+from carousel.protocol.commands import Limit
+from tests.scheduler.rig import Site, each, groups, tidy
+from tests.scheduler.test_submitting import with_grace
+
+GRACE_S, EARLY = 10_000, range(30, 36)
+
+
+def unheard_beside(tasks, early=(), **spec):
+    """`wide` needs all three nodes. The `early` files of its second task are on disk."""
+    site = with_grace(Site(tidy(120), shares=(10, 10, 10)), GRACE_S)
+    if early:
+        site.submit("early", each(early), seconds=10**6)
+        site.until(lambda: len(site.runs) == len(early))
+    site.command(Limit(drives=0))
+    site.submit("wide", groups(range(44), 22))
+    site.submit("small", tasks, **spec)
+    if early:
+        site.tell("early", "cancel")
+    site.nodes.storage["s3"].kill(site.now)
+    site.wait(40)
+    site.fail_over()
+    with_grace(site, GRACE_S).command(Limit(lift=True))
+    return site
+
+
+@pytest.mark.parametrize(("files", "within_s"), [(10, 500), (60, 2_000)])
+def test_a_new_leader_reads_for_tasks_that_fit_without_a_node_that_it_has_not_heard(
+    files, within_s
+):
+    site = unheard_beside(groups(range(50, 50 + files), 2))
+    site.wait(within_s)
+    assert site.status("small").committed == files // 2
+    assert site.status("wide").why.blockers == ["s3"]
+
+
+def test_nothing_is_read_that_would_stay_for_a_task_which_needs_that_node():
+    site = unheard_beside([[40, 50], [51, 52]])
+    site.submit("single", each([41, 53]))
+    site.wait(2_000)
+    assert site.reads.keys() == {51, 52, 53}
+
+
+@pytest.mark.parametrize("leader", ["the same", "another"])
+def test_an_order_fits_beside_what_the_node_brings_back_however_far_those_tasks_got(leader):
+    """The early files leave the first task of `wide` no room to spare."""
+    site = unheard_beside(groups(range(50, 60), 2), EARLY, pools=["grid"], seconds=1_000)
+    node = site.nodes.storage["s3"]
+    assert node.staged
+    site.until(lambda: site.status("small").running == 5, within_s=500)
+    node.restart(site.now)
+    site.fail_over() if leader == "another" else site.dial()
+    site.wait(30)
+    assert site.engine.scheduler.admission.progress.plan.fallback.fixed
+    site.finish()
+    assert set(site.reads.values()) == {1}
