@@ -32,9 +32,9 @@ PACKING_SHARE = 1 / 16  # of the buffer: if gaps on the nodes could waste more, 
 class Blockage(NamedTuple):
     """The guard keeps room for a task that cannot run. With it, all that tells which others can."""
 
-    # None if it waits for a stalled campaign: `_rescue` moves on from one such task to the next.
-    task: tuple[int, int] | None
-    halted: frozenset[int]  # campaigns that run nothing, or then also those that wait likewise
+    campaign: int
+    task: int
+    halted: frozenset[int]  # campaigns that run nothing
     closed: frozenset[int]
     held_tasks: int
 
@@ -104,26 +104,11 @@ class Admission:
             return None
         (campaign, task), closed, live = first, self.closed, self._queues.live.values()
         halted = frozenset(q.id for q in live if not q.single and (q.stalled or q.stuck))
-        lacking = [file for file in campaign.inputs(task) if file not in self._buffer.by_file]
+        lacking = (file for file in campaign.inputs(task) if file not in self._buffer.by_file)
         shut = bool(closed) and not closed.isdisjoint(map(self._media.cartridge, lacking))
-        first_task: tuple[int, int] | None = campaign.id, task
         if not (shut or campaign.state_at[task] or campaign.id in halted):
-            held_up = self._held_up()
-            if not (campaign.id in held_up and self._kept_out(lacking)):
-                return None
-            first_task, halted = None, halted | held_up
-        return Blockage(first_task, halted, closed, sum([q.held for q in live]))
-
-    def _held_up(self) -> frozenset[int]:
-        """The campaigns with files that stay on tape until another's owner or pool acts."""
-        budgets = self.budgets
-        return frozenset(other for one, other in budgets.barring if one in budgets.standing)
-
-    def _kept_out(self, files: list[int]) -> bool:
-        if not (course := self.course):
-            return False
-        kinds = [course.progress.kind_of(file) for file in files if course.progress.has(file)]
-        return not course.gates.open_visit[kinds].all()
+            return None
+        return Blockage(campaign.id, task, halted, closed, sum([q.held for q in live]))
 
     def can_read_more(self, campaign: int) -> bool:
         """Whether it has files left on cartridges that may be mounted, or no plan has said yet."""
@@ -226,7 +211,8 @@ class Admission:
         orders.begin_step(max(self.drives, 1), only)
         if self.guard:
             idle_bytes, starts = self.budgets.idle_bytes, course.plan.starts
-            idle_bytes = idle_bytes if idle_bytes and not self.blockage() else 0
+            if idle_bytes and (self.blockage() or self._first_is_kept_out(course)):
+                idle_bytes = 0
             self.guard.begin_step(idle_bytes, starts.gap_bytes if starts else 0)
         self._start_due(course)
         hungry, visits.hungry = sorted(visits.hungry.values(), key=lambda visit: visit.id), {}
@@ -249,6 +235,16 @@ class Admission:
         if not orders.allowance:
             visits.changed = True
             self._context.wake(self._context.now)
+
+    def _first_is_kept_out(self, course: Course) -> bool:
+        """Whether the guard's first task waits until another campaign's owner or pool acts."""
+        if not (first := self.guard.first_task() if self.guard else None):
+            return False
+        (campaign, task), progress = first, course.progress
+        if not any(self.holds_up(other, campaign.id) for other in self.budgets.standing):
+            return False
+        lacking = [f for f in campaign.inputs(task) if progress.has(f) and progress.state_at[f]]
+        return not all(course.gates.open_visit[progress.kind_of(file)] for file in lacking)
 
     def _start_due(self, course: Course) -> None:
         if not self.frozen:
