@@ -12,7 +12,7 @@ from tests.scheduler.test_gridlock import roll_back
 from tests.scheduler.test_known_faults import staged
 from tests.scheduler.test_last_copies import given_up_with_the_leader
 from tests.scheduler.test_room import COLUMNS, ROWS
-from tests.scheduler.test_submitting import with_grace
+from tests.scheduler.test_unheard import unheard_beside
 
 pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
 
@@ -34,17 +34,25 @@ def test_a_new_leader_that_has_idle_slots_has_as_much_patience_with_a_node_as_th
     assert not given_up_with_the_leader(site, holder(site, 0), 7)
 
 
-def test_a_new_leader_reads_for_tasks_that_fit_without_a_node_that_it_has_not_heard():
-    site = with_grace(Site(tidy(60), shares=(10, 10, 10)), 1_000)
-    site.command(Limit(drives=0))
-    site.submit("wide", groups(range(44), 22))
-    site.submit("pairs", groups(range(50, 60), 2))
-    site.nodes.storage["s3"].kill(site.now)
-    site.wait(40)
-    site.fail_over()
-    with_grace(site, 1_000).command(Limit(lift=True))
-    site.wait(500)
-    assert site.status("pairs").committed == 5
+def test_a_new_leader_reads_for_a_long_chain_that_fits_without_a_node_that_it_has_not_heard():
+    site = unheard_beside([[file, file + 1] for file in range(50, 80)])
+    site.wait(2_000)
+    assert site.status("small").committed == 30
+
+
+def test_a_newcomer_beside_a_stalled_campaign_is_as_fast_as_in_the_room_that_is_left():
+    def took_s(share, stalled_files):
+        site = Site(tidy(200), shares=(share,) * 3, pools={"grid": (10, 10)})
+        if stalled_files:
+            site.submit("stalled", each(range(stalled_files)), seconds=10**5)
+            site.until(lambda: len(site.runs) == stalled_files)
+            site.tell("stalled", "pause")
+        began = site.now
+        site.submit("new", each(range(100, 200)), seconds=2_000)
+        site.finish("new")
+        return site.now - began
+
+    assert took_s(30, 30) < 1.25 * took_s(20, 0)
 
 
 def test_a_shared_input_for_which_no_other_node_has_room_does_not_wait_for_a_stopped_one():

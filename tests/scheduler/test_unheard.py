@@ -38,8 +38,8 @@ def test_a_new_leader_reads_for_tasks_that_fit_without_a_node_that_it_has_not_he
 
 
 def test_nothing_is_read_that_would_stay_for_a_task_which_needs_that_node():
-    site = unheard_beside([[40, 50], [51, 52]])
-    site.submit("single", each([41, 53]))
+    site = unheard_beside([[40, 50], [51, 52]], seconds=5_000)
+    site.submit("single", each([1, 41, 53]))
     site.wait(2_000)
     assert site.reads.keys() == {51, 52, 53}
 
@@ -47,7 +47,7 @@ def test_nothing_is_read_that_would_stay_for_a_task_which_needs_that_node():
 @pytest.mark.parametrize("leader", ["the same", "another"])
 def test_an_order_fits_beside_what_the_node_brings_back_however_far_those_tasks_got(leader):
     """The early files leave the first task of `wide` no room to spare."""
-    site = unheard_beside(groups(range(50, 60), 2), EARLY, pools=["grid"], seconds=1_000)
+    site = unheard_beside(groups(range(50, 60), 2), EARLY, seconds=1_000)
     node = site.nodes.storage["s3"]
     assert node.staged
     site.until(lambda: site.status("small").running == 5, within_s=500)
