@@ -45,3 +45,22 @@ def test_no_room_is_kept_from_a_newcomer_for_tasks_that_wait_for_a_stalled_campa
     site.set_pool("empty", True)
     site.finish()
     assert set(site.reads.values()) == {1}
+
+
+def test_a_newcomer_may_use_the_reserves_of_campaigns_that_wait_for_a_stalled_one():
+    sizes = [8_000 if file in (231, 238, 260, 300, 399) else 1_000 for file in range(500)]
+    table = inventory([file // 50 for file in range(500)], sizes)
+    site = Site(table, shares=(25, 25, 25, 25), pools={"grid": (3, 4), "empty": (1, 1)})
+    site.set_pool("empty", False)
+    site.submit("stalled", each(range(1, 400, 4)), pools=["empty"])
+    site.submit("threes", [[n, n + 1, n + 2] for n in range(27, 299, 2)], pools=["grid"])
+    site.submit("twos", groups(range(68, 334), 2), pools=["grid"])
+    site.wait(15_000)
+    held_bytes = site.status("stalled").buffer_bytes
+    site.submit("new", [[n, n + 1, n + 2] for n in range(400, 497, 2)], pools=["grid"])
+    site.wait(650)  # the drives need 550 s
+    assert site.status("new").committed == 49
+    assert site.status("stalled").buffer_bytes == held_bytes
+    site.set_pool("empty", True)
+    site.finish()
+    assert set(site.reads.values()) == {1}

@@ -18,7 +18,7 @@ import numpy as np
 
 from carousel.core.buffer.copies import Buffer
 from carousel.core.catalog.campaign import LAST_CLAIMING
-from carousel.core.plan.demand import Floats
+from carousel.core.plan.demand import Flags, Floats
 from carousel.core.plan.planner import Starts
 from carousel.core.plan.progress import Progress
 from carousel.core.plan.shares import FED_SHARE, backlog_limits
@@ -71,6 +71,8 @@ class Budgets:
         self.idle_bytes = 0.0  # held by sick campaigns that have one input a task
         self._kept_bytes = 0.0  # of the free room: for reserves
         self.jammed = False  # nothing at all can go on within the limits, so none applies
+        self._reserved: list[Account] = []  # those with a reserve, the largest first
+        self._shut_out: frozenset[int] = frozenset()  # others may use their reserves meanwhile
         self._base: dict[int, float] = {}
         self._booked_bytes = self._used_bytes = 0  # at the last update
 
@@ -91,6 +93,18 @@ class Budgets:
 
     def reshare(self, progress: Progress) -> None:
         self.shared = progress.shared_bytes()
+
+    def note_passing(self, progress: Progress, passing: Flags) -> bool:
+        """Only these kinds of file may be read. A campaign with none of them, which waits for
+        another's owner or pool, cannot use its reserve. Say whether the room has changed.
+        """
+        before, standing = self._shut_out, self.standing
+        held_up = {other for one, other in self.barring if one in standing}
+        left = progress.by_campaign(progress.unread_by_kind * passing) if held_up else ()
+        self._shut_out = frozenset(c for c in held_up if left[progress.column[c]] < 1)
+        if before != self._shut_out:
+            self._keep_reserves()
+        return before != self._shut_out
 
     def churn_bytes(self, progress: Progress) -> float:
         """How much has been booked, ordered or removed since the last update."""
@@ -218,7 +232,7 @@ class Budgets:
         """Split by size, so that many small campaigns cannot crowd out a large one. What one does
         not need goes to the others.
         """
-        room_bytes, self._kept_bytes = self._buffer.room_bytes, 0
+        room_bytes = self._buffer.room_bytes
         left_bytes = max(min(RESERVED_SHARE * room_bytes, room_bytes - self.sick_bytes), 0)
         left_size = sum([account.size for _, account in needs])
         for need_bytes, account in sorted(needs, key=lambda pair: pair[0] / pair[1].size):
@@ -227,9 +241,15 @@ class Budgets:
         accounts = sorted([account for _, account in needs], key=lambda account: -account.size)
         if starts:
             self._cover_tasks(accounts, starts)
-        for account in accounts:
+        self._reserved = accounts
+        self._keep_reserves()
+
+    def _keep_reserves(self) -> None:
+        self._kept_bytes = 0
+        for account in self._reserved:
             account.behind = self._kept_bytes
-            self._kept_bytes += max(account.reserve - account.charge, 0)
+            if account.queue.id not in self._shut_out:
+                self._kept_bytes += max(account.reserve - account.charge, 0)
 
     def _cover_tasks(self, accounts: list[Account], starts: Starts) -> None:
         """Raise reserves to their campaigns' largest tasks, at the cost of no other reserve."""

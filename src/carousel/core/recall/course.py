@@ -115,7 +115,7 @@ class Course:
         return drained or churn_bytes > CHURN_SHARE * self._buffer.room_bytes
 
     def refresh(self, inflow: Floats, *, lacks_room: bool) -> bool:
-        """Work out the budgets again, and say whether the gates have changed."""
+        """Work out the budgets again, and say whether the gates or the reserves have changed."""
         progress, budgets, room_bytes = self.progress, self._budgets, self._buffer.room_bytes
         if abs(progress.booked_bytes - self._counted_bytes) > RECOUNT_SHARE * room_bytes:
             self._recount()
@@ -137,6 +137,7 @@ class Course:
             changed, self.tangled = changed or tangled != self.tangled, tangled
         if changed:
             self.gates = Gates(progress, budgets, self.tangled)
+        room_changed = budgets.note_passing(progress, self.gates.open_visit)
         if starter:
             if changed:
                 starter.gates_changed()
@@ -145,7 +146,7 @@ class Course:
             self._overtaking.review(starter, room_bytes, half_bytes)
             held_up = {other for one, other in budgets.barring if one in budgets.standing}
             self.links_outdated = any(map(self._stopped_since_the_plan, held_up))
-        return changed
+        return changed or room_changed
 
     def room_bytes(self, campaign: int) -> float:
         return self._budgets.room_bytes(campaign, self.progress)
