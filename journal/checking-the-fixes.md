@@ -23,7 +23,7 @@ They were not run again.
 ### A crawl beside a stalled campaign
 
 Three runs had 30 s with under four commands running, while tasks waited that nothing links to the stalled campaign. In `pause`, starts fell from about 12 a second to 8 and came back, and never stopped.
-The stalled campaign and those that share its files hold ever more of a 12 MB buffer, which may be the cause. The load may be too. It is listed among the known issues, with no test but the lab.
+The stalled campaign and those that share its files hold ever more of a 12 MB buffer, and the load was not to blame: [it had three causes](bug-crawl-beside-stalled-campaign.md).
 
 ## Trials and schedules
 
