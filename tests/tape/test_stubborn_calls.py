@@ -5,6 +5,7 @@ import asyncio
 import pytest
 from aiohttp import web
 
+from carousel.errors import Forbidden
 from carousel.protocol.tape import TakeBack, TapeReport
 from carousel.tape.rest import schema, server
 from tests.support.sites import until
@@ -153,3 +154,21 @@ async def test_a_gateway_that_starts_in_an_outage_waits(tmp_path, monkeypatch, s
         await until(lambda: obstacles(rig) == ["unreachable"])
         front.refuse = lambda request: None
         await rig.check_bytes(reads)
+
+
+async def test_one_file_that_may_not_be_staged_stops_no_other(tmp_path):
+    async with connected(tmp_path, "storm", [SMALL] * 4) as rig, rig.tape():
+        stage, closed, sizes = rig.remote.stage, {rig.files["file"][1]}, []
+
+        def guarded(files):
+            if closed & {file.path for file in files}:
+                raise Forbidden("not this one")
+            sizes.append(len(files))
+            return stage(files)
+
+        rig.remote.stage = guarded
+        assert await rig.outcomes(rig.recall(1, "T0")) == ["staged", "drive", "staged", "staged"]
+        await until(lambda: states(rig) == {"idle"})
+        closed.clear()
+        await rig.check_bytes(rig.recall(2, "T0"))
+    assert sizes[-1] == 4

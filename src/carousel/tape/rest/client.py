@@ -9,6 +9,7 @@ A call that keeps failing therefore makes its own control: a poll of a request t
 
 import asyncio
 import contextlib
+import itertools
 import logging
 import random
 import time
@@ -41,6 +42,7 @@ COPY_TIMEOUT = aiohttp.ClientTimeout(sock_connect=30, sock_read=SILENCE_S)
 # Less than servers keep an idle connection: a POST on one that is closing is a lost reply.
 KEEPALIVE_S = 4
 PAUSES = Backoff(1 / 8, 5)  # in polls
+FORBIDDEN_TRIES = 12  # at a stage; then the 403 may be about its one file, which must stop no other
 LONGEST_RETRY_AFTER_S = 3_600
 WARN_EVERY_S = 30
 _DENIED = (401, 403)
@@ -95,6 +97,7 @@ class SiteClient:
         self.troubles: dict[object, tuple[ObstacleKind, str]] = {}  # of the calls that wait
         self.changed = asyncio.Event()  # set when either changes
         self._answers = 0
+        self._forbidden: set[str] = set()  # paths whose stage has had those tries
         self.site_name = ""
         self.base = URL()
 
@@ -122,13 +125,18 @@ class SiteClient:
         activity = self._config.activity
         metadata = {self.site_name: {"activity": activity}} if activity else None
         body = schema.Stage([schema.StageFile(path, lifetime, metadata) for path in paths])
-        url, final = self.base / "stage", _TOO_MANY_FILES if len(paths) > 1 else ()
+        url, many = self.base / "stage", len(paths) > 1
+        final = _TOO_MANY_FILES if many else (403,)
+        waits = 0 if many or paths[0] in self._forbidden else FORBIDDEN_TRIES
         try:
-            accepted = await self._call("POST", url, body, schema.Accepted, False, final)
+            accepted = await self._call("POST", url, body, schema.Accepted, False, final, waits)
         except Refused as refusal:
-            if refusal.status in final:
+            if refusal.status in final and many:
                 raise TooLarge(str(refusal)) from None
+            if refusal.status in final:
+                self._forbidden.update(paths)
             raise
+        self._forbidden.difference_update(paths)
         if not accepted.request_id.strip("."):
             raise ReplyLost(f"the site gave {accepted.request_id!r} as a request's id")
         return accepted.request_id
@@ -260,24 +268,25 @@ class SiteClient:
         kind: type[T],
         repeatable: bool = True,
         final: Sequence[int] = (),
+        final_after: int = 0,
         gives_way: Literal["to work", "to any"] | None = None,
         hopeless: Callable[[], Awaitable[bool]] | None = None,
         matters: bool = True,
     ) -> T:
         """If `kind` is `Body`, any answer is ignored, and `object` takes any JSON or nothing. A
-        status in `final` is never waited out.
+        status in `final` is waited out only for the first `final_after` tries.
 
         A call that keeps failing raises Refused if it `gives_way` and others are answered, of
         which its control is one only for "to any"; or if it has become `hopeless`. One that no
         read waits for, and so never `matters`, is no trouble to report.
         """
         poll_s = self._config.poll_s / self._config.time_scale
-        call, polls = object(), PAUSES.first_s
+        call, polls, tries = object(), PAUSES.first_s, itertools.count()
         try:
             while True:
-                answers = self._answers
+                answers, ends = self._answers, final if next(tries) >= final_after else ()
                 try:
-                    data = await self._try_surely(method, url, body, final)
+                    data = await self._try_surely(method, url, body, ends)
                     empty = kind is schema.Body or (kind is object and not data.strip())
                     return _decode(b"{}" if empty else data, kind, url)
                 except ReplyLost as lost:

@@ -312,6 +312,8 @@ class Gateway:
             self._request_files = min(self._request_files, len(batch) // 2)
             visit.waiting.extendleft(reversed(batch))
         except (Refused, ReplyLost) as error:
+            if isinstance(error, Refused) and error.status == 403:  # so not for the size
+                self._request_files = self._config.request_files
             # The site may be down. This call waits for it, so that an outage uses up no tries.
             await self._client.locate([batch[0].path])
             self._health.failed(str(error))
