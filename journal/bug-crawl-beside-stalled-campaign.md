@@ -21,7 +21,7 @@ campaigns whose every remaining file waited for the stalled one. The newcomers h
 
 **Tests.** The last two in `tests/scheduler/test_bystanders.py`. Each failed without its fix.
 
-**Reruns.** The whole of `stalls` on seed 2704, with the first fix alone, broke `delays_only_the_linked` once, in those 27 s, and kept every other check. It has not run to its end with both, nor has `pause`.
+**Reruns.** The whole of `stalls` on seed 2704, with the first fix alone, broke `delays_only_the_linked` once, in those 27 s, and kept every other check. With both, on a quieter machine, the newcomers of its first two scenes took about 13 s and 20 s, and never stood still. That run was stopped there, unjudged, and `pause` was not run again.
 In virtual time the newcomers of one seed took 120 s before and 8 s after, and those of another 32 s and 7 s.
 
 **Cost.** `bench/schedule.py` and `--hard` met all 22 targets on seed 1, with [the days that they had before](bug-r21-newcomer-waits.md). A campaign that can read again may have to wait for its reserve until another's tasks have run.
