@@ -143,7 +143,7 @@ async def test_a_node_offers_no_more_buffer_than_its_disk_holds(tmp_path, monkey
     monkeypatch.setattr(shutil, "disk_usage", lambda _: usage)
     async with rig_of(make_site(tmp_path / "cluster", cap_bytes=10**10, storage=2)) as rig:
         assert rig.hello().most_bytes == 10**9
-        (room, *_) = await until(lambda: rig.leader.of(DiskRoom))
-        assert 0 < room.buffer_bytes < usage.free
+        await until(lambda: len(rig.leader.of(DiskRoom)) == 2)  # one from each node
+        assert all(0 < room.buffer_bytes < usage.free for room in rig.leader.of(DiskRoom))
         rig.send(m.SetShare(10**6))
         await until(lambda: DiskRoom(None) in rig.leader.of(DiskRoom))
