@@ -131,3 +131,15 @@ async def test_a_copy_that_a_proxy_held_back_does_not_undo_a_later_call(tmp_path
         await client.command(RESUME)
         await arrive(rig, await connect(rig))
         assert (await client.campaign("reco")).state != "paused"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-late-plain-request.md")
+async def test_a_call_that_is_only_just_late_does_not_undo_a_later_call(tmp_path, monkeypatch):
+    monkeypatch.setattr(calls, "LATE_S", PATIENCE_S)  # however slow the machine is
+    async with small(tmp_path) as (rig, client):
+        await client.command(PAUSE)
+        late = await connect(rig)
+        await client.status()
+        await client.command(RESUME)
+        await arrive(rig, late)
+        assert (await client.campaign("reco")).state != "paused"

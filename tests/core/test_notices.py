@@ -90,3 +90,37 @@ def test_a_restore_revokes_every_named_token(core):
     assert core.successor().catalog.site.people.valid()
     core.catalog.apply(r.RestoredFromBackup(0, 1 << 41))
     assert not core.catalog.site.people.valid()
+
+
+@pytest.mark.parametrize(
+    ("change", "kept"),
+    [
+        ({"on": ["ends"]}, ["reco", "calib"]),
+        ({"on": ["alarms"]}, ["tape_down", "outputs_lost"]),
+        ({"campaign": "reco"}, ["reco", "outputs_lost"]),
+    ],
+)
+def test_a_hook_with_another_filter_keeps_what_waits_and_passes_it(core, change, kept):
+    for name in ("reco", "calib"):
+        core.submit(name, [[0]])
+    alarms, ends = (DOWN, Alarm("outputs_lost", "reco", "lost")), {"reco": "done", "calib": "done"}
+    core.look(7, *alarms, **ends)
+    core.command(c.TestHook(name="shift"))
+    before = core.queue.copy()
+    outcome = core.command(c.SetHook(name="shift", program=["true"], **change))
+    assert [x.alarm.kind if x.alarm else x.campaign for x in core.queue] == [*kept, None]
+    assert core.queue == [notice for notice in before if notice in core.queue]
+    assert "2 notices" in outcome.message
+    assert core.look(30, *alarms, **ends) == []
+
+
+def test_a_wider_filter_neither_drops_nor_repeats_an_end(core):
+    core.submit("reco", [[0]])
+    core.command(c.SetHook(name="shift", program=["true"], campaign="reco", on=["ends"]))
+    assert core.look(1, reco="done") == ["campaign_ended"]
+    waiting = core.queue.copy()
+    core.command(c.SetHook(name="shift", program=["true"], campaign="reco"))
+    assert core.look(3, reco="done") == [] and core.queue == waiting
+    core.engine.notices.sent("shift", waiting[0])
+    core.command(c.SetHook(name="shift", program=["true"]))
+    assert core.look(3, reco="done") == []

@@ -5,6 +5,7 @@ import pytest
 from carousel.protocol.commands import ChangeNode, Limit
 from carousel.protocol.room import DiskRoom, SyncCopies, TakeCopy
 from carousel.protocol.storage import Restarting
+from carousel.storage.node import DRAIN_S, HAND_OVER_S
 from tests.scheduler.rig import FILE_BYTES, Site, each, tidy
 from tests.scheduler.test_absent import bring_back, holder
 from tests.scheduler.test_room import alarm
@@ -31,6 +32,25 @@ def test_a_shared_input_is_handed_over_when_its_node_is_stopped():
     bring_back(site, node)
     site.finish()
     assert site.reads[0] == 1
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-r25-hot-file-stops-linked-campaign.md"
+)
+def test_a_shared_input_that_is_slow_to_copy_does_not_wait_for_a_stopped_node():
+    site, node = sharing_one_file()
+    takers, others = [], [n for n in site.nodes.storage.values() if n is not node]
+    for other in others:
+        other._take = lambda order, now, other=other: takers.append((other, order))
+    node.send(Restarting())
+    site.wait(HAND_OVER_S + DRAIN_S)
+    node.kill(site.now)
+    ((taker, order),) = takers
+    for other in others:
+        del other._take
+    taker.receive(order, site.now)  # which finds its source gone
+    site.wait(5)
+    assert site.engine.scheduler.buffer.by_file[0].store.name != node.name
 
 
 def test_a_drain_does_not_wait_for_the_last_reader_of_a_shared_input():

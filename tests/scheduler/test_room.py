@@ -188,6 +188,19 @@ def test_a_campaign_that_waits_for_buffer_which_was_taken_away_names_that(shrink
     site.finish()
 
 
+def test_a_limit_above_a_lowered_cap_is_no_cure():
+    site = Site(tidy(64), shares=(14,))
+    site.submit("rows", ROWS)
+    site.tell("rows", "suspend")
+    site.wait(100)
+    site.command(Limit(buffer_bytes=12 * FILE_BYTES))
+    site.nodes.scenario = replace(site.nodes.scenario, cap_bytes=5 * FILE_BYTES)
+    site.fail_over()
+    site.wait(100)
+    site.tell("rows", "resume")
+    assert "carousel limit --lift" not in alarm(site, "campaign_too_large").commands
+
+
 def test_further_tasks_that_wait_behind_a_paused_campaign_raise_an_alarm_with_the_figures():
     site = Site(tidy(66), shares=(12,))
     grown = Growing(site, [[64, 65], *COLUMNS], 1)

@@ -27,7 +27,6 @@ class Blobs(Bucket):
             "AZURE_STORAGE_ACCOUNT_NAME": "account",
             "AZURE_STORAGE_ACCOUNT_KEY": base64.b64encode(b"made-up").decode(),
             "AZURE_STORAGE_ENDPOINT": f"http://127.0.0.1:{self.port}",
-            "AZURE_ALLOW_HTTP": "true",
         }
 
     def write(self, key: str, data: bytes) -> None:

@@ -224,6 +224,13 @@ async def test_a_job_under_timeout_is_excused_only_if_it_runs_out(bench, shell, 
     assert why.cause == f"exit {status} in the background"
 
 
+@pytest.mark.xfail(strict=True, reason="journal/bug-failed-job-under-timeout.md")
+@pytest.mark.parametrize("status", [124, 130])
+async def test_a_program_that_exits_as_timeout_would_has_not_run_out(bench, status):
+    script = f"mkfifo f; timeout 60 sh -c 'echo half; exit {status}' > f & sort f; sleep 0.3; echo"
+    await bench.fail("sh", "-c", script, ">", "x")
+
+
 @pytest.mark.parametrize(
     "script", ["tee >(gunzip > o) < $IN", "yes > >(sleep 0.1; exec <&-; sleep 0.1; cat absent)"]
 )

@@ -35,6 +35,7 @@ REVIEW_EVERY_S = 1
 TIME_LIMIT_S = 60  # for a hook to take one notice
 PAUSES = Backoff(1, 300)
 ERROR_TAIL_BYTES = 300
+TEXT_CHARACTERS = 30_000  # of up to 4 bytes. Linux runs no program with a variable of 128 KiB
 
 
 class _Refused(Exception):
@@ -145,7 +146,8 @@ class Notifier:
     async def _run(self, spec: SetHook, notice: Notice) -> None:
         """It ends with this coordinator, since the next leader will run it again."""
         name, *words = spec.program or [""]
-        told = {"ID": notice.id, "EVENT": notice.event, "TEXT": notice.text.replace("\0", "")}
+        text = notice.text[:TEXT_CHARACTERS].replace("\0", "")
+        told = {"ID": notice.id, "EVENT": notice.event, "TEXT": text}
         try:
             program = shutil.which(self._cwd / name if "/" in name else name)
             if program is None:

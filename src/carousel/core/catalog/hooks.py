@@ -17,6 +17,9 @@ class Hook(msgspec.Struct):
     queue: list[Notice] = []
     maker: r.HookMaker = "unknown"
 
+    def has_filter_of(self, spec: SetHook) -> bool:
+        return (self.spec.campaign, self.spec.on) == (spec.campaign, spec.on)
+
 
 class Hooks(msgspec.Struct):
     by_name: dict[str, Hook] = {}
@@ -25,7 +28,7 @@ class Hooks(msgspec.Struct):
         match record:
             case r.HookSet(spec=spec):
                 hook = self.by_name.get(spec.name)
-                if hook and (hook.spec.campaign, hook.spec.on) == (spec.campaign, spec.on):
+                if hook and hook.has_filter_of(spec):
                     hook.spec = spec  # a mended address gets what the wrong one missed
                 else:
                     self.by_name[spec.name] = Hook(spec, record.ended.copy())

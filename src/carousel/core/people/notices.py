@@ -79,7 +79,26 @@ class Notices:
             for campaign in (catalog.campaigns if spec.campaign is None else ())
             if all(member.ended and not self._owed(member) for member in _account(campaign))
         ]
+        if known and not known.has_filter_of(spec):
+            return self._refilter(known, r.HookSet(self._context.now, spec, ended, maker), what)
         return what, [r.HookSet(self._context.now, spec, ended, maker)]
+
+    def _refilter(self, old: Hook, anew: r.HookSet, what: str) -> Change:
+        """The hook begins anew, but with those of its waiting notices that it still wants."""
+        spec, ended = anew.spec, set(anew.ended)
+        scope, old_scope = self._scope(spec), self._scope(old.spec)
+        kept = [notice for notice in old.queue if _wants(spec, scope, notice)]
+        if "ends" in old.spec.on and spec.campaign in (None, old.spec.campaign):
+            ended = (ended - old_scope if old_scope else set()) | set(old.ended)
+        waiting = {notice.campaign for notice in kept if notice.campaign}
+        reopened = sorted(waiting - set(old.ended))
+        if dropped := len(old.queue) - len(kept):
+            what += f"; that leaves out {count(dropped, 'notice')} that waited"
+        return what, [
+            replace(anew, ended=sorted(ended - waiting)),
+            r.NoticesQueued(self._context.now, spec.name, kept),
+            r.NoticesQueued(self._context.now, spec.name, [], reopened),
+        ]
 
     def review(self, status: Status) -> None:
         """Call this every second or so, with a status in which redos are folded."""
@@ -89,7 +108,7 @@ class Notices:
         self._last_seen = {key: at for key, at in self._last_seen.items() if key in told}
         self._last_seen |= dict.fromkeys(alarms, now)
         for name, hook in self.hooks.items():
-            scope = self._scope(hook)
+            scope = self._scope(hook.spec)
             rows = [row for row in status.campaigns if scope is None or row.name in scope]
             ended = set(hook.ended)
             reopened = [row.name for row in rows if row.name in ended and not row.ended]
@@ -104,26 +123,23 @@ class Notices:
         if hook and hook.queue and hook.queue[0].id == notice.id:
             self._context.record(r.NoticeSent(self._context.now, name))
 
-    def _scope(self, hook: Hook) -> set[str] | None:
-        if hook.spec.campaign is None:
+    def _scope(self, spec: c.SetHook) -> set[str] | None:
+        if spec.campaign is None:
             return None
-        campaign = self._context.catalog.campaign(hook.spec.campaign)
+        campaign = self._context.catalog.campaign(spec.campaign)
         return {member.name for member in _account(campaign)}
 
     def _news(
         self, hook: Hook, alarms: dict[AlarmKey, Alarm], rows: list[CampaignStatus]
     ) -> Iterator[Notice]:
-        now, scope, told = self._context.now, self._scope(hook), {a.key for a in hook.alarms}
+        now, scope, told = self._context.now, self._scope(hook.spec), {a.key for a in hook.alarms}
         for alarm in hook.alarms:
             if alarm.key not in alarms and now >= self._clear_at(alarm):
                 yield self._notice(
                     event="alarm_cleared", text=f"Cleared: {alarm.message}", alarm=alarm
                 )
-        for key, alarm in alarms.items() if "alarms" in hook.spec.on else ():
-            if scope is None:
-                wanted = key != ("hook_failing", hook.spec.name)
-            else:
-                wanted = alarm.kind in get_args(CampaignAlarmKind) and alarm.subject in scope
+        for key, alarm in alarms.items():
+            wanted = _wants_alarm(hook.spec, scope, alarm)
             if wanted and key not in told and now >= self._seen_since[key] + RAISE_AFTER_S:
                 yield self._notice(event="alarm_raised", text=f"ALARM: {alarm.text}", alarm=alarm)
         for row in rows if "ends" in hook.spec.on else ():
@@ -139,6 +155,22 @@ class Notices:
 
     def _notice(self, **fields: Any) -> Notice:
         return Notice(id=str(self._context.new_id()), at=self._context.now, **fields)
+
+
+def _wants(spec: c.SetHook, scope: set[str] | None, notice: Notice) -> bool:
+    if notice.alarm:
+        return _wants_alarm(spec, scope, notice.alarm)
+    if notice.campaign:
+        return "ends" in spec.on and (scope is None or notice.campaign in scope)
+    return True
+
+
+def _wants_alarm(spec: c.SetHook, scope: set[str] | None, alarm: Alarm) -> bool:
+    if "alarms" not in spec.on:
+        return False
+    if scope is None:
+        return alarm.key != ("hook_failing", spec.name)
+    return alarm.kind in get_args(CampaignAlarmKind) and alarm.subject in scope
 
 
 def _account(campaign: Campaign) -> list[Campaign]:

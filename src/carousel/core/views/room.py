@@ -109,9 +109,14 @@ def waiting(of: Observed, queue: TaskQueue) -> str:
     )
 
 
+def ways_past_limit(context: Context) -> list[str]:
+    limit_bytes = context.catalog.site.buffer_limit_bytes
+    binds = limit_bytes is not None and limit_bytes < context.settings.cap_bytes
+    return ["carousel limit --lift"] * binds
+
+
 def _ways_to_more(context: Context) -> list[str]:
     site = context.catalog.site
     draining = [node.name for node in site.nodes if node.draining and node.standing != "destroyed"]
-    lift = ["carousel limit --lift"] * (site.buffer_limit_bytes is not None)
     undo = [f"carousel node drain {name} --undo" for name in draining[:MAX_NAMED]]
-    return lift + undo + ways_to_absent_room(context)
+    return ways_past_limit(context) + undo + ways_to_absent_room(context)

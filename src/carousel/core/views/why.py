@@ -336,7 +336,6 @@ def _lasting(context: Context, queue: TaskQueue, since: float) -> bool:
 
 def _by_tape(context: Context, of: Observed, queue: TaskQueue) -> Why:
     admission, site, progress = of.admission, context.catalog.site, of.admission.progress
-    lift, limited = ["carousel limit --lift"], site.buffer_limit_bytes is not None
     if progress is None:
         return Why(limit="buffer", message="the storage nodes have yet to report what they hold")
     cartridges = set(progress.left_bytes(queue.id).nonzero()[0].tolist())
@@ -374,7 +373,7 @@ def _by_tape(context: Context, of: Observed, queue: TaskQueue) -> Why:
         names = [other.campaign.name for other in holders if other is not queue]
         if unused := room.out_of_use(context):
             message += f"; {unused}"
-        commands = lift * limited + room.ways_to_absent_room(context)
+        commands = room.ways_past_limit(context) + room.ways_to_absent_room(context)
         return Why(limit="buffer", message=message, blockers=names, commands=commands)
     message, names = _whose_drives(of, queue)
     if (share := of.figures.drives_at_work()) < HELD_UP_SHARE:
@@ -382,7 +381,7 @@ def _by_tape(context: Context, of: Observed, queue: TaskQueue) -> Why:
             f", but reads and mounts lately took only {share:.0%} of their time: the rest went on "
             "seeks, or on waiting for the storage nodes or the leader"
         )
-    commands = [] if site.drive_limit is None else lift
+    commands = [] if site.drive_limit is None else ["carousel limit --lift"]
     return Why(limit="drives", message=message, blockers=names, commands=commands)
 
 

@@ -1,6 +1,7 @@
 """Azure's object store, through obstore."""
 
 import contextlib
+import os
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from datetime import timedelta
@@ -26,6 +27,8 @@ class Azure:
     """Credentials come from the storage node's environment."""
 
     def __init__(self, url: str) -> None:
+        # Given as `client_options`, it would hide the environment's other options, such as a proxy.
+        os.environ.setdefault("AZURE_ALLOW_HTTP", "true")
         with _outages():
             self._store = from_url(
                 url, retry_config={"max_retries": 2, "retry_timeout": timedelta(seconds=10)}
