@@ -10,6 +10,6 @@
 
 **Rerun.** The tester's script holds, and so does its control.
 
-**Cost.** `timeout 60 nvidia-smi -l &` fails the attempt where that program is missing, as it already did without the `timeout`. A program that itself exits with 124, or with 129 to 192, still passes for running out.
+**Cost.** `timeout 60 nvidia-smi -l &` fails the attempt where that program is missing, as it already did without the `timeout`. A program that itself exits with 124, or with 129 to 192, still passes for running out: an expected failure in the same file shows it.
 
 **On the way.** The statuses alone would not do: with `--preserve-status`, a monitor that exits with 255 on `TERM` has run out, and is sound.

@@ -10,4 +10,4 @@
 
 **What failed.** The new message was put in a module of its own, which a real node imported after it had built its decoder. Every test in one process passed, and on real processes each node that got the order left the leader. `net/wire.py` now imports that module.
 
-**Cost.** A node with staged files takes a second longer to stop. The `node` token may now read staged files. A file that finds no room on the others, or takes over 25 s to copy, is waited for as before: an expected failure in `tests/scheduler/test_open_bugs.py` shows the first.
+**Cost.** A node with staged files takes a second longer to stop. The `node` token may now read staged files. A file that finds no room on the others, or takes over 25 s to copy, is waited for as before: an expected failure in `tests/scheduler/test_open_bugs.py` shows the first, and one in `tests/scheduler/test_moves.py` the second.
