@@ -147,6 +147,7 @@ Names that begin with `r` and a number were known from earlier entries.
 | --- | --- |
 | [absent-share-is-not-lent](bug-absent-share-is-not-lent.md) | Work waits for an absent node whose share leaves too little of the cap |
 | [bad-files-pass-for-an-outage](bug-bad-files-pass-for-an-outage.md) | Ten bad files in a row, with nothing else left to read, pass for an outage of the site |
+| [crawl-beside-stalled-campaign](bug-crawl-beside-stalled-campaign.md) | Tasks that nothing links to a stalled campaign crawled beside it |
 | [cut-output-commits](bug-cut-output-commits.md) | Cut-off outputs committed after a clean-up, in `>(...)` and in a job with `&` |
 | [cut-output-in-jobs](bug-cut-output-in-jobs.md) | Cut-off outputs committed from jobs, and before a failed last stage |
 | [denied-key-still-leaves-superseded-files](bug-denied-key-still-leaves-superseded-files.md) | A store that denied a node for a moment still left superseded files for good |
@@ -154,33 +155,39 @@ Names that begin with `r` and a number were known from earlier entries.
 | [handled-failures-blamed](bug-handled-failures-blamed.md) | Handled failures and harmless jobs failed sound scripts |
 | [late-plain-request](bug-late-plain-request.md) | An HTTP request with no `Carousel-Call` can arrive late, and undo a later one |
 | [late-removal](bug-late-removal.md) | On Azure and stores that ignore conditions, a paused node's removal can take a later file |
+| [lone-needs-more-than-16-mb](bug-lone-needs-more-than-16-mb.md) | A single coordinator needed more free room than it said |
 | [lone-rollback-during-outage](bug-lone-rollback-during-outage.md) | A single coordinator's roll-back of what it recorded while its witnesses were down could pass for good |
+| [long-outage-holds](bug-long-outage-holds.md) | A long outage of a tape site holds tasks, if the inventory has few cartridges |
 | [lost-temporary-writes](bug-lost-temporary-writes.md) | A command that read zeros back from its temporary file committed a wrong result |
 | [no-ptrace-misses-signals](bug-no-ptrace-misses-signals.md) | With `--no-require-ptrace`, a trapped signal and a crash under `SA_NOCLDWAIT` go unseen |
 | [one-input-waits-behind-wide-tasks](bug-one-input-waits-behind-wide-tasks.md) | A campaign with one input a task waited for paused ones with which it shared nothing |
 | [paused-step-paces-anothers-campaign](bug-paused-step-paces-anothers-campaign.md) | Another owner's paused step paces a campaign that is later made intermediate, or given `drop` |
 | [r03-old-disk-copies-deleted](bug-r03-old-disk-copies-deleted.md) | Claimed copies that an old disk brings back are deleted |
 | [r04-queued-campaign-has-no-claims](bug-r04-queued-campaign-has-no-claims.md) | A queued campaign is accepted with no claims, and its staged inputs are deleted |
-| [r10-restore-forgets-redo](bug-r10-restore-forgets-redo.md) | After a restore, outputs that a later redo had superseded counted as good again, with no word |
 | [r16-rewritten-file-passes-for-repack](bug-r16-rewritten-file-passes-for-repack.md) | With no checksum, a file that was written anew at the same size passes for a repack |
 | [r18-forecasts-are-early](bug-r18-forecasts-are-early.md) | Forecasts can be far too early |
 | [r19-why-misses](bug-r19-why-misses.md) | `why` sometimes omits the remedy that helps, or names one that does not |
 | [r20-paused-campaign-stops-sharer](bug-r20-paused-campaign-stops-sharer.md) | A paused campaign stops a healthy one that shares its inputs |
 | [r21-newcomer-waits](bug-r21-newcomer-waits.md) | An urgent newcomer waits for most of an older campaign whose half-read tasks keep the buffer full |
 | [r24-power-cut-needs-operator](bug-r24-power-cut-needs-operator.md) | With three witnesses, a power cut that one coordinator and one witness do not survive needs an operator |
+| [r25-hot-file-stops-linked-campaign](bug-r25-hot-file-stops-linked-campaign.md) | A node that was stopped in good order with a shared input stopped its readers for the whole grace |
 | [r34-node-and-leader-lost-together](bug-r34-node-and-leader-lost-together.md) | A storage node that is away for 7 s together with the leader has its files read again |
 | [r36-draft-outlasts-its-node](bug-r36-draft-outlasts-its-node.md) | A draft stays in a destination's folder if its node loses its disk |
 | [r36-pins-stay-at-the-site](bug-r36-pins-stay-at-the-site.md) | Files stay pinned at a tape site after a lost reply, or the loss of the gateway's folder |
+| [redo-removes-file-behind-a-link](bug-redo-removes-file-behind-a-link.md) | A redo removed a file that another campaign had delivered through a link |
+| [restore-believes-rolled-back-share](bug-restore-believes-rolled-back-share.md) | After a restore, a rolled-back disk's old share let the buffer pass its cap |
 | [restore-deletes-claimed-files](bug-restore-deletes-claimed-files.md) | A restore deletes the staged files, though they are claimed |
 | [rotted-copy-counts-as-good](bug-rotted-copy-counts-as-good.md) | A copy of an output that has rotted counts as good until something reads it |
+| [saved-status-after-grep](bug-saved-status-after-grep.md) | A script that exits with its failed program's 1 commits, if a `grep` said no in between |
 | [sick-hold-half](bug-sick-hold-half.md) | Sick campaigns that held half of a small buffer stopped a healthy one that shared nothing with them |
 | [sizes-that-remain](bug-sizes-that-remain.md) | A cluster's life, a storage node's hello and an upload's cells have limits |
+| [slow-node-is-noticed-late](bug-slow-node-is-noticed-late.md) | A node that is only slow is noticed late, and a `submit` waits for that |
 | [sound-idioms-now-fail](bug-sound-idioms-now-fail.md) | Loops that end on a false test failed, though no program in them had |
 | [sound-scripts-fail](bug-sound-scripts-fail.md) | More sound scripts failed in a pipeline |
 | [sound-tasks-flake](bug-sound-tasks-flake.md) | Identical sound tasks committed or failed by chance |
+| [storage-node-runs-twice](bug-storage-node-runs-twice.md) | A storage node that ran twice swapped its link with its twin, and the buffer passed its cap |
 | [unheard-node-stops-joined-reads](bug-unheard-node-stops-joined-reads.md) | Under a new leader, an absent node stops tasks that would fit without it |
 | [untraced-probe-fails](bug-untraced-probe-fails.md) | Where nothing is traced, a probe that nothing waits for fails a sound attempt |
-| [withdrawn-bytes-count](bug-withdrawn-bytes-count.md) | The bytes of a withdrawn revision count until its redo supersedes them |
 | [woken-upload-revives-superseded-file](bug-woken-upload-revives-superseded-file.md) | A node that woke from a pause completed the upload of a file that a redo had removed |
 
 ### Fixed
@@ -200,6 +207,7 @@ Names that begin with `r` and a number were known from earlier entries.
 | [aside-by-any-submit](bug-aside-by-any-submit.md) | Any submission made a stalled campaign stand aside, and deleted its staged files |
 | [assign-leaves-shared-behind](bug-assign-leaves-shared-behind.md) | `assign STEP` left `STEP.shared` with the old owner |
 | [audit-stops-reading-after-4-gib-ever](bug-audit-stops-reading-after-4-gib-ever.md) | Once a cluster had ever made 4 GiB of outputs, `audit` never read one again |
+| [azure-http-endpoint](bug-azure-http-endpoint.md) | `az://` never delivered to an `http://` endpoint |
 | [azure-large-file-panics](bug-azure-large-file-panics.md) | No file of over 8 MiB could be delivered to Azure |
 | [backup-of-large-catalog-times-out](bug-backup-of-large-catalog-times-out.md) | `backup` gave up on a catalog that took its disk over a minute to read |
 | [bad-copy-that-cannot-be-removed-is-never-reported](bug-bad-copy-that-cannot-be-removed-is-never-reported.md) | A bad copy that could not be removed was never reported, and `audit` called the node clean |
@@ -221,6 +229,8 @@ Names that begin with `r` and a number were known from earlier entries.
 | [checksum-heading-is-ignored](bug-checksum-heading-is-ignored.md) | Checksums under a heading such as `cksum`, or beside an empty `adler32`, were dropped in silence |
 | [cksum-column-taken-for-adler](bug-cksum-column-taken-for-adler.md) | An inventory's column `cksum` was taken for Adler-32, which made sound files unreadable |
 | [clean-up-crosses-mounts](bug-clean-up-crosses-mounts.md) | The worker emptied a shared folder that a command had left mounted in its scratch |
+| [client-wait-generator](bug-client-wait-generator.md) | `Client.wait` with a generator of names returned at once |
+| [client-waits-for-itself](bug-client-waits-for-itself.md) | A `Client` that was called from its own `watch`, or after a fork, hung for ever |
 | [close-crashes-leader](bug-close-crashes-leader.md) | Closing an open campaign whose step was far behind ended the leader |
 | [closed-subfolder-starves-others](bug-closed-subfolder-starves-others.md) | Outputs whose subfolder could not be written kept sound ones from being delivered |
 | [comment-swallows-rows](bug-comment-swallows-rows.md) | A comment with an open quote swallowed the rows below it |
@@ -251,6 +261,7 @@ Names that begin with `r` and a number were known from earlier entries.
 | [drain-undo-counts-a-removed-copy](bug-drain-undo-counts-a-removed-copy.md) | Draining and undraining the target of a copy left outputs with one copy, unseen |
 | [drain-waits-for-shared-input](bug-drain-waits-for-shared-input.md) | A drain waited for the last reader of a shared input on that node |
 | [drained-node-keeps-forgotten-outputs](bug-drained-node-keeps-forgotten-outputs.md) | A node was called drained while it had outputs that a restore had forgotten |
+| [drained-node-keeps-share](bug-drained-node-keeps-share.md) | A node was called `drained` before it had given its share back |
 | [drained-nodes-hide-too-large-output](bug-drained-nodes-hide-too-large-output.md) | Beside two drained nodes, an output larger than any area waited for ever |
 | [drained-with-the-last-copies](bug-drained-with-the-last-copies.md) | After a restore, a node with the last copies of outputs showed as `drained` |
 | [drop-takes-shared-copies](bug-drop-takes-shared-copies.md) | `drop` on `STEP.shared` removed copies that the step had yet to read |
@@ -260,8 +271,13 @@ Names that begin with `r` and a number were known from earlier entries.
 | [empty-shared-input](bug-empty-shared-input.md) | A campaign whose tasks shared one empty file made `status` answer 500 to everybody |
 | [empty-supplier-kills-every-leader](bug-empty-supplier-kills-every-leader.md) | An output of `STEP.shared` with no file killed every leader, again after each restart |
 | [excused-probes-fail](bug-excused-probes-fail.md) | Probes that the manual excuses failed within a subshell, Make or zsh |
+| [exec-from-a-thread-hangs](bug-exec-from-a-thread-hangs.md) | A program that called exec from a thread hung for ever |
 | [expired-credentials-kill-nodes](bug-expired-credentials-kill-nodes.md) | S3 credentials that ran out ended every storage node |
+| [failed-fsync-of-staged-copy](bug-failed-fsync-of-staged-copy.md) | One failed fsync of a hot file's new copy stopped a drain or a campaign, and a restart forgot it |
+| [failed-job-under-timeout](bug-failed-job-under-timeout.md) | A job that failed under `timeout` passed for one that ran out |
 | [failed-stages-still-commit](bug-failed-stages-still-commit.md) | Four more kinds of failed stage committed a cut-off output |
+| [failing-delete-stops-all-reads](bug-failing-delete-stops-all-reads.md) | One call that a tape site kept failing stopped all reads |
+| [failing-request-is-never-made-again](bug-failing-request-is-never-made-again.md) | A stage request that the site kept failing was never made again |
 | [failover-kills-a-node-with-a-full-disk](bug-failover-kills-a-node-with-a-full-disk.md) | A storage node with a full disk died at the next change of leader, and at every start after it |
 | [failover-makes-manifest-404](bug-failover-makes-manifest-404.md) | A manifest that was being written at a failover ended in a bare 404 |
 | [failures-names-100-bad-files](bug-failures-names-100-bad-files.md) | `failures` named only the latest 100 bad files |
@@ -289,7 +305,9 @@ Names that begin with `r` and a number were known from earlier entries.
 | [full-disk-cannot-be-emptied](bug-full-disk-cannot-be-emptied.md) | A storage node whose disk was full could not delete outputs |
 | [gained-checksum-is-not-checked](bug-gained-checksum-is-not-checked.md) | A checksum that `inventory add` gave to a staged file was never checked |
 | [gateway-stages-from-held-cartridge](bug-gateway-stages-from-held-cartridge.md) | The gateway had the site mount a cartridge that was on hold |
+| [gateways-swap-duty-for-ever](bug-gateways-swap-duty-for-ever.md) | Two gateways whose disks stalled in turn swapped duty for ever |
 | [grep-excuses-a-later-exit](bug-grep-excuses-a-later-exit.md) | A `grep` without a match excused a later `exit 3`, and a cut-off output committed |
+| [group-kill-races-with-fork](bug-group-kill-races-with-fork.md) | A command that killed its own group could fail as if killed from outside |
 | [group-never-closes-beside-busy](bug-group-never-closes-beside-busy.md) | Beside a campaign that wanted slots, a step's group never closed for want of room |
 | [growth-breaks-a-redos-selection](bug-growth-breaks-a-redos-selection.md) | A redo could fail if its open campaign grew while it selected |
 | [guard-kept-for-sick](bug-guard-kept-for-sick.md) | The room kept for a campaign that could not run stopped a healthy one |
@@ -332,15 +350,16 @@ Names that begin with `r` and a number were known from earlier entries.
 | [latin1-locale-kills-workers](bug-latin1-locale-kills-workers.md) | Under a Latin-1 locale, an input with a Greek letter in its name ended each worker |
 | [latin1-task-name-kills-every-leader](bug-latin1-task-name-kills-every-leader.md) | A task name that was not UTF-8 ended every leader |
 | [leader-keeps-file-lists](bug-leader-keeps-file-lists.md) | Behind a slow destination, the leader kept the file lists of 20,000 outputs in memory |
+| [lift-offered-above-the-cap](bug-lift-offered-above-the-cap.md) | An alarm offered `limit --lift` for a limit above the cap |
 | [linked-folders-lose-outputs](bug-linked-folders-lose-outputs.md) | Two paths of one fetch were one file, and both outputs were deleted as verified |
 | [lone-checkpoint-crashes-on-full-disk](bug-lone-checkpoint-crashes-on-full-disk.md) | A checkpoint that met a full disk ended the coordinator |
 | [lone-disk-lacks-one-blob](bug-lone-disk-lacks-one-blob.md) | `backup --from-disk` gave nothing if the last disk lacked one bulk file |
 | [lone-folder-from-before-restore](bug-lone-folder-from-before-restore.md) | A single coordinator served a folder from before a restore |
-| [lone-needs-more-than-16-mb](bug-lone-needs-more-than-16-mb.md) | A single coordinator needed more free room than it said |
 | [lone-old-folder-passes-after-restart](bug-lone-old-folder-passes-after-restart.md) | A single coordinator's old folder was refused once, and accepted after a restart |
 | [long-command-stalls-leader](bug-long-command-stalls-leader.md) | A plan with a command of 28 MB cost the leader its term |
 | [long-estimate-freezes-failures](bug-long-estimate-freezes-failures.md) | A task with no retry left stayed open for hours after a campaign with a long estimate |
 | [long-estimate-stops-rounds](bug-long-estimate-stops-rounds.md) | One campaign's long estimate stopped the probes and verdicts of all others for hours |
+| [long-notice-blocks-command-hook](bug-long-notice-blocks-command-hook.md) | A notice of over 128 KiB blocked a command hook for ever |
 | [long-reboot-fills-output-areas-for-good](bug-long-reboot-fills-output-areas-for-good.md) | A slow reboot of one storage node filled the others' output areas for good |
 | [loop-over-grep-fails-at-random](bug-loop-over-grep-fails-at-random.md) | A sound loop over `zcat \| grep` failed at random |
 | [lost-election-by-pauses-alone](bug-lost-election-by-pauses-alone.md) | Pauses of the leader alone could leave a lost bid that rolled the catalog back |
@@ -357,7 +376,9 @@ Names that begin with `r` and a number were known from earlier entries.
 | [name-becomes-option-in-script](bug-name-becomes-option-in-script.md) | In a script, a name that begins with `-` was taken as an option |
 | [named-operator-gets-backup](bug-named-operator-gets-backup.md) | A named operator could download the backup |
 | [nested-prefixes-overwrite](bug-nested-prefixes-overwrite.md) | Two campaigns that reached one object through nested prefixes overwrote each other |
+| [nested-subshells-kill-keeper](bug-nested-subshells-kill-keeper.md) | 600 nested subshells that failed in a stage killed the keeper |
 | [new-checksum-spares-staged-copy](bug-new-checksum-spares-staged-copy.md) | A staged copy was served on after its entry had gained a checksum that it did not have |
+| [new-filter-drops-notices](bug-new-filter-drops-notices.md) | `notify add` with another `--only` or `--campaign` dropped the notices that waited |
 | [no-alarm-beside-failing](bug-no-alarm-beside-failing.md) | A bad release's probes hid the stall of the campaign that it held up |
 | [no-destination-deletes-undelivered](bug-no-destination-deletes-undelivered.md) | `amend --no-destination` said that undelivered outputs stay, and intermediate ones were deleted at once |
 | [no-pipeline-refused-as-one](bug-no-pipeline-refused-as-one.md) | Scripts with no pipeline were refused for having one |
@@ -365,6 +386,7 @@ Names that begin with `r` and a number were known from earlier entries.
 | [one-bad-file-stops-redo-and-neighbour](bug-one-bad-file-stops-redo-and-neighbour.md) | One file that could not be replaced stopped the rest of its redo, and a campaign beside it |
 | [one-cut-off-coordinator-blocks-the-start](bug-one-cut-off-coordinator-blocks-the-start.md) | One coordinator that was cut off from the witnesses, or from the others' etcd, blocked the start |
 | [one-etcd-member-answers-before-fsync](bug-one-etcd-member-answers-before-fsync.md) | One coordinator on an early etcd answered before its fsync |
+| [one-forbidden-file-stops-all-reads](bug-one-forbidden-file-stops-all-reads.md) | One file that a tape site would not stage stopped all reads |
 | [one-full-disk-blocks-the-start](bug-one-full-disk-blocks-the-start.md) | One coordinator with a full disk kept the two healthy ones at the gate |
 | [one-stuck-unlink-hangs-submit](bug-one-stuck-unlink-hangs-submit.md) | One staged file that could not be unlinked made every later `submit` hang |
 | [open-campaign-stays-refused](bug-open-campaign-stays-refused.md) | An open campaign never took in files that had once not fitted |
@@ -398,6 +420,7 @@ Names that begin with `r` and a number were known from earlier entries.
 | [r09-lone-old-folder-deletes-outputs](bug-r09-lone-old-folder-deletes-outputs.md) | A single coordinator on an old folder had outputs and inputs deleted before a witness answered |
 | [r09-lone-old-folder-is-served](bug-r09-lone-old-folder-is-served.md) | A single coordinator on an old folder answered until a witness was up |
 | [r09-lone-short-rollback-unseen](bug-r09-lone-short-rollback-unseen.md) | A single coordinator's roll-back of its last 0.1 s was never noticed |
+| [r10-restore-forgets-redo](bug-r10-restore-forgets-redo.md) | After a restore, outputs that a later redo had superseded counted as good again |
 | [r11-redo-stops-half-way](bug-r11-redo-stops-half-way.md) | A `redo --revision` that lost its leader and its caller took effect by half |
 | [r12-redo-misses-old-redo](bug-r12-redo-misses-old-redo.md) | `redo --revision` left out the outputs of a redo that 0.1.0 had stored |
 | [r13-pipeline-commits-cut-output](bug-r13-pipeline-commits-cut-output.md) | A pipeline whose first stage failed committed a cut-off output |
@@ -407,7 +430,6 @@ Names that begin with `r` and a number were known from earlier entries.
 | [r17-short-outage-holds-few-files](bug-r17-short-outage-holds-few-files.md) | An outage of a site's library while only a few files were wanted had them held as unreadable |
 | [r22-dead-destination-halts-all](bug-r22-dead-destination-halts-all.md) | One campaign's dead destination filled the output area, and every other campaign stopped |
 | [r24-drained-node-stays-witness](bug-r24-drained-node-stays-witness.md) | A witness was called `drained`, and once it was stopped one more fault ended all commits |
-| [r25-hot-file-stops-linked-campaign](bug-r25-hot-file-stops-linked-campaign.md) | A node that was stopped in good order with a shared input stopped its readers for the whole grace |
 | [r25-new-leader-reads-nothing](bug-r25-new-leader-reads-nothing.md) | A new leader read nothing for anybody while a node was down whose room joined tasks needed |
 | [r26-bad-files-fill-the-budget](bug-r26-bad-files-fill-the-budget.md) | A campaign whose staged files were all bad was probed for ever |
 | [r28-second-sqlite-damage](bug-r28-second-sqlite-damage.md) | The second damage to a node's database stopped the node until someone removed a folder |
@@ -513,10 +535,13 @@ Names that begin with `r` and a number were known from earlier entries.
 | [sibling-removes-the-new-file](bug-sibling-removes-the-new-file.md) | One heir of a dissolved task removed the file that another had just delivered in the old one's place |
 | [sigwait-without-info](bug-sigwait-without-info.md) | A TERM that a program took with `sigwaitinfo(set, NULL)` went unseen |
 | [silent-source-stops-all-repair](bug-silent-source-stops-all-repair.md) | A source that fell silent during an order to copy stopped all repair for many minutes |
+| [site-refuses-one-node](bug-site-refuses-one-node.md) | A tape site that refused one storage node had sound files called unreadable |
 | [slow-link-never-delivers](bug-slow-link-never-delivers.md) | A large output never reached S3 over a link of under 100 Mbit/s |
+| [slow-witness-keeps-cluster-down](bug-slow-witness-keeps-cluster-down.md) | A witness that took over 2 s for an fsync kept the cluster from starting |
 | [small-campaign-waits-behind-dead-destination](bug-small-campaign-waits-behind-dead-destination.md) | A small campaign waited for as long as another's destination was dead |
 | [small-page-faults](bug-small-page-faults.md) | The page had six small faults |
 | [small-upload-swells-leader](bug-small-upload-swells-leader.md) | An upload of 729 bytes took 2 GB of the leader's memory |
+| [stale-word-of-no-room](bug-stale-word-of-no-room.md) | An upload that had found room could lose its slot, and a campaign its one trial |
 | [stall-passes-for-a-slow-disk](bug-stall-passes-for-a-slow-disk.md) | A leader that stood still for 2 s during a trial of its disk gave up the lead |
 | [starved-leader-holds-on](bug-starved-leader-holds-on.md) | A starved leader that had been replaced kept its nodes for up to 44 s |
 | [step-gets-log-for-shared-file](bug-step-gets-log-for-shared-file.md) | A step's tasks read an empty log in place of their calibration |
@@ -538,7 +563,6 @@ Names that begin with `r` and a number were known from earlier entries.
 | [step-wait-zero-after-cancel](bug-step-wait-zero-after-cancel.md) | `wait` exited with 0 for a step after one that was cancelled half-way |
 | [step-wait-zero-with-inputs-missing](bug-step-wait-zero-with-inputs-missing.md) | `wait` exited with 0 for a step that lacked an input, while its parent was still delivering |
 | [step-waits-for-ever-on-shared](bug-step-waits-for-ever-on-shared.md) | A step whose shared copies were deleted stayed `running` for ever after a redo |
-| [storage-node-runs-twice](bug-storage-node-runs-twice.md) | A storage node that ran twice swapped its link with its twin, and the buffer passed its cap |
 | [store-404-leaves-superseded-files](bug-store-404-leaves-superseded-files.md) | A store's front that answered 404 for a moment left superseded files for good |
 | [store-maintenance-page-holds-campaign](bug-store-maintenance-page-holds-campaign.md) | An object store's maintenance page was taken for somebody's file at every path |
 | [store-without-conditional-delete](bug-store-without-conditional-delete.md) | A store that refuses `If-Match` on a DELETE never got a redo's files |
@@ -558,6 +582,7 @@ Names that begin with `r` and a number were known from earlier entries.
 | [traded-names-wait-exits-3](bug-traded-names-wait-exits-3.md) | `wait` exited with 3 while two tasks of a redo were trading names |
 | [traded-names-with-drop-deadlock](bug-traded-names-with-drop-deadlock.md) | A redo with `drop` stopped for good, when its first tasks took names that its later ones had |
 | [tripped-campaign-waits-behind-dead-destination](bug-tripped-campaign-waits-behind-dead-destination.md) | A campaign whose breaker had tripped got no probe while another's destination was dead |
+| [twin-keeps-restarted-node-out](bug-twin-keeps-restarted-node-out.md) | A refused twin kept the real node out after its restart |
 | [two-fetches-lose-outputs](bug-two-fetches-lose-outputs.md) | Two fetches into one folder overwrote each other, and both deleted their outputs |
 | [two-waiting-campaigns-rerun](bug-two-waiting-campaigns-rerun.md) | Two campaigns whose outputs found no room threw each other's work away for ever |
 | [unclaimed-large-file-ends-redundancy](bug-unclaimed-large-file-ends-redundancy.md) | One large file in the inventory put the whole cap on one node |
@@ -579,6 +604,9 @@ Names that begin with `r` and a number were known from earlier entries.
 | [up-stops-a-working-cluster](bug-up-stops-a-working-cluster.md) | `up` stopped the healthy nodes that it had started because another hung |
 | [upgrade-after-old-restore-has-no-buffer](bug-upgrade-after-old-restore-has-no-buffer.md) | An upgrade left no buffer at all if 0.2.0 had made a restore, and some node was gone |
 | [upgrade-counts-superseded-bytes](bug-upgrade-counts-superseded-bytes.md) | After the upgrade, a campaign that was redone under 0.1.0 counted its superseded outputs' bytes |
+| [upgrade-stalls-intermediate](bug-upgrade-stalls-intermediate.md) | A production that 0.2.0 finishes stopped after the upgrade, and `why` blamed a step that had read everything |
+| [upgrade-steps-missing](bug-upgrade-steps-missing.md) | Three states that 0.2.0 can leave had no upgrade step |
+| [upgrade-steps](bug-upgrade-steps.md) | Three gaps in the steps of the upgrade |
 | [upload-under-way-is-cancelled](bug-upload-under-way-is-cancelled.md) | An attempt that had found room was stopped in mid-upload |
 | [variables-not-refused](bug-variables-not-refused.md) | A variable was accepted if other text touched it |
 | [verify-misses-lost-cartridge](bug-verify-misses-lost-cartridge.md) | `library verify` passed a library that had lost a cartridge |
@@ -590,5 +618,6 @@ Names that begin with `r` and a number were known from earlier entries.
 | [waiting-tasks-vanish](bug-waiting-tasks-vanish.md) | Tasks that an open campaign had yet to let in vanished when it was cancelled |
 | [wide-task-bars-the-worker](bug-wide-task-bars-the-worker.md) | A task that needed all cores kept a worker idle for as long as one other task ran |
 | [wide-urgent-task-starves](bug-wide-urgent-task-starves.md) | An urgent task that needed all cores starved behind a lesser campaign with some long tasks |
+| [withdrawn-bytes-count](bug-withdrawn-bytes-count.md) | The bytes of a withdrawn revision counted until its redo superseded them |
 | [woken-node-delivers-superseded](bug-woken-node-delivers-superseded.md) | A storage node that woke from a pause carried out a delivery order that had lapsed long before |
 | [zero-limit-submit-kills-leaders](bug-zero-limit-submit-kills-leaders.md) | A submission under a buffer limit of 0 ended each leader in turn |
