@@ -55,4 +55,7 @@ With a pause there it failed in the same way. It now waits until the process has
 
 `test_a_leader_without_fencing_is_caught` failed in three runs of eight, since its planted leader asked its rivals, a guard that is new, and let go before it had acknowledged anything. The planted bug now switches that guard off too.
 
+`test_a_receipt_from_a_node_that_is_given_up_is_stale` failed five runs of six at a load near 100. It forges the record of a long absence, and the leader's note that the node had come, due 4 s after its start, undid that.
+With a pause of 1 s it failed every time. It and its neighbour now wait for that note first, and it passes with the pause. Their assertions are as they were.
+
 Three suites at once use up the blocks of ports, which a test process keeps until it ends: one suite takes some 280 of 440.

@@ -38,6 +38,12 @@ def withhold(cluster, kind: type) -> list:
     return held
 
 
+async def noted(cluster) -> None:
+    """Until the leader has noted that the nodes have come, which would undo `give_up`."""
+    due = cluster.now + DURATIONS.absence_note_s
+    await until(lambda: cluster.now > due)
+
+
 def give_up(cluster, name: str) -> None:
     """As for a node that keeps its connection, and has failed its callers for the grace."""
     cluster.context.record(r.Absent(cluster.now, cluster.live(name).facts.id, GRACE_S))
@@ -124,6 +130,7 @@ async def test_a_copy_that_goes_bad_before_its_order_ends_is_not_called_stored(s
 async def test_a_receipt_from_a_node_that_is_given_up_is_stale(cluster):
     result = await cluster.run_task(1)
     await cluster.settled()
+    await noted(cluster)
     give_up(cluster, "s1")
     cluster.offer([result, await cluster.run_task(2, on=("s2", "s3"))])
     await until(lambda: cluster.campaign.state[2] == r.TaskState.COMMITTED)
@@ -133,6 +140,7 @@ async def test_a_receipt_from_a_node_that_is_given_up_is_stale(cluster):
 async def test_outputs_on_two_nodes_that_are_given_up_and_readable_are_copied_off(cluster):
     await cluster.commit(range(11))
     await cluster.settled()
+    await noted(cluster)
     give_up(cluster, "s1")
     give_up(cluster, "s2")
     assert (cluster.outputs.lost(0), cluster.outputs.degraded(0)) == (0, 11)

@@ -65,6 +65,19 @@ opened.set()
 """
 TIED = 'setpriv --pdeathsig KILL sh -c "touch ready; exec sleep 600" &'
 TIED += " until [ -e ready ]; do sleep 0.01; done"
+# Linux signals the helper when the thread that made it ends, though the process goes on.
+TIED_TO_A_THREAD = """
+import os, subprocess, threading, time
+def launch():
+    helper = "touch ready; exec sleep 600"
+    helpers.append(subprocess.Popen(["setpriv", "--pdeathsig", "KILL", "sh", "-c", helper]))
+    while not os.path.exists("ready"):
+        time.sleep(0.01)
+helpers = []
+(thread := threading.Thread(target=launch)).start()
+thread.join()
+assert helpers[0].wait() == -9
+"""
 
 
 @pytest.fixture(autouse=True)
@@ -209,6 +222,18 @@ async def test_a_suspended_command_stands_still_and_then_finishes(bench, anywher
 async def test_what_a_command_does_to_its_own_processes_is_its_business(bench, anywhere, script):
     env = {"PYTHON": sys.executable, "POOL": POOL, "BY_PIDFD": BY_PIDFD}
     assert await bench.run("sh", "-c", f"{script}\necho", ">", "x", env=env) == {"x": b"\n"}
+
+
+async def test_a_helper_may_die_with_the_thread_that_made_it(bench):
+    script = '"$0" -c "$LAUNCH" && echo'
+    run = bench.run("sh", "-c", script, sys.executable, ">", "x", env={"LAUNCH": TIED_TO_A_THREAD})
+    assert await run == {"x": b"\n"}
+
+
+async def test_a_helper_that_is_killed_before_its_parent_ends_fails_the_attempt(bench, anywhere):
+    script = f"setpriv --pdeathsig KILL {STAGE}; echo"
+    why = await signalled(bench, bench.fail("sh", "-c", script, ">", "x"), signal.SIGKILL)
+    assert "signal 9" in why.cause
 
 
 @pytest.mark.skipif(not shutil.which("strace"), reason="strace is not installed")
