@@ -11,7 +11,8 @@ A model tester found it on real processes, in three forms. All follow from [the 
 **Siblings, by reading.** The failure was not noted if it came while the copy was leaving, or after a second fsync beside it had succeeded. It is now always noted, and a copy has one fsync at a time.
 
 **What went wrong first.** With that alone, a disk that refused every fsync got the file ten times a second, since a move counted as a success once the new copy was whole. The pause between moves now starts afresh only when an old copy has gone.
+And a move went to the emptiest node every time, so one that passed its probes and failed every such fsync kept the drain waiting. It now goes to the one that has failed least (`test_a_move_passes_over_a_node_that_can_fsync_no_copy`).
 
 **Tests.** In `tests/storage/test_hand_over.py`, the tests of a failed fsync and of a restart. The first replaces one that required the copy to stay, which was the bug. `tests/scheduler/test_moves.py` has the pace. Each failed without its fix. The three scripts hold, and so do their controls.
 
-**Cost.** A restart reads small copies from the disk, as after a reboot. If the spare is lost just as the other copy is removed, the file is recalled. A move goes to the emptiest node, so one that passes its probes and fails every fsync of a copy gets it again every 6 s, and the drain waits for the last reader.
+**Cost.** A restart reads small copies from the disk, as after a reboot. If the spare is lost just as the other copy is removed, the file is recalled.

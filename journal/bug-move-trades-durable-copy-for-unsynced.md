@@ -8,7 +8,7 @@ A model tester found it on real processes, in [the move of hot files](bug-r25-ho
 
 **Fix.** An fsync in the move would have left the sibling, so the rule is where deletes are judged (`core/buffer/copies.py`). The leader asks the other copy's node to fsync it and its folder, and the spare stays marked until the answer. It is judged afresh meanwhile: kept if the other node fails, deleted if the claims end. A new connection or leader asks again. A copy whose fsync has failed is never confirmed by that process, since the kernel reports such an error only once.
 
-**Cost.** Two messages, and a round trip and an fsync before a spare's room comes back. After a failed fsync both copies stay until the file's last reader has committed.
+**Cost.** Two messages, and a round trip and an fsync before a spare's room comes back. After a failed fsync both copies stayed until the file's last reader had committed, which was [a bug](bug-failed-fsync-of-staged-copy.md).
 
 **Test.** `tests/scheduler/test_moves.py`, the two tests of a spare, fail without the fix. `tests/storage/test_hand_over.py` cuts the power after the node's answer. The script holds for a move and for `--spare`, and in its control.
 

@@ -11,4 +11,6 @@ that had been given up in a move would take the name back whenever it was switch
 
 **Rerun.** The real node has the name after its restart, and the twin is refused. The control holds.
 
-**Cost.** The twin still has the link during the restart. It keeps the name if that outlasts the grace, or if the leader changes meanwhile, since the verdict is not stored. The alarm then names both.
+**Cost.** The twin still has the link during the restart, and keeps the name if that outlasts the grace.
+
+**Open.** It also does if the leader changes meanwhile, since the verdict is not stored. The alarm then names both. Storing it was not tried. A test beside the first is expected to fail.

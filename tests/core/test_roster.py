@@ -196,6 +196,14 @@ def test_a_refused_twin_does_not_keep_a_node_out_that_restarts(twin_is_first):
         assert not gets_in(core, "twin", 2)
 
 
+@known("journal/bug-twin-keeps-restarted-node-out.md")
+def test_a_refused_twin_does_not_keep_a_node_out_that_restarts_under_a_new_leader():
+    core = Harness(with_a_refused_twin().catalog, epoch=2)
+    core.engine.gone(core.now, core.context.nodes[0].peer)
+    gets_in(core, "twin", 2)
+    assert gets_in(core, "url/s1", 3)
+
+
 def test_a_twin_that_has_long_been_the_node_keeps_the_name_when_the_old_machine_comes_back():
     core = with_a_refused_twin()
     core.engine.gone(core.now, core.context.nodes[0].peer)

@@ -169,19 +169,33 @@ def test_a_spare_that_waits_for_an_fsync_is_used_if_need_be_and_never_leaks(then
     assert site.reads[0] == 1
 
 
-def test_a_move_whose_copy_cannot_be_fsynced_is_tried_again_at_a_slackening_pace():
-    site, node = sharing_one_file()
-    site.tell("reco", "pause")
-    refused, others = [], [n for n in site.nodes.storage.values() if n is not node]
+def refuse_fsyncs(others, refused, whether=lambda _: True):
     for other in others:
 
         def receive(message, now, other=other, receive=other.receive):
-            if isinstance(message, SyncCopies):
+            if isinstance(message, SyncCopies) and whether(other):
                 refused.extend(message.copies)
                 other.lose(message.copies, now)
             receive(message, now)
 
         other.receive = receive
+
+
+def test_a_move_passes_over_a_node_that_can_fsync_no_copy():
+    site, node = sharing_one_file()
+    site.tell("reco", "pause")
+    asked, others = [], [n for n in site.nodes.storage.values() if n is not node]
+    refuse_fsyncs(others, [], lambda other: asked.append(other) or other is asked[0])
+    drain(site, node)
+    site.wait(60)
+    assert not has_file_0(node)
+
+
+def test_a_move_whose_copy_cannot_be_fsynced_is_tried_again_at_a_slackening_pace():
+    site, node = sharing_one_file()
+    site.tell("reco", "pause")
+    refused, others = [], [n for n in site.nodes.storage.values() if n is not node]
+    refuse_fsyncs(others, refused)
     drain(site, node)
     site.wait(60)
     assert has_file_0(node) and 2 <= len(refused) <= 20

@@ -121,3 +121,18 @@ def test_one_that_fails_for_good_after_many_changes_is_still_relieved(fault, wit
         tapes[on_duty].send(Complaints([], True))
     site.wait(within_s)
     assert roles(site)[1 - on_duty] == "on_duty"
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-gateways-swap-duty-for-ever.md"
+)
+def test_one_that_hangs_after_many_changes_is_relieved_as_soon_as_ever():
+    site, *tapes = two_services()
+    stall_in_turn(site, 15, 200)
+    for tape in tapes:
+        tape.send(Complaints([]))
+    site.wait(61)
+    on_duty = roles(site).index("on_duty")
+    tapes[on_duty].send(Complaints([], True))
+    site.wait(12)
+    assert roles(site)[1 - on_duty] == "on_duty"

@@ -3,7 +3,7 @@ given back only when its node says that the bytes are gone.
 """
 
 import math
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Container
 from enum import IntEnum, auto
 
@@ -208,14 +208,15 @@ class Buffer:
         self.used_bytes += size
         return copy
 
-    def reserve_second(self, old: Copy) -> Copy | None:
-        """Room for another copy, on the emptiest of the nodes that stay."""
+    def reserve_second(self, old: Copy, failures: Counter[Store]) -> Copy | None:
+        """Room for another copy: of the nodes that stay, on the emptiest that has failed least."""
         stores = [store for store in self._open if store.node.up and not store.node.departing]
+        stores = [store for store in stores if store.used_bytes + old.size <= store.room_bytes]
         if not stores or self.used_bytes + old.size > self._most_bytes:
             return None
-        store = max(stores, key=lambda store: store.room_bytes - store.used_bytes)
-        if store.used_bytes + old.size > store.room_bytes:
-            return None
+        store = min(
+            stores, key=lambda store: (failures[store], store.used_bytes - store.room_bytes)
+        )
         copy = Copy(self._context.new_id(), old.file, old.size, store, self._context.now)
         copy.state, store.copies[copy.id] = MOVING, copy
         store.used_bytes += old.size

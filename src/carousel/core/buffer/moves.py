@@ -5,6 +5,7 @@ the second copy, and none need: either it fails, or the first goes, whatever the
 """
 
 import heapq
+from collections import Counter
 from dataclasses import dataclass, field
 
 from carousel.core.buffer.copies import (
@@ -29,6 +30,7 @@ class _Departure:
     due_at: float = 0
     pause_s: float = 0
     moves: dict[Copy, Copy] = field(default_factory=dict)  # the latest: each copy, and its new one
+    failures: Counter[Store] = field(default_factory=Counter)  # of moves, by their target
 
 
 class Mover:
@@ -54,8 +56,10 @@ class Mover:
         if any(old.state is GONE for old in departure.moves):  # a spare may yet have to stay
             departure.pause_s = 0
         if context.now >= departure.due_at:
-            started = ((old, self._move(old)) for old in self._hottest(store))
-            spares = {old: new for old, new in departure.moves.items() if old.state is DELETING}
+            moves = departure.moves.items()
+            departure.failures.update(new.store for old, new in moves if old.state is STAGED)
+            started = ((old, self._move(old, departure.failures)) for old in self._hottest(store))
+            spares = {old: new for old, new in moves if old.state is DELETING}
             departure.moves = spares | {old: new for old, new in started if new}
             departure.pause_s = context.durations.move_check.following(departure.pause_s)
             departure.due_at = context.now + departure.pause_s
@@ -67,8 +71,8 @@ class Mover:
         hot = (copy for copy in staged if claims[copy.file] >= SHARED_CLAIMS)
         return heapq.nlargest(MAX_MOVES, hot, key=lambda copy: claims[copy.file])
 
-    def _move(self, old: Copy) -> Copy | None:
-        new = self._buffer.reserve_second(old)
+    def _move(self, old: Copy, failures: Counter[Store]) -> Copy | None:
+        new = self._buffer.reserve_second(old, failures)
         if new and (peer := new.store.node.peer) is not None:
             adler32 = self._files.adler32.item(old.file)
             order = TakeCopy(new.id, old.file, old.size, adler32, old.store.name, old.id)
