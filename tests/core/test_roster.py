@@ -197,10 +197,12 @@ def test_a_refused_twin_does_not_keep_a_node_out_that_restarts(twin_is_first):
 
 
 @known("journal/bug-twin-keeps-restarted-node-out.md")
-def test_a_refused_twin_does_not_keep_a_node_out_that_restarts_under_a_new_leader():
-    core = Harness(with_a_refused_twin().catalog, epoch=2)
-    core.engine.gone(core.now, core.context.nodes[0].peer)
-    gets_in(core, "twin", 2)
+def test_a_refused_twin_does_not_keep_a_node_out_that_restarts_under_a_new_leader(monkeypatch):
+    catalog = with_a_refused_twin().catalog
+    monkeypatch.setattr(Harness, "join", lambda *_: None)  # the twin is the first to come
+    core = Harness(catalog, epoch=2)
+    for url, incarnation in ("twin", 2), ("url/s1", 3), ("twin", 2):
+        gets_in(core, url, incarnation)
     assert gets_in(core, "url/s1", 3)
 
 
