@@ -2,6 +2,7 @@
 
 from pathlib import Path
 
+import numpy as np
 import pytest
 
 from carousel.client import Client
@@ -10,7 +11,14 @@ from carousel.consensus.interface import ANY_CAMPAIGN, Restored
 from carousel.coordinator import batches
 from carousel.core.catalog import records as r
 from carousel.protocol.base import first_id
-from carousel.protocol.commands import CampaignSpec, ChangeCampaign
+from carousel.protocol.commands import (
+    Amend,
+    CampaignSpec,
+    ChangeCampaign,
+    DeleteOutputs,
+    Destination,
+    DestinationChange,
+)
 from tests.consensus.rig import Rig, needs_etcd, started
 from tests.consensus.test_recovery import carousel
 from tests.scheduler.productions import Works
@@ -106,6 +114,96 @@ def test_what_is_made_from_a_held_campaign_is_held_with_it():
     assert [alarm.commands for alarm in status.alarm_details] == [("carousel resume reco",)]
     site.command(ChangeCampaign(campaign="reco", verb="resume"))
     assert {row.ending for row in site.status().campaigns} == {"complete"}
+
+
+RESUME, ALL = ChangeCampaign(campaign="reco", verb="resume"), [0, 1, 2, 3]
+
+
+def deliver(site: Works) -> None:
+    """The stand-in nodes never answer for a destination."""
+    site.engine.context.record(r.OutputsFlagged(site.now, 0, r.pack(ALL), r.TaskFlag.DELIVERED))
+    site.wait(200)
+
+
+def delete(site: Works) -> None:
+    outputs = [(0, np.array(ALL, np.int32), np.ones(len(ALL), np.int64))]
+    command = DeleteOutputs(campaign="reco", through=1)
+    site._answer(site._ask(site.engine.delete_outputs, command, outputs))
+
+
+def delivered_and_held(drop: bool = False, flags: int = r.TaskFlag.DELIVERED, **spec) -> Works:
+    site = Works(4)
+    site.head("reco", destination=Destination(url="/results", drop=drop), **spec)
+    site.settle()
+    site.catalog.apply(r.OutputsFlagged(site.now, 0, r.pack(ALL), flags))
+    site.catalog.apply(r.RestoredFromBackup(site.now, first_id(2), True, redone=[0]))
+    site.restart()
+    return site
+
+
+@pytest.mark.parametrize("way", ["drop", "intermediate"])
+def test_a_held_campaign_keeps_what_a_step_has_read_until_it_is_delivered_anew(way: str):
+    site = delivered_and_held(**{way: True})
+    site.step("skim", "reco")
+    site.settle()
+    assert site.kept("reco") == ALL
+    site.command(RESUME)
+    site.wait(200)
+    assert site.kept("reco") == ALL
+    deliver(site)
+    assert site.kept("reco") == []
+
+
+def test_so_it_does_if_its_destination_is_removed_meanwhile():
+    site = delivered_and_held(intermediate=True)
+    site.command(Amend(campaign="reco", destination=DestinationChange(remove=True)))
+    site.step("skim", "reco")
+    site.settle()
+    site.command(RESUME)
+    site.restart()
+    site.wait(200)
+    assert site.kept("reco") == ALL
+
+
+def test_nor_does_a_deletion_take_them_for_delivered():
+    site = delivered_and_held()
+    delete(site)
+    assert site.kept("reco") == ALL
+    site.command(RESUME)
+    deliver(site)
+    delete(site)
+    assert site.kept("reco") == []
+
+
+def test_a_held_step_drops_its_own_once_the_hold_of_its_parent_ends():
+    site = Works(4)
+    site.head("reco")
+    site.step("skim", "reco", destination=Destination(url="/results", drop=True))
+    site.settle()
+    site.catalog.apply(r.OutputsFlagged(site.now, 1, r.pack(ALL), r.TaskFlag.DELIVERED))
+    site.catalog.apply(r.RestoredFromBackup(site.now, first_id(2), True, redone=[0]))
+    site.restart()
+    site.step("merge", "skim")
+    site.settle()
+    assert site.kept("skim") == ALL
+    site.command(RESUME)
+    site.wait(200)
+    assert site.kept("skim") == []
+
+
+def test_resume_says_how_many_dropped_outputs_it_cannot_vouch_for():
+    site = delivered_and_held(drop=True, flags=r.TaskFlag.DELIVERED | r.TaskFlag.DROPPED)
+    assert "4 outputs delivered and dropped" in site.command(RESUME).message
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-dropped-and-replaced-counts.md"
+)
+def test_a_dropped_output_counts_as_delivered_only_once_it_is_found_again():
+    site = delivered_and_held(drop=True, flags=r.TaskFlag.DELIVERED | r.TaskFlag.DROPPED)
+    site.command(RESUME)
+    site.wait(200)
+    assert site.status("reco").delivered == 0
 
 
 @pytest.mark.parametrize("again", [True, False], ids=["given again", "not given again"])

@@ -150,10 +150,8 @@ class Controls:
 
     def _change_campaign(self, campaign: Campaign, verb: str) -> _Change:
         now, facts, name = self._context.now, campaign.facts, campaign.name
-        accepted = (
-            accept_outputs(now, campaign) if verb == "resume" and facts.redo_forgotten else []
-        )
-        stand = f"the outputs of {name} count as good, whatever redos the restore has forgotten"
+        accepts = verb == "resume" and facts.redo_forgotten
+        stand, accepted = accept_outputs(now, campaign) if accepts else ("", [])
         if accepted and facts.phase == Phase.CANCELLED:
             return _Change(stand, accepted)
         if verb != "cancel":

@@ -10,7 +10,7 @@ from carousel.core.catalog.campaign import Campaign
 from carousel.core.catalog.claims import claimed
 from carousel.core.catalog.records import TaskFlag, TaskState
 from carousel.core.catalog.state import Catalog
-from carousel.core.catalog.succession import unreplaced, withdrawn
+from carousel.core.catalog.succession import forgotten_redo, unreplaced, withdrawn
 from carousel.core.context import Context
 from carousel.core.outputs.route import owed
 from carousel.protocol.commands import DeleteOutputs, Outcome
@@ -40,8 +40,10 @@ def delete(context: Context, command: DeleteOutputs, outputs: Sequence[Outputs])
         # Deleting a lost output would free nothing, and would hide the loss.
         chosen &= ~valid | good[member.holders[tasks]].any(axis=1)
         if member.destination:
-            undelivered += int(np.count_nonzero(chosen & owed(member, tasks)))
-            chosen &= ~owed(member, tasks)
+            # A forgotten redo may have replaced the files of those that were delivered.
+            due = valid if forgotten_redo(member) else owed(member, tasks)
+            undelivered += int(np.count_nonzero(chosen & due))
+            chosen &= ~due
         if member.root.readers or member.root.supplies:
             wanted = chosen & valid & claimed(member.root, member.root.versions.keys(member, tasks))
             unread += int(np.count_nonzero(wanted))

@@ -56,13 +56,24 @@ def change_destination(
     return "; ".join(parts), records
 
 
-def accept_outputs(now: float, root: Campaign) -> list[r.Record]:
+def accept_outputs(now: float, root: Campaign) -> tuple[str, list[r.Record]]:
     """A forgotten redo may have replaced delivered files, so they are looked for again."""
     records: list[r.Record] = []
+    dropped = 0
     for member in root.family:
-        if member.destination and len(kept := np.flatnonzero(_settled(member) == DELIVERED)):
+        flags = _settled(member)
+        dropped += int(np.count_nonzero(flags == SETTLED))
+        if len(kept := np.flatnonzero(flags == DELIVERED)):
             records.append(r.DeliveriesUndone(now, member.id, r.pack(kept)))
-    return [*records, r.OutputsAccepted(now, root.id)]
+            if not member.destination:
+                records.append(r.OutputsFlagged(now, member.id, r.pack(kept), r.TaskFlag.KEPT))
+    words = f"the outputs of {root.name} count as good, whatever redos the restore has forgotten"
+    if dropped:
+        words += (
+            f"; {count(dropped, 'output')} delivered and dropped before will not be looked for "
+            "again, though such a redo may have replaced the files: check the destination"
+        )
+    return words, [*records, r.OutputsAccepted(now, root.id)]
 
 
 def _settled(member: Campaign) -> NDArray[np.uint8]:

@@ -87,6 +87,9 @@ class Production:
             self._parent_changed(reader.campaign)
         elif isinstance(record, r.OutputsDeleted) and record.intermediate:
             pass
+        elif isinstance(record, r.OutputsAccepted):
+            for turnover in self._turnovers.values():
+                turnover.search()
         elif isinstance(record, _CHANGES):
             self._changed(self._campaigns[record.campaign], record)
 
