@@ -15,4 +15,4 @@ The leader cannot resolve the nodes' paths. The nodes would have to report them,
 
 **Guessed wrongly.** The first test named the link by a plain path, and passed without the fix.
 
-**Cost.** A copy of a folder has its mark too. A redo there spares a file that another campaign has at the same path in the original, and its own output is then refused, with the usual alarm.
+**Cost.** A copy of a folder has its mark too. A redo there spares a file that another campaign has at the same path in the original, and its own output is then refused, with the usual alarm. If that output has other paths, [the old file stays](bug-copied-folder-keeps-superseded.md).

@@ -20,7 +20,7 @@ The order goes through the same search for shared files, spares the successor's 
 
 - if the request outlives the node's wait for it, or the node ends before it has told a leader. Nobody then sees the write land. Stores refuse a signed request after some 15 minutes, so a second removal that much later
   would do, after every order whose end is unknown. A new leader knows of no such orders, so it would have to repeat all recent removals. That was not built.
-- if the successor's path has been amended, since its only copy may be under the old one; if its destination changes meanwhile; or if the task was dissolved. These three are not tested on processes.
+- if the successor's path has been amended, since its only copy may be under the old one; if its destination changes meanwhile; or if the task was dissolved. These three are not tested on processes. The first two have a test of the leader in `tests/scheduler/test_late_answers.py`, expected to fail, and the third has none.
 
 **Cost.** One listing for each removed file that is large, or at a store that ignores conditions. One new message, and a look for the old files after each late order.
 

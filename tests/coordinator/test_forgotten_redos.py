@@ -7,7 +7,7 @@ import pytest
 
 from carousel.client import Client
 from carousel.consensus.frames import KEPT_REDONE
-from carousel.consensus.interface import ANY_CAMPAIGN, Restored
+from carousel.consensus.interface import ANY_CAMPAIGN, Entry, Restored
 from carousel.coordinator import batches
 from carousel.core.catalog import records as r
 from carousel.protocol.base import first_id
@@ -85,6 +85,18 @@ async def test_each_restore_knows_the_campaigns_that_were_redone_since(tmp_path,
         assert await held_by_restoring(cluster, late) == [1]
         assert await held_by_restoring(cluster, early) == [1, 2]
         assert await held_by_restoring(cluster, after) == []
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-restore-misses-old-redo.md"
+)
+async def test_so_it_does_if_the_redo_was_given_before_the_upgrade(tmp_path) -> None:
+    async with started(tmp_path, 1) as cluster:
+        await carousel(cluster.site, "backup", path := tmp_path / "backup.tar")
+        leader, batch = await cluster.leader(), batches.Batch([superseded(0)])
+        # As 0.2.0 appends it: only its data tells of the redo.
+        await leader.term.append(Entry(len(leader.catalog) + 1, batches.encode(batch)))
+        assert await held_by_restoring(cluster, path)
 
 
 async def test_all_are_held_only_if_too_many_were_redone_since_the_backup(tmp_path) -> None:

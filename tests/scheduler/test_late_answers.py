@@ -15,6 +15,7 @@ class Delivering(Works):
 
     def __init__(self, replacing=True):
         self.late, self.removals, self.holds = [], [], lambda order: not self.late
+        self.cleared = set()  # the URLs of the removals
         super().__init__(1)
         self._pass_on, self._outbox._send = self._outbox._send, self._send
         self.head("reco", destination=c.Destination(url=URL, replace_superseded=replacing))
@@ -24,6 +25,7 @@ class Delivering(Works):
         self._pass_on([send for send in sends if not isinstance(send[1], DeliverOutputs)])
         for peer, order in (send for send in sends if isinstance(send[1], DeliverOutputs)):
             self.removals += [parcel for parcel in order.parcels if parcel.leaving]
+            self.cleared |= {order.url for parcel in order.parcels if parcel.leaving}
             if order.parcels and self.holds(order):
                 self.late.append((peer, order))
             else:
@@ -88,3 +90,17 @@ def test_nothing_is_removed_where_the_new_files_may_be_under_an_earlier_path():
     site.report()
     site.wait(500)
     assert not site.removals
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-woken-upload-revives-superseded-file.md"
+)
+@pytest.mark.parametrize("change", [{"path": "{task}/{file}"}, {"url": "s3://other"}], ids=str)
+def test_a_late_write_is_removed_though_the_destination_has_been_amended(change):
+    site = Delivering()
+    site.mend()
+    site.command(c.Amend(campaign="reco", destination=c.DestinationChange(**change)))
+    site.wait(20)
+    site.report()
+    site.wait(500)
+    assert URL in site.cleared

@@ -152,6 +152,37 @@ def test_so_it_does_if_that_campaign_names_the_folder_by_a_link(carousel, below)
     assert b"one\n" in left and b"two\n" not in left
 
 
+def redone_beside_a_copy(carousel, name: str) -> Path:
+    """Another campaign has the same files in a copy of its folder."""
+    folder, copy = carousel.folder / name, carousel.folder / f"{name}-copy"
+    run(carousel, name, "echo one > old", folder, path="{task}/{file}")
+    shutil.copytree(folder, copy)
+    run(carousel, copy.name, "echo one > old", copy, path="{task}/{file}")
+    redo(carousel, name, "echo two > new")
+    carousel("wait", name)
+    return folder
+
+
+def test_an_alarm_tells_of_files_that_stay_because_of_a_folders_mark(carousel):
+    def alarms() -> list[str]:
+        return [text for text in carousel.client.status().alarms if "told-fix" in text]
+
+    folder = redone_beside_a_copy(carousel, "told")
+    (alarm,) = alarms()
+    assert f"{folder}," in alarm and "told-copy" in alarm
+    carousel("retry", "told-fix")
+    assert not alarms()
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-copied-folder-keeps-superseded.md"
+)
+def test_a_redo_removes_files_that_another_campaign_has_only_in_a_copy(carousel):
+    left = set(tree(redone_beside_a_copy(carousel, "copied")).values())
+    carousel("retry", "copied-fix")
+    assert left == {b"two\n"}
+
+
 def test_a_redo_replaces_a_file_that_other_tasks_have_at_other_paths(carousel):
     folder = carousel.folder / "alike"
     run(carousel, "alike", "echo bad > status; touch marker", folder, path="{task}/{file}")

@@ -107,6 +107,35 @@ async def test_with_no_conditions_a_late_removal_spares_a_later_file(rig, bucket
     assert "x" in bucket.objects
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-late-removal.md")
+async def test_with_conditions_a_late_removal_spares_a_later_file_of_equal_bytes(bucket):
+    def remove_twice() -> None:
+        place = Bucket(s3.store(URL), "s1")
+        found = place.find("x")
+        place.remove(Draft("x", 2, "s2"), found)
+        place.add(write_of(b"old"), None)
+        place.remove(Draft("x", 2, "s1"), found)
+
+    bucket.objects = {"x": b"old"}
+    async with bucket.up():
+        await asyncio.to_thread(remove_twice)
+    assert bucket.objects == {"x": b"old"}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-late-removal.md")
+def test_on_minio_a_late_removal_spares_a_later_file(tmp_path, monkeypatch):
+    server = s3_servers.Server("minio", tmp_path)
+    for name, value in s3_servers.environment(server.port).items():
+        monkeypatch.setenv(name, value)
+    with server.up():
+        place = Bucket(s3.store(URL), "s1")
+        place.add(write_of(b"old"), None)
+        found = place.find("x")
+        place.add(write_of(b"new"), found)
+        place.remove(Draft("x", 2, "s1"), found)
+        assert server.objects() == {"x": b"new"}
+
+
 @pytest.mark.parametrize("overtaken", [False, True])
 async def test_a_file_that_a_removal_left_aside_goes_or_goes_back(
     rig, tmp_path, monkeypatch, overtaken

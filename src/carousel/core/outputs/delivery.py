@@ -160,7 +160,9 @@ class Deliveries:
         return route.owed if route else 0
 
     def alarms(self) -> list[Alarm]:
-        return [alarm for route in self._routes.values() for alarm in _alarms(route)]
+        routes = self._routes.values()
+        spared = [_spared(route) for route in routes if route.spared_for]
+        return [alarm for route in routes for alarm in _alarms(route)] + spared
 
     def describe(self, status: CampaignStatus) -> None:
         """A campaign has not ended while its destination lacks an output that is not lost."""
@@ -199,6 +201,16 @@ class Deliveries:
             status.why = Why(limit="delivery", message=trouble, commands=cures)
         if alarms and not status.ended:
             status.forecast_at, status.no_forecast = None, "its destination does not take outputs"
+
+
+def _spared(route: Route) -> Alarm:
+    name, others = route.campaign.name, ", ".join(sorted(route.spared_for))
+    message = (
+        f"{name} leaves superseded files at {route.destination.url}, since other outputs have the "
+        f"same. The folder of {others} has its mark, and so counts as the same folder. If it is "
+        "only a copy, remove those files yourself. `retry` ends this alarm"
+    )
+    return Alarm("redo_unfinished", name, message, (f"carousel retry {name}",))
 
 
 def _alarms(route: Route) -> list[Alarm]:

@@ -66,6 +66,12 @@ def sharers(
     ]
 
 
+def by_mark_alone(catalog: Catalog, found: list[tuple[int, Destination]]) -> set[str]:
+    """The names of those sharers whose folder may as well be a copy, since that has the mark."""
+    others = ((catalog.campaigns[number], theirs) for number, theirs in found)
+    return {other.name for other, theirs in others if theirs not in other.destinations}
+
+
 def _with_aliases(campaign: Campaign, marks: set[str], url: str) -> list[Destination]:
     """A folder with one of these marks is the one at `url`, by a link or another mount."""
     its = campaign.destinations

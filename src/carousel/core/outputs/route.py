@@ -96,6 +96,9 @@ class Route:
     ) -> None:
         self.campaign, self.destination = campaign, destination
         self.refusal: tuple[str, Refusal] | None = None  # the latest, with its task's name
+        # Campaigns whose folder has the mark of this one, once files may have been spared for them.
+        self.spared_for: set[str] = set()
+        self._namesakes: set[str] = set()  # all such campaigns, as of the last lookup
         # It then takes nothing in hand. Only a restore, and so a new leader, begins that.
         self.withheld = bool(succession.forgotten_redo(campaign))
         self._context, self._needs = context, needs
@@ -293,6 +296,7 @@ class Route:
         return [OutputKey(c.campaign, c.task, c.attempt) for c in commits if not c.leaving]
 
     def retry(self) -> int:
+        self.spared_for = set()
         if refused := self.refused:
             self._refused[:], self._counts, self._vain_sweeps = False, None, 0
             # The whole folder may have been moved out of the way.
@@ -424,6 +428,7 @@ class Route:
         self._unread, self._reading = [], True
         if sharers := replacing.sharers(self._context.catalog, campaign, self.destination):
             self._turns.take(self._stir, campaign, self.destination)
+        self._namesakes = replacing.by_mark_alone(self._context.catalog, sharers)
         then, leaving = partial(self._read, tasks), list(self._leaving.intersection(tasks))
         seen = succession.Seen(self._context.passed_over)
         lookup = Lookup(
@@ -549,6 +554,8 @@ class Route:
             self._in_hand.update(tasks)
             left = set(tasks).difference(commit.task for commit in commits)
             self._unread, self._sated = [*left, *self._unread], bool(left)
+            if self._namesakes and any(old.spared for c in commits for old in self._replaced(c)):
+                self.spared_for |= self._namesakes
             clearing = self._clearing
             commits = [changed(c, leaving=True) if c.task in clearing else c for c in commits]
             clearing -= {c.task for c in commits if c.leaving and not self._replaced(c)}

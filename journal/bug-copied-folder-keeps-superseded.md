@@ -1,0 +1,15 @@
+# A replacing redo leaves its superseded files if another campaign has them in a copy of the folder
+
+**Open.** The silence is fixed, and the files still stay. Found by a model tester, on real processes. It came with [the fix for links](bug-redo-removes-file-behind-a-link.md).
+
+**How it showed.** `cp -a one two`, and a second campaign delivered the same paths and bytes to `two`. A replacing redo in `one` left its old files. `wait` exited 0, with no alarm.
+
+**Cause.** The copy has the folder's mark, and the leader takes it for a link or another mount.
+
+**What was done.** When a lookup spares files, and a campaign is among the sharers by its mark alone, the alarm `redo_unfinished` names that campaign. `retry` ends it. It is not in the log, so a new leader or another destination ends it too.
+
+**What was weighed, and not built.** The nodes could compare inodes, but two mounts of one share can differ in those, and a wrong guess removes the only copy of an output. Refusing the output would hold a redo beside a true link for good.
+
+**Tests.** In `tests/storage/test_destination_folders.py`, that of the alarm fails without it, and that of the removal is expected to fail.
+
+**Cost.** A true link raises the alarm too.
