@@ -172,3 +172,50 @@ async def test_one_file_that_may_not_be_staged_stops_no_other(tmp_path):
         closed.clear()
         await rig.check_bytes(rig.recall(2, "T0"))
     assert sizes[-1] == 4
+
+
+@pytest.mark.parametrize(
+    ("status", "from_call", "doubt"),
+    [(500, "", "request_lost"), (403, "/release/", "release_refused")],
+)
+async def test_a_request_that_was_given_up_is_released_once_the_site_answers(
+    tmp_path, monkeypatch, status, from_call, doubt
+):
+    front = Front(monkeypatch, about_the_first(status, from_call))
+    async with connected(tmp_path, "dcache", **ONE_FILE) as rig, rig.tape():
+        await rig.check_bytes(rig.recall(1, "T0"))
+        await until(lambda: recorded(rig) == [doubt])
+        assert rig.remote.pinned()
+        front.refuse = lambda request: None
+        await until(lambda: not recorded(rig) and not rig.remote.pinned())
+        await rig.check_bytes(rig.recall(2, "T1"))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="files are staged again on top")
+async def test_an_outage_of_all_requests_stays_within_staged_bytes(tmp_path, monkeypatch):
+    made = []
+
+    def refuse(request):
+        return 500 * (request.match_info.get("id") in made)
+
+    front = Front(monkeypatch, refuse)
+    async with connected(tmp_path, "dcache", **ONE_FILE) as rig, rig.tape():
+        stage = rig.remote.stage
+        rig.remote.stage = lambda files: made.append(name := stage(files)) or name
+        rig.recall(1, "T0")
+        await until(lambda: len(front.refused) >= 100)
+        assert len(made) == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a restart forgets to ask again")
+async def test_a_request_that_was_given_up_is_released_after_a_restart(tmp_path, monkeypatch):
+    front = Front(monkeypatch, about_the_first(500))
+    async with connected(tmp_path, "dcache", **ONE_FILE) as rig:
+        async with rig.tape():
+            await rig.check_bytes(rig.recall(1, "T0"))
+            await until(lambda: recorded(rig) == ["request_lost"])
+        front.refuse = lambda request: None
+        async with rig.tape():
+            await rig.check_bytes(rig.recall(2, "T1"))
+            await asyncio.sleep(30 * POLL_S)
+        assert not rig.remote.pinned()

@@ -62,7 +62,7 @@ class Refused(Exception):
         self.status = status
 
 
-class _GaveWay(Refused):
+class GaveWay(Refused):
     """The call kept failing while the site answered others."""
 
 
@@ -157,7 +157,7 @@ class SiteClient:
         """Whether the site fails this request alone: it answers other polls, and with our
         credentials it knows some of these files.
         """
-        if not await self._answers_poll(str(uuid.uuid4())):
+        if not await self.answers_poll(str(uuid.uuid4())):
             return False
         url = self.base / "archiveinfo"
         try:
@@ -165,7 +165,7 @@ class SiteClient:
             known = any(info.locality for info in _decode(data, list[schema.ArchiveInfo], url))
         except (Refused, ReplyLost, _NotDone):
             return False
-        return known and not await self._answers_poll(request)
+        return known and not await self.answers_poll(request)
 
     async def cancel(self, request: str, paths: list[str]) -> bool:
         """False if it is worth asking again later."""
@@ -173,7 +173,7 @@ class SiteClient:
         try:
             await self._call("POST", url, schema.Paths(paths), schema.Body, gives_way="to any")
         except Refused as refusal:  # the poll that follows shows where each file stands
-            return not isinstance(refusal, _GaveWay)
+            return not isinstance(refusal, GaveWay)
         return True
 
     async def release(self, request: str, paths: list[str]) -> None:
@@ -304,24 +304,24 @@ class SiteClient:
                     raise failure.cause
                 lasts = polls >= 1 and not isinstance(failure.cause, TooFast)
                 controlled = lasts and bool(gives_way or hopeless)
-                alone = controlled and await self._answers_poll(str(uuid.uuid4()))
+                alone = controlled and await self.answers_poll(str(uuid.uuid4()))
                 if alone and gives_way == "to any":
-                    raise _GaveWay(failure.cause.http_status, str(failure))
+                    raise GaveWay(failure.cause.http_status, str(failure))
                 if alone and hopeless and polls >= PAUSES.last_s and await hopeless():
-                    raise _GaveWay(failure.cause.http_status, str(failure))
+                    raise GaveWay(failure.cause.http_status, str(failure))
                 if matters:
                     self._note(call, failure.cause, polls, alone)
                 pause_s = polls * poll_s * random.uniform(0.5, 1)
                 await asyncio.sleep(max(failure.retry_after_s, pause_s))
                 if gives_way and lasts and self._answers > answers:
-                    raise _GaveWay(failure.cause.http_status, str(failure))
+                    raise GaveWay(failure.cause.http_status, str(failure))
                 polls = PAUSES.following(polls)
         finally:
             if self.troubles.pop(call, None):
                 self._set_down(self.down and bool(self.troubles))
                 self.changed.set()
 
-    async def _answers_poll(self, request: str) -> bool:
+    async def answers_poll(self, request: str) -> bool:
         """At one try. That it does not know the request is an answer too."""
         url = self._url("stage", request)
         try:

@@ -90,6 +90,7 @@ class Gateway:
         self._overdue: dict[Visit, None] = {}
         self._blocked: dict[Job, str] = {}  # staged, and their download has failed: why
         self._shunned = Counter[str]()  # by request: such polls in a row
+        self._poll_failed = False
         self._reported: list[Obstacle] = []
         self._inherited: dict[str, list[Hold]] = {}
         for hold in self._holds.inherited:
@@ -155,6 +156,7 @@ class Gateway:
         self._discovered.set()
         self._tasks.create_task(self._expire_inherited())
         self._tasks.create_task(self._judge())
+        self._tasks.create_task(self._watch_written_off())
         await self._holds.run(self._poll_s / 4, self._tasks)
 
     async def stop(self) -> None:
@@ -374,14 +376,28 @@ class Gateway:
         if self._shunned[request] < MAX_SHUNNED_POLLS:
             return None
         del self._shunned[request]
-        self._holds.doubt(holds, "request_lost", why := f"the site keeps failing request {request}")
+        why = f"the site keeps failing request {request}"
+        self._holds.write_off(holds, "request_lost", why)
         return why
+
+    async def _undo_revived(self) -> None:
+        for request, holds in (await self._holds.revived()).items():
+            self._tasks.create_task(self._abandon(request, holds))
+
+    async def _watch_written_off(self) -> None:
+        while not self._stopping.is_set():
+            await self._undo_revived()
+            await self._pause(FULL_POLL_EVERY * self._poll_s)
 
     async def _look(self, request: str, holds: list[Hold]) -> dict[str, schema.FileStatus] | None:
         """None without news. To a token that it refuses, EOS shows every file as failed."""
         if (files := await self._client.poll(request)) is None:
+            self._poll_failed = True
             return None
         del self._shunned[request]
+        if self._poll_failed:  # an outage may have ended: count its holds before more is staged
+            self._poll_failed = False
+            await self._undo_revived()
         news = {path: schema.news(file) for path, file in files.items() if not file.state}
         if failed := [hold.path for hold in holds if news.get(hold.path) == "failed"]:
             if "on_disk" in news.values():

@@ -10,7 +10,7 @@ from collections.abc import Callable, Iterable, Sequence
 import msgspec
 
 from carousel.errors import TooLarge
-from carousel.tape.rest.client import Refused, ReplyLost, SiteClient
+from carousel.tape.rest.client import GaveWay, Refused, ReplyLost, SiteClient
 from carousel.tape.rest.record import Doubt, Record, State
 
 log = logging.getLogger(__name__)
@@ -32,6 +32,7 @@ class Holds:
         self.free_bytes = limit_bytes - sum(hold.size for hold in self.inherited)
         self._open = Counter(hold.request for hold in self.inherited)
         self._releasing: set[Hold] = set()
+        self._written_off: dict[str, list[Hold]] = {}  # by request
         self._due: list[Hold] = []
         self._emptied: list[str] = []
         self._work = asyncio.Event()
@@ -68,12 +69,28 @@ class Holds:
 
     def doubt(self, holds: Sequence[Hold], state: Doubt, cause: object) -> None:
         """These may hold something, which no call can safely undo. They stay on record."""
-        log.warning(
-            "%d files may stay pinned at the site, such as %s: %s", len(holds), holds[0].path, cause
-        )
-        for hold in holds:
-            self._record.put(hold.key, hold.path, hold.size, hold.request, state)
+        self._note_doubt(holds, state, cause)
         self._close(holds)
+
+    def write_off(self, holds: Sequence[Hold], state: Doubt, cause: object) -> None:
+        """The site fails all calls about their request. They take no room until it is `revived`."""
+        self._note_doubt(holds, state, cause)
+        self._written_off.setdefault(holds[0].request, []).extend(holds)
+        self.free_bytes += sum(hold.size for hold in holds)
+        self._work.set()
+        self._freed()
+
+    async def revived(self) -> dict[str, list[Hold]]:
+        """By request, those written off about which the site now answers. They count again."""
+        found: list[Hold] = []
+        for request in list(self._written_off):
+            if await self._client.answers_poll(request):
+                holds = self._written_off.pop(request, [])
+                self.free_bytes -= sum(hold.size for hold in holds)
+                found += holds
+        if found:
+            await self._note(found, "held")
+        return by_request(found)
 
     def release(self, hold: Hold) -> None:
         self._releasing.add(hold)
@@ -99,6 +116,8 @@ class Holds:
             self.drop(holds)
         except ReplyLost as lost:
             self.doubt(holds, "release_reply_lost", lost)
+        except GaveWay as refusal:
+            self.write_off(holds, "release_refused", refusal)
         except Refused as refusal:
             self.doubt(holds, "release_refused", refusal)
         self._releasing.difference_update(holds)
@@ -107,6 +126,13 @@ class Holds:
         for hold in holds:
             self._record.put(hold.key, hold.path, hold.size, hold.request, state)
         await self._record.sync()
+
+    def _note_doubt(self, holds: Sequence[Hold], state: Doubt, cause: object) -> None:
+        log.warning(
+            "%d files may stay pinned at the site, such as %s: %s", len(holds), holds[0].path, cause
+        )
+        for hold in holds:
+            self._record.put(hold.key, hold.path, hold.size, hold.request, state)
 
     def _close(self, holds: Sequence[Hold]) -> None:
         for hold in holds:
