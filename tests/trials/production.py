@@ -144,6 +144,15 @@ class Lineages(Checker):
             if account.states[task] == TaskState.COMMITTED
         }
 
+    def left_by_cancelled_redos(self, root: str) -> set[int]:
+        """The keys whose last redo was cancelled before it committed them."""
+        left = {}
+        for account in self.family(root):
+            cancelled = bool(account.declared.root) and account.phase == Phase.CANCELLED
+            for task, state in enumerate(account.states):
+                left[self.key(account, task)] = cancelled and state < TaskState.COMMITTED
+        return {key for key in left if left[key]}
+
     def steps_on(self, root: str | None = None) -> list[tuple[Account, c.Reading]]:
         pairs = [(a, a.declared.spec.outputs_of) for a in self.books.accounts]
         return [
@@ -458,8 +467,7 @@ class ProductionTrial(Trial):
                 if "--revision" in words:
                     self._redo(replace(redo, revision=int(words[-1])), None)
                 else:
-                    keys = set(range(len(self.checker.books.account(name).states)))
-                    self._redo(redo, keys - self.checker.standing(name).keys())
+                    self._redo(redo, self.checker.left_by_cancelled_redos(name))
             elif campaign.step and row.deferred and row.state != "cancelled":
                 order(c.ChangeTasks(campaign=row.name, verb="retry"))
 

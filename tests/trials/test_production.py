@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 
 from carousel.core.catalog.bulk import Texts
+from carousel.core.catalog.records import Phase, TaskState
 from carousel.core.durations import Durations
 from carousel.core.steps import cascade, turnover
 from carousel.core.steps.former import Former
@@ -108,3 +109,13 @@ def test_a_finished_campaign_does_not_keep_the_others_from_being_seen_to_be_jamm
 
 def test_reads_that_were_lost_are_asked_for_again_if_the_tape_service_was_away_the_first_time():
     assert ProductionTrial(38200898).run()["commits"]
+
+
+def test_the_owner_redoes_what_a_cancelled_redo_left_and_no_task_that_was_abandoned():
+    """A redo that names both kinds is refused, and the step's last task would wait for ever."""
+    trial = ProductionTrial(91100195)
+    trial.run()
+    root, *redos = trial.checker.family("c0")
+    assert TaskState.ABANDONED in root.states
+    assert any(redo.phase == Phase.CANCELLED and TaskState.OPEN in redo.states for redo in redos)
+    assert not trial.checker.left_by_cancelled_redos("c0")
