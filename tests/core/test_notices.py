@@ -124,3 +124,15 @@ def test_a_wider_filter_neither_drops_nor_repeats_an_end(core):
     core.engine.notices.sent("shift", waiting[0])
     core.command(c.SetHook(name="shift", program=["true"]))
     assert core.look(3, reco="done") == []
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-new-filter-loses-a-clearing.md"
+)
+def test_a_hook_whose_filter_changes_as_an_alarm_ends_hears_that_it_cleared(core):
+    core.look(7, DOWN)
+    core.engine.notices.sent("shift", core.queue[0])
+    core.look(3)
+    core.command(c.SetHook(name="shift", program=["true"], on=["alarms"]))
+    core.look(30)
+    assert [notice.event for notice in core.queue] == ["alarm_cleared"]

@@ -55,3 +55,15 @@ async def test_nodes_are_not_sent_an_authority_that_cannot_be_parsed(tmp_path):
     )
     async with site as rig, server.serve(rig.remote, port, None, tls), rig.tape():
         await rig.check_bytes(rig.recall(1, "T0"))
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-refused-gateway-blames-no-file.md"
+)
+async def test_a_wrong_file_is_blamed_though_the_gateway_may_not_download(tmp_path, monkeypatch):
+    front = Front(monkeypatch, lambda request: 403 * is_download(request, by_gateway=True))
+    async with connected(tmp_path, "dcache", [LARGE]) as rig, rig.tape():
+        await rig.check_bytes(rig.recall(1, "T0"))
+        others = front.refuse
+        front.refuse = lambda r: others(r) or 200 * r.path.startswith("/raw/1/")
+        assert (await rig.outcomes(rig.recall(2, "T1")))[0] in ("media", "missing")

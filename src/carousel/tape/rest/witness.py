@@ -106,14 +106,18 @@ class Witness:
             return None
         file = files[self._turn % len(files)]
         self._turn += 1  # also if the site refuses this one, or never ends its stage
+        works: bool | None
         try:
             (hold,) = await self._holds.stage([(file.path, file.size)])
-        except (Refused, ReplyLost, TooLarge):
-            return None
-        works = await self._staged(hold, wait)
-        if works and download:
-            works = await self._downloads(file)
-        self._tasks.create_task(self._undo(hold.request, [hold]))
+        except (Refused, ReplyLost, TooLarge) as error:
+            if not (isinstance(error, Refused) and error.status == 403):
+                return None
+            works, sure = False, False  # this one may be closed to us, so the next has its turn
+        else:
+            works = await self._staged(hold, wait)
+            if works and download:
+                works = await self._downloads(file)
+            self._tasks.create_task(self._undo(hold.request, [hold]))
         if works:
             self._failed_at_s, self._turn = None, self._turn - 1
         elif works is False:
