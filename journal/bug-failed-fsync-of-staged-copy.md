@@ -6,13 +6,16 @@ A model tester found it on real processes, in three forms. All follow from [the 
 
 **Cause.** The node kept such a copy and never confirmed it, so the spare waited until the file's last reader, which might need the spare's room. The mark was only in memory. A restart checked the copy through the page cache, which keeps refused pages as clean, and the next fsync succeeded.
 
-**Fix.** A node that is asked to fsync a copy, and cannot, removes it. It is asked only while a spare exists, which then counts again. An only copy is served as before. A restart drops the cached pages of each copy that is not `ok` before it checks it, and never confirms one that it could not read.
+**Fix.** A node that is asked to fsync a copy, and cannot, says so. If the spare is still within reach, the leader gives that copy up, and the spare counts again. An only copy is served as before. A restart drops the cached pages of each copy that is not `ok` before it checks it, and never confirms one that it could not read.
 
 **Siblings, by reading.** The failure was not noted if it came while the copy was leaving, or after a second fsync beside it had succeeded. It is now always noted, and a copy has one fsync at a time.
 
 **What went wrong first.** With that alone, a disk that refused every fsync got the file ten times a second, since a move counted as a success once the new copy was whole. The pause between moves now starts afresh only when an old copy has gone.
 And a move went to the emptiest node every time, so one that passed its probes and failed every such fsync kept the drain waiting. It now goes to the one that has failed least (`test_a_move_passes_over_a_node_that_can_fsync_no_copy`).
 
-**Tests.** In `tests/storage/test_hand_over.py`, the tests of a failed fsync and of a restart. The first replaces one that required the copy to stay, which was the bug. `tests/scheduler/test_moves.py` has the pace. Each failed without its fix. The three scripts hold, and so do their controls.
+**The fix made two bugs.** At first the node removed the copy itself. A second model tester made its folder read-only: the copy was no longer served, the leader never heard of an unlink, and every reader failed beside a good spare.
+It also lost the spare's disk during a slow fsync, and the node removed the last copy. Only the leader may judge a delete, as everywhere else. `tests/scheduler/test_moves.py` has both cases.
+
+**Tests.** In `tests/storage/test_hand_over.py`, the tests of a failed fsync and of a restart. `tests/scheduler/test_moves.py` has the pace. Each failed without its fix. The three scripts hold, and so do their controls.
 
 **Cost.** A restart reads small copies from the disk, as after a reboot. If the spare is lost just as the other copy is removed, the file is recalled.

@@ -20,3 +20,6 @@ edition that is told count. One node's word counts for nothing, and the accounts
 
 **Cost.** Two stored fields, and one in a record and in each share's order. Each lowered share costs every node a message and an fsync. After a restore, nothing is read while only one node of several has been heard, when nothing could commit either.
 The share of a node that missed the last edition stays unused while any node is away, until `node destroyed`.
+
+A model tester then filled a node's disk during a change of shares. The edition is not saved again until the next change, so after a restore that node counts as outdated, and its share stays unused while another is away.
+That errs on the side of the cap, and is the known issue of a share that is remembered from before the last change.

@@ -24,3 +24,6 @@ On 170 random small sites, with further failovers and pauses, a fixed order fitt
 **What still waits.** A chain of tasks, linked by shared inputs, whose files do not all fit at once; one hot file makes a whole campaign such a chain. Its proof would have to hold for every fixed order, from every
 point at which it might stop. So do all tasks, if others were put first earlier and do not fit in this way, or if the node still holds a share that it should give up.
 `test_a_new_leader_reads_for_a_long_chain_that_fits_without_a_node_that_it_has_not_heard`, in `tests/scheduler/test_open_bugs.py`, is expected to fail.
+
+**The fix made a bug.** A model tester paused the small campaign first, on real processes. The new leader read ten files for it, and the wide one then never fitted, with every node back. Tasks were chosen by size alone.
+Chains with a task that cannot run are now left out, and the plan is made again when their campaign can. The last two tests in `tests/scheduler/test_unheard.py` show both; the first failed without it. A pause *after* those reads still holds their room, as it does for any first task.

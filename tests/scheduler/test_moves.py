@@ -3,7 +3,7 @@
 import pytest
 
 from carousel.protocol.commands import ChangeNode, Limit
-from carousel.protocol.room import DiskRoom, SyncCopies, TakeCopy
+from carousel.protocol.room import CopiesSynced, DiskRoom, SyncCopies, TakeCopy
 from carousel.protocol.storage import Restarting
 from carousel.storage.node import DRAIN_S, HAND_OVER_S
 from tests.scheduler.rig import FILE_BYTES, Site, each, tidy
@@ -221,3 +221,44 @@ def test_no_more_is_read_for_a_node_than_its_disk_holds_and_an_alarm_names_it():
     node.send(DiskRoom(None))
     site.wait(2_000)
     assert node.used_bytes > 3 * FILE_BYTES and not site.status().alarm_details
+
+
+def test_a_copy_that_cannot_be_fsynced_stays_if_its_spare_is_lost_meanwhile():
+    site, node = sharing_one_file()
+    site.tell("reco", "pause")
+    asked = []
+    for other in [n for n in site.nodes.storage.values() if n is not node]:
+
+        def receive(message, now, other=other, receive=other.receive):
+            if isinstance(message, SyncCopies):
+                asked.append((other, message.copies))
+            else:
+                receive(message, now)
+
+        other.receive = receive
+    drain(site, node)
+    site.until(lambda: asked)
+    ((other, copies),) = asked
+    node.lose(list(node.staged), site.now)
+    site.wait(1)
+    other.send(CopiesSynced([], copies))
+    site.wait(60)
+    assert has_file_0(other) and site.reads[0] == 1
+
+
+def test_the_spare_serves_again_before_a_copy_that_cannot_be_fsynced_is_unlinked():
+    site, node = sharing_one_file()
+    site.tell("reco", "pause")
+    for other in [n for n in site.nodes.storage.values() if n is not node]:
+
+        def receive(message, now, other=other, receive=other.receive):
+            if isinstance(message, SyncCopies):
+                other.send(CopiesSynced([], message.copies))
+                other.receive = lambda *_: None  # its disk is read-only from now on
+            else:
+                receive(message, now)
+
+        other.receive = receive
+    drain(site, node)
+    site.wait(60)
+    assert site.engine.scheduler.buffer.by_file[0].store.name == node.name

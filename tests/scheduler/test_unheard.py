@@ -9,15 +9,17 @@ from tests.scheduler.test_submitting import with_grace
 GRACE_S, EARLY = 10_000, range(30, 36)
 
 
-def unheard_beside(tasks, early=(), **spec):
+def unheard_beside(tasks, early=(), paused=False, width=22, **spec):
     """`wide` needs all three nodes. The `early` files of its second task are on disk."""
     site = with_grace(Site(tidy(120), shares=(10, 10, 10)), GRACE_S)
     if early:
         site.submit("early", each(early), seconds=10**6)
         site.until(lambda: len(site.runs) == len(early))
     site.command(Limit(drives=0))
-    site.submit("wide", groups(range(44), 22))
+    site.submit("wide", groups(range(2 * width), width))
     site.submit("small", tasks, **spec)
+    if paused:
+        site.tell("small", "pause")
     if early:
         site.tell("early", "cancel")
     site.nodes.storage["s3"].kill(site.now)
@@ -57,3 +59,20 @@ def test_an_order_fits_beside_what_the_node_brings_back_however_far_those_tasks_
     assert site.engine.scheduler.admission.progress.plan.fallback.fixed
     site.finish()
     assert set(site.reads.values()) == {1}
+
+
+def test_nothing_is_read_for_a_paused_campaign_with_the_room_of_one_that_needs_that_node():
+    site = unheard_beside(groups(range(60, 84), 2), paused=True, width=26)
+    site.wait(500)
+    site.nodes.storage["s3"].restart(site.now)
+    site.dial()
+    site.wait(2_000)
+    assert site.status("wide").committed == 2
+
+
+def test_a_campaign_that_is_resumed_meanwhile_is_read_for():
+    site = unheard_beside(groups(range(50, 60), 2), paused=True)
+    site.wait(500)
+    site.tell("small", "resume")
+    site.wait(500)
+    assert site.status("small").committed == 5

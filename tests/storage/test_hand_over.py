@@ -67,26 +67,25 @@ def fsync_errors(monkeypatch):
     return errors
 
 
-async def gives_way_to_its_spare(rig):
+async def is_refused_and_left_to_the_leader(rig):
     for count in (1, 2):
         rig.send(SyncCopies([1]))
         await until(lambda count=count: len(rig.leader.of(CopiesSynced)) == count)
-    assert rig.leader.of(CopiesSynced) == [CopiesSynced([])] * 2
+    assert rig.leader.of(CopiesSynced) == [CopiesSynced([], [1])] * 2
     await rig.barrier()
-    assert not rig.buffer_files("s1")
-    await until(lambda: 1 in rig.removed())
+    assert rig.buffer_files("s1") and not rig.removed()
 
 
 @pytest.mark.parametrize("size", [5, 3 << 20])
 @pytest.mark.parametrize("error", [errno.EIO, errno.ENOSPC])
-async def test_a_copy_whose_fsync_has_failed_is_served_until_it_is_to_replace_a_spare(
+async def test_a_copy_whose_fsync_has_failed_is_served_and_never_said_to_be_synced(
     rig, fsync_errors, size, error
 ):
     fsync_errors.append(error)
     await staged_on_s1(rig, data := os.urandom(size))
     await until(lambda: size == 5 or not fsync_errors)
+    await is_refused_and_left_to_the_leader(rig)
     assert await rig.worker.fetch(Input(101, 1, "s1", size)) == data
-    await gives_way_to_its_spare(rig)
 
 
 @pytest.mark.parametrize("on_disk", ["zeros", "an error"])
@@ -111,7 +110,7 @@ async def test_a_restart_does_not_take_cached_bytes_for_written_ones(
     if on_disk == "zeros":
         assert not rig.buffer_files("s1")
     else:
-        await gives_way_to_its_spare(rig)
+        await is_refused_and_left_to_the_leader(rig)
 
 
 @pytest.mark.parametrize("fault", ["gone", "checksum", "no room", "unknown node"])

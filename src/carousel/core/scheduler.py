@@ -49,7 +49,7 @@ class Scheduler(Observed):
             relay.Detour: lambda peer, _: self.workforce.detour(peer),
             storage.Staged: self._staged,
             storage.Removed: self._removed,
-            room.CopiesSynced: lambda peer, it: self.buffer.synced(self._store(peer), it.copies),
+            room.CopiesSynced: lambda peer, it: self.buffer.synced(self._store(peer), it),
             storage.StorageHello: self._storage_hello,
             tape.TapeReport: self.visits.report,
             tape.TapeHello: self._tape_hello,

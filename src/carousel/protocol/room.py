@@ -27,6 +27,7 @@ class SyncCopies(Message):
 
 
 class CopiesSynced(Message):
-    """Those of a SyncCopies that now would. The others have gone, or are being removed."""
+    """Those of a SyncCopies that now would. The others have gone, or are `refused`."""
 
     copies: list[int]
+    refused: list[int] = []  # they cannot be fsynced, and are served until they are deleted

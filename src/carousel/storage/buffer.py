@@ -276,22 +276,23 @@ class Buffer:
                 self._remove(entry)
 
     async def sync(self, copies: list[int]) -> CopiesSynced:
-        """Their bytes, and then their names. The leader keeps a spare of each until it hears, so
-        one that cannot be fsynced is removed, and the spare counts again.
+        """Their bytes, and then their names. The leader keeps a spare of each until it hears. Only
+        it knows whether that spare is still there, so one that cannot be fsynced is left to it.
         """
         entries = [e for copy in copies if (e := self._entries.get(copy)) and e.state == "staged"]
         for first in range(0, len(entries), SYNCS_AT_ONCE):
             batch = entries[first : first + SYNCS_AT_ONCE]
             await asyncio.gather(*(self._settling(e) for e in batch if e.suffix == "new"))
-        for entry in entries:
-            if entry.state == "staged" and entry.suffix != "ok":
-                self._condemn(entry, "cannot be fsynced")
+        refused = [entry for entry in entries if entry.state == "staged" and entry.suffix != "ok"]
         entries = [entry for entry in entries if entry.suffix == "ok"]
         try:
             await self._loop.run_in_executor(self._syncers, files.sync, self._folder)
         except OSError as error:
-            raise disk.failure(error) from None
-        return CopiesSynced([entry.copy for entry in entries if entry.state == "staged"])
+            if not refused:
+                raise disk.failure(error) from None
+            entries = []
+        synced = [entry.copy for entry in entries if entry.state == "staged"]
+        return CopiesSynced(synced, [entry.copy for entry in refused])
 
     def get(self, copy: int) -> tuple[bytes, int]:
         """A small copy's bytes and their adler32."""

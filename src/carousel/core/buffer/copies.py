@@ -16,7 +16,7 @@ from carousel.core.peers.node import LiveNode
 from carousel.core.plan.demand import Ints
 from carousel.locality import prefetch
 from carousel.protocol import storage
-from carousel.protocol.room import SyncCopies
+from carousel.protocol.room import CopiesSynced, SyncCopies
 
 SHARED_CLAIMS = 8  # a file with so many tasks still to read it is worth a worker's cache
 MAX_DELETES_PER_MESSAGE = 20_000
@@ -271,10 +271,22 @@ class Buffer:
                     self._move(copy, DELETING)
         return arrived
 
-    def synced(self, store: Store, numbers: list[int]) -> None:
-        for number in numbers:
+    def synced(self, store: Store, answer: CopiesSynced) -> None:
+        for number in answer.copies:
             if copy := store.copies.get(number):
                 copy.synced = self._deletes_due = True
+        for number in answer.refused:
+            if not (copy := store.copies.get(number)):
+                continue
+            copy.synced = None  # to be asked again, if a spare comes later
+            spares = (spare for s in self.stores if s.node.up for spare in s.marked.values())
+            if any(
+                spare.file == copy.file and spare.whole and self._is_valid(spare)
+                for spare in spares
+                if spare is not copy
+            ):
+                copy.whole = False  # so it is never counted on again
+                self.give_up(copy)
 
     def removed(self, store: Store, numbers: list[int]) -> None:
         freed_bytes, copies = 0, store.copies

@@ -39,7 +39,7 @@ def _choices(demand: Demand, halted: frozenset[int]) -> Iterator[dict[int, bytes
     """One campaign that has no room beside the blocked tasks' files must not hold up another that
     has. So a few are then tried first by themselves, those with the smallest tasks.
     """
-    yield (blocked := _blocked(demand, halted))
+    yield (blocked := blocked_tasks(demand, halted))
     joined = [want for want in demand.wants if want.joined]
     able = [want for want in joined if want.campaign not in halted]
 
@@ -51,7 +51,8 @@ def _choices(demand: Demand, halted: frozenset[int]) -> Iterator[dict[int, bytes
         yield blocked | {want.campaign: b"" for want in joined if want is not first}
 
 
-def _blocked(demand: Demand, halted: frozenset[int]) -> dict[int, bytes]:
+def blocked_tasks(demand: Demand, halted: frozenset[int]) -> dict[int, bytes]:
+    """The tasks with several inputs that cannot run now, in the form of `Demand.last`."""
     shut = np.isin(demand.cartridge, list(demand.closed))
     shut[demand.on_disk] = False
     found = {}

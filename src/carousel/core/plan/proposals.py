@@ -48,6 +48,7 @@ def propose(
     yielding: frozenset[int] = frozenset(),
     halted: frozenset[int] | None = None,
     unheard_bytes: int = 0,
+    sick: frozenset[int] = frozenset(),
 ) -> Proposal:
     """Plan for the active campaigns, and for as many of the waiting ones as fit beside them. One
     whose tasks each read a single file cannot gridlock the buffer, and so never waits.
@@ -57,6 +58,7 @@ def propose(
     The campaigns `yielding` would stand aside for one that they keep out. With `halted`, the
     fixed order begins with a task that is blocked, and another order is sought. With
     `unheard_bytes`, all copies are known but at most so many, on nodes that have not been heard.
+    No task of the campaigns that are `sick` is then put first.
     """
     # A repack writes to the column of cartridges.
     running = replace(demand, cartridge=demand.cartridge.copy())
@@ -82,7 +84,8 @@ def propose(
     if not (plan.certified or joiners) and sum(full_shares) > sum(demand.shares):
         plan = make_plan(replace(demand, shares=full_shares, leaving=np.r_[demand.leaving, aside]))
         if unheard_bytes:
-            plan, sure_turns = with_sure_first(plan, demand.shares, unheard_bytes) or (plan, 0)
+            sure = with_sure_first(plan, demand.shares, unheard_bytes, sick)
+            plan, sure_turns = sure or (plan, 0)
             halted = None  # no other order can be proven
     if halted is not None:
         plan = with_blocked_last(plan, halted) or plan

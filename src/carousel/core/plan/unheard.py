@@ -11,6 +11,7 @@ from typing import NamedTuple
 import numpy as np
 
 from carousel.core.catalog.records import pack
+from carousel.core.plan.blocked import blocked_tasks
 from carousel.core.plan.certificate import Split, gap_bytes
 from carousel.core.plan.demand import Demand, Flags, Want, sums
 from carousel.core.plan.joins import Joins
@@ -22,12 +23,15 @@ class Sure(NamedTuple):
     turns: int  # only so many of its fixed order may be read for
 
 
-def with_sure_first(plan: Plan, live: Split, unheard_bytes: int) -> Sure | None:
+def with_sure_first(
+    plan: Plan, live: Split, unheard_bytes: int, halted: frozenset[int]
+) -> Sure | None:
     """`plan` is for all nodes. Those that have not been heard hold at most `unheard_bytes`."""
     if not plan.fallback:
         return None
     demand, joins = plan.demand, Joins(plan.demand)
-    if not (first := _sure_tasks(demand, joins, live, unheard_bytes)).any():
+    blocked = Joins(replace(demand, last=blocked_tasks(demand, halted))).put_last()
+    if not (first := _sure_tasks(demand, joins, live, unheard_bytes, blocked)).any():
         return None
     wants, last = list[Want](), dict[int, bytes]()
     for want in demand.wants:
@@ -45,9 +49,11 @@ def with_sure_first(plan: Plan, live: Split, unheard_bytes: int) -> Sure | None:
     return Sure(plan, turns) if proof and proof.fixed and proof.turn[first].max() < turns else None
 
 
-def _sure_tasks(demand: Demand, joins: Joins, live: Split, unheard_bytes: int) -> Flags:
+def _sure_tasks(
+    demand: Demand, joins: Joins, live: Split, unheard_bytes: int, blocked: Flags
+) -> Flags:
     """Whole chains, the smallest first. If some tasks are first already, the order that fits may
-    rest on that, so it is those or none.
+    rest on that, so it is those or none. A chain with a `blocked` task would keep its room.
     """
     chain = joins.chains(joins.wanted)
     count, chain_of_file = int(chain.max()) + 1, np.zeros(len(joins.files), np.int32)
@@ -61,6 +67,7 @@ def _sure_tasks(demand: Demand, joins: Joins, live: Split, unheard_bytes: int) -
     last = joins.put_last()
     settled = last.any() and not last.all()
     order = np.unique(chain[~last]) if settled else np.argsort(new_bytes + largest_bytes)
+    order = order[~np.isin(order, chain[blocked])]
     sizes = np.maximum.accumulate(largest_bytes[order])
     gaps_bytes = np.max([gap_bytes(sizes, split) for split in (live, *demand.splits)], axis=0)
     first: Flags = np.isin(chain, order[np.cumsum(new_bytes[order]) + gaps_bytes <= room_bytes])

@@ -99,11 +99,16 @@ class Admission:
     def gapless(self) -> int | None:
         return self._orders.gapless
 
+    def halted(self) -> frozenset[int]:
+        """The campaigns with several inputs a task that can run none."""
+        live = self._queues.live.values()
+        return frozenset(q.id for q in live if not q.single and (q.stalled or q.stuck))
+
     def blockage(self) -> Blockage | None:
         if not (first := self.guard.first_task() if self.guard else None):
             return None
         (campaign, task), closed, live = first, self.closed, self._queues.live.values()
-        halted = frozenset(q.id for q in live if not q.single and (q.stalled or q.stuck))
+        halted = self.halted()
         lacking = (file for file in campaign.inputs(task) if file not in self._buffer.by_file)
         shut = bool(closed) and not closed.isdisjoint(map(self._media.cartridge, lacking))
         if not (shut or campaign.state_at[task] or campaign.id in halted):

@@ -82,6 +82,7 @@ class Replanner:
         self._copies_known = False  # all that earlier leaders ordered
         self._blind = False  # the work needs the room of a node whose copies are not known
         self._obstacles: Obstacles | None = None  # to the last plan, if it left a wish unmet
+        self._sick = frozenset[int]()  # left out of the reads beside an unheard node
         self._blockage: Blockage | None = None  # the last for which another order was sought
         self._gapless: int | None = None  # the last file for which another split was sought
         context.barrier(self._storage_is_known)
@@ -122,6 +123,8 @@ class Replanner:
     def _look_for_obstructions(self) -> None:
         """Drives that wait for room may be helped by another order, or by another split."""
         admission = self._admission
+        if self._sick and not self._sick <= admission.halted():
+            self._sick, self._stale = frozenset(), True
         if admission.lack is not Lack.ROOM:
             return
         if (blockage := admission.blockage()) not in (None, self._blockage):
@@ -340,7 +343,10 @@ class Replanner:
             self._blockage = None
         halted = self._blockage.halted if self._blockage else None
         unheard = copy_snapshot.unheard_bytes(self._context) * (self._copies_known and not lent)
-        work = partial(propose, demand, joiners, full_shares, aside, yielding, halted, unheard)
+        self._sick = sick = admission.halted() if unheard else frozenset()
+        work = partial(
+            propose, demand, joiners, full_shares, aside, yielding, halted, unheard, sick
+        )
         additions = Additions(self._context, queues, [queue.campaign for queue in waiting])
         sharing = Sharing(self._context, self._buffer, demand, joiners, self._gap_bytes())
         begun = _Begun(
