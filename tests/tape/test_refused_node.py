@@ -10,7 +10,7 @@ from carousel.net.ports import free_port
 from carousel.tape.rest import server
 from tests.support.sites import make_site, until
 from tests.tape.rig import site_tls
-from tests.tape.test_gateway import LARGE, SMALL, assert_clean, connected
+from tests.tape.test_gateway import LARGE, SCALE, SMALL, assert_clean, connected
 from tests.tape.test_stubborn_calls import Front
 
 
@@ -67,3 +67,25 @@ async def test_a_wrong_file_is_blamed_though_the_gateway_may_not_download(tmp_pa
         others = front.refuse
         front.refuse = lambda r: others(r) or 200 * r.path.startswith("/raw/1/")
         assert (await rig.outcomes(rig.recall(2, "T1")))[0] in ("media", "missing")
+
+
+NO_ROOM = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-no-room-to-test-the-site.md"
+)
+
+
+@pytest.mark.parametrize("room_files", [2, pytest.param(1, marks=NO_ROOM)])
+async def test_no_refused_download_is_blamed_while_a_request_waits(
+    tmp_path, monkeypatch, room_files
+):
+    front = Front(monkeypatch, lambda request: None)
+    room_bytes = room_files * SMALL // SCALE
+    site = connected(tmp_path, "dcache", [SMALL] * 2, staged_bytes=room_bytes)
+    async with site as rig, rig.tape():
+        await rig.check_bytes(rig.recall(1, "T0"))
+        refused, waiting = rig.reads("T1")
+        recall = rig.remote._recall
+        rig.remote._recall = lambda files: recall([f for f in files if f.path != waiting.path])
+        front.refuse = lambda request: 403 * is_download(request, by_gateway=True)
+        rig.recall(2, "T1", [refused, waiting])
+        assert await rig.outcomes([refused]) == ["drive"]
