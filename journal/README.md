@@ -147,20 +147,26 @@ Names that begin with `r` and a number were known from earlier entries.
 | --- | --- |
 | [absent-share-is-not-lent](bug-absent-share-is-not-lent.md) | Work waits for an absent node whose share leaves too little of the cap |
 | [bad-files-pass-for-an-outage](bug-bad-files-pass-for-an-outage.md) | Ten bad files in a row, with nothing else left to read, pass for an outage of the site |
+| [copied-folder-keeps-superseded](bug-copied-folder-keeps-superseded.md) | A replacing redo leaves its superseded files if another campaign has them in a copy of the folder |
 | [crawl-beside-stalled-campaign](bug-crawl-beside-stalled-campaign.md) | Tasks that nothing links to a stalled campaign crawled beside it |
 | [cut-output-commits](bug-cut-output-commits.md) | Cut-off outputs committed after a clean-up, in `>(...)` and in a job with `&` |
 | [cut-output-in-jobs](bug-cut-output-in-jobs.md) | Cut-off outputs committed from jobs, and before a failed last stage |
 | [denied-key-still-leaves-superseded-files](bug-denied-key-still-leaves-superseded-files.md) | A store that denied a node for a moment still left superseded files for good |
+| [dropped-and-replaced-counts](bug-dropped-and-replaced-counts.md) | Dropped outputs that a forgotten redo had replaced count as delivered after `resume` |
 | [dropped-status-unseen](bug-dropped-status-unseen.md) | A failed stage still commits where nothing is traced, or where it passes for a probe |
+| [gateways-swap-duty-for-ever](bug-gateways-swap-duty-for-ever.md) | Two gateways whose disks stalled in turn swapped duty for ever |
 | [handled-failures-blamed](bug-handled-failures-blamed.md) | Handled failures and harmless jobs failed sound scripts |
 | [late-plain-request](bug-late-plain-request.md) | An HTTP request with no `Carousel-Call` can arrive late, and undo a later one |
-| [late-removal](bug-late-removal.md) | On Azure and stores that ignore conditions, a paused node's removal can take a later file |
+| [late-removal](bug-late-removal.md) | At an object store, a paused node's removal can take a later file |
 | [lone-needs-more-than-16-mb](bug-lone-needs-more-than-16-mb.md) | A single coordinator needed more free room than it said |
 | [lone-rollback-during-outage](bug-lone-rollback-during-outage.md) | A single coordinator's roll-back of what it recorded while its witnesses were down could pass for good |
 | [long-outage-holds](bug-long-outage-holds.md) | A long outage of a tape site holds tasks, if the inventory has few cartridges |
 | [lost-temporary-writes](bug-lost-temporary-writes.md) | A command that read zeros back from its temporary file committed a wrong result |
+| [new-filter-loses-a-clearing](bug-new-filter-loses-a-clearing.md) | A hook whose filter changes as an alarm ends never hears that it cleared |
 | [no-ptrace-misses-signals](bug-no-ptrace-misses-signals.md) | With `--no-require-ptrace`, a trapped signal and a crash under `SA_NOCLDWAIT` go unseen |
+| [no-room-to-test-the-site](bug-no-room-to-test-the-site.md) | A sound file is blamed if `staged_bytes` has no room for a file to test the site with |
 | [one-input-waits-behind-wide-tasks](bug-one-input-waits-behind-wide-tasks.md) | A campaign with one input a task waited for paused ones with which it shared nothing |
+| [outage-of-polls-leaks-pins](bug-outage-of-polls-leaks-pins.md) | An outage of a tape site's polls left every pin behind |
 | [paused-step-paces-anothers-campaign](bug-paused-step-paces-anothers-campaign.md) | Another owner's paused step paces a campaign that is later made intermediate, or given `drop` |
 | [r03-old-disk-copies-deleted](bug-r03-old-disk-copies-deleted.md) | Claimed copies that an old disk brings back are deleted |
 | [r04-queued-campaign-has-no-claims](bug-r04-queued-campaign-has-no-claims.md) | A queued campaign is accepted with no claims, and its staged inputs are deleted |
@@ -175,8 +181,10 @@ Names that begin with `r` and a number were known from earlier entries.
 | [r36-draft-outlasts-its-node](bug-r36-draft-outlasts-its-node.md) | A draft stays in a destination's folder if its node loses its disk |
 | [r36-pins-stay-at-the-site](bug-r36-pins-stay-at-the-site.md) | Files stay pinned at a tape site after a lost reply, or the loss of the gateway's folder |
 | [redo-removes-file-behind-a-link](bug-redo-removes-file-behind-a-link.md) | A redo removed a file that another campaign had delivered through a link |
+| [refused-gateway-blames-no-file](bug-refused-gateway-blames-no-file.md) | A corrupt large file is never held if the site denies downloads to the gateway's machine |
 | [restore-believes-rolled-back-share](bug-restore-believes-rolled-back-share.md) | After a restore, a rolled-back disk's old share let the buffer pass its cap |
 | [restore-deletes-claimed-files](bug-restore-deletes-claimed-files.md) | A restore deletes the staged files, though they are claimed |
+| [restore-misses-old-redo](bug-restore-misses-old-redo.md) | A restore holds nothing for a redo that was given before the upgrade |
 | [rotted-copy-counts-as-good](bug-rotted-copy-counts-as-good.md) | A copy of an output that has rotted counts as good until something reads it |
 | [saved-status-after-grep](bug-saved-status-after-grep.md) | A script that exits with its failed program's 1 commits, if a `grep` said no in between |
 | [sick-hold-half](bug-sick-hold-half.md) | Sick campaigns that held half of a small buffer stopped a healthy one that shared nothing with them |
@@ -186,6 +194,7 @@ Names that begin with `r` and a number were known from earlier entries.
 | [sound-scripts-fail](bug-sound-scripts-fail.md) | More sound scripts failed in a pipeline |
 | [sound-tasks-flake](bug-sound-tasks-flake.md) | Identical sound tasks committed or failed by chance |
 | [storage-node-runs-twice](bug-storage-node-runs-twice.md) | A storage node that ran twice swapped its link with its twin, and the buffer passed its cap |
+| [twin-keeps-restarted-node-out](bug-twin-keeps-restarted-node-out.md) | A refused twin kept the real node out after its restart |
 | [unheard-node-stops-joined-reads](bug-unheard-node-stops-joined-reads.md) | Under a new leader, an absent node stops tasks that would fit without it |
 | [untraced-probe-fails](bug-untraced-probe-fails.md) | Where nothing is traced, a probe that nothing waits for fails a sound attempt |
 | [woken-upload-revives-superseded-file](bug-woken-upload-revives-superseded-file.md) | A node that woke from a pause completed the upload of a file that a redo had removed |
@@ -299,13 +308,13 @@ Names that begin with `r` and a number were known from earlier entries.
 | [flipped-row-loses-copy-uncounted](bug-flipped-row-loses-copy-uncounted.md) | A flipped bit in a row's task made the leader remove a good copy and go on counting it |
 | [flipped-schema-bit-crashes-node](bug-flipped-schema-bit-crashes-node.md) | A flipped top bit in the schema of the outputs' database crashed the node at every start |
 | [follower-dies-of-dropped-entry](bug-follower-dies-of-dropped-entry.md) | A follower ended when the log dropped an entry that it had applied |
+| [forbidden-sample-holds-sound-files](bug-forbidden-sample-holds-sound-files.md) | Sound files were held in an outage, if the site forbade the file that it was tested with |
 | [from-disk-too-many-files](bug-from-disk-too-many-files.md) | `backup --from-disk` failed with over 1,020 bulk files |
 | [frozen-behind-hung-task](bug-frozen-behind-hung-task.md) | A queued campaign that waited for one hung task stopped all reads |
 | [full-campaign-blocks-cartridge](bug-full-campaign-blocks-cartridge.md) | A campaign with no room for its next file kept others from that cartridge |
 | [full-disk-cannot-be-emptied](bug-full-disk-cannot-be-emptied.md) | A storage node whose disk was full could not delete outputs |
 | [gained-checksum-is-not-checked](bug-gained-checksum-is-not-checked.md) | A checksum that `inventory add` gave to a staged file was never checked |
 | [gateway-stages-from-held-cartridge](bug-gateway-stages-from-held-cartridge.md) | The gateway had the site mount a cartridge that was on hold |
-| [gateways-swap-duty-for-ever](bug-gateways-swap-duty-for-ever.md) | Two gateways whose disks stalled in turn swapped duty for ever |
 | [grep-excuses-a-later-exit](bug-grep-excuses-a-later-exit.md) | A `grep` without a match excused a later `exit 3`, and a cut-off output committed |
 | [group-kill-races-with-fork](bug-group-kill-races-with-fork.md) | A command that killed its own group could fail as if killed from outside |
 | [group-never-closes-beside-busy](bug-group-never-closes-beside-busy.md) | Beside a campaign that wanted slots, a step's group never closed for want of room |
@@ -317,7 +326,9 @@ Names that begin with `r` and a number were known from earlier entries.
 | [head-and-long-address](bug-head-and-long-address.md) | A follower answered HEAD with 503, and the error for a long address was not JSON |
 | [held-back-campaign-freezes-reads](bug-held-back-campaign-freezes-reads.md) | A campaign that was held back for its destination kept a drain of the buffer from ending |
 | [held-bytes-zero-after-failover](bug-held-bytes-zero-after-failover.md) | A new leader took held tasks to keep no buffer |
+| [held-outputs-are-dropped](bug-held-outputs-are-dropped.md) | Outputs that a restore held were dropped on the strength of deliveries that the forgotten redo had replaced |
 | [held-step-tasks-halt-the-site](bug-held-step-tasks-halt-the-site.md) | A step's held tasks let its intermediate parent fill the output area |
+| [helper-dies-with-its-thread](bug-helper-dies-with-its-thread.md) | A helper that asked to die with a threaded launcher failed a sound attempt |
 | [hook-calls-partial-step-complete](bug-hook-calls-partial-step-complete.md) | A hook was told that a step was complete, though it lacked an input |
 | [hook-error-shows-address](bug-hook-error-shows-address.md) | A failing command hook showed its secret address to every viewer |
 | [hook-misses-end-of-idle-campaign](bug-hook-misses-end-of-idle-campaign.md) | A new hook missed the end of an idle campaign that was closed at once |
@@ -527,6 +538,7 @@ Names that begin with `r` and a number were known from earlier entries.
 | [second-header-differs](bug-second-header-differs.md) | A second header with its optional columns in another order was taken for a repeat |
 | [second-redo-leaves-bad-files](bug-second-redo-leaves-bad-files.md) | A step that was redone twice before a delivery left the first release's files at the destination |
 | [seed-73000181](bug-seed-73000181.md) | A claimed copy was deleted because its read rested on a correction that was lost |
+| [seed-91100195](bug-seed-91100195.md) | The trials' owner asked for ever for a redo that named an abandoned task |
 | [share-is-larger-than-the-disk](bug-share-is-larger-than-the-disk.md) | A node took a share that its disk could not hold, and no alarm named the disk |
 | [shared-file-is-the-log](bug-shared-file-is-the-log.md) | With `keep_logs` on `STEP.shared`, tasks got the log of `cp` for their shared file |
 | [shared-input-deposes-every-leader](bug-shared-input-deposes-every-leader.md) | A large campaign with shared inputs cost every leader the lead |
@@ -582,7 +594,6 @@ Names that begin with `r` and a number were known from earlier entries.
 | [traded-names-wait-exits-3](bug-traded-names-wait-exits-3.md) | `wait` exited with 3 while two tasks of a redo were trading names |
 | [traded-names-with-drop-deadlock](bug-traded-names-with-drop-deadlock.md) | A redo with `drop` stopped for good, when its first tasks took names that its later ones had |
 | [tripped-campaign-waits-behind-dead-destination](bug-tripped-campaign-waits-behind-dead-destination.md) | A campaign whose breaker had tripped got no probe while another's destination was dead |
-| [twin-keeps-restarted-node-out](bug-twin-keeps-restarted-node-out.md) | A refused twin kept the real node out after its restart |
 | [two-fetches-lose-outputs](bug-two-fetches-lose-outputs.md) | Two fetches into one folder overwrote each other, and both deleted their outputs |
 | [two-waiting-campaigns-rerun](bug-two-waiting-campaigns-rerun.md) | Two campaigns whose outputs found no room threw each other's work away for ever |
 | [unclaimed-large-file-ends-redundancy](bug-unclaimed-large-file-ends-redundancy.md) | One large file in the inventory put the whole cap on one node |

@@ -58,4 +58,7 @@ With a pause there it failed in the same way. It now waits until the process has
 `test_a_receipt_from_a_node_that_is_given_up_is_stale` failed five runs of six at a load near 100. It forges the record of a long absence, and the leader's note that the node had come, due 4 s after its start, undid that.
 With a pause of 1 s it failed every time. It and its neighbour now wait for that note first, and it passes with the pause. Their assertions are as they were.
 
+`test_an_output_with_one_copy_says_when_it_has_room_for_the_second` failed one run in eight: the upload that was to break off once broke off at both nodes. The second now goes through.
+Two tests in `tests/cli/test_notices.py` gave their campaigns one name, and so failed whenever they shared a cluster.
+
 Three suites at once use up the blocks of ports, which a test process keeps until it ends: one suite takes some 280 of 440.

@@ -246,6 +246,26 @@ def test_a_copy_that_cannot_be_fsynced_stays_if_its_spare_is_lost_meanwhile():
     assert has_file_0(other) and site.reads[0] == 1
 
 
+def test_a_copy_that_cannot_be_fsynced_is_deleted_and_the_move_is_made_again():
+    site, node = sharing_one_file()
+    site.tell("reco", "pause")
+    refused, others = [], [n for n in site.nodes.storage.values() if n is not node]
+    for other in others:
+
+        def receive(message, now, other=other, receive=other.receive):
+            if isinstance(message, SyncCopies) and not refused:
+                refused.append(other)
+                other.send(CopiesSynced([], message.copies))
+            else:
+                receive(message, now)
+
+        other.receive = receive
+    drain(site, node)
+    site.wait(60)
+    (keeper,) = filter(has_file_0, [node, *others])
+    assert refused and keeper not in (node, *refused) and site.reads[0] == 1
+
+
 def test_the_spare_serves_again_before_a_copy_that_cannot_be_fsynced_is_unlinked():
     site, node = sharing_one_file()
     site.tell("reco", "pause")

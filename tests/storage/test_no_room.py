@@ -163,6 +163,8 @@ async def test_an_output_with_one_copy_says_when_it_has_room_for_the_second(tmp_
     check_room, receive, full = outputs.Outputs._check_room, outputs.Outputs.receive, []
 
     async def breaks_off_once(area, key, *rest, new):
+        if full:  # both nodes may have looked this up before either runs it
+            return await receive(area, key, *rest, new=new)
         monkeypatch.setattr(outputs.Outputs, "receive", receive)
         area.hold(key, None)
         full.append(area)

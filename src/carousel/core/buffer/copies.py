@@ -285,8 +285,7 @@ class Buffer:
                 for spare in spares
                 if spare is not copy
             ):
-                copy.whole = False  # so it is never counted on again
-                self.give_up(copy)
+                self.evict(copy)
 
     def removed(self, store: Store, numbers: list[int]) -> None:
         freed_bytes, copies = 0, store.copies
@@ -363,7 +362,7 @@ class Buffer:
             self.lost.append(copy)
 
     def evict(self, copy: Copy) -> None:
-        """Give up a copy that leaves no way to finish. The finding holds for this step only."""
+        """Give up a copy that is in the way, or unsound. The finding holds for this step only."""
         self._evicted.add(copy.id)
         self.give_up(copy)
 
