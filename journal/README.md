@@ -156,12 +156,14 @@ Names that begin with `r` and a number were known from earlier entries.
 | [dropped-status-unseen](bug-dropped-status-unseen.md) | A failed stage still commits where nothing is traced, or where it passes for a probe |
 | [gateways-swap-duty-for-ever](bug-gateways-swap-duty-for-ever.md) | Two gateways whose disks stalled in turn swapped duty for ever |
 | [handled-failures-blamed](bug-handled-failures-blamed.md) | Handled failures and harmless jobs failed sound scripts |
+| [helper-dies-with-its-thread](bug-helper-dies-with-its-thread.md) | A helper that asked to die with a threaded launcher fails a sound attempt |
 | [late-plain-request](bug-late-plain-request.md) | An HTTP request with no `Carousel-Call` can arrive late, and undo a later one |
 | [late-removal](bug-late-removal.md) | At an object store, a paused node's removal can take a later file |
 | [lone-needs-more-than-16-mb](bug-lone-needs-more-than-16-mb.md) | A single coordinator needed more free room than it said |
 | [lone-rollback-during-outage](bug-lone-rollback-during-outage.md) | A single coordinator's roll-back of what it recorded while its witnesses were down could pass for good |
 | [long-outage-holds](bug-long-outage-holds.md) | A long outage of a tape site holds tasks, if the inventory has few cartridges |
 | [lost-temporary-writes](bug-lost-temporary-writes.md) | A command that read zeros back from its temporary file committed a wrong result |
+| [move-waits-for-read-only-node](bug-move-waits-for-read-only-node.md) | A hot file's move waits for ever for a node whose buffer has become read-only |
 | [new-filter-loses-a-clearing](bug-new-filter-loses-a-clearing.md) | A hook whose filter changes as an alarm ends never hears that it cleared |
 | [no-ptrace-misses-signals](bug-no-ptrace-misses-signals.md) | With `--no-require-ptrace`, a trapped signal and a crash under `SA_NOCLDWAIT` go unseen |
 | [no-room-to-test-the-site](bug-no-room-to-test-the-site.md) | A sound file is blamed if `staged_bytes` has no room for a file to test the site with |
@@ -328,7 +330,6 @@ Names that begin with `r` and a number were known from earlier entries.
 | [held-bytes-zero-after-failover](bug-held-bytes-zero-after-failover.md) | A new leader took held tasks to keep no buffer |
 | [held-outputs-are-dropped](bug-held-outputs-are-dropped.md) | Outputs that a restore held were dropped on the strength of deliveries that the forgotten redo had replaced |
 | [held-step-tasks-halt-the-site](bug-held-step-tasks-halt-the-site.md) | A step's held tasks let its intermediate parent fill the output area |
-| [helper-dies-with-its-thread](bug-helper-dies-with-its-thread.md) | A helper that asked to die with a threaded launcher failed a sound attempt |
 | [hook-calls-partial-step-complete](bug-hook-calls-partial-step-complete.md) | A hook was told that a step was complete, though it lacked an input |
 | [hook-error-shows-address](bug-hook-error-shows-address.md) | A failing command hook showed its secret address to every viewer |
 | [hook-misses-end-of-idle-campaign](bug-hook-misses-end-of-idle-campaign.md) | A new hook missed the end of an idle campaign that was closed at once |

@@ -13,3 +13,6 @@
 **Tests.** In `tests/storage/test_destination_folders.py`, that of the alarm fails without it, and that of the removal is expected to fail.
 
 **Cost.** A true link raises the alarm too.
+
+**The alarm's first words were dangerous.** They said to remove the files if the folder is a copy. A second model tester had a third campaign share those very files in the original, and drop its own.
+The alarm does not know for whom a file was spared, so it now says to keep any that another campaign delivered there.

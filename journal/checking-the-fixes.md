@@ -15,9 +15,9 @@ Sixteen parts ran on `440a79b` with seed 2702, two at a time, and made 193,382 c
 | `productions` | `steps`, `frees_outputs` | [The harness](replaced-tests.md#after-the-lab-and-fresh-seeds) let outputs be dropped before their step was in |
 | `flaps` | `no_repeats`: 191 attempts ran again | In the first fault, while the 72 workers were still joining. Not traced. Seed 2703 on `d6c91ec` kept every check |
 | `stalls` | `delays_only_the_linked`, once | See below. Seed 2703 on `d6c91ec` kept every check |
-| `pause` | `complete`, and so `books` and `removal` | The scene gave up after 400 s in which commits had not stopped. Seed 2703 on `d6c91ec` broke only `delays_only_the_linked` |
+| `pause` | `complete`, and so `books` and `removal` | The scene gave up after 400 s in which commits had not stopped. Seed 2703 on `d6c91ec` broke only `delays_only_the_linked`, as seed 2704 does on `e457525` |
 
-A seed that passes does not explain one that failed. On `47cb617`, with seed 2701 and a load of 100, `upkeep`, `others`, `storage`, `outages`, `reads`, `outputs`, `retries`, `eos` and `troubles` kept every check.
+On `d6c91ec`, `everything` and `productions` kept every check with seed 2703. A seed that passes does not explain one that failed. On `47cb617`, with seed 2701 and a load of 100, `upkeep`, `others`, `storage`, `outages`, `reads`, `outputs`, `retries`, `eos` and `troubles` kept every check.
 They were not run again.
 
 ### A crawl beside a stalled campaign
@@ -28,15 +28,22 @@ The stalled campaign and those that share its files hold ever more of a 12 MB bu
 ## Trials and schedules
 
 On `d6c91ec`, 250 fresh seeds of the plain trials passed, 250 with `--changing` and 100 with `--steps`, all from 88,100,000. Of some 900 on earlier commits, [one failed](bug-withdrawn-bytes-count.md).
+On `51e0593`, 1,000 plain seeds passed and 1,000 with `--changing`, from 91,000,000. Two of 500 with `--steps` failed, through [a fault of the simulated owner](bug-seed-91100195.md).
 
 On `3916032`, `bench/schedule.py` and `--hard` met all 22 targets on seed 1, with [the days that they had before](bug-r21-newcomer-waits.md).
 
 ## The testers' scripts
 
-Of the 240 that ran with their triggers on `3916032`, 229 hold. Five show known issues, and are in `tests/open_bugs`. Five [no longer reach their fault](fixing-bugs.md#scripts-that-no-longer-reach-their-fault),
-and one needs an old etcd, which was not installed. Their controls were not run again, nor were the scripts at Helix's size.
+| scripts | with their triggers | controls, on `f24c93a` |
+| --- | --- | --- |
+| the 240 small ones | on `ed61f03`: 230 hold, 5 show known issues and are in `tests/open_bugs`, and 5 [no longer reach their fault](fixing-bugs.md#scripts-that-no-longer-reach-their-fault) | 236 hold, and 4 of those 5 cannot be set up |
+| the 7 at Helix's size | on `f24c93a`: all hold | all hold |
+| many-campaigns | on `51e0593`: it holds, in 26 minutes, which is past the runner's limit | it holds |
 
 ## A tester's own checker
 
 A model tester checked its record of 14 runs on `0026f74`, with 319 faults and 32,229 commits. It found no lost data, one wrong count, one wrong size and one hang, which are fixed.
 Copies that go as their nodes come back, a `status` that hangs at a rejoin, and storage nodes that run out of memory did not show, on one machine and with 100 workers at most.
+
+Another extended that checker, and ran it on `f24c93a`: 7 runs with about 350 faults and 17,000 commits, and 78 power cuts during moves. Those broke no safety promise; [a failed fsync](bug-failed-fsync-of-staged-copy.md) did.
+It does not judge the gateway, object stores, security, notices or restores.

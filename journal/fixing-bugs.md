@@ -1,6 +1,6 @@
 # Fixing some 400 bugs at once
 
-Model testers had shown about 250 bugs of 0.2.0 on real processes. Three rounds of three new testers then found some 35, 23 and 14 others. They were fixed side by side, by root cause. Each has [an entry](README.md#bugs).
+Model testers had shown about 250 bugs of 0.2.0 on real processes. Four rounds of three new testers then found some 35, 23, 14 and 15 others. They were fixed side by side, by root cause. Each has [an entry](README.md#bugs).
 
 ## The fixes had bugs too
 
@@ -23,7 +23,6 @@ They end with no verdict, and were not changed. Each held when its fix went in, 
 | --- | --- | --- |
 | refused-checkpoint-comes-to-life, lone-needs-more-than-16-mb | they swell the log with a long `reason`, which is refused | adapted, see below |
 | one-stuck-unlink-hangs-submit, commit-on-a-given-up-node-is-never-repaired, drain-undo-counts-a-removed-copy | they wait for what no longer happens: an unlink under the first name, a lone first copy, a needed witness that is `drained` | adapted, see below |
-| many-campaigns-crash-every-checkpoint | it outlasted 25 minutes on a busy machine | it would also hold if checkpoints merely failed with an alarm, which has not been ruled out at its size |
 | fallback-misses-unreaped-crash | its worker lacks `--no-require-ptrace`, so it rightly runs no task | [a copy with that option](bug-fallback-misses-unreaped-crash.md) holds |
 
 Copies of the first five reach the same faults by other roads, on real processes. Each shows its bug on `e457525` and holds on the fixed code, and each control holds on both. Each was judged by one run.

@@ -108,3 +108,16 @@ A model that had not [changed them](fixing-bugs.md#tests-that-failed-now-and-the
 | `rehearsal/test_rehearse.py`, no fencing | The planted bug also switches the rivals' guard off | the leader's write is fenced after all: with the rest still planted, nothing is reported. So the verdict comes from the missing fence. That guard has its own test, in `consensus/test_sick.py` |
 
 `Machine.confined` now asserts that it found a thread. Its first run in the lab then failed for another reason: `Path.glob` raises if a process ends during the scan of `/proc`. It uses `glob.glob`, and the next run got through.
+
+## With the later fixes
+
+Each was checked by a model that had not written it, mostly by breaking what it guards.
+
+| test | change | verdict |
+|---|---|---|
+| `scheduler/test_step_ranks.py` | The lifted step's parent has a task left, since an ended one lifts nothing | As strict, and it catches one more fault |
+| `trials/meanings.py`, `releases.py` | Withdrawn outputs need a refused redo, and leave the bytes | Stricter. Every simulated output has one byte, so it cannot tell an estimate from the sum |
+| `trials/destinations.py` | It takes parcels that only remove | As strict. No such parcel came in 27 seeds |
+| `tape/`, a node's check of the site's checksum | One spoilt download blames the node, and two the file | As strict, by reading. It does not look at whether the task is held |
+| `storage/test_hand_over.py`, the small disk | It waits for both nodes' reports | Stricter |
+| `storage/test_repair_orders.py`, `scheduler/test_moves.py` | A wait before the forged absence; a shared helper | As strict |

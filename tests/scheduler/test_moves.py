@@ -181,6 +181,26 @@ def refuse_fsyncs(others, refused, whether=lambda _: True):
         other.receive = receive
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-move-waits-for-read-only-node.md"
+)
+def test_a_move_that_is_never_answered_is_made_to_another_node():
+    site, node = sharing_one_file()
+    site.tell("reco", "pause")
+    mute = []
+    for other in [n for n in site.nodes.storage.values() if n is not node]:
+
+        def take(order, now, other=other, take=other._take):
+            mute.append(other)
+            if other is not mute[0]:
+                take(order, now)
+
+        other._take = take
+    drain(site, node)
+    site.wait(600)
+    assert not has_file_0(node)
+
+
 def test_a_move_passes_over_a_node_that_can_fsync_no_copy():
     site, node = sharing_one_file()
     site.tell("reco", "pause")

@@ -170,6 +170,7 @@ def test_an_alarm_tells_of_files_that_stay_because_of_a_folders_mark(carousel):
     folder = redone_beside_a_copy(carousel, "told")
     (alarm,) = alarms()
     assert f"{folder}," in alarm and "told-copy" in alarm
+    assert "keep any that another campaign delivered there" in alarm
     carousel("retry", "told-fix")
     assert not alarms()
 

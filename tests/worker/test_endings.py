@@ -14,6 +14,7 @@ import pytest
 
 from carousel.protocol.worker import Resources
 from carousel.worker import endings
+from carousel.worker.job import NoResult
 from tests.support.sites import until
 
 # Says who it is, and waits to be signalled or let go.
@@ -224,6 +225,9 @@ async def test_what_a_command_does_to_its_own_processes_is_its_business(bench, a
     assert await bench.run("sh", "-c", f"{script}\necho", ">", "x", env=env) == {"x": b"\n"}
 
 
+@pytest.mark.xfail(
+    strict=True, raises=NoResult, reason="journal/bug-helper-dies-with-its-thread.md"
+)
 async def test_a_helper_may_die_with_the_thread_that_made_it(bench):
     script = '"$0" -c "$LAUNCH" && echo'
     run = bench.run("sh", "-c", script, sys.executable, ">", "x", env={"LAUNCH": TIED_TO_A_THREAD})

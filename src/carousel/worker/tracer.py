@@ -127,13 +127,6 @@ def describe(pid: int) -> dict[str, list[str]]:
     return _fields(f"/proc/{pid}/status")
 
 
-def _has_ended(thread: int) -> bool:
-    try:
-        return describe(thread)["State"][0] in "ZX"
-    except OSError:
-        return True
-
-
 def _group(fields: dict[str, list[str]]) -> set[int]:
     """A process's group, by the id that it has here. Some kernels do not show it."""
     return {int(group) for group in fields.get("NSpgid", [])[:1]}
@@ -182,8 +175,6 @@ class Tracer:
         self._killed_groups: set[int] = set()
         # By process: the parent with which it has asked to die, and of what signal.
         self._tied: dict[int, tuple[str, int]] = {}
-        # By process: its first parent, and the thread of that which forked it.
-        self._makers: dict[int, tuple[str, int]] = {}
         # Threads that may read a signal from a signalfd. They stop at every system call.
         self._stepped: set[int] = set()
         self.pipelines = Pipelines(command)
@@ -278,7 +269,7 @@ class Tracer:
         return pid in self._dismissals or pid in self._tied
 
     def _forget(self, pid: int) -> None:
-        for table in (self._ended, self._dismissals, self._tied, self._due, self._makers):
+        for table in (self._ended, self._dismissals, self._tied, self._due):
             table.pop(pid, None)
 
     def _forked(self, parent: int, is_process: bool) -> None:
@@ -289,10 +280,8 @@ class Tracer:
             self.born(child)
         if parent in self._stepped and child in self._live:
             self._step(child)
-        if is_process:
-            self._makers[child] = (process := describe(parent)["Tgid"][0]), parent
-            if new:
-                self.pipelines.born(child, int(process))
+        if new and is_process:
+            self.pipelines.born(child, int(describe(parent)["Tgid"][0]))
 
     def _execed(self, process: int) -> None:
         """The thread that did it has taken the process's id, and no end of its own is reported."""
@@ -311,11 +300,7 @@ class Tracer:
         if int(fields["Tgid"][0]) != thread or number == SIGPIPE:  # its reader has had enough
             return
         parent, asked = self._tied.get(thread, ("", 0))
-        # It is signalled when the thread that made it ends, and may then pass to another thread.
-        first, maker = self._makers.get(thread, ("", 0))
-        orphaned = number == asked and (
-            parent != fields["PPid"][0] or _has_ended(maker if first == parent else int(parent))
-        )
+        orphaned = number == asked and parent != fields["PPid"][0]
         with_group = number == SIGKILL and _group(fields) & self._killed_groups
         if number not in self._dismissals.get(thread, ()) and not orphaned and not with_group:
             self.killed = number, " ".join(fields["Name"])

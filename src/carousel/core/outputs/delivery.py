@@ -208,7 +208,8 @@ def _spared(route: Route) -> Alarm:
     message = (
         f"{name} leaves superseded files at {route.destination.url}, since other outputs have the "
         f"same. The folder of {others} has its mark, and so counts as the same folder. If it is "
-        "only a copy, remove those files yourself. `retry` ends this alarm"
+        "only a copy, you may remove those files, but keep any that another campaign delivered "
+        "there too: it may have no other. `retry` ends this alarm"
     )
     return Alarm("redo_unfinished", name, message, (f"carousel retry {name}",))
 
