@@ -16,3 +16,4 @@
 
 **The alarm's first words were dangerous.** They said to remove the files if the folder is a copy. A second model tester had a third campaign share those very files in the original, and drop its own.
 The alarm does not know for whom a file was spared, so it now says to keep any that another campaign delivered there.
+The tester's script still objects, since the alarm does not name that campaign.

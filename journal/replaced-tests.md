@@ -121,3 +121,6 @@ Each was checked by a model that had not written it, mostly by breaking what it 
 | `tape/`, a node's check of the site's checksum | One spoilt download blames the node, and two the file | As strict, by reading. It does not look at whether the task is held |
 | `storage/test_hand_over.py`, the small disk | It waits for both nodes' reports | Stricter |
 | `storage/test_repair_orders.py`, `scheduler/test_moves.py` | A wait before the forged absence; a shared helper | As strict |
+| `trials/production.py` | The simulated owner redoes only what a cancelled redo left | As strict, by reading: no rule changed |
+| `storage/test_hand_over.py`, the failed fsync | The node refuses the copy, and leaves its removal to the leader | As strict, by reading. That the copy then goes is tested only with a simulated node, and by the tester's script |
+| `storage/test_no_room.py`, `cli/test_notices.py` | An upload breaks off exactly once; a campaign's name | As strict, by reading |
