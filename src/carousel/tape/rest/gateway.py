@@ -63,6 +63,7 @@ class _Charge(NamedTuple):
     detail: str
     download: bool  # or else it was not staged
     in_doubt: bool  # the site was failing every file, so it takes proof that it works
+    came_wrong: bool = False  # so its node has dropped it, and the leader takes the read back
 
 
 class Gateway:
@@ -142,7 +143,8 @@ class Gateway:
         jobs = [self._jobs[copy] for copy in copies if copy in self._jobs]
         for job in jobs:
             job.unwanted = True
-            if self._suspects.pop(job, None):
+            if (charge := self._suspects.get(job)) and not charge.came_wrong:
+                del self._suspects[job]
                 self._fail(job, "taken_back")
         for visit in {job.visit for job in jobs}:
             self._drop_unwanted(visit)
@@ -564,13 +566,15 @@ class Gateway:
             self._health.failed(detail)
             self._fail(job, "node", detail)
         elif self._witness.knows_any:
-            await self._accuse(job, _Charge(failure.cause, failure.detail, True, in_doubt=False))
+            charge = _Charge(failure.cause, failure.detail, True, in_doubt=False, came_wrong=True)
+            await self._accuse(job, charge)
         else:  # a sample's entry may be as wrong as this one
             self._health.served()
             self._fail(job, failure.cause, failure.detail)
 
     async def _accuse(self, job: Job, charge: _Charge) -> None:
-        if (self._witness.knows_any or self._witness.samples) and not job.unwanted:
+        wanted = charge.came_wrong or not job.unwanted
+        if (self._witness.knows_any or self._witness.samples) and wanted:
             self._suspects[job] = charge
             self._accused.set()
         else:
