@@ -251,6 +251,7 @@ Names that begin with `r` and a number were known from earlier entries.
 | [correct-leaves-deferred-tasks](bug-correct-leaves-deferred-tasks.md) | `inventory correct` left deferred the tasks that the wrong entry had stopped |
 | [correct-misses-new-fseq](bug-correct-misses-new-fseq.md) | `inventory correct` missed a new `fseq` on the same cartridge |
 | [correct-with-failover-strands-campaign](bug-correct-with-failover-strands-campaign.md) | A leader that died during `inventory correct` left the file's tasks deferred for good |
+| [corrupt-file-never-held](bug-corrupt-file-never-held.md) | Behind the gateway, a corrupt file was staged for ever and its task never held |
 | [csv-round-trip-renames-dataset](bug-csv-round-trip-renames-dataset.md) | A table of files, written as CSV and given back, renamed the dataset `-20C` |
 | [cta-folder-leaves-listings-out](bug-cta-folder-leaves-listings-out.md) | A folder of CTA listings was taken in without those in `HX0002.gz`, or behind a link |
 | [cut-off-node-stops-production](bug-cut-off-node-stops-production.md) | A storage node that only the leader could reach stopped a whole production |

@@ -1,10 +1,11 @@
 """Reads that fail: another mount, then the second copy, then the affected tasks are held."""
 
 from collections import OrderedDict, deque
-from collections.abc import Container, Iterable
+from collections.abc import Iterable, Mapping
 
 import numpy as np
 
+from carousel.core.buffer.copies import ORDERED, Copy
 from carousel.core.catalog.records import TaskState
 from carousel.core.context import Context
 from carousel.core.plan.demand import Ints
@@ -30,6 +31,7 @@ class Media:
         self._notes: OrderedDict[int, tuple[int, int, int]] = OrderedDict()  # by copy
         self._file_faults: dict[int, int] = {}
         self._cartridge_faults: dict[int, set[int]] = {}  # the visits that failed in a row
+        self._last_chance: dict[int, str] = {}  # given up, though a read may be on order: why
         self._dead: list[tuple[list[int], str]] = []  # files with no copy left to try, and why
         self._doomed: deque[tuple[TaskQueue, Ints, str]] = deque()  # their readers, yet to be held
 
@@ -63,8 +65,9 @@ class Media:
             faults = self._file_faults[file] = self._file_faults.get(file, 0) + 1
             if faults >= MAX_MOUNTS or failure.cause == "missing":
                 del self._file_faults[file]
-                name = self._files.names[file]
-                self._give_up([file], f"{name} cannot be read from {self._name(cartridge)}: {why}")
+                if self._reroute([file]):
+                    name, place = self._files.names[file], self._name(cartridge)
+                    self._last_chance[file] = f"{name} cannot be read from {place}: {why}"
         return file, cartridge
 
     def worked(self, cartridge: int) -> None:
@@ -84,11 +87,12 @@ class Media:
         for known in (self.detours, self.unreadable, self._file_faults, self._cartridge_faults):
             known.clear()
         self._unchecked.clear()
+        self._last_chance.clear()
         self.rerouted |= bool(self._doomed)
         self._doomed.clear()
         self._recheck = True
 
-    def hold_tasks(self, on_disk: Container[int]) -> None:
+    def hold_tasks(self, on_disk: Mapping[int, Copy]) -> None:
         """Hold the open tasks that need a file which is neither on disk nor to be had."""
         if not self._queues.readers:
             return
@@ -98,6 +102,11 @@ class Media:
             self._unchecked.update(self.unreadable)
         if self._unchecked:
             self._check_some()
+        for file in list(self._last_chance):
+            if (copy := on_disk.get(file)) is None:
+                self._dead.append(([file], self._last_chance.pop(file)))
+            elif copy.state is not ORDERED:
+                del self._last_chance[file]
         if len(self._dead) > MAX_REASONS:
             rest = self._dead[MAX_REASONS - 1 :]
             files = [file for its, _ in rest for file in its]
@@ -133,7 +142,8 @@ class Media:
             files = [file for file in here if file not in self.detours]
             files += [file for file, place in self.detours.items() if place[0] == cartridge]
             why = self.unreadable[cartridge]
-            self._give_up(files, f"cartridge {self._name(cartridge)} is unreadable: {why}")
+            if dead := self._reroute(files):
+                self._dead.append((dead, f"cartridge {self._name(cartridge)} is unreadable: {why}"))
         if self._unchecked:
             self._context.wake(self._context.now)
 
@@ -146,7 +156,8 @@ class Media:
             why = f"retired from the inventory: {files.names[claimed[0]]}{more}"
             self._dead.append((claimed, why))
 
-    def _give_up(self, files: list[int], why: str) -> None:
+    def _reroute(self, files: list[int]) -> list[int]:
+        """Returns those that have no second copy to turn to."""
         dead = []
         for file in files:
             second = None if file in self.detours else self._files.second_copy(file)
@@ -154,8 +165,7 @@ class Media:
                 self.detours[file], self.rerouted = second, True
             else:
                 dead.append(file)
-        if dead:
-            self._dead.append((dead, why))
+        return dead
 
     def _name(self, cartridge: int) -> str:
         return self._files.cartridge_names[cartridge]
