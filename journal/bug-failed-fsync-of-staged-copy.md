@@ -16,6 +16,7 @@ And a move went to the emptiest node every time, so one that passed its probes a
 **The fix made two bugs.** At first the node removed the copy itself. A second model tester made its folder read-only: the copy was no longer served, the leader never heard of an unlink, and every reader failed beside a good spare.
 It also lost the spare's disk during a slow fsync, and the node removed the last copy. Only the leader may judge a delete, as everywhere else. `tests/scheduler/test_moves.py` has both cases.
 The first cure gave the copy up as a read that had not ended, which a node keeps if it is whole. Its tests passed, and only the rerun of the first script showed that the copy stayed.
+A third model tester then failed the folder's fsync. Copies were neither confirmed nor refused, and the leader asks only once, so the drain waited. They are now refused too (`test_a_copy_whose_folder_cannot_be_fsynced_is_refused_too`).
 
 **Tests.** In `tests/storage/test_hand_over.py`, the tests of a failed fsync and of a restart. `tests/scheduler/test_moves.py` has the pace. Each failed without its fix. The three scripts hold, and so do their controls.
 

@@ -88,6 +88,19 @@ async def test_a_copy_whose_fsync_has_failed_is_served_and_never_said_to_be_sync
     assert await rig.worker.fetch(Input(101, 1, "s1", size)) == data
 
 
+async def test_a_copy_whose_folder_cannot_be_fsynced_is_refused_too(rig, monkeypatch):
+    await staged_on_s1(rig, b"bytes")
+    sync = files.sync
+
+    def failing(path):
+        if path.name == "buffer":
+            raise OSError(errno.EIO, "refused")
+        sync(path)
+
+    monkeypatch.setattr(files, "sync", failing)
+    await is_refused_and_left_to_the_leader(rig)
+
+
 @pytest.mark.parametrize("on_disk", ["zeros", "an error"])
 async def test_a_restart_does_not_take_cached_bytes_for_written_ones(
     rig, fsync_errors, monkeypatch, on_disk

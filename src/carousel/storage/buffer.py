@@ -288,9 +288,8 @@ class Buffer:
         try:
             await self._loop.run_in_executor(self._syncers, files.sync, self._folder)
         except OSError as error:
-            if not refused:
-                raise disk.failure(error) from None
-            entries = []
+            log.error("%s cannot be fsynced: %s", self._folder, error)
+            refused, entries = refused + entries, []
         synced = [entry.copy for entry in entries if entry.state == "staged"]
         return CopiesSynced(synced, [entry.copy for entry in refused])
 
