@@ -170,6 +170,7 @@ Names that begin with `r` and a number were known from earlier entries.
 | [one-input-waits-behind-wide-tasks](bug-one-input-waits-behind-wide-tasks.md) | A campaign with one input a task waited for paused ones with which it shared nothing |
 | [outage-of-polls-leaks-pins](bug-outage-of-polls-leaks-pins.md) | An outage of a tape site's polls left every pin behind |
 | [paused-step-paces-anothers-campaign](bug-paused-step-paces-anothers-campaign.md) | Another owner's paused step paces a campaign that is later made intermediate, or given `drop` |
+| [piled-verdicts-hold-sound-files](bug-piled-verdicts-hold-sound-files.md) | Sound files are held after a spell in which a tape site served wrong bytes |
 | [r03-old-disk-copies-deleted](bug-r03-old-disk-copies-deleted.md) | Claimed copies that an old disk brings back are deleted |
 | [r04-queued-campaign-has-no-claims](bug-r04-queued-campaign-has-no-claims.md) | A queued campaign is accepted with no claims, and its staged inputs are deleted |
 | [r16-rewritten-file-passes-for-repack](bug-r16-rewritten-file-passes-for-repack.md) | With no checksum, a file that was written anew at the same size passes for a repack |

@@ -7,6 +7,7 @@ import pytest
 
 from carousel.protocol.tape import TapeReport
 from carousel.tape.rest.gateway import Gateway
+from tests.support.sites import until
 from tests.tape.test_gateway import LARGE, SMALL, connected
 from tests.tape.test_stubborn_calls import Front
 
@@ -40,3 +41,28 @@ async def test_a_wrong_copy_is_judged_though_its_read_is_taken_back(
         wrong = msgspec.structs.replace(read, adler32=read.adler32 ^ 1)
         assert await rig.outcomes(rig.recall(2, "T1", [wrong])) == [cause]
     assert sum(len(report.failed) for report in rig.leader.of(TapeReport)) == 1
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-piled-verdicts-hold-sound-files.md"
+)
+async def test_one_test_of_the_site_blames_a_file_only_once(tmp_path, monkeypatch):
+    judge, accused, all_in = Gateway._judge, [], asyncio.Event()
+
+    async def late(self):
+        accused.append(self._suspects)
+        await all_in.wait()
+        await judge(self)
+
+    monkeypatch.setattr(Gateway, "_judge", late)
+    async with connected(tmp_path, "dcache", [SMALL]) as rig, rig.tape():
+        await rig.check_bytes(rig.recall(1, "T0"))
+        orders = []
+        for visit in (2, 3, 4):
+            (read,) = rig.reads("T1")
+            wrong = msgspec.structs.replace(read, adler32=read.adler32 ^ 1)
+            orders.append(rig.recall(visit, "T1", [wrong]))
+            await until(lambda: len(accused[0]) == len(orders))
+        all_in.set()
+        causes = [cause for order in orders for cause in await rig.outcomes(order)]
+    assert causes.count("media") == 1
