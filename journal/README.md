@@ -190,6 +190,7 @@ Names that begin with `r` and a number were known from earlier entries.
 | [restore-misses-old-redo](bug-restore-misses-old-redo.md) | A restore holds nothing for a redo that was given before the upgrade |
 | [rotted-copy-counts-as-good](bug-rotted-copy-counts-as-good.md) | A copy of an output that has rotted counts as good until something reads it |
 | [saved-status-after-grep](bug-saved-status-after-grep.md) | A script that exits with its failed program's 1 commits, if a `grep` said no in between |
+| [seed-93200070](bug-seed-93200070.md) | A node refused a copy for which the leader had set room aside |
 | [sick-hold-half](bug-sick-hold-half.md) | Sick campaigns that held half of a small buffer stopped a healthy one that shared nothing with them |
 | [sizes-that-remain](bug-sizes-that-remain.md) | A cluster's life, a storage node's hello and an upload's cells have limits |
 | [slow-node-is-noticed-late](bug-slow-node-is-noticed-late.md) | A node that is only slow is noticed late, and a `submit` waits for that |

@@ -29,14 +29,15 @@ The stalled campaign and those that share its files hold ever more of a 12 MB bu
 
 On `d6c91ec`, 250 fresh seeds of the plain trials passed, 250 with `--changing` and 100 with `--steps`, all from 88,100,000. Of some 900 on earlier commits, [one failed](bug-withdrawn-bytes-count.md).
 On `51e0593`, 1,000 plain seeds passed and 1,000 with `--changing`, from 91,000,000. Two of 500 with `--steps` failed, through [a fault of the simulated owner](bug-seed-91100195.md).
+On `427b21b`, 1,000 plain seeds, 1,000 with `--changing` and 300 with `--steps` ran from 93,000,000, and [one failed](bug-seed-93200070.md).
 
-On `3916032`, `bench/schedule.py` and `--hard` met all 22 targets on seed 1, with [the days that they had before](bug-r21-newcomer-waits.md).
+On `427b21b`, `bench/schedule.py` and `--hard` met all 22 targets on seed 1.
 
 ## The testers' scripts
 
 | scripts | with their triggers | controls, on `f24c93a` |
 | --- | --- | --- |
-| the 240 small ones | on `ed61f03`: 230 hold, 5 show known issues and are in `tests/open_bugs`, and 5 [no longer reach their fault](fixing-bugs.md#scripts-that-no-longer-reach-their-fault) | 236 hold, and 4 of those 5 cannot be set up |
+| the 240 small ones | on `427b21b`: 230 hold, 5 show known issues and are in `tests/open_bugs`, and 5 [no longer reach their fault](fixing-bugs.md#scripts-that-no-longer-reach-their-fault) | 236 hold, and 4 of those 5 cannot be set up |
 | the 7 at Helix's size | on `f24c93a`: all hold | all hold |
 | many-campaigns | on `51e0593`: it holds, in 26 minutes, which is past the runner's limit | it holds |
 

@@ -9,6 +9,7 @@ from carousel.protocol import storage
 from carousel.protocol.storage import Delete
 from carousel.protocol.tape import ReadFailure
 from carousel.sim.library import TapeService
+from tests.trials.changing import ChangingTrial
 from tests.trials.checks import Violation
 from tests.trials.nemesis import FAULTS
 from tests.trials.trial import Trial
@@ -117,3 +118,8 @@ def test_a_read_that_gave_way_to_a_copy_since_lost_is_awaited_while_its_node_is_
 
 def test_the_bytes_of_a_withdrawn_revision_count_nowhere_though_its_redo_was_refused():
     assert reach([77190058])["commits"]
+
+
+@pytest.mark.xfail(strict=True, raises=Violation, reason="journal/bug-seed-93200070.md")
+def test_no_read_is_ordered_for_a_node_that_has_no_room_for_it():
+    ChangingTrial(93200070).run()
