@@ -69,7 +69,8 @@ async def test_one_that_skips_a_version_waits_and_harms_no_other(
 ) -> None:
     """Beside a 3.6 member, those of 3.4 die again and again."""
     install("3.4.0")
-    members_say(monkeypatch, lambda: {"member": "3.4.0", "cluster": "3.4.0"})
+    running = "3.4.0"
+    members_say(monkeypatch, lambda: {"member": running, "cluster": running})
     async with started(tmp_path) as cluster:
         await cluster.kill("c1")
         if told_by == "members":
@@ -83,6 +84,7 @@ async def test_one_that_skips_a_version_waits_and_harms_no_other(
         assert generation(cluster, "c2") == 1
 
         await cluster.kill("c2", "c3")
+        running = "3.6.0"  # c1 asks them again, unless it is at the gate when they come back
         cluster.start("c2", "c3")
         await cluster.settled()
 
