@@ -45,6 +45,7 @@ REAPING = [
     "os.wait()",
     "os.waitpid(pid, os.WUNTRACED)",
     "os.waitpid(0, 0)",
+    "os.waitpid(pid, 0x2000_0000)",  # __WNOTHREAD, with which no wait is held
     "os.waitid(os.P_PIDFD, os.pidfd_open(pid), os.WEXITED)",
     "while not os.waitpid(pid, os.WNOHANG)[0]: pass",
 ]

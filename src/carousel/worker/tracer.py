@@ -127,6 +127,15 @@ def describe(pid: int) -> dict[str, list[str]]:
     return _fields(f"/proc/{pid}/status")
 
 
+def _remains(pid: int) -> dict[str, list[str]]:
+    """The fields of one that has ended. An untraced parent may reap it at any moment."""
+    with contextlib.suppress(OSError):
+        # One that is reaped while it is read has ids of 0.
+        if (fields := describe(pid))["Tgid"] != ["0"]:
+            return fields
+    return {"Tgid": [str(pid)], "Name": ["process", str(pid)]}
+
+
 def _group(fields: dict[str, list[str]]) -> set[int]:
     """A process's group, by the id that it has here. Some kernels do not show it."""
     return {int(group) for group in fields.get("NSpgid", [])[:1]}
@@ -240,11 +249,10 @@ class Tracer:
         self.ended(pid, 0)
 
     def ended(self, thread: int, status: int) -> None:
-        """Call before it is reaped. `status` is negative for a signal."""
+        """Call before it is reaped, if possible. `status` is negative for a signal."""
         # An orphan is reported a second time, to its new parent.
         if status < 0 and not self.killed and thread not in self._ended:
-            with contextlib.suppress(OSError):
-                self._died(thread, -status)
+            self._died(thread, -status)
         self._live.discard(thread)
         self._stepped.discard(thread)
         self.pipelines.ended(thread, status)
@@ -296,11 +304,11 @@ class Tracer:
         self.pipelines.started(process)
 
     def _died(self, thread: int, number: int) -> None:
-        fields = describe(thread)
+        fields = _remains(thread)
         if int(fields["Tgid"][0]) != thread or number == SIGPIPE:  # its reader has had enough
             return
         parent, asked = self._tied.get(thread, ("", 0))
-        orphaned = number == asked and parent != fields["PPid"][0]
+        orphaned = number == asked and fields.get("PPid", [parent]) != [parent]
         with_group = number == SIGKILL and _group(fields) & self._killed_groups
         if number not in self._dismissals.get(thread, ()) and not orphaned and not with_group:
             self.killed = number, " ".join(fields["Name"])

@@ -26,7 +26,7 @@ WAIT_FOR_ALL = 0x4000_0000
 HELD_OPTIONS = os.WEXITED | os.WUNTRACED | os.WCONTINUED | WAIT_FOR_ALL
 ANY_CHILD = -1
 # Places in /proc/PID/stat, after the name.
-STATE, PARENT, USER_TICKS, SYSTEM_TICKS, EXIT_STATUS = 0, 1, 11, 12, 49
+STATE, PARENT, GROUP, USER_TICKS, SYSTEM_TICKS, EXIT_STATUS = 0, 1, 2, 11, 12, 49
 LOOK_S, SETTLE_LOOK_S, SETTLE_AT_MOST_S, DYING_S = 0.25, 0.001, 1.0, 0.1
 
 FILTER = seccomp.program(
@@ -62,8 +62,11 @@ def _signalled(thread: int) -> bool:
 
 
 class _Wait:
-    def __init__(self, thread: int, process: int, child: int, call: int, options: int) -> None:
+    def __init__(
+        self, thread: int, process: int, child: int, group: bytes | None, call: int, options: int
+    ) -> None:
         self.thread, self.process, self.child = thread, process, child
+        self.group = group  # if it is only for the children in one
         self.blocks, self.for_stops = not options & os.WNOHANG, options & os.WUNTRACED
         self.only_polls = call == CALLS.wait4 and options == os.WNOHANG  # so it may return 0
         self.in_vain = False  # it has children, and none had ended at the last look
@@ -184,8 +187,15 @@ class WaitWatcher:
         kind, number, options = os.P_PID, given[0], given[2]
         if call == CALLS.waitid:
             kind, number, options = given[0], given[1], given[3]
-        if kind == os.P_ALL or (kind == os.P_PID and number == ANY_CHILD):
+        elif number <= 0:
+            kind, number = os.P_ALL if number == ANY_CHILD else os.P_PGID, -number
+        group = None
+        if kind == os.P_ALL:
             children = {ANY_CHILD}
+        elif kind == os.P_PGID:
+            members = self._tracer.named(thread, number, "NSpgid") if number else {process}
+            group = next((stat[GROUP] for stat in map(_stat, members) if stat), None)
+            children = {ANY_CHILD} if group else set()
         elif kind == os.P_PIDFD:
             children = pid_of_pidfd(thread, number)
         else:
@@ -193,14 +203,16 @@ class WaitWatcher:
             children = self._tracer.named(thread, number) if by_id else set()
         if len(children) != 1 or options & ~(HELD_OPTIONS | os.WNOHANG):
             return None
-        return _Wait(thread, process, children.pop(), call, options)
+        return _Wait(thread, process, children.pop(), group, call, options)
 
     def _may_reap(self, wait: _Wait) -> bool:
         candidates = self._family if wait.child == ANY_CHILD else [wait.child]
         children = {
             pid: stat
             for pid in candidates
-            if (stat := _stat(pid)) and int(stat[PARENT]) == wait.process
+            if (stat := _stat(pid))
+            and int(stat[PARENT]) == wait.process
+            and wait.group in (None, stat[GROUP])
         }
         living = children.keys() & self._living.values()
         stopped = wait.for_stops and any(stat[STATE] == b"T" for stat in children.values())

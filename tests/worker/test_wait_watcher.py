@@ -1,0 +1,86 @@
+"""Without ptrace, a death counts at whatever moment the parent reaps the process."""
+
+import os
+import signal
+import subprocess
+import sys
+
+import pytest
+
+from carousel.worker import tracer
+from carousel.worker.wait_watcher import WaitWatcher
+
+# The second child is born into the group while a thread already waits for that.
+BORN_DURING_A_WAIT = """
+import os, signal, threading, time
+if not (first := os.fork()):
+    signal.pause()
+os.setpgid(first, group := {group})
+(waiter := threading.Thread(target=lambda: {wait})).start()
+time.sleep(0.05)
+if not os.fork():
+    os.setpgid(0, group)
+    {end}
+waiter.join()
+os.kill(first, signal.SIGKILL)
+print()
+"""
+BREAKS_A_PIPE = "signal.signal(13, signal.SIG_DFL); signal.raise_signal(13)"
+GROUP_WAITS = pytest.mark.parametrize(
+    ("group", "wait"),
+    [
+        ("os.getpgrp()", "os.waitpid(0, 0)"),
+        ("os.getpgrp()", "os.waitid(os.P_PGID, 0, os.WEXITED)"),
+        ("first", "os.waitpid(-group, 0)"),
+        ("first", "os.waitid(os.P_PGID, group, os.WEXITED)"),
+    ],
+)
+
+
+@pytest.fixture
+def watched(bench):
+    bench.runner._processes._may_trace = bench.runner._processes._require_ptrace = False
+    return bench
+
+
+@pytest.mark.parametrize("reaped", ["before /proc is opened", "while it is read"])
+@pytest.mark.parametrize("cause", ["a stranger", "the command", "a broken pipe"])
+def test_a_child_may_be_reaped_just_after_its_status_was_read(monkeypatch, reaped, cause):
+    number = signal.SIGPIPE if cause == "a broken pipe" else signal.SIGTERM
+    watch, describe = tracer.Tracer(os.getpid()), tracer.describe
+
+    def reap_first(pid):
+        fields = describe(pid)
+        child.wait()
+        if reaped == "while it is read":  # as Linux shows a process that has lost its ids
+            return fields | {key: ["0"] for key in ("Tgid", "PPid", "NSpgid")}
+        return describe(pid)
+
+    silent, other_end = os.pipe()
+    with open(silent), open(other_end, "w"), subprocess.Popen(["sleep", "600"]) as child:
+        watcher = WaitWatcher(silent, watch)
+        watcher._living[pidfd := os.pidfd_open(child.pid)] = child.pid
+        watcher._events.register(pidfd)
+        watch.born(child.pid)
+        if cause == "the command":
+            watch.sends(os.getpid(), tracer.CALLS.kill, child.pid, number)
+        os.kill(child.pid, number)
+        os.waitid(os.P_PID, child.pid, os.WEXITED | os.WNOWAIT)
+        monkeypatch.setattr(tracer, "describe", reap_first)
+        watcher._see_ends()
+    assert child.pid in watch._ended
+    assert watch.killed == ((number, f"process {child.pid}") if cause == "a stranger" else None)
+
+
+@GROUP_WAITS
+async def test_a_wait_for_a_group_hides_no_crash(watched, group, wait):
+    program = BORN_DURING_A_WAIT.format(group=group, wait=wait, end="os.abort()")
+    why = await watched.fail(sys.executable, "-c", program, ">", "x")
+    assert why.cause == "a process got signal 6 (Aborted)"
+
+
+@GROUP_WAITS
+@pytest.mark.parametrize("end", ["os._exit(0)", f"time.sleep(0.3); {BREAKS_A_PIPE}"])
+async def test_nor_does_it_make_one_of_a_sound_end(watched, group, wait, end):
+    program = BORN_DURING_A_WAIT.format(group=group, wait=wait, end=end)
+    assert await watched.run(sys.executable, "-c", program, ">", "x") == {"x": b"\n"}
