@@ -34,7 +34,11 @@ class Blobs(Bucket):
         self.blocks.pop(key, None)
 
     async def _handle(self, request: web.Request) -> web.Response:
-        key, body, part = request.match_info["key"], await request.read(), request.query.get("comp")
+        key, body, part = (
+            request.match_info.get("key"),
+            await request.read(),
+            request.query.get("comp"),
+        )
         if part == "block":
             if self.before_block:
                 await self.before_block()
@@ -44,6 +48,15 @@ class Blobs(Bucket):
             if not self.blocks[key].keys() >= {*wanted}:
                 return web.Response(status=400, text="<Error><Code>InvalidBlockList</Code></Error>")
             self.write(key, b"".join(self.blocks[key][block] for block in wanted))
+        elif part == "batch":
+            for path in re.findall(r"DELETE \S*/results/(\S+?)[ ?]", body.decode()):
+                if self.before:
+                    await self.before("DELETE", path)
+                self.objects.pop(path, None)
+            done = "--b\r\nContent-Type: application/http\r\nContent-ID: 0\r\n\r\n"
+            done += "HTTP/1.1 202 Accepted\r\nx-ms-version: 2018-11-09\r\n\r\n--b--\r\n"
+            kind = {"Content-Type": "multipart/mixed; boundary=b"}
+            return web.Response(status=202, body=done.encode(), headers=kind)
         else:
             answer = await super()._handle(request)
             if request.method == "HEAD":

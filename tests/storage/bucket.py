@@ -51,6 +51,7 @@ class Bucket:
     async def up(self) -> AsyncIterator[None]:
         app = web.Application(client_max_size=1 << 30)
         app.router.add_route("*", "/results/{key:.*}", self._handle)
+        app.router.add_post("/results", self._handle)
         app.router.add_post("/token", self._token)
         runner = web.AppRunner(app, shutdown_timeout=0.1)
         await runner.setup()

@@ -18,7 +18,7 @@ from carousel.storage.export.bucket import PART_BYTES, Bucket
 from carousel.storage.export.place import Draft, Write
 from tests.storage import test_export
 from tests.storage.blobs import Blobs
-from tests.storage.test_export import LARGE, SMALL, deliver, parcel, tree, version
+from tests.storage.test_export import LARGE, SMALL, deliver, parcel, tree
 from tests.storage.test_export_races import URL, apart, replace
 from tests.support import s3_servers
 from tests.support.sites import until
@@ -92,37 +92,6 @@ async def test_a_redo_looks_for_uploads_only_at_the_paths_that_it_inherits(
     assert paths == ["reco/task/x"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-late-removal.md")
-async def test_with_no_conditions_a_late_removal_spares_a_later_file(rig, bucket):
-    bucket.objects, heir = {"x": b"old"}, await apart(rig, 2, {"y": b"2"})
-    heir.superseded, bucket._allows = [version(1, {"x": b"old"})], lambda *_: True
-
-    async def overtake(*request: str) -> None:
-        if request == ("DELETE", "x"):
-            bucket.objects["x"] = b"new"
-
-    bucket.before = overtake
-    async with bucket.up():
-        await replace(rig, URL, heir)
-    assert "x" in bucket.objects
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-late-removal.md")
-async def test_with_conditions_a_late_removal_spares_a_later_file_of_equal_bytes(bucket):
-    def remove_twice() -> None:
-        place = Bucket(s3.store(URL), "s1")
-        found = place.find("x")
-        place.remove(Draft("x", 2, "s2"), found)
-        place.add(write_of(b"old"), None)
-        place.remove(Draft("x", 2, "s1"), found)
-
-    bucket.objects = {"x": b"old"}
-    async with bucket.up():
-        await asyncio.to_thread(remove_twice)
-    assert bucket.objects == {"x": b"old"}
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-late-removal.md")
 def test_on_minio_a_late_removal_spares_a_later_file(tmp_path, monkeypatch):
     server = s3_servers.Server("minio", tmp_path)
     for name, value in s3_servers.environment(server.port).items():
@@ -132,7 +101,7 @@ def test_on_minio_a_late_removal_spares_a_later_file(tmp_path, monkeypatch):
         place.add(write_of(b"old"), None)
         found = place.find("x")
         place.add(write_of(b"new"), found)
-        place.remove(Draft("x", 2, "s1"), found)
+        place.remove(Draft("x", 2, "s1"), found, lambda: None)
         assert server.objects() == {"x": b"new"}
 
 
@@ -184,7 +153,7 @@ async def test_a_store_that_refuses_a_conditional_delete_loses_only_the_file_tha
         place = Bucket(s3.store("s3://results"), "s1")
         found = place.find("x")
         bucket.objects |= meanwhile
-        place.remove(Draft("x", 1, "s1"), found)
+        place.remove(Draft("x", 1, "s1"), found, lambda: None)
 
     bucket.plain_deletes, bucket.objects = True, {"x": b"old"}
     async with bucket.up():

@@ -79,8 +79,11 @@ class Server:
 
     def objects(self) -> dict[str, bytes]:
         listing = self.client.list_objects_v2(Bucket=BUCKET).get("Contents", ())
-        get = self.client.get_object
-        return {row["Key"]: get(Bucket=BUCKET, Key=row["Key"])["Body"].read() for row in listing}
+        found = {}
+        for key in (row["Key"] for row in listing):
+            with contextlib.suppress(self.client.exceptions.NoSuchKey):  # since it was listed
+                found[key] = self.client.get_object(Bucket=BUCKET, Key=key)["Body"].read()
+        return found
 
     def uploads(self, key: str) -> int:
         """Begun, and neither completed nor aborted."""

@@ -23,10 +23,11 @@ from carousel.protocol.storage import (
     Version,
 )
 from carousel.protocol.worker import OutputFile
-from carousel.storage.export.bucket import Bucket, Store
+from carousel.storage.export.bucket import Bucket
 from carousel.storage.export.drafts import Drafts
 from carousel.storage.export.folder import Folder
 from carousel.storage.export.place import Draft, PathClosed, Place, Write
+from carousel.storage.export.store import Store
 from carousel.storage.output_index import Output
 from carousel.storage.outputs import Outputs
 
@@ -233,9 +234,8 @@ class Exporter:
     def _remove_file(self, job: _Job, attempt: int, path: str, sha256: bytes) -> bool:
         if not ((found := job.place.find(path)) and found.sha256 == sha256):
             return False
-        job.check_wanted()
         self._drafts.note(job.order.url, draft := Draft(path, attempt, self._node, "", sha256))
-        return job.place.remove(draft, found)
+        return job.place.remove(draft, found, job.check_wanted)
 
     def _pieces(
         self, job: _Job, output: Output, start: int, end: int, piece_bytes: int

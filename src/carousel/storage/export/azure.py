@@ -5,22 +5,30 @@ import os
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from datetime import timedelta
-from typing import TYPE_CHECKING
+from http import HTTPStatus
+from http.client import HTTPException
+from typing import TYPE_CHECKING, cast
+from urllib.error import HTTPError
+from urllib.request import Request, urlopen
 
+import obstore
 from obstore.exceptions import (
     AlreadyExistsError,
     BaseError,
     PermissionDeniedError,
     PreconditionError,
 )
-from obstore.store import from_url
+from obstore.store import AzureStore, from_url
 
 from carousel.errors import Unavailable
-from carousel.storage.export.bucket import ANY, PART_BYTES
+from carousel.storage.export.bucket import PART_BYTES
 from carousel.storage.export.place import PathClosed, Write
+from carousel.storage.export.store import ANY, Unsupported
 
 if TYPE_CHECKING:
     from obstore import PutMode
+
+SIGNED_FOR, TIMEOUT_S = timedelta(minutes=15), 15
 
 
 class Azure:
@@ -77,11 +85,25 @@ class Azure:
         """Writing a blob drops all its other blocks."""
 
     def delete(self, path: str, over: str = ANY) -> bool:
-        """The library has no condition for this."""
+        if over not in (ANY, ""):
+            return self._delete_if(path, over)
         with _outages(), contextlib.suppress(FileNotFoundError):
             self._store.delete(path)
             return True
         return False
+
+    def _delete_if(self, path: str, tag: str) -> bool:
+        """The library has no condition for this, but signs a URL, if the credentials let it."""
+        try:
+            url = obstore.sign(cast(AzureStore, self._store), "DELETE", path, SIGNED_FOR)
+            request = Request(url, headers={"If-Match": tag}, method="DELETE")
+            with urlopen(request, timeout=TIMEOUT_S) as answer:
+                return bool(answer.status == HTTPStatus.ACCEPTED)
+        except (BaseError, OSError, HTTPException) as error:
+            status = error.code if isinstance(error, HTTPError) else None
+            if status in (HTTPStatus.NOT_FOUND, HTTPStatus.PRECONDITION_FAILED):
+                return False
+            raise Unsupported("a signed removal does not work") from None
 
     def _size(self, path: str) -> int | None:
         with _outages(), contextlib.suppress(FileNotFoundError):

@@ -4,63 +4,21 @@ import contextlib
 import dataclasses
 import hashlib
 import threading
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from functools import partial
-from typing import Protocol
 
 from carousel.errors import Conflict, Corrupt, Unavailable
 from carousel.lane import Lane
 from carousel.protocol.storage import Version
+from carousel.storage.export.leases import Leases, SigningStore
 from carousel.storage.export.place import Draft, Found, Write
+from carousel.storage.export.store import ANY, BadName, Denied, Store, Unsupported
 
 PART_BYTES = 8 << 20  # of a multipart upload, or more if it would take too many
 MAX_PARTS = 9_000
 COMPARED_BYTES = 1 << 20
-ANY = "*"  # in place of a tag: whatever is there, or nothing
 RESERVE_TRIES = 3
 _PROBE = b"a storage node is checking that it can deliver here"
-
-
-class Denied(Conflict):
-    """The store knows the credentials, and will not let them read this path."""
-
-
-class BadName(Conflict):
-    """The store can have no object at this path, and has nothing against other names."""
-
-
-class Unsupported(Unavailable):
-    """The store does not have this call, or one of its headers."""
-
-
-class Store(Protocol):
-    """One vendor's calls. They block, and raise Unavailable with the store's own cause."""
-
-    def tag(self, path: str) -> str | None:
-        """Of the object, if one is to be seen. It changes when the object is written anew."""
-
-    def get(self, path: str) -> Iterator[bytes] | None:
-        """None only if the store says that there is no such object."""
-
-    def put(self, path: str, data: bytes, over: str | None) -> str | None:
-        """Write if the object has the tag `over`, which None and ANY may be. The answer is the new
-        tag, or None if the store refuses for that.
-        """
-
-    def upload(self, write: Write, part_bytes: int, over: str | None) -> str | None:
-        """Likewise, a piece at a time. Where the store ignores conditions, the object is looked at
-        once the upload has begun, so `abort_all` after a write stops any that has not seen it.
-        """
-
-    def abort(self, path: str, upload_id: str) -> None: ...
-
-    def abort_all(self, path: str) -> None:
-        """Whoever began them."""
-
-    def delete(self, path: str, over: str = ANY) -> bool:
-        """If the object has that tag. Not every store heeds the condition. True if the store says
-        that it has deleted it.
-        """
 
 
 class Bucket:
@@ -72,6 +30,7 @@ class Bucket:
         self._probing = probing or threading.Lock()
         self._hides = True  # without the right to list a bucket, S3 denies a key that it lacks
         self._written: tuple[str, str] | None = None  # the path and tag of the latest file
+        self._leases = Leases(store, self._read) if isinstance(store, SigningStore) else None
         with self._test_object():
             self._keeps_first = store.put(self._probe, _PROBE, None) is None
         with contextlib.suppress(Denied):
@@ -100,6 +59,8 @@ class Bucket:
         """Where two outputs may meet, the name is reserved first: not every store can tell an
         upload in parts to yield. After an outage the reservation stays, since that may yet land.
         """
+        if self._leases and (write.contested or write.inherited):
+            self._leases.check_free(write.draft.path)
         write.note(write.draft)
         if write.contested and not self._reserve(write):
             return False
@@ -138,12 +99,14 @@ class Bucket:
         return False
 
     def _put(self, write: Write, over: str | None) -> str | None:
-        """With no conditions even a small file is an upload, which a later output can abort."""
+        """With no conditions even a small file is an upload, which a later output can abort. So
+        is one that replaces, where a later file with the old bytes would meet its condition.
+        """
         path, checked = (
             write.draft.path,
             dataclasses.replace(write, pieces=partial(_checked, write)),
         )
-        if write.size > PART_BYTES or not self._keeps_first:
+        if write.size > PART_BYTES or not self._keeps_first or (over and self._leases):
             return self._store.upload(checked, max(PART_BYTES, -(-write.size // MAX_PARTS)), over)
         return self._store.put(path, b"".join(checked.pieces(PART_BYTES)), over)
 
@@ -167,8 +130,7 @@ class Bucket:
         if (found := self.find(path)) and found.sha256 == write.sha256:
             return
         if found and found.tag == tag:  # it is what this node wrote, and no later output's file
-            write.check_wanted()
-            self.remove(write.draft, found)
+            self.remove(write.draft, found, write.check_wanted)
         raise Unavailable(f"{path} did not read back as it was written")
 
     def find(self, path: str) -> Found | None:
@@ -192,10 +154,13 @@ class Bucket:
             with contextlib.suppress(Unavailable, BadName):
                 self._store.abort_all(path)
 
-    def remove(self, draft: Draft, found: Found) -> bool:
+    def remove(self, draft: Draft, found: Found, check_wanted: Callable[[], None]) -> bool:
+        check_wanted()
+        if self._leases:
+            return self._leases.remove(draft, found.tag, check_wanted)
         try:
             return self._store.delete(draft.path, found.tag)
-        except Unsupported:  # many a store takes conditions on writes alone
+        except Unsupported:
             return self._store.tag(draft.path) == found.tag and self._store.delete(draft.path)
 
     def discard(self, draft: Draft) -> None:
@@ -203,6 +168,8 @@ class Bucket:
             self._store.abort(draft.path, draft.upload_id)
         if (self._read(_reservation(draft)) or b"").split()[:2] == _mark(draft).split():
             self._store.delete(_reservation(draft))
+        if self._leases:
+            self._leases.discard(draft)
 
     def _get(self, path: str) -> Iterator[bytes] | None:
         try:

@@ -8,7 +8,7 @@ import hashlib
 import os
 import secrets
 import shlex
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from io import FileIO
 from pathlib import Path
 
@@ -151,8 +151,9 @@ class Folder:
         for node in old.holders:
             self.discard(Draft(path, old.attempt, node))
 
-    def remove(self, draft: Draft, found: Found) -> bool:
+    def remove(self, draft: Draft, found: Found, check_wanted: Callable[[], None]) -> bool:
         """No unlink has a condition, so the file is first taken aside and looked at again."""
+        check_wanted()
         target, aside = self._target(draft.path), self._aside(draft)
         with contextlib.suppress(FileNotFoundError):
             if streams.stamp(target) == found.tag:

@@ -65,7 +65,7 @@ class Place(Protocol):
     def forestall(self, path: str, old: Version, size: int, contested: bool) -> None:
         """Stop the writes of a superseded file that have begun, as far as that can be done."""
 
-    def remove(self, draft: Draft, found: Found) -> bool:
+    def remove(self, draft: Draft, found: Found, check_wanted: Callable[[], None]) -> bool:
         """A file that has taken the place of the one that was found stays. False if the answer
         leaves a doubt whether that one has gone.
         """

@@ -3,9 +3,12 @@
 import contextlib
 import os
 import threading
+import time
 from collections import deque
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
+from email.utils import mktime_tz, parsedate_tz
+from functools import cached_property, partial
 from typing import Any
 from urllib.parse import unquote, urlsplit
 
@@ -16,8 +19,9 @@ from botocore.parsers import ResponseParserError
 from msgspec.structs import replace as changed
 
 from carousel.errors import Unavailable
-from carousel.storage.export.bucket import ANY, BadName, Denied, Unsupported
+from carousel.storage.export.leases import SignedDelete
 from carousel.storage.export.place import PathClosed, Write
+from carousel.storage.export.store import ANY, BadName, Denied, Unsupported
 
 PARTS_AT_ONCE = 12  # of all the files on their way to one destination
 READ_BYTES = 1 << 20
@@ -43,7 +47,9 @@ _CONFIG = Config(
 def store(url: str) -> "S3":
     """Credentials, region and endpoint come from the storage node's environment."""
     # botocore itself reads AWS_ENDPOINT_URL.
-    return S3(url, connect(os.environ.get("AWS_REGION"), os.environ.get("AWS_ENDPOINT"), Config()))
+    return _Signing(
+        url, partial(connect, os.environ.get("AWS_REGION"), os.environ.get("AWS_ENDPOINT"))
+    )
 
 
 def connect(region: str | None, endpoint: str | None, config: Config) -> Any:
@@ -117,7 +123,10 @@ class S3:
                 self.abort(path, upload["UploadId"])
 
     def delete(self, path: str, over: str = ANY) -> bool:
-        answer = self._call("delete_object", path, (404, TAKEN), **only(over))
+        return self._delete(self._client, path, over)
+
+    def _delete(self, client: Any, path: str, over: str) -> bool:
+        answer = self._call("delete_object", path, (404, TAKEN), client=client, **only(over))
         return answer is not None and answer["ResponseMetadata"]["HTTPStatusCode"] == _DELETED
 
     def _tag_in(self, answer: Any) -> str | None:
@@ -133,12 +142,18 @@ class S3:
         return key
 
     def _call(
-        self, name: str, path: str, expected: tuple[int, ...] = (), key_as: str = "Key", **more: Any
+        self,
+        name: str,
+        path: str,
+        expected: tuple[int, ...] = (),
+        key_as: str = "Key",
+        client: Any = None,
+        **more: Any,
     ) -> Any:
         """None if the store answers with one of the `expected` statuses."""
         with _outages():
             try:
-                call = getattr(self._client, name)
+                call = getattr(client or self._client, name)
                 return call(Bucket=self._bucket, **{key_as: self._key(path)}, **more)
             except ClientError as error:
                 status = error.response["ResponseMetadata"]["HTTPStatusCode"]
@@ -152,6 +167,53 @@ class S3:
                 elif status == _NOT_IMPLEMENTED:
                     kind = Unsupported
                 raise kind(f"the store answers {cause} of {path}: {told.get('Message')}") from None
+
+
+class _Signing(S3):
+    """It can sign a removal ahead, for a short time."""
+
+    def __init__(self, url: str, connected: Callable[[Config], Any]) -> None:
+        super().__init__(url, connected(Config()))
+        self._connected, self._signed, self._date = connected, threading.local(), ""
+        events = self._client.meta.events
+        events.register("after-call.s3", self._note_date)
+        events.register("choose-signer.s3.DeleteObject", _keep_version_4)
+
+    def _note_date(self, http_response: Any, **_: object) -> None:
+        self._date = http_response.headers.get("Date", self._date)
+
+    def now(self) -> float:
+        date = parsedate_tz(self._date)
+        return mktime_tz(date) if date else time.time()
+
+    def sign_delete(self, path: str, over: str, life_s: float) -> SignedDelete:
+        """The time counts from this node's clock, which may be behind the store's."""
+        valid_s = round(life_s + max(0, self.now() - time.time()))
+        fields = {"Bucket": self._bucket, "Key": self._key(path), **only(over)}
+        with _outages():
+            url = self._client.generate_presigned_url("delete_object", fields, valid_s)
+
+        def send() -> bool:
+            self._signed.url = url
+            return self._delete(self._sender, path, over)
+
+        return SignedDelete(send, time.time() + valid_s)
+
+    @cached_property
+    def _sender(self) -> Any:
+        """It adds no signature, and tries once: a second answer says nothing of the first try."""
+        config = Config(signature_version=botocore.UNSIGNED, retries={"total_max_attempts": 1})
+        client = self._connected(config)
+        client.meta.events.register("before-send.s3.DeleteObject", self._use_signed)
+        return client
+
+    def _use_signed(self, request: Any, **_: object) -> None:
+        request.url = self._signed.url
+
+
+def _keep_version_4(signature_version: str, **_: object) -> str | None:
+    """The library would sign a URL in an older way, which many a store refuses."""
+    return "s3v4-query" if signature_version in ("v4-query", "s3v4-query") else None
 
 
 def only(over: str | None) -> dict[str, str]:

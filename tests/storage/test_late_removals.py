@@ -1,0 +1,179 @@
+"""A removal or a replacement that is held up on its way to an object store."""
+
+import asyncio
+import contextlib
+import time
+from dataclasses import replace as changed
+from functools import partial
+
+import pytest
+from aiohttp import web
+from botocore.httpsession import URLLib3Session
+
+from carousel.errors import Unavailable
+from carousel.storage.export import leases, s3
+from carousel.storage.export.azure import Azure
+from carousel.storage.export.bucket import Bucket
+from carousel.storage.export.place import Draft, PathClosed
+from tests.storage import test_export
+from tests.storage.blobs import Blobs
+from tests.storage.test_export_races import URL
+from tests.storage.test_late_writes import write_of
+from tests.support import s3_servers
+from tests.support.sites import eventually
+
+bucket = test_export.bucket
+DRAFT = Draft("x", 2, "s1")
+
+
+@pytest.fixture
+def server(request, tmp_path, monkeypatch):
+    server = s3_servers.Server(getattr(request, "param", "minio"), tmp_path)
+    for name, value in s3_servers.environment(server.port).items():
+        monkeypatch.setenv(name, value)
+    with server.up():
+        yield server
+
+
+def node(name: str) -> Bucket:
+    return Bucket(s3.store(URL), name)
+
+
+def remove(place: Bucket, check_wanted=lambda: None) -> None:
+    if found := place.find("x"):
+        place.remove(DRAFT, found, check_wanted)
+
+
+def put(place: Bucket, data: bytes) -> None:
+    assert place.add(changed(write_of(data), inherited=True), place.find("x"))
+
+
+def insist(call) -> None:
+    def works() -> bool:
+        with contextlib.suppress(PathClosed):
+            call()
+            return True
+        return False
+
+    eventually(works, 100)
+
+
+def overtake(monkeypatch, last_step, meanwhile) -> list:
+    """The first such request about the file waits, signed and ready, until `meanwhile` is done."""
+    send, held = URLLib3Session.send, []
+
+    def late_send(session, request):
+        path, _, query = request.url.partition("?")
+        if not held and path.endswith("/x") and last_step(request.method, query):
+            held.append(request)
+            meanwhile()
+            held.append("overtaken")
+        return send(session, request)
+
+    monkeypatch.setattr(URLLib3Session, "send", late_send)
+    return held
+
+
+@pytest.mark.parametrize("server", ["minio", "rclone"], indirect=True)
+@pytest.mark.parametrize("later", [b"old", b"new"], ids=["equal-bytes", "other-bytes"])
+@pytest.mark.parametrize("removes", [True, False], ids=["removed-first", "replaced"])
+def test_a_late_removal_spares_a_later_file(server, monkeypatch, later, removes):
+    late, other, life_s = node("s1"), node("s2"), leases.LIFE_S
+
+    def meanwhile() -> None:
+        monkeypatch.setattr(leases, "LIFE_S", life_s)
+        if removes:
+            insist(partial(remove, other))
+        insist(partial(put, other, later))
+
+    put(other, b"old")
+    monkeypatch.setattr(leases, "LIFE_S", 1)
+    monkeypatch.setattr(leases, "GRACE_S", 1)
+    held = overtake(monkeypatch, lambda method, _: method == "DELETE", meanwhile)
+    with contextlib.suppress(Unavailable):
+        remove(late)
+    late.discard(DRAFT)
+    assert "overtaken" in held and server.objects() == {"x": later}
+
+
+def test_a_late_replacement_spares_a_later_file_with_the_old_bytes(server, monkeypatch):
+    late, other = node("s1"), node("s2")
+
+    def last_step(method: str, query: str) -> bool:
+        return (method, query) == ("PUT", "") or (method == "POST" and "uploadId" in query)
+
+    put(other, b"first")
+    put(other, b"old")
+    held = overtake(monkeypatch, last_step, lambda: (put(other, b"new"), put(other, b"old")))
+    with contextlib.suppress(Unavailable, AssertionError):
+        put(late, b"new")
+    assert "overtaken" in held and server.objects() == {"x": b"old"}
+
+
+async def test_a_removal_whose_order_lapses_while_it_takes_its_lease_is_not_sent(bucket):
+    def check_wanted() -> None:
+        if len(bucket.objects) > 1:
+            raise Unavailable("the order has lapsed")
+
+    def play() -> None:
+        with pytest.raises(Unavailable, match="lapsed"):
+            remove(place := node("s1"), check_wanted)
+        place.discard(DRAFT)
+
+    bucket.objects = {"x": b"old"}
+    async with bucket.up():
+        await asyncio.to_thread(play)
+    assert bucket.objects == {"x": b"old"}
+
+
+async def test_a_removal_with_no_clear_answer_closes_its_path_until_it_has_expired(
+    bucket, monkeypatch
+):
+    tries = []
+
+    async def before(*request: str) -> None:
+        if request == ("DELETE", "x"):
+            tries.append(request)
+            raise web.HTTPGatewayTimeout()
+
+    def play() -> None:
+        with pytest.raises(Unavailable, match="504"):
+            remove(place := node("s1"))
+        for call in (remove, partial(put, data=b"new"), partial(Bucket.discard, draft=DRAFT)):
+            with pytest.raises(PathClosed, match="may still be on its way"):
+                call(place)
+        monkeypatch.setattr(place._store, "now", lambda: time.time() + 2 * leases.LIFE_S)
+        place.discard(DRAFT)
+
+    monkeypatch.setattr(leases, "LIFE_S", 3_600)
+    bucket.objects, bucket.before = {"x": b"old"}, before
+    async with bucket.up():
+        await asyncio.to_thread(play)
+    assert len(tries) == 1 and bucket.objects == {"x": b"old"}
+
+
+UNSIGNED = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-late-removal.md"
+)
+
+
+@pytest.mark.parametrize(
+    ("signs", "overtaken"),
+    [(True, True), (True, False), (False, False), pytest.param(False, True, marks=UNSIGNED)],
+)
+async def test_on_azure_a_removal_takes_only_the_blob_that_was_seen(monkeypatch, signs, overtaken):
+    blobs = Blobs()
+    for name, value in blobs.environment.items():
+        monkeypatch.setenv(name, value)
+    if not signs:
+        monkeypatch.delenv("AZURE_STORAGE_ACCOUNT_KEY")
+        monkeypatch.setenv("AZURE_STORAGE_SAS_KEY", "sv=1&sig=made-up")
+
+    async def before(*request: str) -> None:
+        if overtaken and request == ("DELETE", "x"):
+            blobs.write("x", b"new")
+
+    blobs.objects, blobs.before = {"x": b"old"}, before
+    async with blobs.up():
+        await asyncio.to_thread(lambda: remove(Bucket(Azure("az://results"), "s1")))
+    assert blobs.objects == ({"x": b"new"} if overtaken else {})
