@@ -15,6 +15,8 @@ from carousel.worker import pipelines, tracer
 LINES = random.Random(1).randbytes(100_000).hex("\n", 20).encode()
 CUT = gzip.compress(LINES)[:50_000]
 SHELLS = ["sh", "bash"]
+# Lasts until the shell has reaped its last job. A job that outlives the script is judged otherwise.
+REAPED = "tail --pid=$! -s 0.01 -f /dev/null"
 BROKEN = [
     "zcat $IN | sort",
     "cat $IN | gunzip | sort",
@@ -133,18 +135,18 @@ SOUND = [
     "{ zcat $IN || true; echo /dev/null | xargs grep x; } | sort",
     "{ cat absent || true; echo a | { read -r head; grep x; }; } | sort",
     "bash -c 'echo \"Job #1\"; set -o pipefail; zcat $IN | sort || echo handled'",
-    "grep absent /dev/null & sleep 0.3; ls",
-    "[ -f core ] && gzip core & sleep 0.3; ls",
-    "(for n in 1 2; do grep x absent 2>/dev/null; done) & sleep 0.3; ls",
+    f"grep absent /dev/null & {REAPED}; ls",
+    f"[ -f core ] && gzip core & {REAPED}; ls",
+    f"(for n in 1 2; do grep x absent 2>/dev/null; done) & {REAPED}; ls",
     "(sh -c 'echo $$ > p; exec sleep 60' && kill $$) & "
-    "until [ -s p ]; do sleep 0.1; done; kill $(cat p); sleep 0.3; ls",
-    "timeout 0.1 sleep 60 & sleep 1; ls",
-    "timeout -s KILL --foreground 0.1 sleep 60 & sleep 1; ls",
-    "timeout --preserve-status 0.1 sleep 60 & sleep 1; ls",
-    "timeout --preserve-status 0.3 sh -c 'trap \"exit 255\" TERM; ls; sleep 60' & sleep 1; ls",
-    "timeout 60 timeout --preserve-status 0.1 sleep 60 & sleep 1; ls",
-    "timeout 60 no-such-program 2>/dev/null & sleep 0.3; ls",
-    "timeout 60 bash -c 'no-such-program 2>/dev/null; exit' & sleep 0.3; ls",
+    f"until [ -s p ]; do sleep 0.1; done; kill $(cat p); {REAPED}; ls",
+    f"timeout 0.1 sleep 60 & {REAPED}; ls",
+    f"timeout -s KILL --foreground 0.1 sleep 60 & {REAPED}; ls",
+    f"timeout --preserve-status 0.1 sleep 60 & {REAPED}; ls",
+    f"timeout --preserve-status 0.3 sh -c 'trap \"exit 255\" TERM; ls; sleep 60' & {REAPED}; ls",
+    f"timeout 60 timeout --preserve-status 0.1 sleep 60 & {REAPED}; ls",
+    f"timeout 60 no-such-program 2>/dev/null & {REAPED}; ls",
+    f"timeout 60 bash -c 'no-such-program 2>/dev/null; exit' & {REAPED}; ls",
     "echo 'cat absent || true; n=$(echo | grep -c x)' > s; bash s | cat",
 ]
 CHECKS_FOR_ITSELF = """
@@ -208,7 +210,7 @@ async def test_a_helper_that_only_inherits_a_pipe_must_be_waited_for(bench):
     ["zcat $IN > f", "(zcat $IN; exit) > f", "timeout 60 zcat $IN > f", ": --wait; zcat $IN > f"],
 )
 async def test_a_job_that_its_shell_merely_reaps_was_not_waited_for(bench, env, shell, job):
-    script = f"mkfifo f; {job} & sort f; sleep 0.3; true"
+    script = f"mkfifo f; {job} & sort f; {REAPED}; true"
     why = await bench.fail(shell, "-ec", script, ">", "x", env=env)
     assert why.cause == "exit 1 in the background" and "|| true" in why.log_tail
 
@@ -219,7 +221,7 @@ async def test_a_job_that_its_shell_merely_reaps_was_not_waited_for(bench, env, 
     [("60 sh -c 'echo half; exit 255'", 255), ("60 no-such-program", 127), ("soon ls", 125)],
 )
 async def test_a_job_under_timeout_is_excused_only_if_it_runs_out(bench, shell, job, status):
-    script = f"mkfifo f; timeout {job} > f & sort f; sleep 0.3; echo"
+    script = f"mkfifo f; timeout {job} > f & sort f; {REAPED}; echo"
     why = await bench.fail(shell, "-c", script, ">", "x")
     assert why.cause == f"exit {status} in the background"
 
@@ -227,7 +229,7 @@ async def test_a_job_under_timeout_is_excused_only_if_it_runs_out(bench, shell, 
 @pytest.mark.xfail(strict=True, reason="journal/bug-failed-job-under-timeout.md")
 @pytest.mark.parametrize("status", [124, 130])
 async def test_a_program_that_exits_as_timeout_would_has_not_run_out(bench, status):
-    script = f"mkfifo f; timeout 60 sh -c 'echo half; exit {status}' > f & sort f; sleep 0.3; echo"
+    script = f"mkfifo f; timeout 60 sh -c 'echo half; exit {status}' > f & sort f; {REAPED}; echo"
     await bench.fail("sh", "-c", script, ">", "x")
 
 
@@ -271,9 +273,9 @@ async def test_a_campaign_can_leave_pipelines_to_its_scripts(bench, env):
         ("bash -o pipefail -c 'zcat $IN | sort; echo'", True),
         ("{ ls absent || { rm -f tmp; exit 1; }; } | cat && echo", True),
         ("zcat $IN | { cat; exit 2; }; echo", True),
-        ("echo please wait; mkfifo f; zcat $IN > f & sort f; sleep 0.3; true", True),
-        ("bash -c 'g() { zcat $IN; }; mkfifo f; g > f & sort f; sleep 0.3; true'", True),
-        ("timeout 0.1 sleep 60 & sleep 1; echo", True),
+        (f"echo please wait; mkfifo f; zcat $IN > f & sort f; {REAPED}; true", True),
+        (f"bash -c 'g() {{ zcat $IN; }}; mkfifo f; g > f & sort f; {REAPED}; true'", True),
+        (f"timeout 0.1 sleep 60 & {REAPED}; echo", True),
         ("echo 'zcat $IN; rc=$?; n=$(echo | grep -c x); exit $rc' > s; bash s | cat", True),
     ],
 )
@@ -298,7 +300,7 @@ def unseen(*values):
 async def test_a_failed_job_is_seen_in_any_shell_however_quiet(bench, env, shell, job):
     if not shutil.which(shell):
         pytest.skip(f"{shell} is not installed")
-    script = f"mkfifo f; {job} > f & sort f; echo; sleep 0.3; true"
+    script = f"mkfifo f; {job} > f & sort f; echo; {REAPED}; true"
     why = await bench.fail(shell, "-c", script, ">", "x", env=env)
     assert why.cause == "exit 1 in the background"
 

@@ -1,14 +1,18 @@
 """Without ptrace, a death counts at whatever moment the parent reaps the process."""
 
+import asyncio
 import os
 import signal
 import subprocess
 import sys
+from pathlib import Path
 
 import pytest
 
 from carousel.worker import tracer
+from carousel.worker.job import NoResult
 from carousel.worker.wait_watcher import WaitWatcher
+from tests.support.sites import until
 
 # The second child is born into the group while a thread already waits for that.
 BORN_DURING_A_WAIT = """
@@ -84,3 +88,26 @@ async def test_a_wait_for_a_group_hides_no_crash(watched, group, wait):
 async def test_nor_does_it_make_one_of_a_sound_end(watched, group, wait, end):
     program = BORN_DURING_A_WAIT.format(group=group, wait=wait, end=end)
     assert await watched.run(sys.executable, "-c", program, ">", "x") == {"x": b"\n"}
+
+
+@pytest.mark.xfail(strict=True, raises=NoResult, reason="journal/bug-held-kill-interrupted.md")
+async def test_a_child_may_end_just_as_its_shell_sends_a_signal(watched):
+    script = 'sleep 600 & echo $$ $PPID > "$PIDS.new"; mv "$PIDS.new" "$PIDS"'
+    script += '; : > "$PIDS.ready"; until [ -e "$PIDS.go" ]; do :; done; kill $! || exit; echo'
+    run = asyncio.create_task(watched.run("dash", "-c", script, ">", "x"))
+    await until(watched.pids.with_suffix(".ready").exists)
+    shell, keeper = map(int, watched.pids.read_text().split())
+
+    def in_kill():
+        return Path(f"/proc/{shell}/syscall").read_text().split()[0] == str(tracer.CALLS.kill)
+
+    os.kill(keeper, signal.SIGSTOP)
+    try:
+        await until(lambda: tracer.describe(keeper)["State"][0] == "T")
+        watched.pids.with_suffix(".go").touch()
+        await until(in_kill)
+        os.kill(shell, signal.SIGCHLD)
+        await until(lambda: not int(tracer.describe(shell)["ShdPnd"][0], 16))
+    finally:
+        os.kill(keeper, signal.SIGCONT)
+    assert await run == {"x": b"\n"}
