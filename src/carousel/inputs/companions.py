@@ -9,7 +9,7 @@ from numpy.typing import NDArray
 
 from carousel.errors import BadInput
 from carousel.inputs import matching
-from carousel.inputs.lookup import ABSENT, Index
+from carousel.inputs.lookup import ABSENT, Index, rows_of
 from carousel.inputs.source import shown
 from carousel.inputs.values import MAX_FILE_NAME_BYTES
 
@@ -52,6 +52,17 @@ def name(entry: str, own: pl.Expr) -> pl.Expr:
     return filled
 
 
+def _implied(tasks: Ids, own: Ids, found: Sequence[Ids]) -> NDArray[np.bool_]:
+    pairs = tasks.astype(np.int64) << 32
+    later = ~pl.Series(tasks).is_first_distinct().to_numpy()
+
+    def by(rows: NDArray[np.bool_]) -> NDArray[np.bool_]:
+        given = [(pairs + its)[rows & (its != own)] for its in found]
+        return np.asarray(later & np.isin(pairs + own, np.concatenate(given)))
+
+    return by(~by(np.ones(len(own), np.bool_)))
+
+
 class Companions:
     """For each of the `own` files, the file that each entry of `shared` stands for."""
 
@@ -74,14 +85,14 @@ class Companions:
         """Which of these rows have a file that their task gets anyway, for another of its rows.
         A task's first row never has.
         """
-        pairs = tasks.astype(np.int64) << 32
-        later = ~pl.Series(tasks).is_first_distinct().to_numpy()
+        return _implied(tasks, own, [found[own] for found in self._found])
 
-        def by(rows: NDArray[np.bool_]) -> NDArray[np.bool_]:
-            given = [(pairs + it[own])[rows & (it[own] != own)] for it in self._found]
-            return np.asarray(later & np.isin(pairs + own, np.concatenate(given)))
-
-        return by(~by(np.ones(len(own), np.bool_)))
+    def implied_by_name(self, tasks: Ids, names: pl.Series) -> NDArray[np.bool_]:
+        """The same, where the inventory lacks some of the files."""
+        own, paths = names.to_frame("own"), matching.paths(names)
+        given = (own.select(name(entry, pl.col("own")))[:, 0] for entry in self._shared)
+        found = [rows_of(matching.paths(its), paths) for its in given]
+        return _implied(tasks, rows_of(paths, paths), found)
 
     def lacking(self, own: Ids) -> pl.DataFrame:
         """`row` in `own` and `name`, for each companion that the inventory lacks."""

@@ -25,8 +25,12 @@ def by_path(names: pl.Series, files: Index) -> NDArray[np.int32]:
     missed = np.flatnonzero(ids == ABSENT)
     urls = missed[names.gather(missed).str.contains(_URL_START).to_numpy()]
     if len(urls):
-        ids[urls] = files.rows_of(names.gather(urls).str.replace(_URL_START, "/"))
+        ids[urls] = files.rows_of(paths(names.gather(urls)))
     return ids
+
+
+def paths(names: pl.Series) -> pl.Series:
+    return names.str.replace(_URL_START, "/")
 
 
 def by_basename(

@@ -123,21 +123,29 @@ class _Draft:
         self.names = pl.int_range(len(self._offsets) - 1, eager=True)
 
     def from_table(self, rows: pl.DataFrame, ids: Ids, missing: pl.DataFrame) -> None:
-        self._leave_out(missing, known=False)
-        owned = (ids != ABSENT) & ~np.isin(ids, self._fixed)
+        absent, implied = ids == ABSENT, np.zeros(len(ids), np.bool_)
+        owned = ~absent & ~np.isin(ids, self._fixed)
         if found := self._find_companions(ids[owned]):
             # A remainder lists the shared inputs too. They get their places from `shared`.
-            kept = np.ones(len(ids), np.bool_)
-            kept[owned] = ~found.implied(grouping.first_rows(rows["task"])[owned], ids[owned])
+            tasks = grouping.first_rows(rows["task"])
+            implied[owned] = found.implied(tasks[owned], ids[owned])
+            if len(missing):
+                near = owned & np.isin(tasks, tasks[absent])
+                names = pl.concat([self._names(ids[near]), missing["name"].cast(pl.String)])
+                names = names.gather(np.r_[np.flatnonzero(near), np.flatnonzero(absent)].argsort())
+                implied[near | absent] = found.implied_by_name(tasks[near | absent], names)
+            kept = absent | ~implied
             rows, ids, owned = rows.filter(kept), ids[kept], owned[kept]
-        known, whole, own = ids != ABSENT, ids, np.flatnonzero(owned)
+        self._leave_out(missing, known=False)
+        self._left_out[-1] = self._left_out[-1].with_columns(own=pl.Series(~implied[absent]))
+        whole, own = ids, np.flatnonzero(owned)
         if found:
             lacking, whole = found.lacking(ids[own]), ids.copy()
             places = own[lacking["row"].to_numpy()]
             self._leave_out_for(rows[places].with_columns(lacking["name"]))
             whole[places] = ABSENT
         beside = rows["task"].is_in(rows["task"].filter(whole == ABSENT).implode()).to_numpy()
-        beside = beside & known
+        beside = beside & (owned if found else ids != ABSENT)  # a fixed file has no companions
         self._leave_out(rows.filter(beside).with_columns(name=self._names(ids[beside])), known=True)
         heads, self._offsets, self._ids = grouping.by_table(self._source, rows, whole, self._fixed)
         self.names = rows["task"].gather(heads)
