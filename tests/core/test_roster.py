@@ -140,6 +140,18 @@ def test_a_plan_may_give_one_node_room_for_a_file_that_an_even_split_would_not_h
     assert shares(core) == [600, 150, 150]
 
 
+def test_a_share_that_was_lowered_is_not_used_again_until_the_node_has_confirmed_its_return():
+    core = Harness()
+    context, core.deaf = core.engine.context, {"s2"}
+    for split in {"s1": 500, "s2": 100, "s3": 300}, {"s1": 300, "s2": 300, "s3": 300}:
+        context.record(SplitChosen(context.now, split))
+        core.settle()
+        assert context.nodes[1].usable_bytes == 100
+    core.deaf = set()
+    core.join("s2")
+    assert context.nodes[1].usable_bytes == 300
+
+
 def test_of_two_processes_with_one_name_the_older_keeps_the_link_and_an_alarm_says_so():
     core = Harness()
 

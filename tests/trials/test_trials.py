@@ -120,6 +120,5 @@ def test_the_bytes_of_a_withdrawn_revision_count_nowhere_though_its_redo_was_ref
     assert reach([77190058])["commits"]
 
 
-@pytest.mark.xfail(strict=True, raises=Violation, reason="journal/bug-seed-93200070.md")
 def test_no_read_is_ordered_for_a_node_that_has_no_room_for_it():
-    ChangingTrial(93200070).run()
+    assert ChangingTrial(93200070).run()["commits"]

@@ -236,14 +236,15 @@ class Roster:
         spare_bytes, due_bytes = self._spare_bytes(), node.target_bytes
         if self._idle_bytes is not None:
             due_bytes = min(due_bytes, self._idle_bytes)
-            node.granted_bytes = min(node.granted_bytes, due_bytes)  # work may come at any moment
-            _set_usable(node)
         if facts.share_bytes < due_bytes and spare_bytes > 0:
             share_bytes = min(due_bytes, facts.share_bytes + spare_bytes)
             context.record(r.ShareChanged(context.now, facts.id, share_bytes))
         # After the cap was lowered, the others may hold more than it leaves for them.
         left_bytes = max(facts.share_bytes + min(spare_bytes, 0), 0)
         order = SetShare(min(left_bytes, due_bytes), context.catalog.site.read_floor, self._sharing)
+        # Work may come, or the target rise again, before the node has answered.
+        node.granted_bytes = min(node.granted_bytes, order.share_bytes)
+        _set_usable(node)
         if self._told.get(facts.id) != order:
             token = context.new_id()
             self._told[facts.id], self._unconfirmed[facts.id] = order, (token, order)
