@@ -1,10 +1,13 @@
-# Sound files are held after a spell in which a tape site served wrong bytes
+# Sound files were held after a spell in which a tape site served wrong bytes
 
-**Open.** A model tester found it on real processes. The site spoilt every download for 40 polls, and the campaign was paused as the site mended. Then 7 and 8 of 24 tasks were `unreadable`. With no pause, a spell of 100 polls held one task in one run of two.
+**Found** by a model tester, on real processes. The site spoilt every download for 40 polls, and the campaign was paused as the site mended. Then 7 to 9 of 24 tasks were `unreadable`.
 Before [the last fix here](bug-corrupt-file-never-held.md) it was 20 of 24.
 
-**Cause,** by reading. The leader orders such a file again while the gateway tests the site, so one file collects several open cases. One good download then blames it for all of them, and the leader counts three bad mounts.
+**Cause.** The leader orders such a file again while the gateway tests the site, so one file collected several open cases. One good download then blamed it for all of them, and the leader counted three bad mounts.
 
-**Not tried.** The gateway could keep one open case for each path, and fail the others without blame.
+**Fix.** A wrong copy of a file that has an open case is reported as taken back, with no blame. So the end of a spell counts once against a file.
 
-**Test.** `tests/tape/test_wrong_bytes.py`, `test_one_test_of_the_site_blames_a_file_only_once`, is expected to fail: it gets three verdicts.
+**Test.** `test_one_test_of_the_site_blames_a_file_only_once` failed without the fix. It waited for three open cases, and now waits for three that are open or answered. The tester's script held 0 of 24.
+
+**Cost.** A corrupt file needs three verdicts in turn, so it is staged more often: 13 wrong downloads for each of 60 bad files, where it was 8.
+The leader's count does not fade, so three spells that each end on the same file's case would still hold it.

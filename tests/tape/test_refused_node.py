@@ -1,13 +1,14 @@
 """A site that serves some of our machines, and not others."""
 
 import asyncio
+import math
 import shutil
 
 import pytest
 from OpenSSL import crypto
 
 from carousel.net.ports import free_port
-from carousel.tape.rest import server
+from carousel.tape.rest import server, witness
 from tests.support.sites import make_site, until
 from tests.tape.rig import site_tls
 from tests.tape.test_gateway import LARGE, SCALE, SMALL, assert_clean, connected
@@ -57,24 +58,19 @@ async def test_nodes_are_not_sent_an_authority_that_cannot_be_parsed(tmp_path):
         await rig.check_bytes(rig.recall(1, "T0"))
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-refused-gateway-blames-no-file.md"
-)
 async def test_a_wrong_file_is_blamed_though_the_gateway_may_not_download(tmp_path, monkeypatch):
+    """But only after as long as with any test that says little."""
     front = Front(monkeypatch, lambda request: 403 * is_download(request, by_gateway=True))
-    async with connected(tmp_path, "dcache", [LARGE]) as rig, rig.tape():
-        await rig.check_bytes(rig.recall(1, "T0"))
-        others = front.refuse
-        front.refuse = lambda r: others(r) or 200 * r.path.startswith("/raw/1/")
-        assert (await rig.outcomes(rig.recall(2, "T1")))[0] in ("media", "missing")
+    async with connected(tmp_path, "dcache", [LARGE] * 2) as rig, rig.tape():
+        await rig.check_bytes(rig.recall(1, "T0"))  # two, which would make a failed test sure
+        others, spoilt = front.refuse, rig.reads("T1")[0].path
+        front.refuse = lambda r: others(r) or 200 * (r.path == spoilt)
+        for visit, (polls, cause) in enumerate([(math.inf, "drive"), (0, "media")], 2):
+            monkeypatch.setattr(witness, "UNSURE_POLLS", polls)
+            assert await rig.outcomes(rig.recall(visit, "T1", rig.reads("T1")[:1])) == [cause]
 
 
-NO_ROOM = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-no-room-to-test-the-site.md"
-)
-
-
-@pytest.mark.parametrize("room_files", [2, pytest.param(1, marks=NO_ROOM)])
+@pytest.mark.parametrize("room_files", [2, 1])
 async def test_no_refused_download_is_blamed_while_a_request_waits(
     tmp_path, monkeypatch, room_files
 ):

@@ -43,9 +43,6 @@ async def test_a_wrong_copy_is_judged_though_its_read_is_taken_back(
     assert sum(len(report.failed) for report in rig.leader.of(TapeReport)) == 1
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-piled-verdicts-hold-sound-files.md"
-)
 async def test_one_test_of_the_site_blames_a_file_only_once(tmp_path, monkeypatch):
     judge, accused, all_in = Gateway._judge, [], asyncio.Event()
 
@@ -62,7 +59,7 @@ async def test_one_test_of_the_site_blames_a_file_only_once(tmp_path, monkeypatc
             (read,) = rig.reads("T1")
             wrong = msgspec.structs.replace(read, adler32=read.adler32 ^ 1)
             orders.append(rig.recall(visit, "T1", [wrong]))
-            await until(lambda: len(accused[0]) == len(orders))
+            await until(lambda: len(accused[0]) + len(rig.failed()) == len(orders))
         all_in.set()
         causes = [cause for order in orders for cause in await rig.outcomes(order)]
     assert causes.count("media") == 1

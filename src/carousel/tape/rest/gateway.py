@@ -64,6 +64,7 @@ class _Charge(NamedTuple):
     download: bool  # or else it was not staged
     in_doubt: bool  # the site was failing every file, so it takes proof that it works
     came_wrong: bool = False  # so its node has dropped it, and the leader takes the read back
+    denied: bool = False  # its node could download it and the gateway cannot, so tests say little
 
 
 class Gateway:
@@ -280,7 +281,8 @@ class Gateway:
         most_files, probing = self._request_files, self._health.failing
         if probing:
             most_files = int(time.monotonic() >= self._health.probe_at_s)
-        least_bytes, share_bytes, most_bytes = self._turns.room(visit, self._holds.free_bytes)
+        free_bytes = self._holds.free_bytes - self._witness.awaited_bytes
+        least_bytes, share_bytes, most_bytes = self._turns.room(visit, free_bytes)
         batch: dict[str, Job] = {}
         size_bytes = 0
         for job in itertools.islice(visit.waiting, most_files):
@@ -566,15 +568,18 @@ class Gateway:
             self._health.failed(detail)
             self._fail(job, "node", detail)
         elif self._witness.knows_any:
+            denied = bool(node) and not await self._client.serves(job.path)
             charge = _Charge(failure.cause, failure.detail, True, in_doubt=False, came_wrong=True)
-            await self._accuse(job, charge)
+            await self._accuse(job, charge._replace(denied=denied))
         else:  # a sample's entry may be as wrong as this one
             self._health.served()
             self._fail(job, failure.cause, failure.detail)
 
     async def _accuse(self, job: Job, charge: _Charge) -> None:
         wanted = charge.came_wrong or not job.unwanted
-        if (self._witness.knows_any or self._witness.samples) and wanted:
+        if charge.came_wrong and any(other.path == job.path for other in self._suspects):
+            self._fail(job, "taken_back")  # or one test would count as several bad reads
+        elif (self._witness.knows_any or self._witness.samples) and wanted:
             self._suspects[job] = charge
             self._accused.set()
         else:
@@ -603,8 +608,10 @@ class Gateway:
             return
         first = next(iter(cases.values()))
         self._busy += 1
-        works = await self._witness.ask(cases, first.download, wait)
+        denied = all(charge.denied for charge in cases.values())
+        works = await self._witness.ask(cases, first.download, wait, denied)
         self._busy -= 1
+        self._turns.wake_starved()
         self._client.changed.set()
         if works:
             self._health.served()

@@ -27,6 +27,8 @@ KEPT = 16  # of the first cartridges, whose files leave the site's disk soonest,
 SURE = 2  # one file alone may have gone bad itself, and so may those on a suspect's cartridge
 UNSURE_POLLS = 240  # for so long, their failures are put down to the site nonetheless
 
+Wait = Callable[[], Awaitable[bool]]
+
 
 class Control(NamedTuple):
     path: str
@@ -62,10 +64,12 @@ class Witness:
         self._poll_s = config.poll_s / config.time_scale
         waits_s = ((config.mount_age_s or 0) + 2 * config.mount_s) / config.time_scale
         self._patience_s = waits_s + FIRST_PATIENCE_POLLS * self._poll_s
+        self._staged_bytes = config.staged_bytes
         self._first: list[Control] = []
         self._last: deque[Control] = deque(maxlen=KEPT)
         self._failed_at_s: float | None = None  # first, since the site last served a file
         self._turn = 0
+        self.awaited_bytes = 0  # of `staged_bytes`, which visits must leave free for a test
         self.on_hold: frozenset[str] = frozenset()  # cartridges
         self.samples: list[Control] = []  # the smallest first
         self.at_a_loss = False  # it last found no file that would test the site's library
@@ -95,15 +99,20 @@ class Witness:
         return await self._client.serves(job.path)
 
     async def ask(
-        self, suspects: Collection[Job], download: bool, wait: Callable[[], Awaitable[bool]]
+        self, suspects: Collection[Job], download: bool, wait: Wait, denied: bool
     ) -> bool | None:
         """Whether the site reads a sound file from tape, or lets one `download`. None if there
         is no telling. `wait` pauses for a poll, and says whether the answer is still wanted.
+        `denied`: the site may refuse the gateway's downloads while it serves the nodes.
         """
         files, sure = await self._choose(suspects, download)
         self.at_a_loss = not (files or download)
-        if not (files := [file for file in files if file.size <= self._holds.free_bytes]):
+        if not (files := [file for file in files if file.size <= self._staged_bytes]):
             return None
+        if not await self._await_room(min(file.size for file in files), wait):
+            return None
+        if not (files := [file for file in files if file.size <= self._holds.free_bytes]):
+            return self._failed(sure=False)
         file = files[self._turn % len(files)]
         self._turn += 1  # also if the site refuses this one, or never ends its stage
         works: bool | None
@@ -121,10 +130,23 @@ class Witness:
         if works:
             self._failed_at_s, self._turn = None, self._turn - 1
         elif works is False:
-            self._failed_at_s = self._failed_at_s or time.monotonic()
-            if not sure and time.monotonic() > self._failed_at_s + UNSURE_POLLS * self._poll_s:
-                return None
+            return self._failed(sure and not denied)
         return works
+
+    def _failed(self, sure: bool) -> bool | None:
+        self._failed_at_s = self._failed_at_s or time.monotonic()
+        if not sure and time.monotonic() > self._failed_at_s + UNSURE_POLLS * self._poll_s:
+            return None
+        return False
+
+    async def _await_room(self, size_bytes: int, wait: Wait) -> bool:
+        """Until there is room, or patience ends. Says whether the answer is still wanted."""
+        self.awaited_bytes, wanted = size_bytes, True
+        give_up_s = time.monotonic() + self._patience_s
+        while wanted and self._holds.free_bytes < size_bytes and time.monotonic() < give_up_s:
+            wanted = await wait()
+        self.awaited_bytes = 0
+        return wanted
 
     async def _choose(
         self, suspects: Collection[Job], download: bool
@@ -146,7 +168,7 @@ class Witness:
         sure = _too_many_to_be_bad(others, len(known))
         return others or [file for file in files if places[file.path].locality == "TAPE"], sure
 
-    async def _staged(self, hold: Hold, wait: Callable[[], Awaitable[bool]]) -> bool | None:
+    async def _staged(self, hold: Hold, wait: Wait) -> bool | None:
         give_up_s = time.monotonic() + self._patience_s
         while await wait() and time.monotonic() < give_up_s:
             files = await self._client.poll(hold.request) or {}
