@@ -181,9 +181,6 @@ def refuse_fsyncs(others, refused, whether=lambda _: True):
         other.receive = receive
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-move-waits-for-read-only-node.md"
-)
 def test_a_move_that_is_never_answered_is_made_to_another_node():
     site, node = sharing_one_file()
     site.tell("reco", "pause")
@@ -199,6 +196,21 @@ def test_a_move_that_is_never_answered_is_made_to_another_node():
     drain(site, node)
     site.wait(600)
     assert not has_file_0(node)
+
+
+def test_a_move_that_is_given_up_for_being_slow_gets_more_time():
+    site, node = sharing_one_file()
+    site.tell("reco", "pause")
+    orders = []
+    for other in [n for n in site.nodes.storage.values() if n is not node]:
+        other._take = lambda order, now, take=other._take: orders.append((now, order, take))
+    drain(site, node)
+    for _ in range(600):
+        site.wait(1)
+        for began, order, take in orders:
+            if began + 100 <= site.now < began + 101:
+                take(order, site.now)
+    assert not has_file_0(node) and len(orders) == 3 and site.reads[0] == 1
 
 
 def test_a_move_passes_over_a_node_that_can_fsync_no_copy():

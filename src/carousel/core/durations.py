@@ -39,6 +39,7 @@ class Durations:
     refusal_pause_s: float = 2  # a node that refused a copy gets no other for so long
     stray_read_s: float = 15  # a read may outlast its visit by this, beside its time on the drive
     move_check: Backoff = Backoff(0.1, 6)  # between looks for hot files on a node that departs
+    move_s: float = 30  # for their moves to end, beside the time for their bytes
     shrink_check_s: float = 6  # between asking whether a node has shrunk to its share
 
     # Tape services.

@@ -223,6 +223,10 @@ class Buffer:
         self.used_bytes += old.size
         return copy
 
+    def give_up_second(self, copy: Copy) -> None:
+        if copy.state is MOVING:
+            self._move(copy, DELETING)
+
     def adopt(
         self, store: Store, number: int, file: int, size: int, *, whole: bool = False
     ) -> Copy:

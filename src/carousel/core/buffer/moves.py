@@ -22,6 +22,7 @@ from carousel.core.context import Context
 from carousel.protocol.room import TakeCopy
 
 MAX_MOVES = 64  # from one node at once
+SLOW_BYTES_PER_S = 10**7  # slower moves are begun anew, each time with twice the patience
 
 
 @dataclass(slots=True)
@@ -29,8 +30,14 @@ class _Departure:
     stopping: bool
     due_at: float = 0
     pause_s: float = 0
+    late_at: float = 0  # for the moves under way
+    patience: int = 1  # a factor of their time
     moves: dict[Copy, Copy] = field(default_factory=dict)  # the latest: each copy, and its new one
     failures: Counter[Store] = field(default_factory=Counter)  # of moves, by their target
+
+
+def _is_moving(departure: _Departure) -> bool:
+    return any(new.state is MOVING for new in departure.moves.values())
 
 
 class Mover:
@@ -46,10 +53,20 @@ class Mover:
                 departure = self._departures.setdefault(store, _Departure(stopping))
                 if departure.stopping != stopping:
                     departure.stopping, departure.due_at, departure.pause_s = stopping, 0, 0
-                if not any(new.state is MOVING for new in departure.moves.values()):
+                if _is_moving(departure) and self._context.now >= departure.late_at:
+                    self._give_up(departure)
+                if not _is_moving(departure):
                     self._try(store, departure)
+                if _is_moving(departure):
+                    self._context.wake(departure.late_at)
             elif self._departures:
                 self._departures.pop(store, None)
+
+    def _give_up(self, departure: _Departure) -> None:
+        """A node whose disk hangs, or that cannot unlink what it has begun, never answers."""
+        departure.patience *= 2
+        for new in departure.moves.values():
+            self._buffer.give_up_second(new)
 
     def _try(self, store: Store, departure: _Departure) -> None:
         context = self._context
@@ -63,6 +80,9 @@ class Mover:
             departure.moves = spares | {old: new for old, new in started if new}
             departure.pause_s = context.durations.move_check.following(departure.pause_s)
             departure.due_at = context.now + departure.pause_s
+            size_bytes = sum([new.size for new in departure.moves.values() if new.state is MOVING])
+            slow_s = context.durations.move_s + size_bytes / SLOW_BYTES_PER_S
+            departure.late_at = context.now + departure.patience * slow_s
         context.wake(departure.due_at)
 
     def _hottest(self, store: Store) -> list[Copy]:
