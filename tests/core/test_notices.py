@@ -126,9 +126,6 @@ def test_a_wider_filter_neither_drops_nor_repeats_an_end(core):
     assert core.look(3, reco="done") == []
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-new-filter-loses-a-clearing.md"
-)
 def test_a_hook_whose_filter_changes_as_an_alarm_ends_hears_that_it_cleared(core):
     core.look(7, DOWN)
     core.engine.notices.sent("shift", core.queue[0])
@@ -136,3 +133,16 @@ def test_a_hook_whose_filter_changes_as_an_alarm_ends_hears_that_it_cleared(core
     core.command(c.SetHook(name="shift", program=["true"], on=["alarms"]))
     core.look(30)
     assert [notice.event for notice in core.queue] == ["alarm_cleared"]
+
+
+@pytest.mark.parametrize(
+    ("on", "events"), [("alarms", ["alarm_raised", "alarm_cleared"]), ("ends", [])]
+)
+@pytest.mark.parametrize("stands_s", [0, 20])
+def test_an_alarm_that_stands_is_told_again_under_another_filter(core, stands_s, on, events):
+    core.look(7, DOWN)
+    core.engine.notices.sent("shift", core.queue[0])
+    core.command(c.SetHook(name="shift", program=["true"], on=[on]))
+    core.look(stands_s, DOWN)
+    core.look(30)
+    assert [notice.event for notice in core.queue] == events

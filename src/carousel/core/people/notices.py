@@ -39,7 +39,8 @@ class Notices:
     def __init__(self, context: Context, owed: Callable[[Campaign], int]) -> None:
         self._context, self._owed = context, owed
         self.hooks = context.catalog.site.hooks.by_name
-        self._seen_since: dict[AlarmKey, float] = {}  # those that stand now
+        self._standing: dict[AlarmKey, Alarm] = {}
+        self._seen_since: dict[AlarmKey, float] = {}  # of those
         self._last_seen: dict[AlarmKey, float] = {}  # in this term, until every hook has cleared it
 
     def hook(self, name: str) -> Hook:
@@ -84,7 +85,9 @@ class Notices:
         return what, [r.HookSet(self._context.now, spec, ended, maker)]
 
     def _refilter(self, old: Hook, anew: r.HookSet, what: str) -> Change:
-        """The hook begins anew, but with those of its waiting notices that it still wants."""
+        """The hook begins anew, but with those of its waiting notices that it still wants. Of the
+        alarms that it has been told of and still wants, it will hear the end.
+        """
         spec, ended = anew.spec, set(anew.ended)
         scope, old_scope = self._scope(spec), self._scope(old.spec)
         kept = [notice for notice in old.queue if _wants(spec, scope, notice)]
@@ -94,15 +97,22 @@ class Notices:
         reopened = sorted(waiting - set(old.ended))
         if dropped := len(old.queue) - len(kept):
             what += f"; that leaves out {count(dropped, 'notice')} that waited"
+        queued = {notice.alarm.key for notice in kept if notice.alarm}
+        told = [a for a in old.alarms if a.key not in queued and _wants_alarm(spec, scope, a)]
+        again = [self._raised(self._standing[a.key]) for a in told if a.key in self._standing]
+        heard = [self._raised(alarm) for alarm in told if alarm.key not in self._standing]
         return what, [
             replace(anew, ended=sorted(ended - waiting)),
-            r.NoticesQueued(self._context.now, spec.name, kept),
+            r.NoticesQueued(self._context.now, spec.name, heard),  # noted as told, and not sent
+            *[r.NoticeSent(self._context.now, spec.name) for _ in heard],
+            r.NoticesQueued(self._context.now, spec.name, kept + again),
             r.NoticesQueued(self._context.now, spec.name, [], reopened),
         ]
 
     def review(self, status: Status) -> None:
         """Call this every second or so, with a status in which redos are folded."""
         now, alarms = self._context.now, {alarm.key: alarm for alarm in status.alarm_details}
+        self._standing = alarms
         self._seen_since = {key: self._seen_since.get(key, now) for key in alarms}
         told = {alarm.key for hook in self.hooks.values() for alarm in hook.alarms}
         self._last_seen = {key: at for key, at in self._last_seen.items() if key in told}
@@ -141,7 +151,7 @@ class Notices:
         for key, alarm in alarms.items():
             wanted = _wants_alarm(hook.spec, scope, alarm)
             if wanted and key not in told and now >= self._seen_since[key] + RAISE_AFTER_S:
-                yield self._notice(event="alarm_raised", text=f"ALARM: {alarm.text}", alarm=alarm)
+                yield self._raised(alarm)
         for row in rows if "ends" in hook.spec.on else ():
             if row.ended:
                 ended = partial(self._notice, event="campaign_ended", campaign=row.name)
@@ -152,6 +162,9 @@ class Notices:
             return self._last_seen[alarm.key] + CLEAR_AFTER_S
         at_once = alarm.kind in _SEEN_AT_ONCE
         return self._context.started_at + (CLEAR_AFTER_S if at_once else REDISCOVERY_S)
+
+    def _raised(self, alarm: Alarm) -> Notice:
+        return self._notice(event="alarm_raised", text=f"ALARM: {alarm.text}", alarm=alarm)
 
     def _notice(self, **fields: Any) -> Notice:
         return Notice(id=str(self._context.new_id()), at=self._context.now, **fields)
