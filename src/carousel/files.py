@@ -24,11 +24,22 @@ class _Marker(msgspec.Struct):
     owner: str
 
 
+@contextmanager
+def naming(path: Path) -> Iterator[None]:
+    """The error of a call on a descriptor names no file."""
+    try:
+        yield
+    except OSError as error:
+        error.filename = error.filename or str(path)
+        raise
+
+
 def sync(path: Path) -> None:
     """Flush a file's bytes, or a folder's entries, to the disk."""
     descriptor = os.open(path, os.O_RDONLY)
     try:
-        os.fsync(descriptor)
+        with naming(path):
+            os.fsync(descriptor)
     finally:
         os.close(descriptor)
 
@@ -86,7 +97,7 @@ def write_atomic(path: Path, data: bytes, mode: int = 0o666) -> None:
 def write_in_place(path: Path, data: bytes) -> None:
     """A full disk allows this. The data must lie in one sector, and never get shorter."""
     try:
-        with path.open("r+b", buffering=0) as file:
+        with naming(path), path.open("r+b", buffering=0) as file:
             file.write(data)
             os.fdatasync(file)
     except FileNotFoundError:

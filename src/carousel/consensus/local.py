@@ -282,9 +282,10 @@ class _Segments:
 
     def _write(self, data: bytes) -> None:
         rest = memoryview(data)
-        while rest:
-            rest = rest[os.write(self._descriptor, rest) :]
-        os.fdatasync(self._descriptor)
+        with files.naming(self._path):
+            while rest:
+                rest = rest[os.write(self._descriptor, rest) :]
+            os.fdatasync(self._descriptor)
 
     def _close(self) -> None:
         if self._descriptor >= 0:

@@ -77,7 +77,7 @@ class Witness:
     def _write(self, known: Testimony) -> None:
         writes = self._writes + 1
         body = msgspec.msgpack.encode(_Slot(writes, known.sealed, known.mark))
-        with self._path.open("r+b", buffering=0) as file:
+        with files.naming(self._path), self._path.open("r+b", buffering=0) as file:
             file.seek(writes % 2 * SLOT_BYTES)
             file.write(_SLOT_HEADER.pack(len(body), zlib.crc32(body)) + body)
             os.fdatasync(file)
