@@ -19,7 +19,7 @@ A restore carries those lines on, so a second restore, of the same backup or of 
   the only copies of good ones. It also goes on delivering.
 - A redo does not end the hold by itself. Nothing tells that it is the forgotten one, or the only one: a step may have had its own, and would run its bad command again.
 
-**What nothing can know.** A redo of which no witness and no disk has heard: if all are gone or down, or it was given to 0.2.0. `restore` then says "at least". [That](bug-restore-misses-old-redo.md) is open, and so is that after `resume`, an output that was delivered and dropped [counts as delivered](bug-dropped-and-replaced-counts.md).
+**What nothing can know.** A redo of which no witness and no disk has heard: if all are gone or down, and `restore` then says "at least". [Redos under 0.2.0](bug-restore-misses-old-redo.md) and [outputs that were delivered and dropped](bug-dropped-and-replaced-counts.md) have entries of their own.
 
 **Tests.** `tests/coordinator/test_forgotten_redos.py`. Without the fix, its real cluster calls the campaign complete, with all delivered.
 

@@ -1,12 +1,18 @@
 # A restore holds nothing for a redo that was given before the upgrade
 
-**Open.** Found by a model tester, on real processes, with one coordinator and with three.
+Found by a model tester, on real processes, with one coordinator and with three.
 
-**How it shows.** A backup and a redo under 0.2.0, an upgrade, and a restore of that backup. No redo is named, nothing is held, and `--fetch` gives the superseded bytes.
+**How it showed.** A backup and a redo under 0.2.0, an upgrade, and a restore of that backup. Nothing was held, and `--fetch` gave the superseded bytes.
 
 **Cause.** [The hold](bug-r10-restore-forgets-redo.md) goes by what the log's head says of redos, and 0.2.0 wrote none of that.
 
-**What was weighed, and not built.** The first new leader could enter each campaign that has superseded outputs. The catalog does not say at which entry that happened, so any older backup would have them all held,
-and a restore before that leader's start would still know nothing. The upgrade's steps ask for a new backup.
+**Fix.** As a coordinator reads the log, it notes the last entry that superseded or withdrew outputs of each campaign. For what a checkpoint has, that is the checkpoint's own entry. A leader's first entry carries these,
+and the head takes in those that it has not told of. They get the origin 0, as the backups of 0.2.0 have, so that `restore` compares them as it does any other.
 
-**Test.** `tests/coordinator/test_forgotten_redos.py`, expected to fail. It appends the redo's entry as 0.2.0 did.
+**Open** for a restore before any leader of this release has begun. The marks then say nothing, and the disks may be gone, or trimmed. To hold every campaign whenever an old backup is restored was rejected.
+A restore under 0.2.0 between the backup and the redo can hide it too, since that numbered entries anew and left no origin.
+
+**Tests.** In `tests/coordinator/test_forgotten_redos.py`: `so_it_does_if_the_redo_was_given_before_the_upgrade`, and `so_it_does_if_no_leader_has_begun_since_the_upgrade`, which is expected to fail.
+The tester's script holds on e457525's data, with one coordinator and with three, and so does its control.
+
+**Cost.** A backup from before the last checkpoint of 0.2.0 has each campaign held that was redone before that checkpoint, even if it has the redo. `restore` cannot name such redos. A leader's first entry has some 10 bytes for each redone campaign.

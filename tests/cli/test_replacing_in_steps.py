@@ -62,7 +62,8 @@ def redo_without_an_input(carousel):
 
 
 def test_a_part_replaces_a_whole_only_once_the_rest_has_come(delivered):
-    assert "keeps 1 superseded output" in redo_without_an_input(delivered)
+    assert "keeps 1 superseded output" in (said := redo_without_an_input(delivered))
+    assert "was given up" in said and "may lack" in said
     assert there(delivered) == [PARTS[0], WHOLE]
     delivered("retry", "again", 1)
     delivered("wait", "merge")

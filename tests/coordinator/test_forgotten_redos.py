@@ -1,15 +1,17 @@
 """A restore names the redos that it loses and holds their campaigns, whatever disks are gone."""
 
+import asyncio
 from pathlib import Path
 
 import numpy as np
 import pytest
 
 from carousel.client import Client
-from carousel.consensus.frames import KEPT_REDONE
+from carousel.consensus.frames import KEPT_REDONE, Redone, with_untold
 from carousel.consensus.interface import ANY_CAMPAIGN, Entry, Restored
-from carousel.coordinator import batches
+from carousel.coordinator import batches, checkpoints
 from carousel.core.catalog import records as r
+from carousel.errors import Conflict
 from carousel.protocol.base import first_id
 from carousel.protocol.commands import (
     Amend,
@@ -18,12 +20,15 @@ from carousel.protocol.commands import (
     DeleteOutputs,
     Destination,
     DestinationChange,
+    Redo,
 )
 from tests.consensus.rig import Rig, needs_etcd, started
 from tests.consensus.test_recovery import carousel
+from tests.coordinator.test_leading import FILES, playing
 from tests.scheduler.productions import Works
 from tests.storage.test_export import tree
 from tests.support.clusters import Shell, write_files
+from tests.support.sites import PATIENCE_S, until
 
 
 def declared(name: str, parent: int | None) -> r.Declared:
@@ -87,10 +92,45 @@ async def test_each_restore_knows_the_campaigns_that_were_redone_since(tmp_path,
         assert await held_by_restoring(cluster, after) == []
 
 
+@pytest.mark.parametrize("checkpointed", [False, True], ids=["in the log", "in a checkpoint"])
+async def test_so_it_does_if_the_redo_was_given_before_the_upgrade(
+    tmp_path, monkeypatch, checkpointed: bool
+) -> None:
+    early, late = tmp_path / "early", tmp_path / "late"
+    async with playing(tmp_path) as (rig, client):
+        with monkeypatch.context() as old_release:
+            old_release.setattr(batches, "redone_by", lambda _: [])
+            async with rig.coordinator():
+                await rig.submit(client)
+                await until(lambda: len(rig.acknowledged()) == FILES)
+                await carousel(rig.site, "backup", early)
+                await client.command(Redo(campaign="reco", name="fix", tasks=["7"]))
+                with monkeypatch.context() as often:
+                    often.setattr(checkpoints, "MAX_TAIL_ENTRIES", 0 if checkpointed else 10**9)
+                    first_file = rig.site.data("c1") / "consensus" / "live" / f"{0:020}"
+                    async with asyncio.timeout(PATIENCE_S):
+                        while checkpointed and first_file.exists():
+                            await client.status()  # only an append starts a checkpoint
+                await carousel(rig.site, "backup", late)
+        async with rig.coordinator():
+            await client.status()
+        if not checkpointed:  # or a last checkpoint may have ended after that backup
+            assert not (await carousel(rig.site, "restore", late, "--dry-run"))["holds_campaigns"]
+        await carousel(rig.site, "restore", early, "--yes")
+        async with rig.coordinator():
+            assert (await client.campaign("reco")).ending == "held"
+
+
+def test_what_a_head_has_told_of_is_not_put_later_by_a_checkpoint():
+    known = (Redone(0, 5, 1),)
+    assert with_untold(known, {1: 90, 2: 90}) == (*known, Redone(0, 90, 2))
+    assert with_untold(known := (Redone(0, 5, ANY_CAMPAIGN),), {2: 90}) == known
+
+
 @pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="journal/bug-restore-misses-old-redo.md"
 )
-async def test_so_it_does_if_the_redo_was_given_before_the_upgrade(tmp_path) -> None:
+async def test_so_it_does_if_no_leader_has_begun_since_the_upgrade(tmp_path) -> None:
     async with started(tmp_path, 1) as cluster:
         await carousel(cluster.site, "backup", path := tmp_path / "backup.tar")
         leader, batch = await cluster.leader(), batches.Batch([superseded(0)])
@@ -203,19 +243,112 @@ def test_a_held_step_drops_its_own_once_the_hold_of_its_parent_ends():
     assert site.kept("skim") == []
 
 
-def test_resume_says_how_many_dropped_outputs_it_cannot_vouch_for():
-    site = delivered_and_held(drop=True, flags=r.TaskFlag.DELIVERED | r.TaskFlag.DROPPED)
-    assert "4 outputs delivered and dropped" in site.command(RESUME).message
+DROPPED = r.TaskFlag.DELIVERED | r.TaskFlag.DROPPED
+
+
+def test_a_dropped_output_counts_as_delivered_only_once_it_is_found_again():
+    site = delivered_and_held(drop=True, flags=DROPPED)
+    assert "4 outputs delivered and dropped before will be looked" in site.command(RESUME).message
+    for _ in range(2):
+        site.wait(200)
+        row = site.status("reco")
+        assert (row.delivered, row.undelivered, row.state) == (0, 4, "delivering")
+        site.restart()
+
+
+def test_those_of_a_step_are_not_called_lost_while_its_parent_keeps_them_from_being_found():
+    site, resume = Works(4), ChangeCampaign(campaign="skim", verb="resume")
+    site.head("reco")
+    site.step("skim", "reco", destination=Destination(url="/results", drop=True))
+    site.settle()
+    site.catalog.apply(r.OutputsFlagged(site.now, 1, r.pack(ALL), DROPPED))
+    site.catalog.apply(r.RestoredFromBackup(site.now, first_id(2), True, redone=[0, 1]))
+    site.restart()
+    refusal = site.command(resume)
+    assert isinstance(refusal, Conflict) and "carousel resume reco" in str(refusal)
+    site.command(RESUME)
+    assert "4 outputs delivered and dropped before will be looked" in site.command(resume).message
+
+
+def test_a_new_leader_looks_for_them_though_every_node_joins_before_it_has_counted_its_losses():
+    site = Works(4)
+    site.head("reco", destination=Destination(url="/results", drop=True))
+    for number in range(5):
+        site.head(f"later-{number}")
+    site.settle()
+    site.engine.context.record(r.OutputsFlagged(site.now, 0, r.pack(ALL), DROPPED))
+    site.wait(200)
+    site.catalog.apply(r.RestoredFromBackup(site.now, first_id(2), True, redone=[0]))
+    site.command(RESUME)
+    site.restart()
+    site.wait(20)
+    assert site.engine.outputs.lost(0) == 4
+    assert "the oldest order went out" in site.status("reco").why.message
+
+
+def redo_one(site: Works) -> None:
+    site.redo("reco", [0])
+
+
+def move(site: Works) -> None:
+    site.command(Amend(campaign="reco", destination=DestinationChange(url="/elsewhere")))
+
+
+@pytest.mark.parametrize("change", [redo_one, move])
+def test_resume_says_how_many_dropped_outputs_it_cannot_vouch_for(change):
+    change(site := delivered_and_held(drop=True, flags=DROPPED))
+    left = 3 if change is redo_one else 4
+    assert f"{left} outputs delivered and dropped before will not" in site.command(RESUME).message
+    assert site.kept("reco") == []
+
+
+def test_a_redo_from_before_a_second_restore_is_not_the_one_that_it_forgot():
+    redo_one(site := delivered_and_held(drop=True, flags=DROPPED))
+    site.catalog.apply(r.RestoredFromBackup(site.now, first_id(4), True, redone=[0]))
+    assert "3 outputs delivered and dropped before will be looked" in site.command(RESUME).message
 
 
 @pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="journal/bug-dropped-and-replaced-counts.md"
 )
-def test_a_dropped_output_counts_as_delivered_only_once_it_is_found_again():
-    site = delivered_and_held(drop=True, flags=r.TaskFlag.DELIVERED | r.TaskFlag.DROPPED)
+@pytest.mark.parametrize("change", [redo_one, move])
+def test_nor_do_those_count_as_delivered(change):
+    change(site := delivered_and_held(drop=True, flags=DROPPED))
     site.command(RESUME)
     site.wait(200)
     assert site.status("reco").delivered == 0
+
+
+@pytest.mark.parametrize("way", ["drop", "delete", "step"])
+def test_of_the_dropped_outputs_just_those_that_a_forgotten_redo_replaced_are_lost(tmp_path, way):
+    shell = Shell(tmp_path)
+    write_files(tmp_path / "raw", 3, 100)
+    shell.init("--time-scale", 5_000, "--coordinators", 1)
+    with shell.cluster() as local, Client(shell.site) as client:
+        client.add_inventory(tmp_path / shell.json("library", "ingest", "raw")["inventory"])
+        command, there = ["echo", "bad", ">", "old"], {"url": "results", "drop": way == "drop"}
+        reco = shell.campaign("reco", command, {"datasets": ["raw"]}, destination=there)
+        shell("submit", reco, "--wait")
+        if way == "step":
+            shell("submit", shell.campaign("skim", command, {"outputs_of": "reco"}), "--wait")
+        if way != "drop":
+            shell("outputs", "reco", "--delete", "--yes")
+        shell("backup", "catalog.tar")
+        redo = ["redo", "reco", "--name", "fix", "--task", 0, "--replace-superseded"]
+        shell(*redo, "--yes", "--", "echo", "good", ">", "new")
+        shell("wait", "reco")
+        local.stop("c1")
+        shell("restore", "catalog.tar", "--yes")
+        local.start()
+        local.wait_ready()
+        shell("resume", "reco")
+        shell("wait", "reco", status=7)
+        row = client.campaign("reco")
+        assert (row.delivered, row.outputs_lost) == (2, 1)
+        shell(*redo, "--yes", "--", "echo", "good", ">", "new")
+        shell("wait", "reco")
+        row = client.campaign("reco")
+        assert (row.delivered, row.outputs_lost) == (3, 0)
 
 
 @pytest.mark.parametrize("again", [True, False], ids=["given again", "not given again"])

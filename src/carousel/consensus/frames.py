@@ -53,6 +53,13 @@ def latest_redone(known: Iterable[Redone]) -> tuple[Redone, ...]:
     return tuple(latest)
 
 
+def with_untold(known: tuple[Redone, ...], before: dict[int, int]) -> tuple[Redone, ...]:
+    """Add those that no head has told of. They are from releases whose heads had no origin."""
+    told = {one.campaign for one in known}
+    untold = [Redone(0, sequence, one) for one, sequence in before.items() if one not in told]
+    return known if ANY_CAMPAIGN in told else latest_redone([*known, *untold])
+
+
 class Head(msgspec.Struct, array_like=True, frozen=True):
     """The end of a log. One that compares greater holds all that was acknowledged of a lesser.
 

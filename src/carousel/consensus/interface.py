@@ -18,6 +18,9 @@ class Entry(msgspec.Struct, array_like=True):
     blobs: list[str] = []  # bulk files that `data` names
     redos: list[str] = []  # that it begins. A restore that loses them must say so
     redone: list[int] = []  # campaigns whose outputs it supersedes or withdraws
+    # In a leader's first, since releases up to 0.2.0 wrote no `redone`. By campaign: the last entry
+    # that did so, or the checkpoint that stands for it.
+    redone_before: dict[int, int] = {}
 
 
 class Checkpoint(msgspec.Struct, array_like=True):

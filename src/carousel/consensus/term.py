@@ -43,6 +43,8 @@ class BaseTerm(ABC):
         if entry.redone:
             redone = (frames.Redone(head.origin, head.sequence, one) for one in entry.redone)
             head = replace(head, redone=frames.latest_redone([*head.redone, *redone]))
+        if entry.redone_before:
+            head = replace(head, redone=frames.with_untold(head.redone, entry.redone_before))
         self._appending = True
         try:
             await self._secure(entry)

@@ -59,7 +59,12 @@ def to_entries(batch: Batch, data: bytes, after: int) -> list[Entry]:
         *(blob for segment in batch.sealed for blob in (segment.commits, segment.failures)),
     ]
     entries[-1].redos = [name for record in batch.records if (name := _redo_begun(record))]
-    entries[-1].redone = sorted(
+    entries[-1].redone = redone_by(batch)
+    return entries
+
+
+def redone_by(batch: Batch) -> list[int]:
+    return sorted(
         {
             record.campaign
             for record in batch.records
@@ -67,7 +72,6 @@ def to_entries(batch: Batch, data: bytes, after: int) -> list[Entry]:
             or (type(record) is TasksChanged and record.state == TaskState.SUPERSEDED)
         }
     )
-    return entries
 
 
 def _redo_begun(record: Record) -> str | None:

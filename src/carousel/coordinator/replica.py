@@ -63,6 +63,7 @@ class Replica:
         self.checkpointed = 0
         # For each campaign, the batches that opened and closed its active spans, in turn.
         self.span_sequences: dict[int, list[int]] = {}
+        self._redone: dict[int, int] = {}  # for `Entry.redone_before`
 
     async def follow(self, log: Log) -> Term:
         """Apply the log until this coordinator is elected. After Lost, this replica is no use."""
@@ -115,6 +116,7 @@ class Replica:
         batch = Batch()
         data = batches.encode(batch)
         (entry,) = batches.to_entries(batch, data, self.sequence)
+        entry.redone_before = self._redone
         await term.append(entry)
         self.note_durable(entry.sequence, batch, data, set())
 
@@ -128,6 +130,7 @@ class Replica:
                 await asyncio.to_thread(self.catalog.apply, record)
             else:
                 self.catalog.apply(record)
+        self._redone |= dict.fromkeys(batches.redone_by(batch), sequence)
         self.note_spans(sequence, batch)
         self.note_durable(sequence, batch, data, campaigns_in(batch.records))
 
@@ -143,4 +146,9 @@ class Replica:
             snapshot.restore, body.facts, pages, lambda blob: tables.load(path(blob))
         )
         self.ledger = Ledger(self.blobs, body.segments)
+        self._redone = {
+            campaign.id: checkpoint.sequence
+            for campaign in self.catalog.campaigns
+            if campaign.facts.counts[r.TaskState.SUPERSEDED] or campaign.facts.withdrawn
+        }
         self.span_sequences, self.checkpointed = body.span_sequences, checkpoint.sequence

@@ -188,7 +188,8 @@ def _show_left_behind(catalog: Catalog, row: CampaignStatus, campaign: Campaign)
     row.unreplaced = len(rows)
     message = (
         f"{destination.url} keeps {count(len(rows), 'superseded output')}, such as that of task "
-        f"{campaign.tasks.names[int(rows[0])]}: the new outputs lack some of the inputs of the old"
+        f"{campaign.tasks.names[int(rows[0])]}: a task on the way to the new outputs was given up "
+        "or left no file for them, so they may lack inputs of the old"
     )
     row.why = Why(limit="delivery", message=message, commands=[f"carousel outputs {row.name}"])
 

@@ -84,6 +84,8 @@ class Facts(msgspec.Struct):
     lost_holders: dict[int, int] = {}
     redo_forgotten: bool = False  # of a root: from a restore that lost one, until OutputsAccepted
     withdrawn_bytes: int | None = None  # of the outputs of `half_redone`, once they are counted
+    redone_again: bool = False  # while `redo_forgotten`: a redo has been given since that restore
+    drops_undone: bool = False  # so an output with no copy is dropped once the destination has it
 
 
 class Campaign:

@@ -391,6 +391,13 @@ class DeliveriesUndone(Record):
     tasks: bytes  # no repeats
 
 
+class DropsUndone(Record):
+    """The destination may lack these dropped outputs, so they count as lost until it shows them."""
+
+    campaign: int
+    tasks: bytes  # no repeats
+
+
 class OutputsDeleted(Record):
     """The owner no longer wants these on the storage nodes."""
 
@@ -551,7 +558,7 @@ AnyRecord = (
     | Absent | DeletesWrittenOff | TapeRelieved
     | CopiesListed | SplitChosen | OrdersProven | LaterSweep | OutputsVouched
     | NodeTidied | AttemptsVoided | SupersededCounted | SharesKnown | OutputsAccepted
-    | WithdrawnCounted
+    | WithdrawnCounted | DropsUndone
 )  # fmt: skip
 
 
@@ -574,6 +581,7 @@ def tasks_of(record: Record) -> list[tuple[int, NDArray[np.int32]]]:
         | OutputsFlagged
         | OutputsDeleted
         | DeliveriesUndone
+        | DropsUndone
         | AttemptsVoided,
     ):
         return [(record.campaign, unpack(record.tasks))]

@@ -137,6 +137,7 @@ class Catalog:
             r.OutputsFlagged: self._outputs_flagged,
             r.DestinationChanged: self._destination_changed,
             r.DeliveriesUndone: self._deliveries_undone,
+            r.DropsUndone: self._drops_undone,
             r.FolderMarked: self._folder_marked,
             r.Limited: self._limited,
             r.CartridgeHeld: self._cartridge_held,
@@ -407,6 +408,7 @@ class Catalog:
             deleted = campaign.flags.take(part) & np.uint8(TaskFlag.DELETED)
             facts.deleted -= int(np.count_nonzero(deleted))
         facts.superseded_output_bytes += record.output_bytes
+        campaign.root.facts.redone_again = campaign.root.facts.redo_forgotten
         facts.withdrawn_bytes = None
         facts.half_redone = {
             n: at
@@ -658,6 +660,13 @@ class Catalog:
         campaign.flags[tasks] &= ~delivered
         campaign.touch(tasks)
 
+    def _drops_undone(self, record: r.DropsUndone) -> None:
+        campaign, tasks = self.campaigns[record.campaign], r.unpack(record.tasks)
+        campaign.facts.drops_undone = True
+        campaign.flags[tasks] &= ~np.uint8(TaskFlag.DROPPED)
+        campaign.holders[tasks] = NO_NODE
+        campaign.touch(tasks)
+
     def _limited(self, record: r.Limited) -> None:
         self.site.drive_limit, self.site.buffer_limit_bytes = record.drives, record.buffer_bytes
 
@@ -702,7 +711,8 @@ class Catalog:
                 node.copy_floor = record.floor
             node.share_known = record.keeps_shares  # also if it was destroyed then
         for number in record.redone:
-            self.campaigns[number].root.facts.redo_forgotten = True
+            facts = self.campaigns[number].root.facts
+            facts.redo_forgotten, facts.redone_again = True, False
 
     def _outputs_accepted(self, record: r.OutputsAccepted) -> None:
         campaign = self.campaigns[record.campaign]

@@ -108,7 +108,7 @@ class Deliveries:
                 if route := self._routes.get(heir.id):
                     route.remove_again(its)
 
-    def joined(self) -> None:
+    def sweep_soon(self) -> None:
         for route in self._routes.values():
             route.sweep_soon()
 

@@ -61,7 +61,7 @@ class OutputKeeper:
             self._reconciler.start(peer, check=True)
             self._needs.review_nodes()
             self._repair.nudge()
-            self.deliveries.joined()
+            self.deliveries.sweep_soon()
         elif isinstance(message, m.OutputListing | m.OutputsChecked):
             self._reconciler.answered(peer, message)
             if isinstance(message, m.OutputsChecked):
@@ -137,7 +137,7 @@ class OutputKeeper:
                 self._due += self._lost_early.pop(result.attempt, {}).items()
             if campaigns[record.results[-1].campaign].facts.finished_at is not None:
                 self._list_all()
-        elif isinstance(record, r.OutputsMoved):
+        elif isinstance(record, r.OutputsMoved | r.DropsUndone):
             self._needs.update(campaigns[record.campaign], r.unpack(record.tasks))
         elif isinstance(record, r.OutputsDeleted) or (
             isinstance(record, r.OutputsFlagged) and record.flags & r.TaskFlag.DROPPED
@@ -176,6 +176,7 @@ class OutputKeeper:
             context.wake(context.now)
         elif needs.losses != self._losses_seen:  # some node may have a spare copy
             self._losses_seen = needs.losses
+            self.deliveries.sweep_soon()  # so may a destination
             self._list_all()
         if context.now >= self._routine_at:
             self._routine_at = context.now + context.durations.routine_check_s

@@ -7,9 +7,11 @@ from numpy.typing import NDArray
 from carousel.core.catalog import records as r
 from carousel.core.catalog.campaign import Campaign
 from carousel.core.catalog.state import COMMITTED
+from carousel.core.catalog.succession import forgotten_redo
 from carousel.core.outputs.route import SETTLED, owed
-from carousel.errors import BadInput
+from carousel.errors import BadInput, Conflict
 from carousel.protocol.commands import Destination, DestinationChange, Redo
+from carousel.protocol.location import place_of
 from carousel.units import count
 
 DELIVERED = np.uint8(r.TaskFlag.DELIVERED)
@@ -57,23 +59,49 @@ def change_destination(
 
 
 def accept_outputs(now: float, root: Campaign) -> tuple[str, list[r.Record]]:
-    """A forgotten redo may have replaced delivered files, so they are looked for again."""
+    """A forgotten redo may have replaced delivered files, so they are looked for again.
+
+    Dropped ones are spared that if the redo has been given again: their owner may have moved them
+    on, and they would then be called lost.
+    """
     records: list[r.Record] = []
-    dropped = 0
+    sought = dropped = 0
     for member in root.family:
         flags = _settled(member)
-        dropped += int(np.count_nonzero(flags == SETTLED))
+        gone = np.flatnonzero(flags == SETTLED)
+        if len(gone) and _has_one_place(member) and not root.facts.redone_again:
+            sought += len(gone)
+            records.append(r.DropsUndone(now, member.id, r.pack(gone)))
+            records.append(r.DeliveriesUndone(now, member.id, r.pack(gone)))
+        else:
+            dropped += len(gone)
         if len(kept := np.flatnonzero(flags == DELIVERED)):
             records.append(r.DeliveriesUndone(now, member.id, r.pack(kept)))
             if not member.destination:
                 records.append(r.OutputsFlagged(now, member.id, r.pack(kept), r.TaskFlag.KEPT))
     words = f"the outputs of {root.name} count as good, whatever redos the restore has forgotten"
+    if sought and (first := forgotten_redo(root)) and first is not root:
+        raise Conflict(
+            f"the dropped outputs of {root.name} cannot be looked for while {first.name} is held: "
+            f"first `carousel resume {first.name}`"
+        )
+    if sought:
+        words += (
+            f"; {count(sought, 'output')} delivered and dropped before will be looked for at the "
+            "destination, and any that has yet to be found there counts as lost"
+        )
     if dropped:
         words += (
             f"; {count(dropped, 'output')} delivered and dropped before will not be looked for "
             "again, though such a redo may have replaced the files: check the destination"
         )
     return words, [*records, r.OutputsAccepted(now, root.id)]
+
+
+def _has_one_place(member: Campaign) -> bool:
+    """Otherwise nothing says where each of its outputs was delivered."""
+    places = {(place_of(there.url), there.path) for there in member.destinations}
+    return bool(member.destination) and len(places) == 1
 
 
 def _settled(member: Campaign) -> NDArray[np.uint8]:

@@ -693,7 +693,12 @@ class Route:
         context = self._context
         if mark and not self.campaign.facts.folder_mark:
             context.record(r.FolderMarked(context.now, self.campaign.id, mark))
-        self._no_longer_owed(tasks[owed(self.campaign, tasks)])
+        self._no_longer_owed(due := tasks[owed(self.campaign, tasks)])
+        found = due[(self.campaign.holders[due] == NO_NODE).all(axis=1)]
+        if self.campaign.facts.drops_undone and len(found):
+            context.record(r.OutputsFlagged(context.now, self.campaign.id, r.pack(found), SETTLED))
+            if not len(tasks := np.setdiff1d(tasks, found)):
+                return
         root = self.campaign.root
         # A step has yet to read them, and its turnover drops them.
         awaited = root.readers or root.spec.intermediate or root.supplies

@@ -207,9 +207,10 @@ class Production:
 
     def _flagged(self, campaign: Campaign, record: r.OutputsFlagged) -> None:
         if record.flags & TaskFlag.DELIVERED and campaign.root.id in self._turnovers:
-            self._consider(
-                campaign.root, campaign.root.versions.keys(campaign, r.unpack(record.tasks))
-            )
+            tasks = r.unpack(record.tasks)
+            if record.flags & TaskFlag.DROPPED:
+                self._turnovers[campaign.root.id].dropped(len(tasks))
+            self._consider(campaign.root, campaign.root.versions.keys(campaign, tasks))
 
     def _parent_changed(self, root: Campaign) -> None:
         for reader in self._readers_of(root):

@@ -78,6 +78,11 @@ class Turnover:
         if self._last_traces:
             self._look_again_at = min(self._look_again_at, self._context.now + LOOK_AGAIN_S)
 
+    def dropped(self, outputs: int) -> None:
+        """With their delivery, and so not by its own doing."""
+        if self._kept is not None:
+            self._kept = max(self._kept - outputs, 0)
+
     def learn(self, commits: dict[int, Commit]) -> None:
         """Before they are removed, the files of these outputs may have to be looked at."""
         spec, readers = self.root.spec, [self._readers[c.id] for c in self.root.readers]
