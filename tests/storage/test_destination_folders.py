@@ -9,6 +9,7 @@ from pathlib import Path
 import pytest
 
 from carousel.client import Client
+from carousel.storage.export import mounts
 from tests.storage.bucket import Bucket
 from tests.storage.test_export import tree
 from tests.support.clusters import Shell, write_files
@@ -131,32 +132,58 @@ def test_a_redo_spares_a_file_that_another_campaign_has_too(carousel, below):
     carousel("amend", first, "--no-destination")
 
 
-THROUGH_A_LINK = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-redo-removes-file-behind-a-link.md"
-)
+def left_by_a_redo(carousel, name: str, folder: Path) -> set[bytes]:
+    redo(carousel, name, "echo two > $1")
+    eventually(lambda: carousel.client.campaign(f"{name}-fix").state in ("held", "done"))
+    left = set(tree(folder).values())
+    carousel("amend", name, "--no-destination")
+    return left
 
 
-@pytest.mark.parametrize(
-    "below", ["", pytest.param("deep/", marks=THROUGH_A_LINK)], ids=["same-folder", "nested"]
-)
-def test_so_it_does_if_that_campaign_names_the_folder_by_a_link(carousel, below):
-    first, second = f"direct{len(below)}", f"linked{len(below)}"
+@pytest.mark.parametrize("below", ["", "deep/"], ids=["same-folder", "nested"])
+@pytest.mark.parametrize("redone", ["direct", "linked"])
+def test_so_it_does_if_one_of_them_names_the_folder_by_a_link(carousel, below, redone):
+    first, second = (f"{how}{len(below)}{redone[0]}" for how in ("direct", "linked"))
     folder, link = carousel.folder / first, carousel.folder / second
     run(carousel, first, "echo one > $1", folder, path=below + "{file}", drop=True)
     link.symlink_to(folder / below)
     run(carousel, second, "echo one > $1", link.as_uri(), path="{file}", drop=True)
-    redo(carousel, first, "echo two > $1")
-    eventually(lambda: carousel.client.campaign(f"{first}-fix").state in ("held", "done"))
-    left = set(tree(folder).values())
-    carousel("amend", first, "--no-destination")
-    assert b"one\n" in left and b"two\n" not in left
+    assert left_by_a_redo(carousel, first if redone == "direct" else second, folder) == {b"one\n"}
 
 
-def redone_beside_a_copy(carousel, name: str) -> Path:
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-redo-removes-file-behind-a-link.md"
+)
+def test_so_it_does_if_the_link_is_within_a_destinations_folder(carousel):
+    folder, target = carousel.folder / "within", carousel.folder / "without"
+    run(carousel, "without", "echo one > $1", target, path="{file}", drop=True)
+    folder.mkdir()
+    (folder / "deep").symlink_to(target)
+    run(carousel, "within", "echo one > $1", folder, path="deep/{file}", drop=True)
+    assert left_by_a_redo(carousel, "within", target) == {b"one\n"}
+
+
+def test_two_mounts_of_one_share_give_a_folder_one_name(tmp_path, monkeypatch):
+    tmp_path = tmp_path.resolve()
+    monkeypatch.setattr(mounts, "MOUNTS", tmp_path / "mounts")
+    mounts.MOUNTS.write_text(
+        "1 0 8:1 / / rw - ext4 /dev/sda1 rw\n"
+        f"2 1 0:9 / {tmp_path}/one rw shared:1 - nfs host:/share rw\n"
+        f"3 1 0:9 / {tmp_path}/a\\040b rw - nfs host:/share/deep rw\n"
+        f"4 1 0:9 /deep/er {tmp_path}/bound rw - nfs host:/share rw\n"
+    )
+    for way in ("one/deep/er/x", "a b/er/x", "bound/x"):
+        assert mounts.names_of(tmp_path / way) == [f"{tmp_path}/{way}", "/host:/share/deep/er/x"]
+    assert mounts.names_of(tmp_path / "one2")[1] == f"/dev/sda1{tmp_path}/one2"
+
+
+def redone_beside_a_copy(carousel, name: str, *beside: str) -> Path:
     """Another campaign has the same files in a copy of its folder."""
     folder, copy = carousel.folder / name, carousel.folder / f"{name}-copy"
     run(carousel, name, "echo one > old", folder, path="{task}/{file}")
     shutil.copytree(folder, copy)
+    for other in beside:
+        run(carousel, other, "echo one > old", folder, path="{task}/{file}")
     run(carousel, copy.name, "echo one > old", copy, path="{task}/{file}")
     redo(carousel, name, "echo two > new")
     carousel("wait", name)
@@ -167,11 +194,12 @@ def test_an_alarm_tells_of_files_that_stay_because_of_a_folders_mark(carousel):
     def alarms() -> list[str]:
         return [text for text in carousel.client.status().alarms if "told-fix" in text]
 
-    folder = redone_beside_a_copy(carousel, "told")
+    folder = redone_beside_a_copy(carousel, "told", "third")
     (alarm,) = alarms()
     assert f"{folder}," in alarm and "told-copy" in alarm
-    assert "keep any that another campaign delivered there" in alarm
-    carousel("retry", "told-fix")
+    assert "keep any that another campaign delivered there too, as third may have" in alarm
+    outcome = carousel.json("retry", "told-fix")
+    assert outcome["changed"] and "nothing to change" not in outcome["message"]
     assert not alarms()
 
 

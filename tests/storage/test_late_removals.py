@@ -11,18 +11,20 @@ from aiohttp import web
 from botocore.httpsession import URLLib3Session
 
 from carousel.errors import Unavailable
+from carousel.protocol import storage as m
 from carousel.storage.export import leases, s3
 from carousel.storage.export.azure import Azure
 from carousel.storage.export.bucket import Bucket
 from carousel.storage.export.place import Draft, PathClosed
 from tests.storage import test_export
 from tests.storage.blobs import Blobs
-from tests.storage.test_export_races import URL
+from tests.storage.test_export import parcel, version
+from tests.storage.test_export_races import URL, hold, replace
 from tests.storage.test_late_writes import write_of
 from tests.support import s3_servers
 from tests.support.sites import eventually
 
-bucket = test_export.bucket
+rig, bucket = test_export.rig, test_export.bucket
 DRAFT = Draft("x", 2, "s1")
 
 
@@ -150,6 +152,35 @@ async def test_a_removal_with_no_clear_answer_closes_its_path_until_it_has_expir
     async with bucket.up():
         await asyncio.to_thread(play)
     assert len(tries) == 1 and bucket.objects == {"x": b"old"}
+
+
+async def test_an_order_that_the_leader_has_stopped_removes_nothing(rig, bucket):
+    bucket.objects, heir = {"x": b"old"}, await parcel(rig, 2, {"y": b"2"})
+    heir.superseded, tokens = [version(1, {"x": b"old"})], []
+
+    def order(token: int) -> m.DeliverOutputs:
+        tokens.append(token)
+        return m.DeliverOutputs(token, URL, [heir], True, True)
+
+    arrived, go = hold(bucket, "GET", "x")
+    async with bucket.up():
+        slow = asyncio.create_task(rig.ask(order))
+        await arrived.wait()
+        rig.send(m.LapseOrder(*tokens))
+        await rig.barrier()
+        go.set()
+        assert "lapsed" in (await slow).outage
+    assert bucket.objects == {"x": b"old"}
+
+
+async def test_a_repeated_removal_spares_the_new_files_under_an_earlier_path(rig, bucket):
+    heir = await parcel(rig, 2, {"same": b"1"})
+    heir.superseded = [version(1, {"same": b"1", "old": b"1"}, "was/{file}")]
+    heir.leaving, heir.kept = True, [version(2, {"same": b"1"}, "was/{file}")]
+    bucket.objects = {"was/same": b"1", "was/old": b"1"}
+    async with bucket.up():
+        assert (await replace(rig, URL, heir)).delivered == [2]
+    assert bucket.objects == {"was/same": b"1"}
 
 
 UNSIGNED = pytest.mark.xfail(

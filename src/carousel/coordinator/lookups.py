@@ -20,6 +20,7 @@ from carousel.core.catalog.state import COMMITTED, Catalog
 from carousel.core.catalog.steps import NONE
 from carousel.core.interface import Commit, Lookup
 from carousel.core.outputs.needs import Tasks
+from carousel.core.outputs.replacing import spellings
 from carousel.errors import Unavailable
 from carousel.inputs import lookup
 from carousel.protocol.commands import Destination
@@ -55,7 +56,8 @@ async def commits(replica: Replica, offload: Offload, wanted: Lookup) -> list[Co
 
 def _maker(replica: Replica, campaign: Campaign, destinations: list[Destination]) -> Maker:
     tasks = campaign.step.key.values if campaign.step else replica.blobs.path(campaign.blob)
-    return Maker(campaign.id, campaign.name, tasks, destinations)
+    spelt = spellings(campaign, *destinations)
+    return Maker(campaign.id, campaign.name, tasks, destinations, spellings=spelt)
 
 
 def _earlier_rows(

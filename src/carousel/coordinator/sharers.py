@@ -34,6 +34,7 @@ class Maker:
     tasks: Path | Ints  # its list, or for a step each row's key
     destinations: list[Destination]
     standing: NDArray[np.bool_] | None = None  # by task; only if it may share a file
+    spellings: Sequence[Destination] = ()  # its destinations, by all names of their folders
 
     def task_names(self) -> pl.Series:
         names = tables.read(self.tasks)["task"] if isinstance(self.tasks, Path) else self.tasks
@@ -97,7 +98,7 @@ def spare_shared(
     """Note in these superseded outputs each path and file that a standing one shares."""
     suspects: defaultdict[tuple[str, bytes], list[tuple[Named, str]]] = defaultdict(list)
     for maker in makers:
-        for there in dict.fromkeys(maker.destinations):
+        for there in dict.fromkeys([*maker.destinations, *maker.spellings]):
             for named, (path,) in _placed(stale, [replace(maker, destinations=[there])]).items():
                 suspects[path, named[-1]].append((named, there.path))
     schema = {"path": pl.String, "sha256": pl.Binary}

@@ -272,6 +272,7 @@ class Parcel(Row):
     superseded: list[Version] = []  # the destination may have their files
     holders: list[str] = []  # any of them may have begun to write it
     leaving: bool = False  # nothing is written, and those files of `superseded` go that it lacks
+    kept: list[Version] = []  # with `leaving`: itself, under each path that it has had there
 
 
 class DeliverOutputs(Message):
@@ -303,6 +304,13 @@ class OutputsDelivered(Message):
     outage: str = ""  # the destination failed, and the rest were not tried
     failed: list[int] = []  # those that met the outage
     mark: str = ""  # of a folder
+    names: list[str] = []  # of a folder, as paths that no link or mount disguises
+
+
+class LapseOrder(Message):
+    """Stop this overdue DeliverOutputs, since it carries outputs that are superseded by now."""
+
+    token: int
 
 
 class WroteLate(Message):

@@ -103,6 +103,7 @@ class StorageNode:
         self._last_share = LastShare(data / "share")
         self.outputs = Outputs(data / "outputs", self._config.output_bytes, self._link.send)
         self._space = Space(folder, self.buffer, self.outputs, self._link.send)
+        self._lapsed: set[int] = set()  # the tokens of orders to deliver
         self._exporter = Exporter(name, self.outputs, data / "deliveries", [data, *site.own_paths])
         self._client = StorageClient(site, "node")
         self._large_copies = asyncio.Semaphore(LARGE_COPIES_AT_ONCE)
@@ -225,9 +226,15 @@ class StorageNode:
                 self._answer(lambda: self._copy_all(message))
             case m.DeliverOutputs():
                 self._answer(partial(self._deliver, message, self._link.connection))
+            case m.LapseOrder(token):
+                self._lapsed.add(token)
 
     async def _deliver(self, order: m.DeliverOutputs, connection: int) -> m.OutputsDelivered:
-        answer = await self._exporter.deliver(order, partial(self._order_holds, connection))
+        def wanted() -> bool:
+            return self._order_holds(connection) and order.token not in self._lapsed
+
+        answer = await self._exporter.deliver(order, wanted)
+        self._lapsed.discard(order.token)
         if keys := [parcel.key for parcel in order.parcels if not parcel.leaving]:
             self._spawn(self._tell_if_late(keys, connection))
         return answer

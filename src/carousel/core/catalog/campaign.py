@@ -86,6 +86,8 @@ class Facts(msgspec.Struct):
     withdrawn_bytes: int | None = None  # of the outputs of `half_redone`, once they are counted
     redone_again: bool = False  # while `redo_forgotten`: a redo has been given since that restore
     drops_undone: bool = False  # so an output with no copy is dropped once the destination has it
+    # Of a root: by each folder that its family delivers to, the names that nodes have found for it.
+    folder_names: dict[str, list[str]] = {}
 
 
 class Campaign:

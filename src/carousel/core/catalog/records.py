@@ -384,6 +384,14 @@ class FolderMarked(Record):
     mark: str
 
 
+class FolderNamed(Record):
+    """A node has found these names for a folder that the campaign delivers to."""
+
+    campaign: int
+    place: str
+    names: list[str]
+
+
 class DeliveriesUndone(Record):
     """The destination lacks these outputs: it is a new one, or a redo's have replaced them."""
 
@@ -550,7 +558,7 @@ AnyRecord = (
     FilesAdded | FilesMoved | Declared | PhaseChanged | Settled | Paused | Amended | TasksChanged
     | Committed | Failed | NodeJoined | ShareChanged | WrittenOff | NodeDraining | OutputsMoved
     | OutputsFlagged | Limited | CartridgeHeld | HostDrained | Noted | RestoredFromBackup | Blamed
-    | FilesCorrected | DestinationChanged | DeliveriesUndone | FolderMarked
+    | FilesCorrected | DestinationChanged | DeliveriesUndone | FolderMarked | FolderNamed
     | TasksListed | TasksAdded | Closed | RevisionWithdrawn | OutputsDeleted
     | TasksFormed | TasksRepeated | Growing | StepRedone | Reconfigured
     | TokenIssued | TokenRevoked | OwnerChanged | Signed | HookSet | HookRemoved | NoticesQueued

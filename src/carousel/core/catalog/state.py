@@ -139,6 +139,7 @@ class Catalog:
             r.DeliveriesUndone: self._deliveries_undone,
             r.DropsUndone: self._drops_undone,
             r.FolderMarked: self._folder_marked,
+            r.FolderNamed: self._folder_named,
             r.Limited: self._limited,
             r.CartridgeHeld: self._cartridge_held,
             r.HostDrained: self._host_drained,
@@ -651,6 +652,10 @@ class Catalog:
 
     def _folder_marked(self, record: r.FolderMarked) -> None:
         self.campaigns[record.campaign].facts.folder_mark = record.mark
+
+    def _folder_named(self, record: r.FolderNamed) -> None:
+        names = self.campaigns[record.campaign].root.facts.folder_names
+        names[record.place] = sorted({*names.get(record.place, ()), *record.names})
 
     def _deliveries_undone(self, record: r.DeliveriesUndone) -> None:
         campaign, tasks = self.campaigns[record.campaign], r.unpack(record.tasks)

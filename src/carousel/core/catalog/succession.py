@@ -5,7 +5,7 @@ have the only copy, is *replaced* only once each task at the head of the product
 from has got through the step again.
 """
 
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Mapping, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -146,12 +146,16 @@ def unreplaced(catalog: Catalog, root: Campaign) -> dict[int, Flags]:
     return found
 
 
-def left_behind(campaign: Campaign) -> Ints:
-    """The last outputs of the dissolved tasks whose files are to leave the destination."""
+def left_behind(campaign: Campaign, back: Sequence[int] = ()) -> Ints:
+    """The last outputs of the dissolved tasks whose files are to leave the destination. Those
+    of the rows in `back` may be there, though they do not count as delivered.
+    """
     step, destination = campaign.step, campaign.destination
     if not (step and step.dissolved and destination):
         return np.zeros(0, np.int32)
-    keys = np.unique(step.key.values[campaign.flags & DELIVERED > 0])
+    there = campaign.flags & DELIVERED > 0
+    there[list(back)] = True
+    keys = np.unique(step.key.values[there])
     rows = last_outputs(step, keys[step.is_dissolved.values[keys]])
     asked = campaign.flags[rows] & np.uint8(TaskFlag.REPLACEABLE) > 0
     return np.sort(rows[(rows != NONE) & (asked | destination.replace_superseded)])

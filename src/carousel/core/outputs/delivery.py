@@ -58,18 +58,25 @@ class Deliveries:
                 self._overtaking,
                 self._turns,
             )
+            if former:
+                former.hand_over(self._routes[campaign.id])
 
     def _stir(self, route: Route) -> None:
         self._stirred[route] = None
 
     def _overtaking(self, route: Route) -> bool:
-        """Whether a node is still writing outputs that those of this route may supersede."""
+        """Whether a node is still writing outputs that those of this route may supersede.
+        One that is overdue is not waited for, but told to stop.
+        """
         mine = route.campaign
-        return any(
-            other.carries_superseded
+        earlier = [
+            other
             for other in (*self._routes.values(), *self._former)
             if other.campaign.id <= mine.id and other.campaign.root is mine.root
-        )
+        ]
+        for other in earlier:
+            other.lapse_superseded()
+        return any(other.carries_superseded for other in earlier)
 
     def applied(self, record: r.Record) -> None:
         routes, campaigns = self._routes, self._context.catalog.campaigns
@@ -84,6 +91,9 @@ class Deliveries:
         elif isinstance(record, r.OutputsAccepted):
             for route in [route for route in routes.values() if route.withheld]:
                 self._open(route.campaign)
+        elif isinstance(record, r.FolderNamed):
+            for route in (*routes.values(), *self._former):
+                route.named(campaigns[record.campaign].root, record.place)
         elif isinstance(record, r.Growing):
             for route in routes.values():
                 route.review_soon()
@@ -155,6 +165,11 @@ class Deliveries:
         """Try the refused outputs again now, and count them."""
         return sum(self._routes[c.id].retry() for c in campaign.family if c.id in self._routes)
 
+    def end_alarms(self, campaign: Campaign) -> bool:
+        """Those of files that were spared. False if there is none."""
+        routes = [self._routes[c.id] for c in campaign.family if c.id in self._routes]
+        return sum(route.forget_spared() for route in routes) > 0
+
     def owed(self, campaign: Campaign) -> int:
         route = self._routes.get(campaign.id)
         return route.owed if route else 0
@@ -204,12 +219,15 @@ class Deliveries:
 
 
 def _spared(route: Route) -> Alarm:
-    name, others = route.campaign.name, ", ".join(sorted(route.spared_for))
+    name, sharers = route.campaign.name, sorted(route.spared_for.items())
+    others = ", ".join(other for other, by_mark in sharers if by_mark)
+    beside = ", ".join(other for other, by_mark in sharers if not by_mark)
+    beside = f", as {beside} may have" * bool(beside)
     message = (
         f"{name} leaves superseded files at {route.destination.url}, since other outputs have the "
         f"same. The folder of {others} has its mark, and so counts as the same folder. If it is "
         "only a copy, you may remove those files, but keep any that another campaign delivered "
-        "there too: it may have no other. `retry` ends this alarm"
+        f"there too{beside}: it may have no other. `retry` ends this alarm"
     )
     return Alarm("redo_unfinished", name, message, (f"carousel retry {name}",))
 

@@ -52,31 +52,59 @@ def stale_at(campaign: Campaign, now: Destination) -> list[tuple[Campaign, Desti
     ]
 
 
+def names_of(campaign: Campaign, there: Destination) -> list[str]:
+    """What nodes have found behind the links and mounts that lead to this folder."""
+    return campaign.root.facts.folder_names.get(place_of(there.url), [])
+
+
+def spellings(campaign: Campaign, *destinations: Destination) -> list[Destination]:
+    """Each of these, by its URL and by its folder's other names."""
+    others = (replace(it, url=name) for it in destinations for name in names_of(campaign, it))
+    return list(dict.fromkeys([*destinations, *others]))
+
+
+def reaches(campaign: Campaign, there: Destination) -> list[str]:
+    return [reach(spelling, campaign.name) for spelling in spellings(campaign, there)]
+
+
 def sharers(
     catalog: Catalog, campaign: Campaign, now: Destination
 ) -> list[tuple[int, Destination]]:
     """The campaigns, and their destinations past and present, that may have one of those files."""
     stale = stale_at(campaign, now)
     marks = {_mark(member, there) for member, there in stale} - {""}
+    spelt = [(member, it) for member, there in stale for it in spellings(member, there)]
+    names = {place_of(there.url) for _, there in spelt}
     return [
         (other.id, theirs)
         for other in (catalog.campaigns if stale else ())
-        for theirs in _with_aliases(other, marks, now.url)
-        if any(_may_meet(member, there, other, theirs) for member, there in stale)
+        for theirs in _with_aliases(other, marks, names, now.url)
+        if any(_may_meet(member, there, other, theirs) for member, there in spelt)
     ]
 
 
-def by_mark_alone(catalog: Catalog, found: list[tuple[int, Destination]]) -> set[str]:
-    """The names of those sharers whose folder may as well be a copy, since that has the mark."""
-    others = ((catalog.campaigns[number], theirs) for number, theirs in found)
-    return {other.name for other, theirs in others if theirs not in other.destinations}
+def by_mark_alone(catalog: Catalog, found: list[tuple[int, Destination]]) -> dict[str, bool]:
+    """By name: whether that sharer's folder may as well be a copy, since a copy has the mark."""
+    alone: dict[str, bool] = {}
+    for number, theirs in found:
+        other = catalog.campaigns[number]
+        by_name = theirs in spellings(other, *other.destinations)
+        alone[other.name] = alone.get(other.name, False) or not by_name
+    return alone
 
 
-def _with_aliases(campaign: Campaign, marks: set[str], url: str) -> list[Destination]:
-    """A folder with one of these marks is the one at `url`, by a link or another mount."""
+def _with_aliases(
+    campaign: Campaign, marks: set[str], names: set[str], url: str
+) -> list[Destination]:
+    """A folder with one of these marks may be the one at `url`, though it has none of its names."""
     its = campaign.destinations
-    aliases = [replace(there, url=url) for there in its if _mark(campaign, there) in marks]
-    return list(dict.fromkeys(its + aliases))
+    aliases = [
+        replace(there, url=url)
+        for there in its
+        if _mark(campaign, there) in marks
+        and names.isdisjoint(place_of(it.url) for it in spellings(campaign, there))
+    ]
+    return list(dict.fromkeys(spellings(campaign, *its) + aliases))
 
 
 def _mark(campaign: Campaign, there: Destination) -> str:
@@ -104,8 +132,8 @@ class Turns:
         return route in self._taken
 
     def take(self, route: Wake, campaign: Campaign, now: Destination) -> None:
-        stale = [reach(there, member.name) for member, there in stale_at(campaign, now)]
-        self._taken[route] = campaign.name, [reach(now, campaign.name), *stale]
+        covered = [(campaign, now), *stale_at(campaign, now)]
+        self._taken[route] = campaign.name, [each for it in covered for each in reaches(*it)]
 
     def give_back(self, route: Wake) -> None:
         """Those that have waited come first."""
@@ -115,10 +143,11 @@ class Turns:
         for wake in (*waiting, route):
             wake()
 
-    def blocker(self, its_reach: str) -> str:
+    def blocker(self, campaign: Campaign, there: Destination) -> str:
         """The name of a campaign whose turn bars new outputs there, if there is one."""
+        its = reaches(campaign, there) if self._taken else []
         for name, covered in self._taken.values():
-            if any(overlap(its_reach, each) for each in covered):
+            if any(overlap(one, other) for one in its for other in covered):
                 return name
         return ""
 

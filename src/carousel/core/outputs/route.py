@@ -28,16 +28,16 @@ from carousel.core.context import Context
 from carousel.core.interface import Commit, Lookup
 from carousel.core.outputs import replacing
 from carousel.core.outputs.needs import PAGE_TASKS, Need, Needs, Tasks, pages
+from carousel.core.outputs.parcels import parcel
 from carousel.core.peers.node import LiveNode
 from carousel.protocol.commands import Destination
-from carousel.protocol.location import is_folder, place_of, reach
+from carousel.protocol.location import is_folder, place_of
 from carousel.protocol.storage import (
     DeliverOutputs,
+    LapseOrder,
     OutputKey,
     OutputsDelivered,
-    Parcel,
     Refusal,
-    Version,
 )
 from carousel.protocol.worker import OutputFile, Result
 from carousel.units import duration
@@ -62,6 +62,7 @@ class _Order:
     overdue_at: float
     sought: set[int]  # attempts that no node has
     overdue: bool = False  # its outputs have been offered to the other holders
+    lapsed: bool = False  # the node has been told to stop
 
 
 @dataclass(slots=True, eq=False)
@@ -96,14 +97,18 @@ class Route:
     ) -> None:
         self.campaign, self.destination = campaign, destination
         self.refusal: tuple[str, Refusal] | None = None  # the latest, with its task's name
-        # Campaigns whose folder has the mark of this one, once files may have been spared for them.
-        self.spared_for: set[str] = set()
-        self._namesakes: set[str] = set()  # all such campaigns, as of the last lookup
+        # Campaigns for which files may have been spared, once one of them is tied to this folder
+        # only by its mark. The value says which are.
+        self.spared_for: dict[str, bool] = {}
+        self._sharers: dict[str, bool] = {}  # likewise, as of the last lookup
         # It then takes nothing in hand. Only a restore, and so a new leader, begins that.
         self.withheld = bool(succession.forgotten_redo(campaign))
         self._context, self._needs = context, needs
         self._stir, self._overtaking = partial(stir, self), partial(overtaking, self)
-        self._turns, self._reach = turns, reach(destination, campaign.name)
+        self._turns = turns
+        self._newly_named = (
+            False  # what it has in hand came in without regard to its folder's names
+        )
         self._place = place_of(destination.url)
         self._is_redo = campaign.facts.declared.parent is not None
         self._senders: defaultdict[int, _Sender] = defaultdict(_Sender)  # by node id
@@ -127,6 +132,9 @@ class Route:
         self._leaving: set[int] = set()  # superseded tasks whose files are only to be removed
         self._revived: set[int] = set()  # tasks whose superseded files may have come back
         self._clearing: set[int] = set()  # those for which they are being removed again
+        # Likewise, the last outputs of dissolved tasks. True while a removal is under way that may
+        # be past the file.
+        self._back: dict[int, bool] = {}
         self._review_due = False
         self._freed = False  # old files have gone, which may have been in a refused output's way
         self._trying_again = False  # because of that
@@ -165,6 +173,24 @@ class Route:
             for commit in order.commits
         )
 
+    def lapse_superseded(self) -> None:
+        """No redo waits for an overdue order, which would take its files for superseded ones if
+        they have the old bytes.
+        """
+        for node, sender in self._senders.items():
+            for token, order in sender.orders.items():
+                if order.overdue and not order.lapsed and any(map(self._is_past, order.commits)):
+                    order.lapsed, peer = True, self._context.nodes[node].peer
+                    if peer is not None:
+                        self._context.send(peer, LapseOrder(token))
+
+    def _is_past(self, commit: Commit) -> bool:
+        task = commit.task
+        return self.campaign.state_at[task] != COMMITTED and task not in self._leaving
+
+    def _blocker(self) -> str:
+        return self._turns.blocker(self.campaign, self.destination)
+
     def outage(self) -> str:
         """A node's outage counts only while an output waits for that node."""
         due = self.owed or self._leaving or self._clearing
@@ -177,7 +203,7 @@ class Route:
         sent = [order.sent_at for order in self._orders()]
         if sent:
             return f"; the oldest order went out {duration(self._context.now - min(sent))} ago"
-        if self._unread and (other := self._turns.blocker(self._reach)):
+        if self._unread and (other := self._blocker()):
             return f"; {other} is replacing superseded files there"
         away = ", ".join(node.facts.name for node in self._context.nodes if node.away)
         return f"; storage nodes that are away: {away}" * bool(away)
@@ -209,7 +235,7 @@ class Route:
         step = self.campaign.step
         repeated = step and (step.dissolved or step.previous.values[result.task] != NONE)
         # What it supersedes is in the ledger.
-        if self._is_redo or repeated or self._sated or self._turns.blocker(self._reach):
+        if self._is_redo or repeated or self._sated or self._blocker():
             self._unread.append(result.task)
         else:
             files = [OutputFile(f.name, f.size, f.sha256 or result.sha256) for f in result.files]
@@ -254,7 +280,7 @@ class Route:
         self._review_due, catalog, campaign = False, self._context.catalog, self.campaign
         if self._closed:
             return
-        if len(rows := succession.left_behind(campaign)):
+        if len(rows := succession.left_behind(campaign, list(self._back))):
             if not campaign.ended:  # no record says that an input was passed over
                 self._context.timers.set(self._context.now + REVIEW_EVERY_S, self._review)
             seen = succession.Seen(self._context.passed_over, self._refused)
@@ -267,12 +293,22 @@ class Route:
         self._stir()
 
     def remove_again(self, tasks: Tasks) -> None:
-        """The files that these supersede. Not if their own may be under an earlier path."""
-        campaign = self.campaign
-        one_path = len({there.path for there in self._those_here(campaign.destinations)}) == 1
-        if one_path and not self.withheld and replacing.stale_at(campaign, self.destination):
+        """The files that these supersede."""
+        if not self.withheld and replacing.stale_at(self.campaign, self.destination):
             self._revived.update(tasks.tolist())
             self._clear_revived()
+            if (step := self.campaign.step) and step.dissolved:
+                keys = step.key.values[tasks]
+                rows = succession.last_outputs(step, keys[step.is_dissolved.values[keys]])
+                self._back |= {row: row in self._in_hand for row in rows[rows != NONE].tolist()}
+                self.review_soon()
+
+    def hand_over(self, heir: "Route") -> None:
+        """It follows this one, perhaps with another path at the same place."""
+        if heir._place == self._place and (tasks := {*self._revived, *self._clearing, *self._back}):
+            # Not at once: the amendment has yet to say which outputs are owed again.
+            again = partial(heir.remove_again, np.array(sorted(tasks)))
+            self._context.timers.set(self._context.now + REVIEW_AFTER_S, again)
 
     def _clear_revived(self) -> None:
         """A delivery or removal that is under way may be past the file, so it has to end first."""
@@ -295,8 +331,11 @@ class Route:
         commits = order.commits if order and order.overdue else []
         return [OutputKey(c.campaign, c.task, c.attempt) for c in commits if not c.leaving]
 
+    def forget_spared(self) -> bool:
+        spared, self.spared_for = self.spared_for, {}
+        return bool(spared)
+
     def retry(self) -> int:
-        self.spared_for = set()
         if refused := self.refused:
             self._refused[:], self._counts, self._vain_sweeps = False, None, 0
             # The whole folder may have been moved out of the way.
@@ -327,6 +366,7 @@ class Route:
             self._stir()
             return
         self._seen_mark = self._seen_mark or answer.mark
+        self._record_names(answer.names)
         left = {commit.attempt: commit for commit in order.commits}
         delivered = [left.pop(attempt) for attempt in answer.delivered]
         absent = [left.pop(attempt) for attempt in answer.absent]
@@ -380,6 +420,10 @@ class Route:
                 "overtaking",
             )
             return
+        if self._newly_named and not self._turns.has(self._stir) and self._blocker():
+            self._turns.wait(self._stir)
+            return
+        self._newly_named = False
         self._give_orders()
 
     def _try_freed_paths(self) -> None:
@@ -412,6 +456,14 @@ class Route:
             self._turns.take(self._stir, campaign, self.destination)
             self._stir()
 
+    def named(self, root: Campaign, place: str) -> None:
+        """A folder has other names, so its files may meet others that they were not known to."""
+        if root is self.campaign.root and place == self._place:
+            self._newly_named = True
+        if self._turns.has(self._stir):
+            self._turns.take(self._stir, self.campaign, self.destination)
+        self.guard()
+
     def _put_back(self) -> None:
         """What waits out an outage must not keep the turn, so it is looked up again afterwards."""
         waiting = [sender for sender in self._senders.values() if sender.queue]
@@ -421,14 +473,14 @@ class Route:
             sender.queue, sender.put_back = {}, True
 
     def _look_up(self) -> None:
-        if self._turns.blocker(self._reach):
+        if self._blocker():
             self._turns.wait(self._stir)
             return
         campaign, tasks = self.campaign, self._unread
         self._unread, self._reading = [], True
         if sharers := replacing.sharers(self._context.catalog, campaign, self.destination):
             self._turns.take(self._stir, campaign, self.destination)
-        self._namesakes = replacing.by_mark_alone(self._context.catalog, sharers)
+        self._sharers = replacing.by_mark_alone(self._context.catalog, sharers)
         then, leaving = partial(self._read, tasks), list(self._leaving.intersection(tasks))
         seen = succession.Seen(self._context.passed_over)
         lookup = Lookup(
@@ -476,11 +528,11 @@ class Route:
     def _kin(self) -> Iterator[Facts]:
         """Of the campaign, and of all others of its family that deliver to the same place."""
         for member in self.campaign.root.family:
-            if self._those_here(member.destinations[-1:]):
+            if self._is_here(member):
                 yield member.facts
 
-    def _those_here(self, destinations: list[Destination]) -> list[Destination]:
-        return [there for there in destinations if place_of(there.url) == self._place]
+    def _is_here(self, campaign: Campaign) -> bool:
+        return any(place_of(there.url) == self._place for there in campaign.destinations[-1:])
 
     def _counted(self) -> list[int]:
         if self._counts is None:
@@ -554,8 +606,9 @@ class Route:
             self._in_hand.update(tasks)
             left = set(tasks).difference(commit.task for commit in commits)
             self._unread, self._sated = [*left, *self._unread], bool(left)
-            if self._namesakes and any(old.spared for c in commits for old in self._replaced(c)):
-                self.spared_for |= self._namesakes
+            doubted = any(self._sharers.values())
+            if doubted and any(old.spared for c in commits for old in self._replaced(c)):
+                self.spared_for |= self._sharers
             clearing = self._clearing
             commits = [changed(c, leaving=True) if c.task in clearing else c for c in commits]
             clearing -= {c.task for c in commits if c.leaving and not self._replaced(c)}
@@ -631,7 +684,10 @@ class Route:
         names = (
             self.campaign.tasks.names.take([commit.task for commit in commits]) if commits else []
         )
-        parcels = [self._parcel(commit, name) for commit, name in zip(commits, names, strict=True)]
+        pack = partial(parcel, context.catalog, self.destination)
+        parcels = [
+            pack(c, name, c.task in self._lost) for c, name in zip(commits, names, strict=True)
+        ]
         new = first and self._is_new
         context.send(node.peer, DeliverOutputs(token, url, parcels, new, replace, self._mark))
         context.timers.set(overdue_at, self._overdue, node.facts.id, token)
@@ -658,36 +714,22 @@ class Route:
         self._queue_again([*sender.queue.values(), *returned])
         self._sweep_in(pauses.last_s)  # other nodes may empty its queue before it recovers
 
-    def _parcel(self, commit: Commit, name: str) -> Parcel:
-        superseded = [
-            _superseded(earlier, old, template, self._holders(earlier, old.task))
-            for old in self._replaced(commit) or commit.superseded
-            for earlier in [self._context.catalog.campaigns[old.campaign]]
-            for template in dict.fromkeys(d.path for d in self._those_here(earlier.destinations))
-        ]
-        return Parcel(
-            OutputKey(commit.campaign, commit.task, commit.attempt),
-            name,
-            _version(self.campaign, commit, self.destination.path, []),
-            superseded,
-            [] if commit.task in self._lost else self._holders(self.campaign, commit.task),
-            commit.leaving,
-        )
-
-    def _holders(self, campaign: Campaign, task: int) -> list[str]:
-        """With the nodes that may have lost the output, and their note of a draft with it."""
-        nodes, attempt = self._context.catalog.site.nodes, campaign.attempt_at[task]
-        former = [node for node, last in campaign.facts.lost_holders.items() if attempt <= last]
-        holders = dict.fromkeys([*campaign.holder_at[2 * task : 2 * task + 2], *former])
-        return [nodes[node].name for node in holders if node != NO_NODE]
-
     def _record(self, commits: list[Commit], mark: str) -> None:
         if arrived := [commit for commit in commits if not commit.leaving]:
             self._record_arrivals(_tasks(arrived), mark)
         left = {commit.task for commit in commits if commit.leaving}
         self._leaving -= left
         self._clearing -= left
+        for row in left & self._back.keys():
+            if self._back.pop(row):
+                self._back[row] = False
         self._record_removals(commits)
+
+    def _record_names(self, names: list[str]) -> None:
+        context, campaign = self._context, self.campaign
+        known = {self._place, *replacing.names_of(campaign, self.destination)}
+        if new := sorted(set(map(place_of, names)) - known):
+            context.record(r.FolderNamed(context.now, campaign.id, self._place, new))
 
     def _record_arrivals(self, tasks: Tasks, mark: str) -> None:
         context = self._context
@@ -712,7 +754,7 @@ class Route:
             for old in self._replaced(commit):
                 replaced[old.campaign].add(old.task)
         for campaign, its in replaced.items():
-            if self._those_here(context.catalog.campaigns[campaign].destinations[-1:]):
+            if self._is_here(context.catalog.campaigns[campaign]):
                 context.record(r.DeliveriesUndone(context.now, campaign, r.pack(sorted(its))))
 
     def _note_refusals(self, refused: list[tuple[Commit, Refusal]]) -> None:
@@ -734,16 +776,3 @@ def _files(queue: dict[int, Commit]) -> int:
 
 def _listed_bytes(commit: Commit) -> int:
     return sum(len(file.name) + LISTED_BYTES_PER_FILE for file in commit.files)
-
-
-def _version(campaign: Campaign, commit: Commit, template: str, holders: list[str]) -> Version:
-    files = [file for file in commit.files if (template, file.name) not in commit.spared]
-    return Version(template, campaign.name, commit.attempt, commit.revision, files, holders)
-
-
-def _superseded(campaign: Campaign, commit: Commit, template: str, holders: list[str]) -> Version:
-    """A step's task may have been dissolved, and then has another name than the parcel's."""
-    version = _version(campaign, commit, template, holders)
-    if campaign.step:
-        version.template = template.replace("{task}", campaign.tasks.names[commit.task])
-    return version

@@ -26,6 +26,7 @@ from carousel.protocol.worker import OutputFile
 from carousel.storage.export.bucket import Bucket
 from carousel.storage.export.drafts import Drafts
 from carousel.storage.export.folder import Folder
+from carousel.storage.export.mounts import names_of
 from carousel.storage.export.place import Draft, PathClosed, Place, Write
 from carousel.storage.export.store import Store
 from carousel.storage.output_index import Output
@@ -100,6 +101,8 @@ class Exporter:
         try:
             loop = asyncio.get_running_loop()
             place, answer.mark = await loop.run_in_executor(threads, self._open_marked, order)
+            if folder := destination.folder_of(order.url):
+                answer.names = await loop.run_in_executor(threads, names_of, folder)
             job = _Job(order, place, answer.mark, lambda: wanted() and not self._stopping.is_set())
             await asyncio.gather(*(work(job) for _ in range(PARCELS_AT_ONCE)))
             answer.outage = answer.outage or min(denials, default="")
@@ -214,7 +217,8 @@ class Exporter:
     def _take_away(self, job: _Job, parcel: Parcel, name: str) -> None:
         job.place.check(job.mark)
         self._tidy(name, job.place)
-        ours = {path for path, _ in _placed(parcel.version, parcel.task)}
+        own = (parcel.version, *parcel.kept)
+        ours = {path for version in own for path, _ in _placed(version, parcel.task)}
         self._remove(job, parcel, {old for old in _stale(parcel) if old[0] not in ours})
         job.place.check(job.mark)
         self._drafts.forget(name)
