@@ -12,8 +12,11 @@
 
 **Tests.** In `tests/storage/test_destination_folders.py`, that of the alarm fails without it, and that of the removal is expected to fail.
 
-**Cost.** A true link raises the alarm too.
+[The folders' names](bug-redo-removes-file-behind-a-link.md) do not settle it either. After `mv two one`, the other campaign's only files are in the redo's folder, and the catalog has just what it has after `cp -a one two`:
+one mark, and two names. So nothing that the leader knows can allow the removal.
+
+**Cost.** One share that is mounted under two names raises the alarm too. A link no longer does.
 
 **The alarm's first words were dangerous.** They said to remove the files if the folder is a copy. A second model tester had a third campaign share those very files in the original, and drop its own.
 The alarm does not know for whom a file was spared, so it now says to keep any that another campaign delivered there.
-The tester's script still objects, since the alarm does not name that campaign.
+It also names every other campaign whose paths may meet those files, and `retry` says that it has ended the alarm, where it said that there was nothing to change. The alarm's test fails without that.

@@ -1,6 +1,6 @@
 # A node that woke from a pause completed the upload of a file that a redo had removed
 
-**Open.** It is fixed unless the request lands after its node has given it up: the node was killed, or got no answer in time.
+**Open.** It is fixed unless the request lands after its node has given it up: the node was killed, or got no answer in time. Nor is it if the campaign has left that place.
 
 A model tester found it on real processes, with rclone and with MinIO.
 
@@ -16,11 +16,14 @@ superseded, or was delivered on the strength of that very file and dropped. So a
 takes the answer to an overdue order for the same news. For each output that is superseded by then, it orders the successor's removals again, once that is delivered and no order for it is under way.
 The order goes through the same search for shared files, spares the successor's own paths, and needs no copy of it.
 
+**Third fix.** After a change of path the removal was skipped, since the successor's only copy may be under the old one. The order now lists the successor under each path that it has had there, and a removal that is due passes to the
+new route. A dissolved task has no successor, so its last output is put among those that are to leave, under the same conditions as the first time. Both are tested on the leader and on the node, and not on a whole cluster.
+
 **What is left.** The file is back until the node has reconnected, and the campaign shows as done meanwhile. It stays:
 
 - if the request outlives the node's wait for it, or the node ends before it has told a leader. Nobody then sees the write land. Stores refuse a signed request after some 15 minutes, so a second removal that much later
   would do, after every order whose end is unknown. A new leader knows of no such orders, so it would have to repeat all recent removals. That was not built.
-- if the successor's path has been amended, since its only copy may be under the old one; if its destination changes meanwhile; or if the task was dissolved. These three are not tested on processes. The first two have a test of the leader in `tests/scheduler/test_late_answers.py`, expected to fail, and the third has none.
+- if the campaign has another URL by then. The leader has no route to the old place, and the manual says that nothing is removed there. Nothing was built. Its test in `tests/scheduler/test_late_answers.py` is expected to fail.
 
 **Cost.** One listing for each removed file that is large, or at a store that ignores conditions. One new message, and a look for the old files after each late order.
 
