@@ -82,6 +82,7 @@ class Gate:
         self._histories: list[History] = []
         self._invited = asyncio.Event()
         self._objections: list[str] = []
+        self._former: dict[str, Testimony] = {}  # an objection stands if its witness falls silent
         self._company: set[str] = set()  # who was last seen at the gate, and since when
         self._company_at = 0.0
         self._turns_at: float | None = None  # since when this company has lacked nothing
@@ -164,7 +165,7 @@ class Gate:
         disks = rules.without_overtaken({name: one.disk for name, one in present.items()})
         heard = await self._peers.testimonies() if len(disks) >= roster.majority else {}
         self._await_turn(present, disks, heard)
-        history = await first(self._secure(), self._unless_invited())
+        history = await first(self._prepare(disks), self._unless_invited())
 
         if self.standing.generation:
             raise Unavailable(INVITED)
@@ -226,6 +227,27 @@ class Gate:
             raise Unavailable(f"{queue[0]} to form the cluster")
         if len(disks) < len(roster.coordinators) and now - self._company_at < SETTLE_S:
             raise Unavailable("any others that are starting")
+
+    async def _prepare(self, disks: dict[str, Disk]) -> History:
+        """A cluster.toml that was put back hides the witnesses of the time in between. So unless
+        this is the freshest of all logs, the other storage nodes may object. None is needed.
+        """
+        history, roster = await self._secure(), self._peers.roster
+        head = history.head
+        fresher = [name for name, disk in disks.items() if disk.head and head < disk.head]
+        others = ", ".join(n for n in roster.coordinators if n not in disks or n in fresher)
+        if others or head.roster not in ("", roster.digest):
+            answers = await self._peers.bystanders()
+            self._former |= {name: said for name, said in answers.items() if said.mark}
+            for name, said in sorted(self._former.items()):
+                if said.mark and head < said.mark:
+                    raise Unavailable(
+                        f"a coordinator whose log reaches entry {said.mark.sequence} of epoch "
+                        f"{said.mark.epoch}, which the former witness {name} has marked (this one "
+                        f"ends at {head.sequence}): start {others or 'the former coordinators'}, "
+                        "or use `carousel restore`"
+                    )
+        return history
 
     async def _secure(self) -> History:
         """This disk's log, from the newest checkpoint whose blobs are still to be had."""

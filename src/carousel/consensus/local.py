@@ -81,17 +81,20 @@ class LocalLog:
         if self._term:
             self._term.end("its disk is an old copy")
 
+    async def _check(self, history: History, heard: dict[str, Testimony]) -> None:
+        try:
+            for name, said in heard.items():
+                await in_thread(partial(lone_marks.check, history, self._folder, name, said))
+        except lone_marks.OldDisk as error:
+            self._condemn(error)
+            await asyncio.Future()
+
     async def _hear_witnesses(self, history: History) -> dict[str, Testimony]:
         """No term begins before half of them have found no fault with this log."""
         roster, usual = self._peers.roster, self._obstacle
         while True:
             heard = await self._peers.testimonies()
-            try:
-                for name, said in heard.items():
-                    await in_thread(partial(lone_marks.check, history, self._folder, name, said))
-            except lone_marks.OldDisk as error:
-                self._condemn(error)
-                await asyncio.Future()
+            await self._check(history, heard)
             if len(heard) >= roster.marks_needed:
                 self._obstacle = usual
                 return heard
@@ -116,7 +119,9 @@ class LocalLog:
             await self._term.resign()
         found = await in_thread(self._segments.read)
         heard = await self._hear_witnesses(found)
-        history = await self._open(heard)
+        former = await lone_marks.former_witnesses(self._peers, found.head, heard)
+        await self._check(found, former)
+        history = await self._open(heard | former)
         if history.base and history.base_sequence > after:
             await self.blobs.secure(history.base.checkpoint.blobs, history.base_sequence)
             yield history.base.checkpoint
@@ -125,7 +130,7 @@ class LocalLog:
             if link.item.sequence > after:
                 yield link.item
         await self._running.wait()  # a late witness may have condemned the disk meanwhile
-        marks = lone_marks.LoneMarks(self._peers, self._folder, history.head)
+        marks = lone_marks.LoneMarks(self._peers, self._folder, history.head, former)
         self._term = _LocalTerm(history, self.blobs, self._segments, self._folder.path, marks)
         witnesses = self._peers.roster.witnesses
         self._terms.put_nowait((self._term, {n: None if n in heard else found for n in witnesses}))

@@ -13,12 +13,15 @@ from carousel.consensus.folder import Folder
 from carousel.consensus.frames import Head
 from carousel.consensus.history import History
 from carousel.consensus.marks import RETRY_S, Marks
-from carousel.consensus.peers import Peers
+from carousel.consensus.peers import Peers, poll
 from carousel.consensus.witness import Ask, Testimony
 from carousel.errors import CarouselError
 from carousel.waits import in_thread
 
 PATIENCE_S = 1  # of an append, for witnesses that had kept up until then
+# Former witnesses get the marks of so many entries, and then vouch for no former coordinator's
+# log. That may be one entry ahead, with a request that was refused.
+PARTING_ENTRIES = 2
 
 
 class OldDisk(Exception):
@@ -52,9 +55,24 @@ def _is_foreign(mark: Head, history: History, unheard_since: Head | None) -> boo
     return unheard_since is not None and mark.sequence > unheard_since.sequence
 
 
+async def former_witnesses(
+    peers: Peers, head: Head, heard: dict[str, Testimony]
+) -> dict[str, Testimony]:
+    """Those that answer. They are asked only if a witness is new to this log's generation."""
+    if not head.sequence or all(
+        said.mark and said.mark.generation == said.sealed == head.generation
+        for said in heard.values()
+    ):
+        return {}
+    return {name: said for name, said in (await peers.bystanders()).items() if said.mark}
+
+
 class LoneMarks:
-    def __init__(self, peers: Peers, folder: Folder, head: Head) -> None:
+    def __init__(
+        self, peers: Peers, folder: Folder, head: Head, former: dict[str, Testimony]
+    ) -> None:
         self._peers, self._folder = peers, folder
+        self._former, self._parted_at = former, head.sequence + PARTING_ENTRIES
         self._marks = Marks(peers, head, lambda: asyncio.sleep(0))  # it has no rival to ask about
         self._keeping_up = True
         self._moved_at = time.monotonic()
@@ -67,6 +85,9 @@ class LoneMarks:
         return f"a witness, without which nothing commits: start {' or '.join(self._marks.lacking)}"
 
     async def move(self, head: Head) -> None:
+        if head.sequence <= self._parted_at:
+            asks = {name: Ask(0, head, said.incarnation) for name, said in self._former.items()}
+            await poll(asks, lambda name: self._peers.ask(name, asks[name]))
         patient = self._keeping_up or self._marks.enough.is_set()
         self._marks.move(head)
         self._moved_at = time.monotonic()
