@@ -5,6 +5,7 @@ import datetime
 import io
 import ipaddress
 import re
+from contextlib import suppress
 from pathlib import Path
 
 import aiohttp
@@ -140,7 +141,11 @@ def test_no_secret_is_in_an_argument_a_variable_or_any_file_but_its_own(tmp_path
         run_campaign(carousel)
         pids = [pid for name in local.names for pid in family(local.pid(name))]
         shown = [Path(f"/proc/{pid}/{what}") for pid in pids for what in ("cmdline", "environ")]
-        seen = {path: path.read_bytes() for path in shown}
+        seen = {}
+        for path in shown:
+            with suppress(FileNotFoundError, ProcessLookupError):  # a child may have ended since
+                seen[path] = path.read_bytes()
+        assert all(Path(f"/proc/{local.pid(name)}/environ") in seen for name in local.names)
     assert sum(b"--initial-cluster=" in text for text in seen.values()) == 3
     assert len(tokens) == 4 and len(keys) > 8
     written = [p for p in tmp_path.rglob("*") if p.is_file() and secrets not in p.parents]
