@@ -156,6 +156,7 @@ Names that begin with `r` and a number were known from earlier entries.
 | [dropped-status-unseen](bug-dropped-status-unseen.md) | A failed stage still commits where nothing is traced, or where it passes for a probe |
 | [gateways-swap-duty-for-ever](bug-gateways-swap-duty-for-ever.md) | Two gateways whose disks stalled in turn swapped duty for ever |
 | [handled-failures-blamed](bug-handled-failures-blamed.md) | Handled failures and harmless jobs failed sound scripts |
+| [held-kill-interrupted](bug-held-kill-interrupted.md) | With `--no-require-ptrace`, a shell's `kill` can fail if a child ends at that moment |
 | [helper-dies-with-its-thread](bug-helper-dies-with-its-thread.md) | A helper that asked to die with a threaded launcher fails a sound attempt |
 | [late-plain-request](bug-late-plain-request.md) | An HTTP request with no `Carousel-Call` can arrive late, and undo a later one |
 | [late-removal](bug-late-removal.md) | At an object store, a paused node's removal can take a later file |
@@ -163,14 +164,10 @@ Names that begin with `r` and a number were known from earlier entries.
 | [lone-rollback-during-outage](bug-lone-rollback-during-outage.md) | A single coordinator's roll-back of what it recorded while its witnesses were down could pass for good |
 | [long-outage-holds](bug-long-outage-holds.md) | A long outage of a tape site holds tasks, if the inventory has few cartridges |
 | [lost-temporary-writes](bug-lost-temporary-writes.md) | A command that read zeros back from its temporary file committed a wrong result |
-| [move-waits-for-read-only-node](bug-move-waits-for-read-only-node.md) | A hot file's move waits for ever for a node whose buffer has become read-only |
-| [new-filter-loses-a-clearing](bug-new-filter-loses-a-clearing.md) | A hook whose filter changes as an alarm ends never hears that it cleared |
 | [no-ptrace-misses-signals](bug-no-ptrace-misses-signals.md) | With `--no-require-ptrace`, a trapped signal and a crash under `SA_NOCLDWAIT` go unseen |
-| [no-room-to-test-the-site](bug-no-room-to-test-the-site.md) | A sound file is blamed if `staged_bytes` has no room for a file to test the site with |
 | [one-input-waits-behind-wide-tasks](bug-one-input-waits-behind-wide-tasks.md) | A campaign with one input a task waited for paused ones with which it shared nothing |
 | [outage-of-polls-leaks-pins](bug-outage-of-polls-leaks-pins.md) | An outage of a tape site's polls left every pin behind |
 | [paused-step-paces-anothers-campaign](bug-paused-step-paces-anothers-campaign.md) | Another owner's paused step paces a campaign that is later made intermediate, or given `drop` |
-| [piled-verdicts-hold-sound-files](bug-piled-verdicts-hold-sound-files.md) | Sound files are held after a spell in which a tape site served wrong bytes |
 | [r03-old-disk-copies-deleted](bug-r03-old-disk-copies-deleted.md) | Claimed copies that an old disk brings back are deleted |
 | [r04-queued-campaign-has-no-claims](bug-r04-queued-campaign-has-no-claims.md) | A queued campaign is accepted with no claims, and its staged inputs are deleted |
 | [r16-rewritten-file-passes-for-repack](bug-r16-rewritten-file-passes-for-repack.md) | With no checksum, a file that was written anew at the same size passes for a repack |
@@ -184,13 +181,11 @@ Names that begin with `r` and a number were known from earlier entries.
 | [r36-draft-outlasts-its-node](bug-r36-draft-outlasts-its-node.md) | A draft stays in a destination's folder if its node loses its disk |
 | [r36-pins-stay-at-the-site](bug-r36-pins-stay-at-the-site.md) | Files stay pinned at a tape site after a lost reply, or the loss of the gateway's folder |
 | [redo-removes-file-behind-a-link](bug-redo-removes-file-behind-a-link.md) | A redo removed a file that another campaign had delivered through a link |
-| [refused-gateway-blames-no-file](bug-refused-gateway-blames-no-file.md) | A corrupt large file is never held if the site denies downloads to the gateway's machine |
 | [restore-believes-rolled-back-share](bug-restore-believes-rolled-back-share.md) | After a restore, a rolled-back disk's old share let the buffer pass its cap |
 | [restore-deletes-claimed-files](bug-restore-deletes-claimed-files.md) | A restore deletes the staged files, though they are claimed |
 | [restore-misses-old-redo](bug-restore-misses-old-redo.md) | A restore holds nothing for a redo that was given before the upgrade |
 | [rotted-copy-counts-as-good](bug-rotted-copy-counts-as-good.md) | A copy of an output that has rotted counts as good until something reads it |
 | [saved-status-after-grep](bug-saved-status-after-grep.md) | A script that exits with its failed program's 1 commits, if a `grep` said no in between |
-| [seed-93200070](bug-seed-93200070.md) | A node refused a copy for which the leader had set room aside |
 | [sick-hold-half](bug-sick-hold-half.md) | Sick campaigns that held half of a small buffer stopped a healthy one that shared nothing with them |
 | [sizes-that-remain](bug-sizes-that-remain.md) | A cluster's life, a storage node's hello and an upload's cells have limits |
 | [slow-node-is-noticed-late](bug-slow-node-is-noticed-late.md) | A node that is only slow is noticed late, and a `submit` waits for that |
@@ -254,6 +249,7 @@ Names that begin with `r` and a number were known from earlier entries.
 | [correct-misses-new-fseq](bug-correct-misses-new-fseq.md) | `inventory correct` missed a new `fseq` on the same cartridge |
 | [correct-with-failover-strands-campaign](bug-correct-with-failover-strands-campaign.md) | A leader that died during `inventory correct` left the file's tasks deferred for good |
 | [corrupt-file-never-held](bug-corrupt-file-never-held.md) | Behind the gateway, a corrupt file was staged for ever and its task never held |
+| [crash-reaped-while-seen](bug-crash-reaped-while-seen.md) | With `--no-require-ptrace`, a crash went unseen if the parent waited for a process group |
 | [csv-round-trip-renames-dataset](bug-csv-round-trip-renames-dataset.md) | A table of files, written as CSV and given back, renamed the dataset `-20C` |
 | [cta-folder-leaves-listings-out](bug-cta-folder-leaves-listings-out.md) | A folder of CTA listings was taken in without those in `HX0002.gz`, or behind a link |
 | [cut-off-node-stops-production](bug-cut-off-node-stops-production.md) | A storage node that only the leader could reach stopped a whole production |
@@ -287,6 +283,7 @@ Names that begin with `r` and a number were known from earlier entries.
 | [excused-probes-fail](bug-excused-probes-fail.md) | Probes that the manual excuses failed within a subshell, Make or zsh |
 | [exec-from-a-thread-hangs](bug-exec-from-a-thread-hangs.md) | A program that called exec from a thread hung for ever |
 | [expired-credentials-kill-nodes](bug-expired-credentials-kill-nodes.md) | S3 credentials that ran out ended every storage node |
+| [failed-fsync-names-no-file](bug-failed-fsync-names-no-file.md) | A coordinator whose fsync failed exited with a bare "Input/output error" |
 | [failed-fsync-of-staged-copy](bug-failed-fsync-of-staged-copy.md) | One failed fsync of a hot file's new copy stopped a drain or a campaign, and a restart forgot it |
 | [failed-job-under-timeout](bug-failed-job-under-timeout.md) | A job that failed under `timeout` passed for one that ran out |
 | [failed-stages-still-commit](bug-failed-stages-still-commit.md) | Four more kinds of failed stage committed a cut-off output |
@@ -388,15 +385,19 @@ Names that begin with `r` and a number were known from earlier entries.
 | [missing-files-depose-every-leader](bug-missing-files-depose-every-leader.md) | Missing files beside many held tasks cost every leader the lead |
 | [mistyped-azure-url-kills-storage-nodes](bug-mistyped-azure-url-kills-storage-nodes.md) | A mistyped Azure URL ended every storage node, at every start |
 | [move-trades-durable-copy-for-unsynced](bug-move-trades-durable-copy-for-unsynced.md) | A durable staged copy was deleted in favour of one that was never fsynced |
+| [move-waits-for-read-only-node](bug-move-waits-for-read-only-node.md) | A hot file's move waited for ever for a node whose buffer had become read-only |
 | [name-becomes-option-in-script](bug-name-becomes-option-in-script.md) | In a script, a name that begins with `-` was taken as an option |
 | [named-operator-gets-backup](bug-named-operator-gets-backup.md) | A named operator could download the backup |
 | [nested-prefixes-overwrite](bug-nested-prefixes-overwrite.md) | Two campaigns that reached one object through nested prefixes overwrote each other |
 | [nested-subshells-kill-keeper](bug-nested-subshells-kill-keeper.md) | 600 nested subshells that failed in a stage killed the keeper |
 | [new-checksum-spares-staged-copy](bug-new-checksum-spares-staged-copy.md) | A staged copy was served on after its entry had gained a checksum that it did not have |
 | [new-filter-drops-notices](bug-new-filter-drops-notices.md) | `notify add` with another `--only` or `--campaign` dropped the notices that waited |
+| [new-filter-loses-a-clearing](bug-new-filter-loses-a-clearing.md) | A hook whose filter changed as an alarm ended never heard that it cleared |
+| [new-leader-never-seeks](bug-new-leader-never-seeks.md) | A new leader could fail to look for lost outputs at their destination |
 | [no-alarm-beside-failing](bug-no-alarm-beside-failing.md) | A bad release's probes hid the stall of the campaign that it held up |
 | [no-destination-deletes-undelivered](bug-no-destination-deletes-undelivered.md) | `amend --no-destination` said that undelivered outputs stay, and intermediate ones were deleted at once |
 | [no-pipeline-refused-as-one](bug-no-pipeline-refused-as-one.md) | Scripts with no pipeline were refused for having one |
+| [no-room-to-test-the-site](bug-no-room-to-test-the-site.md) | A sound file was blamed if `staged_bytes` had no room for a file to test the site with |
 | [old-cancelled-redo-not-taken-up](bug-old-cancelled-redo-not-taken-up.md) | `redo --revision` did not take up what a cancelled redo of 0.1.0 had left |
 | [one-bad-file-stops-redo-and-neighbour](bug-one-bad-file-stops-redo-and-neighbour.md) | One file that could not be replaced stopped the rest of its redo, and a campaign beside it |
 | [one-cut-off-coordinator-blocks-the-start](bug-one-cut-off-coordinator-blocks-the-start.md) | One coordinator that was cut off from the witnesses, or from the others' etcd, blocked the start |
@@ -411,6 +412,7 @@ Names that begin with `r` and a number were known from earlier entries.
 | [outage-splits-first-group](bug-outage-splits-first-group.md) | A storage node's outage closed a step's half-gathered group |
 | [outdated-misses-redos](bug-outdated-misses-redos.md) | `inventory outdated CAMPAIGN` left out the outputs of its redos |
 | [outdated-misses-steps](bug-outdated-misses-steps.md) | A step went on with the old content of a corrected shared file, and `outdated` denied it |
+| [overdue-order-removes-rolled-back-file](bug-overdue-order-removes-rolled-back-file.md) | An overdue order could remove a file that a later redo had delivered |
 | [overwrite-removes-valid-file](bug-overwrite-removes-valid-file.md) | `--fetch --overwrite` under a redo's name removed a file that a later redo had made again |
 | [owner-replaces-operators-hook](bug-owner-replaces-operators-hook.md) | An owner could replace, remove or run an operator's hook |
 | [page-link-holds-own-token](bug-page-link-holds-own-token.md) | `carousel page` printed a person's own token as one that can only read |
@@ -421,6 +423,7 @@ Names that begin with `r` and a number were known from earlier entries.
 | [paused-node-overwrites-fix](bug-paused-node-overwrites-fix.md) | A storage node that woke from a pause completed its upload on top of the fix |
 | [paused-step-takes-every-slot](bug-paused-step-takes-every-slot.md) | Attempts that waited to store outputs for a paused step kept every slot |
 | [pending-signal-commits](bug-pending-signal-commits.md) | A TERM that a program noticed and left pending went unseen |
+| [piled-verdicts-hold-sound-files](bug-piled-verdicts-hold-sound-files.md) | Sound files were held after a spell in which a tape site served wrong bytes |
 | [plain-requests-get-500](bug-plain-requests-get-500.md) | Some plain requests got a bare 500 |
 | [progress-chart](bug-progress-chart.md) | The page's progress chart rose past 100% after a redo |
 | [quick-redo-gets-no-notice](bug-quick-redo-gets-no-notice.md) | A hook never heard of a redo that took less than a second |
@@ -487,6 +490,7 @@ Names that begin with `r` and a number were known from earlier entries.
 | [refetch-after-write-error](bug-refetch-after-write-error.md) | A repeated fetch verified files in the kernel's cache that the disk had refused |
 | [refused-checkpoint-comes-to-life](bug-refused-checkpoint-comes-to-life.md) | A checkpoint that etcd had refused was taken for real at the next start, which then waited for ever |
 | [refused-debt-is-never-rescued](bug-refused-debt-is-never-rescued.md) | A healthy campaign beside sick ones stopped for good, with room for its next task |
+| [refused-gateway-blames-no-file](bug-refused-gateway-blames-no-file.md) | A corrupt large file was never held if the site denied downloads to the gateway's machine |
 | [refused-key-leaves-superseded-files](bug-refused-key-leaves-superseded-files.md) | A store that refused the nodes' key for a moment kept superseded files for good |
 | [refused-name-blocks-its-redo](bug-refused-name-blocks-its-redo.md) | An output whose name the store refused kept its redo from being delivered |
 | [refused-redo-changes-command](bug-refused-redo-changes-command.md) | A `redo --revision` that was refused had withdrawn the revision and changed the command |
@@ -494,6 +498,7 @@ Names that begin with `r` and a number were known from earlier entries.
 | [refused-redo-fills-the-area](bug-refused-redo-fills-the-area.md) | A replacing redo whose outputs were all refused filled the output area, and stopped every campaign |
 | [refused-step-is-accepted](bug-refused-step-is-accepted.md) | `submit` of a step exited 2, and the step was running |
 | [refused-step-is-submitted](bug-refused-step-is-submitted.md) | A step whose shared file was refused was accepted all the same |
+| [remainder-of-remainder-invents-inputs](bug-remainder-of-remainder-invents-inputs.md) | The remainder of a remainder gave a task inputs that it never had |
 | [remainder-swaps-shared-inputs](bug-remainder-swaps-shared-inputs.md) | Tasks that were run again from a remainder got their shared inputs in another order |
 | [removed-pool-crashes-leader](bug-removed-pool-crashes-leader.md) | A pool taken out of cluster.toml ended the leader |
 | [renew-destroys-site-certificate](bug-renew-destroys-site-certificate.md) | `renew` and `replace-coordinator` overwrote a site's own key |
@@ -527,6 +532,7 @@ Names that begin with `r` and a number were known from earlier entries.
 | [retried-task-leaves-step-done](bug-retried-task-leaves-step-done.md) | A step passed for complete while a retried task of its parent waited for room |
 | [reused-pid-hides-outside-signal](bug-reused-pid-hides-outside-signal.md) | A stranger's TERM passed for the command's own, if its sender had the id of an ended process |
 | [revoked-token-finishes-request](bug-revoked-token-finishes-request.md) | A request whose body came after its token was revoked was carried out |
+| [roster-there-and-back](bug-roster-there-and-back.md) | With the first `cluster.toml` put back, two old logs outvoted the current one |
 | [rotten-ledger-is-believed](bug-rotten-ledger-is-believed.md) | A rotten segment of the ledger made the manifest name files that were never made |
 | [rotten-ledger-kills-leader](bug-rotten-ledger-kills-leader.md) | A damaged block of the ledger ended the leader at a delivery |
 | [rotten-skipped-list-is-served](bug-rotten-skipped-list-is-served.md) | A rotten list of skipped inputs was served unchecked |
@@ -543,6 +549,7 @@ Names that begin with `r` and a number were known from earlier entries.
 | [second-redo-leaves-bad-files](bug-second-redo-leaves-bad-files.md) | A step that was redone twice before a delivery left the first release's files at the destination |
 | [seed-73000181](bug-seed-73000181.md) | A claimed copy was deleted because its read rested on a correction that was lost |
 | [seed-91100195](bug-seed-91100195.md) | The trials' owner asked for ever for a redo that named an abandoned task |
+| [seed-93200070](bug-seed-93200070.md) | A node refused a copy for which the leader had set room aside |
 | [share-is-larger-than-the-disk](bug-share-is-larger-than-the-disk.md) | A node took a share that its disk could not hold, and no alarm named the disk |
 | [shared-file-is-the-log](bug-shared-file-is-the-log.md) | With `keep_logs` on `STEP.shared`, tasks got the log of `cp` for their shared file |
 | [shared-input-deposes-every-leader](bug-shared-input-deposes-every-leader.md) | A large campaign with shared inputs cost every leader the lead |
