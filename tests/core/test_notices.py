@@ -18,9 +18,10 @@ DOWN = Alarm("tape_down", "", "the tape service is away")
 
 
 class Watched(Harness):
-    def look(self, seconds: int, *alarms: Alarm, **states: str) -> list[str]:
+    def look(self, seconds: int, *alarms: Alarm, seeking=False, **states: str) -> list[str]:
         """The events that were queued, with a status that stays the same for so long."""
         figures = {field.name: 0 for field in fields(CampaignStatus) if field.required}
+        figures["seeking"] = seeking
         rows = [
             CampaignStatus(**figures | {"name": name, "state": state, "committed": 1, "tasks": 1})
             for name, state in states.items()

@@ -431,6 +431,47 @@ async def test_a_spare_copy_saves_an_output_whose_holders_are_both_gone(cluster)
     await cluster.healthy(range(12))
 
 
+@pytest.fixture
+async def only_spares(cluster, monkeypatch) -> None:
+    """They are on s1, which a new leader has yet to hear. The clock waits for it."""
+    monkeypatch.setattr(reconcile, "MAX_PAGES_PER_S", float("inf"))
+    await cluster.commit(range(12))
+    await cluster.write_off("s1")
+    await cluster.healthy(range(12))
+    await cluster.start("s1")
+    await cluster.settled()
+    await cluster.take_away(*cluster.names)
+    await cluster.hub.close()
+    cluster.lead()
+    for name in ("s2", "s3", "s4"):
+        cluster.wipe(name)
+    await cluster.start("s2", "s3", "s4")
+    await until(lambda: not any(map(cluster.holders, range(12))))
+    await cluster.settled()
+
+
+@pytest.mark.parametrize("found", [True, False])
+async def test_no_loss_is_final_until_the_nodes_have_been_searched(cluster, only_spares, found):
+    assert "redo" not in cluster.outputs.alarms()[0].text and cluster.outputs.seeking()
+    if not found:
+        cluster.wipe("s1")
+    cluster.launch("s1")
+    await until(lambda: not cluster.outputs.seeking())
+    assert cluster.outputs.lost(0) == (0 if found else 12)
+    assert found or "`carousel redo`" in cluster.outputs.alarms()[0].text
+
+
+async def test_the_search_does_not_wait_for_a_node_that_stays_away(cluster, only_spares):
+    cluster.now += GRACE_S / 2
+    await until(lambda: not cluster.outputs.seeking())
+    assert cluster.outputs.lost(0) == 12
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="they count until a spare is read")
+async def test_outputs_with_a_spare_never_count_as_lost(cluster, only_spares):
+    assert cluster.outputs.lost(0) == 0
+
+
 async def test_a_new_leader_finishes_a_repair(cluster):
     await cluster.commit(range(TASKS))
     await cluster.write_off("s1", "s3", "s4")

@@ -92,6 +92,7 @@ class CampaignStatus(View, kw_only=True):
     unreplaced: int = 0  # for a step: old outputs that were to leave its destination, and cannot
     supplies: str | None = None  # the step whose shared files it stages
     pending: CampaignState | None = None  # it was cancelled, but has not ended: it is in this state
+    seeking: bool = False  # the nodes are still being searched for spares of its `outputs_lost`
 
     @property
     def ended(self) -> bool:
@@ -102,7 +103,7 @@ class CampaignStatus(View, kw_only=True):
         """None while it can still get further without its owner. `wait` and hooks go by this."""
         if (self.pending or self.state) == "held":
             return "held"
-        if not self.ended:
+        if not self.ended or self.seeking:
             return None
         # What a later redo took over from a redo is its root's to answer for.
         whole = self.committed + self.superseded * bool(self.redoes) == self.tasks

@@ -43,7 +43,7 @@ class OutputKeeper:
         # A node that is no holder may have a spare of a dropped output. By campaign: when to look
         # for those at the latest, since it may never come to drop them all.
         self._dropping: dict[int, float] = {}
-        self._losses_seen = 0
+        self._losses_seen = self._losses_sought = 0
         self._routine_at = context.now + context.durations.routine_check_s
         self._tidy_at = context.now  # the earliest next look for garbage on full nodes
         self._targets: list[tuple[bool, bool, bool, bool]] = []
@@ -178,6 +178,8 @@ class OutputKeeper:
             self._losses_seen = needs.losses
             self.deliveries.sweep_soon()  # so may a destination
             self._list_all()
+        elif self.seeking() and not any(map(self._may_show_spares, context.nodes)):
+            self._losses_sought = needs.losses
         if context.now >= self._routine_at:
             self._routine_at = context.now + context.durations.routine_check_s
             self._list_all(check=True)
@@ -198,6 +200,10 @@ class OutputKeeper:
     def lost(self, campaign: int) -> int:
         """Committed outputs with no good copy, though a written-off node may bring one back."""
         return self._count(campaign, Need.STRANDED, Need.LOST)
+
+    def seeking(self) -> bool:
+        """Whether the nodes in reach have yet to be searched for spares of what was last lost."""
+        return self._losses_sought != self._needs.losses
 
     def degraded(self, campaign: int, doubted: set[int] | None = None) -> int:
         """The other outputs that are not known to have two copies. It is never too low."""
@@ -225,9 +231,11 @@ class OutputKeeper:
         for campaign in context.catalog.campaigns:
             name = campaign.name
             if count := self._count(campaign.id, Need.LOST):
-                message = (
-                    f"LOST: every copy of {units.count(count, 'committed output')} of {name} is "
-                    f"gone. `carousel outputs {name}` names them, and `carousel redo` runs "
+                message = f"LOST: every copy of {units.count(count, 'committed output')} of {name} "
+                message += (
+                    "that the catalog names is gone. The nodes are being searched for spares"
+                    if self.seeking()
+                    else f"is gone. `carousel outputs {name}` names them, and `carousel redo` runs "
                     "their tasks again"
                 )
                 alarms.append(Alarm("outputs_lost", name, message))
@@ -256,6 +264,11 @@ class OutputKeeper:
         elif waiting and self._repair.failures:
             alarms.append(Alarm("outputs_degraded", "", message + "copying has failed"))
         return alarms
+
+    def _may_show_spares(self, node: LiveNode) -> bool:
+        if not node.presence.heard:
+            return not node.given_up
+        return node.up and (self._reconciler.is_listing(node) or self._repair.is_adopting(node))
 
     def _may_need_spares(self, node: LiveNode) -> bool:
         """Whether a copy that the catalog does not name may yet turn out to be a last one."""

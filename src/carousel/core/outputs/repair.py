@@ -98,6 +98,9 @@ class Repair:
         """Whether the node has an order, by whose answer its copies may come to be counted."""
         return any(o.target is node for o in chain(self._orders.values(), self._lapsed.values()))
 
+    def is_adopting(self, node: LiveNode) -> bool:
+        return any(order.target is order.source is node for order in self._orders.values())
+
     def advance(self) -> None:
         context = self._context
         self._let_lapse()

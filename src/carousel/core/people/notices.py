@@ -153,7 +153,7 @@ class Notices:
             if wanted and key not in told and now >= self._seen_since[key] + RAISE_AFTER_S:
                 yield self._raised(alarm)
         for row in rows if "ends" in hook.spec.on else ():
-            if row.ended:
+            if row.ended and not row.seeking:
                 ended = partial(self._notice, event="campaign_ended", campaign=row.name)
                 yield ended(text=_ending(row), state=row.state, complete=row.ending == "complete")
 
