@@ -26,5 +26,6 @@ version did not note a former witness as heard, and so could later take its own 
 **Cost.** No start needs a further node. Those named above take up to 2 s longer if a storage node that is no witness hangs.
 A start of all coordinators from the freshest log, with the same roster, asks nobody new.
 
-**What nothing can tell.** If the first witnesses were down at the change, and the second are down at the change back, no node
-that is up knows of the time in between. The manual's rule to restart all coordinators together covers that.
+**Open, and nothing can tell.** If the first witnesses were down at the change, and the second are down at the change back, no node
+that is up knows of the time in between. To wait for every coordinator instead would end starts with a majority. The manual says to
+restart all coordinators together, and a sixth test is expected to fail.

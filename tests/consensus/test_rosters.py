@@ -61,6 +61,18 @@ async def test_old_logs_wait_for_the_one_that_went_on_alone(change: Changes, tol
     await cluster.settled()
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no node that is up was told")
+async def test_old_logs_wait_though_neither_set_of_witnesses_can_tell(change: Changes) -> None:
+    cluster = change.cluster
+    await cluster.stop(*cluster.keepers, *FIRST)
+    await change.to(1, SECOND)
+    await cluster.write(2)
+    await cluster.stop("c1", *SECOND)
+    cluster.start(*FIRST)
+    await change.to(3, FIRST, "c2", "c3")
+    await refuse(cluster, "a coordinator whose log reaches")
+
+
 async def test_one_that_is_behind_does_not_go_on_alone_with_new_witnesses(change: Changes) -> None:
     await change.cluster.stop("c1")
     await change.cluster.settled()

@@ -11,7 +11,7 @@ from carousel.cli import campaigns, common, sending
 from carousel.client import AsyncClient, Client
 from carousel.consensus.interface import Lost
 from carousel.consensus.term import BaseTerm
-from carousel.coordinator import checkpoints
+from carousel.coordinator import checkpoints, superseding
 from carousel.coordinator.leader import Leader
 from carousel.core.catalog.records import TaskState
 from carousel.core.scheduler import Scheduler
@@ -105,6 +105,19 @@ async def test_a_call_whose_answer_is_lost_acts_once(tmp_path, monkeypatch, firs
         lose_next(monkeypatch, client, lambda: client.command(second))
         assert (await client.command(first)).changed
         assert ((await client.campaign("reco")).state == "paused") == (second is PAUSE)
+
+
+async def test_a_repeated_redo_is_no_second_decision(tmp_path, monkeypatch):
+    async with small(tmp_path) as (_, client):
+        before, declare = len(await client.decisions()), superseding._declare
+
+        async def deposed(*_):
+            monkeypatch.setattr(superseding, "_declare", declare)
+            raise Unavailable("the lead is lost between the redo's two steps")
+
+        monkeypatch.setattr(superseding, "_declare", deposed)
+        await client.command(c.Redo(campaign="done", name="fix", revision=1, command=["new"]))
+        assert len(await client.decisions()) == before + 1
 
 
 def head(token: str, body: bytes) -> bytes:

@@ -50,7 +50,8 @@ async def test_a_restore_names_the_redos_since_the_backup(tmp_path: Path, size: 
         await record(cluster, declared("saved", 0))
         await carousel(cluster.site, "backup", path)
         await record(cluster, declared("plain", None), declared("mended", 0))
-        await record(cluster, r.StepRedone(0, 1, "step-mended", None, 1))
+        for _ in range(2):  # as for a call that was sent again
+            await record(cluster, r.StepRedone(0, 1, "step-mended", None, 1))
         await cluster.kill(*cluster.coordinators)
         cluster.start(*cluster.coordinators)
         await cluster.settled()

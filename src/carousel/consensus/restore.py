@@ -74,7 +74,8 @@ async def restore(
             exact = known.mark is not None and _descends(known.mark, history.head)
             report = Report(manifest.taken_at, manifest.sequence, lost_entries, exact, epoch + 1)
             redos = (known.mark or max(heads)).redos
-            report.forgotten_redos = [one[1] for one in redos if one not in history.head.redos]
+            names = (one[1] for one in redos if one not in history.head.redos)
+            report.forgotten_redos = list(dict.fromkeys(names))
             telling = [known.mark] if known.mark else heads
             redone = frames.latest_redone(one for head in telling for one in head.redone)
             end = history.head.origin, manifest.sequence

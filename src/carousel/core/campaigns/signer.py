@@ -75,7 +75,8 @@ class Signer:
     def _sign(self, signature: Signature | None) -> None:
         now = self._context.now
         if signature and signature.signed_at != now:
-            continued, signature.signed_at = signature.signed_at is not None, now
+            repeated = self.since_carried_out(signature) is not None
+            continued, signature.signed_at = repeated or signature.signed_at is not None, now
             said = signature.what, signature.reason, signature.campaign
             who = signature.person or "operator"
             self._context.record(r.Signed(now, who, *said, continued, signature.call))

@@ -1,0 +1,23 @@
+# After a restore, `wait` gave up on outputs that had two good copies
+
+Found by a model tester, under load on real processes.
+
+**How it showed.** Both holders that a backup names had been drained and emptied since. After the restore, the alarm said that
+every copy was gone and advised a redo, and `wait` exited with 7. Some 0.3 s later, for 400 MB, all was well.
+
+**Cause.** The old holders are struck out as soon as they answer. The copies on other nodes count only when those nodes have been
+listed and have read them through. It needs no restore: any spare is found only after its output has counted as lost.
+
+**Fix.** The keeper knows whether the nodes have been searched since the last loss: each that is up has been listed and has
+answered about its spares, and none that a new leader still expects is unheard. Until then a campaign with lost outputs is
+`seeking`, `wait` and hooks give no verdict, and the alarm advises no redo. The first version waited for nodes that are up with no
+connection, but a new leader calls those suspect, so it would have waited for none.
+
+**Tests.** `test_no_loss_is_final_until_the_nodes_have_been_searched` and its neighbour in `tests/storage/test_keeper.py`, and
+`tests/coordinator/test_sought_outputs.py`. In the tester's script `wait` now says `complete`.
+
+**Cost.** After a true loss, `wait` ends one listing of the nodes later.
+
+**Open.** `outputs_lost` and the manifest count them meanwhile, so the script still objects. To count them as degraded instead would
+turn each true loss back into "not lost" at every failover and every further loss, since a need does not say whether it has been
+searched for. That errs on the unsafe side, so it was not built.
