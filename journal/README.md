@@ -184,6 +184,7 @@ Names that begin with `r` and a number were known from earlier entries.
 | [restore-believes-rolled-back-share](bug-restore-believes-rolled-back-share.md) | After a restore, a rolled-back disk's old share let the buffer pass its cap |
 | [restore-deletes-claimed-files](bug-restore-deletes-claimed-files.md) | A restore deletes the staged files, though they are claimed |
 | [restore-misses-old-redo](bug-restore-misses-old-redo.md) | A restore holds nothing for a redo that was given before the upgrade |
+| [roster-there-and-back](bug-roster-there-and-back.md) | With the first `cluster.toml` put back, two old logs outvoted the current one |
 | [rotted-copy-counts-as-good](bug-rotted-copy-counts-as-good.md) | A copy of an output that has rotted counts as good until something reads it |
 | [saved-status-after-grep](bug-saved-status-after-grep.md) | A script that exits with its failed program's 1 commits, if a `grep` said no in between |
 | [sick-hold-half](bug-sick-hold-half.md) | Sick campaigns that held half of a small buffer stopped a healthy one that shared nothing with them |
@@ -192,6 +193,7 @@ Names that begin with `r` and a number were known from earlier entries.
 | [sound-idioms-now-fail](bug-sound-idioms-now-fail.md) | Loops that end on a false test failed, though no program in them had |
 | [sound-scripts-fail](bug-sound-scripts-fail.md) | More sound scripts failed in a pipeline |
 | [sound-tasks-flake](bug-sound-tasks-flake.md) | Identical sound tasks committed or failed by chance |
+| [spares-called-lost](bug-spares-called-lost.md) | After a restore, `wait` gave up on outputs that had two good copies |
 | [storage-node-runs-twice](bug-storage-node-runs-twice.md) | A storage node that ran twice swapped its link with its twin, and the buffer passed its cap |
 | [twin-keeps-restarted-node-out](bug-twin-keeps-restarted-node-out.md) | A refused twin kept the real node out after its restart |
 | [unheard-node-stops-joined-reads](bug-unheard-node-stops-joined-reads.md) | Under a new leader, an absent node stops tasks that would fit without it |
@@ -503,6 +505,7 @@ Names that begin with `r` and a number were known from earlier entries.
 | [removed-pool-crashes-leader](bug-removed-pool-crashes-leader.md) | A pool taken out of cluster.toml ended the leader |
 | [renew-destroys-site-certificate](bug-renew-destroys-site-certificate.md) | `renew` and `replace-coordinator` overwrote a site's own key |
 | [repack-breaks-large-inventory](bug-repack-breaks-large-inventory.md) | After one file moved, an inventory with 2 GiB of datasets' names took no more work |
+| [repeat-listed-twice](bug-repeat-listed-twice.md) | A call that was sent again was listed twice |
 | [repeated-delete-takes-more](bug-repeated-delete-takes-more.md) | A repeated delete took outputs that had been superseded since |
 | [repeated-redo-has-no-claims](bug-repeated-redo-has-no-claims.md) | A redo that rode out a failover was answered before it had claims |
 | [repeated-redo-ignores-replace](bug-repeated-redo-ignores-replace.md) | A redo that was repeated with `--replace-superseded` exited 0, and removed nothing |
@@ -532,7 +535,6 @@ Names that begin with `r` and a number were known from earlier entries.
 | [retried-task-leaves-step-done](bug-retried-task-leaves-step-done.md) | A step passed for complete while a retried task of its parent waited for room |
 | [reused-pid-hides-outside-signal](bug-reused-pid-hides-outside-signal.md) | A stranger's TERM passed for the command's own, if its sender had the id of an ended process |
 | [revoked-token-finishes-request](bug-revoked-token-finishes-request.md) | A request whose body came after its token was revoked was carried out |
-| [roster-there-and-back](bug-roster-there-and-back.md) | With the first `cluster.toml` put back, two old logs outvoted the current one |
 | [rotten-ledger-is-believed](bug-rotten-ledger-is-believed.md) | A rotten segment of the ledger made the manifest name files that were never made |
 | [rotten-ledger-kills-leader](bug-rotten-ledger-kills-leader.md) | A damaged block of the ledger ended the leader at a delivery |
 | [rotten-skipped-list-is-served](bug-rotten-skipped-list-is-served.md) | A rotten list of skipped inputs was served unchecked |
