@@ -240,6 +240,18 @@ def test_a_move_whose_copy_cannot_be_fsynced_is_tried_again_at_a_slackening_pace
     assert site.reads[0] == 1
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-drain-waits-with-no-alarm.md"
+)
+def test_an_alarm_names_a_draining_node_whose_shared_input_no_other_can_fsync():
+    site, node = sharing_one_file()
+    site.tell("reco", "pause")
+    refuse_fsyncs([n for n in site.nodes.storage.values() if n is not node], [])
+    drain(site, node)
+    site.wait(3_600)
+    assert not has_file_0(node) or any(node.name in a.message for a in site.status().alarm_details)
+
+
 def test_no_more_is_read_for_a_node_than_its_disk_holds_and_an_alarm_names_it():
     site = Site(tidy(60), pools={"grid": (1, 60)})
     node = site.nodes.storage["s1"]

@@ -2,6 +2,7 @@
 
 import pytest
 
+from carousel.core.outputs.room import mean_bytes
 from carousel.errors import Conflict
 from carousel.protocol import commands as c
 from carousel.protocol.storage import OutputKey, OutputSpace, PaceOutputs
@@ -49,6 +50,34 @@ def test_a_drain_is_refused_if_its_outputs_would_fill_the_other_nodes():
     core.say("s2", OutputSpace(0, 100 * held_bytes, False))  # but it has the other copies
     assert isinstance(core.command(c.ChangeNode(node="s1", verb="drain")), Conflict)
     assert drain(7 * held_bytes).changed
+
+
+def with_a_new_leader_that_has_not_heard(unheard, full):
+    site = Site(tidy(30), shares=(10, 10, 10))
+    site.submit("reco", each(range(30)))
+    site.finish()
+    used_bytes = int(30 * mean_bytes(site.catalog.campaign("reco")))
+    site.nodes.storage[unheard].kill(site.now)
+    site.fail_over()
+    site.wait(1)
+    for node in site.nodes.storage.values():
+        if node.name != unheard:
+            node.send(OutputSpace(used_bytes, used_bytes * (1 if full else 100), False))
+    site.wait(1)
+    return site
+
+
+@pytest.mark.parametrize("unheard", ["s1", "s3"], ids=["the one that leaves", "one that stays"])
+def test_a_drain_is_checked_for_room_though_a_new_leader_has_not_heard_a_node(unheard):
+    site = with_a_new_leader_that_has_not_heard(unheard, full=True)
+    refusal = site.command(c.ChangeNode(node="s1", verb="drain"))
+    assert isinstance(refusal, Conflict) and not site.catalog.site.nodes[0].draining
+    assert ("yet to hear from s3" in str(refusal)) == (unheard == "s3")
+
+
+def test_a_node_that_a_new_leader_has_not_heard_can_be_drained_if_the_others_have_room():
+    site = with_a_new_leader_that_has_not_heard("s1", full=False)
+    assert site.command(c.ChangeNode(node="s1", verb="drain")).changed
 
 
 def test_what_a_lost_attempt_has_stored_makes_way_for_its_task_s_next_output():

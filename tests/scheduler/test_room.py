@@ -201,6 +201,66 @@ def test_a_limit_above_a_lowered_cap_is_no_cure():
     assert "carousel limit --lift" not in alarm(site, "campaign_too_large").commands
 
 
+def test_a_limit_is_not_blamed_for_a_task_that_the_whole_cap_could_not_hold():
+    site = Site(tidy(64), shares=(14,))
+    site.submit("rows", ROWS)
+    site.tell("rows", "suspend")
+    site.wait(100)
+    assert site.command(Limit(buffer_bytes=3 * FILE_BYTES)).changed
+    site.nodes.scenario = replace(site.nodes.scenario, cap_bytes=5 * FILE_BYTES)
+    site.fail_over()
+    site.wait(100)
+    site.tell("rows", "resume")
+    (command,) = alarm(site, "campaign_too_large").commands
+    assert command.startswith("carousel abandon rows")
+
+
+def with_a_cap_below_what_half_read_tasks_hold(others, planning_s=10):
+    site = Site(tidy(130, per_cartridge=60), shares=(30, 30, 30), drives=1, planning_s=planning_s)
+    site.submit("pairs", [[file, file + 60] for file in range(60)])
+    site.until(lambda: len(site.reads) >= 45)
+    site.command(Limit(drives=0))
+    site.submit("other", others)
+    site.nodes.scenario = replace(site.nodes.scenario, cap_bytes=30 * FILE_BYTES)
+    site.planning_s = 10  # so that time passes even if one plan follows another
+    site.fail_over()
+    site.wait(100)
+    site.command(Limit(lift=True))
+    site.wait(500)
+    return site
+
+
+@pytest.mark.parametrize("others", [[[120]], [[120, 121]]], ids=["one input", "two"])
+def test_after_the_cap_is_lowered_the_advice_is_to_suspend_the_campaign_that_holds_it(others):
+    site = with_a_cap_below_what_half_read_tasks_hold(others)
+    row = site.status("other")
+    assert not row.buffer_bytes and not row.committed
+    assert (row.why.commands, row.why.blockers) == (["carousel suspend pairs"], ["pairs"])
+    assert alarm(site, "buffer_too_small").commands == ("carousel suspend pairs",)
+    why = site.status("pairs").why
+    assert (why.commands, why.blockers) == (["carousel suspend pairs"], [])
+    site.tell("pairs", "suspend")
+    site.finish("other")
+    site.tell("pairs", "resume")
+    site.finish()
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-lowered-cap-stops-all-work.md"
+)
+def test_work_goes_on_under_a_cap_that_is_below_what_half_read_tasks_hold():
+    assert with_a_cap_below_what_half_read_tasks_hold([[120]]).status("other").committed
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-lowered-cap-stops-all-work.md"
+)
+def test_the_leader_chooses_no_split_that_passes_a_lowered_cap():
+    site = with_a_cap_below_what_half_read_tasks_hold([[120]], planning_s=0)
+    chosen_bytes = sum(site.catalog.site.split.values())
+    assert chosen_bytes == site.cap_bytes or chosen_bytes <= 30 * FILE_BYTES  # the old, or a new
+
+
 def test_further_tasks_that_wait_behind_a_paused_campaign_raise_an_alarm_with_the_figures():
     site = Site(tidy(66), shares=(12,))
     grown = Growing(site, [[64, 65], *COLUMNS], 1)

@@ -42,17 +42,18 @@ def ways_to_tidy(context: Context) -> list[str]:
 
 
 def review_drain(context: Context, node: LiveNode) -> None:
-    """A drain that fills the other nodes never ends, and stops all dispatch even once undone."""
+    """A drain that fills the other nodes never ends, and stops all dispatch even once undone.
+    A node that this leader has yet to hear counts as having no room.
+    """
     good = [each for each in context.nodes if each.facts.standing == "good"]
     leaving = [each for each in good if each is node or each.facts.draining]
     staying = [each for each in good if each not in leaving]
-    if not all(each.output_limit_bytes for each in staying):  # this leader has yet to hear of it
-        return
     rooms = {
         each.facts.id: max(FREE_AGAIN_FRACTION * each.output_limit_bytes - each.output_bytes, 0)
         for each in staying
     }
-    all_bytes, most_bytes = sum(rooms.values()), sum(each.output_bytes for each in leaving)
+    all_bytes = sum(rooms.values())
+    most_bytes = sum(each.output_bytes if each.output_limit_bytes else np.inf for each in leaving)
     if most_bytes <= all_bytes - max(rooms.values(), default=0):
         return
     # Spares do not move, and no node can take an output of which it has, or gets, the other copy.
@@ -62,6 +63,11 @@ def review_drain(context: Context, node: LiveNode) -> None:
     needs += [(beside[other] + twice_bytes, all_bytes - its) for other, its in rooms.items()]
     for need_bytes, room_bytes in needs:
         if (need_bytes := min(need_bytes, most_bytes)) > room_bytes:
+            if unheard := [each.facts.name for each in staying if not each.output_limit_bytes]:
+                raise Conflict(
+                    f"the leader has yet to hear from {', '.join(unheard)}, so it cannot tell "
+                    f"whether the outputs of {node.facts.name} would fit: ask again once it has"
+                )
             raise Conflict(
                 f"about {size(int(need_bytes))} of outputs would have to move to nodes that have "
                 f"room for {size(int(room_bytes))}: add a node, or delete outputs, before "

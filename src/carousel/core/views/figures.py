@@ -99,6 +99,9 @@ class Figures:
         read_s = (marks[-1].read_bytes - marks[0].read_bytes) / timing.drive_bytes_per_s
         return (read_s + mounts * (timing.mount_s + timing.unmount_s)) / held_s
 
+    def staged_by_campaign(self) -> dict[int, int]:
+        return self._counted().staged_by_campaign
+
     def status(self) -> s.Status:
         context, files, count = self._context, self._catalog.files, self._counted()
         left = self._left_by_cartridge()

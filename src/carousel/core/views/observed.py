@@ -11,6 +11,8 @@ class Measurements(Protocol):
 
     def drives_at_work(self) -> float: ...
 
+    def staged_by_campaign(self) -> dict[int, int]: ...
+
 
 class Observed(Parts):
     figures: Measurements

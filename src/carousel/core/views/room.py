@@ -22,8 +22,7 @@ def alarms(context: Context, of: Observed) -> Iterator[Alarm]:
         if why := too_large(context, of, queue):
             yield Alarm("campaign_too_large", queue.campaign.name, why.message, tuple(why.commands))
     if progress and not progress.plan.fits(of.buffer.shares) and progress.state.any():
-        joined = [queue for queue in of.queues.live.values() if not queue.single]
-        why = too_small(context, of, joined[-MAX_NAMED:])
+        why = too_small(context, of)
         yield Alarm("buffer_too_small", "", why.message, tuple(why.commands))
 
 
@@ -33,8 +32,9 @@ def too_large(context: Context, of: Observed, queue: TaskQueue) -> Why | None:
     found = choice.too_large.get(queue.id) or choice.too_large_now.get(queue.id)
     if not found or campaign.ended or campaign.facts.phase == Phase.SUSPENDED:
         return None
-    commands, name = _ways_to_more(context), campaign.name
-    if queue.id not in choice.too_large:
+    commands, name = _ways_to_nodes(context), campaign.name
+    if queue.id not in choice.too_large:  # which is judged with no limit
+        commands = ways_past_limit(context) + commands
         message = f"{name} waits for the part of the buffer that is out of use. Without that, "
         return Why(limit="buffer", message=message + found.reason, commands=commands, blocked=True)
     if found.task is not None and found.task < campaign.tasks.count:
@@ -78,7 +78,7 @@ def ways_to_absent_room(context: Context) -> list[str]:
     return [f"carousel {verb} {name}" for verb in ("storage", "node destroyed") for name in names]
 
 
-def too_small(context: Context, of: Observed, to_suspend: list[TaskQueue]) -> Why:
+def too_small(context: Context, of: Observed, asking: TaskQueue | None = None) -> Why:
     """The running campaigns have no proof that they can finish."""
     shares, progress = of.buffer.shares, of.admission.progress
     message = (
@@ -91,8 +91,21 @@ def too_small(context: Context, of: Observed, to_suspend: list[TaskQueue]) -> Wh
         message += f": they need {size(proof.need_bytes + proof.early_bytes)}"
     else:
         message += f": no order of their tasks fits beside the {size(of.buffer.used_bytes)} on disk"
-    suspend = [f"carousel suspend {queue.campaign.name}" for queue in to_suspend]
-    return Why(limit="buffer", message=message, commands=_ways_to_more(context) + suspend)
+    culprits = _to_suspend(of)
+    suspend = [f"carousel suspend {queue.campaign.name}" for queue in culprits]
+    others = [queue.campaign.name for queue in culprits if queue is not asking]
+    commands = _ways_to_more(context) + suspend
+    return Why(limit="buffer", message=message, blockers=others, commands=commands)
+
+
+def _to_suspend(of: Observed) -> list[TaskQueue]:
+    """Those that do not fit by themselves, then those whose half-read tasks hold the most."""
+    choice, held = of.replanner.choice, of.figures.staged_by_campaign()
+    misfits = choice.too_large | choice.stranded
+    suspects = [q for q in of.queues.live.values() if q.id in misfits or not q.single]
+    sure = [queue for queue in suspects if queue.id in misfits or held.get(queue.id)]
+    ranked = sorted(sure or suspects, key=lambda q: (q.id not in misfits, -held.get(q.id, 0)))
+    return ranked[:MAX_NAMED]
 
 
 def waiting(of: Observed, queue: TaskQueue) -> str:
@@ -116,7 +129,11 @@ def ways_past_limit(context: Context) -> list[str]:
 
 
 def _ways_to_more(context: Context) -> list[str]:
+    return ways_past_limit(context) + _ways_to_nodes(context)
+
+
+def _ways_to_nodes(context: Context) -> list[str]:
     site = context.catalog.site
     draining = [node.name for node in site.nodes if node.draining and node.standing != "destroyed"]
     undo = [f"carousel node drain {name} --undo" for name in draining[:MAX_NAMED]]
-    return ways_past_limit(context) + undo + ways_to_absent_room(context)
+    return undo + ways_to_absent_room(context)

@@ -359,7 +359,7 @@ def _by_tape(context: Context, of: Observed, queue: TaskQueue) -> Why:
             blocked=True,
         )
     if not progress.plan.fits(of.buffer.shares) and admission.lack is not Lack.NOTHING:
-        return room.too_small(context, of, [queue])
+        return room.too_small(context, of, queue)
     if admission.frozen and queue.id not in admission.exempt:
         return Why(limit="buffer", message="reads wait while the buffer drains for a new plan")
     if admission.lack is Lack.ROOM:

@@ -1,0 +1,10 @@
+# A drain waits with no alarm while no other node can fsync a hot file
+
+**Open.** A model tester's lead, reproduced in the simulator. Every other node refuses the fsync of the new copy. The move is tried
+again for an hour, the node stays `draining`, and no alarm names it. Nothing is lost, and the readers go on.
+
+**Cause.** `Mover` counts failures only to choose the next target. No view reads them.
+
+**Tried.** Nothing. It needs a new kind of alarm, and a rule for when moves have failed for long enough.
+
+**Test.** In `tests/scheduler/test_moves.py`, `an_alarm_names_a_draining_node_whose_shared_input_no_other_can_fsync` is expected to fail.

@@ -1,0 +1,13 @@
+# `limit --lift` was offered for a task that the whole cap could not hold
+
+**How it showed.** A model tester saw it, with a limit of 300 kB, a cap of 450 kB and a task of 600 kB.
+
+**Cause.** The command was offered whenever the limit was below the cap.
+
+**Fix.** A campaign that fits no split of the cap, which is judged with no limit, is not given it. One that only the limit keeps
+out still is.
+
+**Test.** In `tests/scheduler/test_room.py`, `a_limit_is_not_blamed_for_a_task_that_the_whole_cap_could_not_hold`.
+
+**Cost.** Where a drain and a limit are both in the way, the lift is named only once the drain is undone. The site's alarm,
+`buffer_too_small`, still offers it under any limit that binds.
