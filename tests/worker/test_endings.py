@@ -13,7 +13,7 @@ from pathlib import Path
 import pytest
 
 from carousel.protocol.worker import Resources
-from carousel.worker import endings
+from carousel.worker import endings, tracer
 from carousel.worker.job import NoResult
 from tests.support.sites import until
 
@@ -237,6 +237,63 @@ async def test_a_helper_may_die_with_the_thread_that_made_it(bench):
 
 async def test_a_helper_that_is_killed_before_its_parent_ends_fails_the_attempt(bench, anywhere):
     script = f"setpriv --pdeathsig KILL {STAGE}; echo"
+    why = await signalled(bench, bench.fail("sh", "-c", script, ">", "x"), signal.SIGKILL)
+    assert "signal 9" in why.cause
+
+
+async def test_so_does_one_whose_parent_ends_before_the_keeper_looks(bench, anywhere):
+    helper = 'echo half; echo $$ $PPID > "$PIDS.new"; mv "$PIDS.new" "$PIDS"; exec sleep 600'
+    script = f"exec cat <(exec setpriv --pdeathsig KILL sh -c '{helper}')"
+    run = asyncio.create_task(bench.fail("bash", "-c", script, ">", "x"))
+    await until(bench.pids.exists)
+    child, parent = map(int, bench.pids.read_text().split())
+    keeper = state_and_parent(parent)[1]
+
+    def sleeps(pid, name):
+        return tracer.name_of(pid) == name and state_and_parent(pid)[0] == "S"
+
+    def parent_is_done():
+        call = Path(f"/proc/{parent}/syscall").read_text().split()[0]
+        return call == str(tracer.CALLS.exit_group) or state_and_parent(parent)[0] == "Z"
+
+    await until(lambda: sleeps(child, "sleep") and sleeps(parent, "cat"))
+    os.kill(keeper, signal.SIGSTOP)
+    try:
+        await until(lambda: state_and_parent(keeper)[0] == "T")
+        os.kill(child, signal.SIGKILL)
+        await until(parent_is_done)
+    finally:
+        os.kill(keeper, signal.SIGCONT)
+    assert "signal 9" in (await run).cause
+
+
+@pytest.mark.parametrize("killed", ["before", "after"])
+@pytest.mark.parametrize("end", ["exit", "KILL", "PIPE"])
+def test_the_order_of_the_two_ends_decides_and_not_that_of_their_reports(monkeypatch, killed, end):
+    watch = tracer.Tracer(parent := os.getpid())
+    parent_ends = {
+        "exit": lambda: watch.exits(parent, 0),
+        "KILL": lambda: watch.sends(parent, tracer.CALLS.kill, parent, signal.SIGKILL),
+        "PIPE": lambda: watch._gets(parent, signal.SIGPIPE, tracer.SI_USER, parent),
+    }[end]
+    with subprocess.Popen(["sleep", "600"]) as helper:
+        watch.sends(helper.pid, tracer.CALLS.prctl, tracer.PR_SET_PDEATHSIG, signal.SIGKILL)
+        if killed == "after":
+            parent_ends()
+        helper.kill()
+        os.waitid(os.P_PID, helper.pid, os.WEXITED | os.WNOWAIT)
+        if killed == "before":
+            parent_ends()
+        orphan = tracer.describe(helper.pid) | {"PPid": [str(os.getppid())]}
+        monkeypatch.setattr(tracer, "describe", lambda _: orphan)
+        watch.ended(helper.pid, -signal.SIGKILL)
+    assert bool(watch.killed) == (killed == "before")
+
+
+async def test_a_kill_counts_if_the_helper_has_untied_itself_and_lived_on(bench, anywhere):
+    helper = "setpriv --pdeathsig KILL setpriv --pdeathsig clear sh -c 'echo $$ > p; exec sleep 60'"
+    script = f"({helper} & until [ -s p ]; do sleep 0.01; done)"
+    script += '; mv p "$PIDS"; until [ -e "$PIDS.go" ]; do sleep 0.01; done; echo'
     why = await signalled(bench, bench.fail("sh", "-c", script, ">", "x"), signal.SIGKILL)
     assert "signal 9" in why.cause
 

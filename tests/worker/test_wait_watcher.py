@@ -29,6 +29,22 @@ waiter.join()
 os.kill(first, signal.SIGKILL)
 print()
 """
+# Calls are heard in order, so the parent's wait has gone on once the child's `kill` has.
+REAPED_UNHELD = """
+import os, pathlib, signal, time
+pids, keeper = pathlib.Path(os.environ["PIDS"]), os.getppid()
+if not (child := os.fork()):
+    signal.signal(signal.SIGPIPE, signal.SIG_DFL)
+    pids.with_suffix(".new").write_text(f"{os.getpid()} {os.getppid()} {keeper}")
+    pids.with_suffix(".new").rename(pids)
+    while not pids.with_suffix(".go").exists():
+        time.sleep(0.01)
+    os.kill(os.getpid(), signal.SIGWINCH)
+    pids.with_suffix(".heard").touch()
+    signal.pause()
+os.waitpid(child, 0x2000_0000)  # __WNOTHREAD
+print()
+"""
 BREAKS_A_PIPE = "signal.signal(13, signal.SIG_DFL); signal.raise_signal(13)"
 GROUP_WAITS = pytest.mark.parametrize(
     ("group", "wait"),
@@ -111,3 +127,38 @@ async def test_a_child_may_end_just_as_its_shell_sends_a_signal(watched):
     finally:
         os.kill(keeper, signal.SIGCONT)
     assert await run == {"x": b"\n"}
+
+
+@pytest.mark.xfail(strict=True, raises=NoResult, reason="journal/bug-rare-waits-without-ptrace.md")
+async def test_a_child_may_die_of_a_broken_pipe_during_a_wait_of_a_rare_kind(watched):
+    run = asyncio.create_task(watched.run(sys.executable, "-c", REAPED_UNHELD, ">", "x"))
+    await until(watched.pids.exists)
+    child, parent, keeper = map(int, watched.pids.read_text().split())
+    call = Path(f"/proc/{parent}/syscall")
+    await until(lambda: call.read_text().split()[0] == str(tracer.CALLS.wait4))
+    watched.pids.with_suffix(".go").touch()
+    await until(watched.pids.with_suffix(".heard").exists)
+    os.kill(keeper, signal.SIGSTOP)
+    try:
+        await until(lambda: tracer.describe(keeper)["State"][0] == "T")
+        os.kill(child, signal.SIGPIPE)
+        await until(lambda: not Path(f"/proc/{child}").exists())
+    finally:
+        os.kill(keeper, signal.SIGCONT)
+    assert await run == {"x": b"\n"}
+
+
+@pytest.mark.xfail(strict=True, raises=NoResult, reason="journal/bug-rare-waits-without-ptrace.md")
+@pytest.mark.parametrize("whom", ["child.pid", "0"])
+async def test_a_parent_may_wait_for_its_child_to_be_continued(watched, whom):
+    program = f"""if True:
+        import os, signal, subprocess
+        child = subprocess.Popen(["cat"], stdin=subprocess.PIPE)
+        child.send_signal(signal.SIGSTOP)
+        os.waitpid(child.pid, os.WUNTRACED)
+        child.send_signal(signal.SIGCONT)
+        os.waitpid({whom}, os.WCONTINUED)
+        child.communicate(b"on")
+    """
+    run = watched.run(sys.executable, "-c", program, ">", "x", time_limit_s=3)
+    assert await run == {"x": b"on"}

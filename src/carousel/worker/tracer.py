@@ -8,7 +8,7 @@ A signal says who sent it, except KILL, one that is left pending, and one that `
 without asking. A seccomp filter therefore shows the keeper the signals that the command itself
 sends, and any other is the machine's. It also shows each `sigwait` and `signalfd`, which take a
 signal without a stop, and what `Pipelines` needs: each redirection of input or errors, and each
-exit with a status other than 0. This file imports only the standard library, as the warden does.
+exit. This file imports only the standard library, as the warden does.
 """
 
 import contextlib
@@ -53,6 +53,7 @@ KILL_WITH_TRACER = 1 << 20
 SI_USER, SI_QUEUE, SI_TKILL, SI_KERNEL = 0, -1, -6, 0x80
 SIGINFO_BYTES = 128
 CALL_BEGINS = 1
+PF_EXITING = 4  # a task's flag, which is set before its files are closed
 UNKNOWN_SIGNAL = 0
 # A batch system suspends and resumes a job with some of these. None asks a program to end.
 HARMLESS = {SIGCHLD, SIGCONT, SIGSTOP, SIGTSTP, SIGTTIN, SIGTTOU, SIGURG, SIGWINCH}
@@ -65,7 +66,6 @@ ID_UNUSED_S = 1.0  # after that, an ended process's id may be a stranger's
 # The calls that send a signal take it second, except `tgkill`.
 FILTER = seccomp.program(
     *((call, (None, fd), TRACE) for call in (CALLS.dup2, CALLS.dup3) for fd in (0, 2)),
-    (CALLS.exit_group, (0,), ALLOW),
     (CALLS.exit_group, (), TRACE),
     (CALLS.sigtimedwait, (), TRACE),
     (CALLS.signalfd, (), TRACE),
@@ -139,6 +139,14 @@ def _remains(pid: int) -> dict[str, list[str]]:
 def _group(fields: dict[str, list[str]]) -> set[int]:
     """A process's group, by the id that it has here. Some kernels do not show it."""
     return {int(group) for group in fields.get("NSpgid", [])[:1]}
+
+
+def _is_dying(pid: int, parent: int) -> bool:
+    """Whether it has begun to end while it still has this parent."""
+    with contextlib.suppress(OSError, IndexError), open(f"/proc/{pid}/stat", "rb") as file:
+        stat = file.read().rpartition(b")")[2].split()
+        return int(stat[1]) == parent and bool(int(stat[6]) & PF_EXITING)
+    return False
 
 
 def pid_of_pidfd(thread: int, pidfd: int) -> set[int]:
@@ -236,11 +244,18 @@ class Tracer:
     def exits(self, thread: int, status: int) -> None:
         """Its process is about to, and still has its files."""
         process = int(describe(thread)["Tgid"][0])
+        self.leaves(process)
         # A program that exits after one of these has survived it, as `dd` does a USR1.
         told_to = self._dismissals.get(process, set()) - {SIGPIPE, SIGUSR1, SIGUSR2}
         if status:
             excused = bool(told_to) or status == 128 + SIGPIPE
             self.pipelines.fails(process, status, name_of(process), excused)
+
+    def leaves(self, process: int) -> None:
+        """It may be about to end. That cannot be what ends a helper that is dying already."""
+        for helper, (parent, _) in self._tied.items():
+            if parent == str(process) and _is_dying(helper, process):
+                self._tied[helper] = parent, 0
 
     def vanished(self, pid: int) -> None:
         """It did not exit, and was reaped before its signal could be seen."""
@@ -351,6 +366,7 @@ class Tracer:
             return  # a timer or a fault, which matters only if the process dies of it
         fields = describe(thread)
         name, process = " ".join(fields["Name"]), int(fields["Tgid"][0])
+        self.leaves(process)
         due = from_process and self._was_due(process, number)
         if from_process and sender == thread and number != SIGPIPE:
             return  # nor does one that it raises itself
@@ -383,6 +399,8 @@ class Tracer:
             self.sends(thread, call, target, number)
             return
         sender = describe(thread)
+        if call == CALLS.prctl:  # in place of any KILL that it has asked for
+            self._tied.pop(int(sender["Tgid"][0]), None)
         to_itself = call in (CALLS.prctl, CALLS.tkill)
         victims = {int(sender["Tgid"][0])} if to_itself else self._victims(thread, call, target)
         for victim in victims:
@@ -397,6 +415,7 @@ class Tracer:
             return
         to_group = call == CALLS.kill and target <= 0
         for victim in self._victims(thread, call, target):
+            self.leaves(victim)
             if to_group or victim != process:
                 self._dismissals.setdefault(victim, set()).add(number)
             if to_group and number == SIGKILL:

@@ -156,6 +156,7 @@ class WaitWatcher:
                 self.blinded_by = " ".join(fields["Name"])
             if call == CALLS.exit_group:
                 self._exited.add(process)
+                self._tracer.leaves(process)
             else:
                 self._find_descendants()
             if call in (CALLS.wait4, CALLS.waitid):
