@@ -63,4 +63,14 @@ Two tests in `tests/cli/test_notices.py` gave their campaigns one name, and so f
 In `tests/worker/test_pipelines.py`, scripts slept for 0.3 or 1 s so that their job with `&` would end first. A job that outlives its script is judged otherwise, so with processes paused at random three sound scripts failed,
 and with the sleeps taken out ten did, and one that is expected to fail passed. They now wait until the shell has reaped the job, and passed 776 runs with pauses. Their assertions are as they were.
 
+In `tests/tape`, time runs 2,000 to 5,000 times faster, so deadlines of hours pass within a stall of the machine. Pauses of up to 0.5 s showed nothing. Stalls of up to 2 s between two callbacks, with slow flushes of the gateway's record, failed five tests of 98, and none after these changes:
+
+- A visit was overdue after about a second, and the stand-in for the leader never orders a read again. So `test_an_outage_of_all_requests_stays_within_staged_bytes`, which is expected to fail, passed: with a stall of 2 s before the tenth poll it did so again, with the same log. In `connected`, no visit is now overdue unless the test asks for that, and a stop waits for its calls. That test also waits for a stage that has begun.
+- Pins ran out after 3 s, or 7 s in `scene`. They then counted as leaked, or a real leak vanished and a test that is expected to fail passed. Both rigs now ask for ten minutes, as rehearsals do.
+- `test_small_visits_grow_old_together_unless_the_site_forbids_it` raced the site's hour, and now stops the site's clock until the requests are in. Two tests of a refused cancel raced the start of the read, and now keep the file queued.
+- `test_samples_that_may_not_be_staged_have_nothing_held_in_an_outage` had 1.8 s to end its outage in. The outage now ends by itself, 180 polls after the first stage. The outages in `test_blame.py` are still ended by the test, with some 4 s to spare.
+
+`test_no_refused_download_is_blamed_while_a_request_waits[2]` was right to fail. A slow flush delayed a release, which left [no room to test the site](bug-no-room-to-test-the-site.md): with flushes of 0.1 s it fails before that fix and passes after it.
+The "overdue" in its log was a false lead, which turned up [another bug](bug-paused-gateway-blames.md).
+
 Three suites at once use up the blocks of ports, which a test process keeps until it ends: one suite takes some 280 of 440.

@@ -116,6 +116,22 @@ async def rigged(site: Site, files: pl.DataFrame) -> AsyncIterator[Rig]:
             yield rig
 
 
+def never_serve(remote, paths):
+    """The site queues these, and reads none until the returned function is called."""
+    recall, kept = remote._recall, []
+
+    def sift(files):
+        kept.extend(file for file in files if file.path in paths)
+        recall([file for file in files if file.path not in paths])
+
+    def relent():
+        remote._recall = recall
+        recall(kept)
+
+    remote._recall = sift
+    return relent
+
+
 def violations(config, sizes: Sequence[int], mounts, reads) -> dict:
     """What the referee's laws of tape make of a trace over `archive(sizes)`."""
     judge = referee.Referee.__new__(referee.Referee)

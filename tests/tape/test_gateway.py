@@ -1,9 +1,11 @@
 import asyncio
 import contextlib
+import math
 import shutil
 import signal
 import sys
 import time
+from unittest import mock
 
 import msgspec
 import pytest
@@ -15,11 +17,11 @@ from carousel.errors import BadInput, Forbidden
 from carousel.net.ports import free_port
 from carousel.protocol.tape import Read, Recall, TakeBack, TapeHello, TapeReport
 from carousel.storage.client import StorageClient
-from carousel.tape import conditions, logs
-from carousel.tape.rest import gateway, record, rehearsal, schema, server
+from carousel.tape import backend, conditions, logs
+from carousel.tape.rest import gateway, record, rehearsal, schema, server, turns
 from carousel.tape.rest.dialects import DIALECTS
 from carousel.tape.rest.site import TapeSite
-from tests.support.sites import make_site, until
+from tests.support.sites import PATIENCE_S, make_site, until
 from tests.tape.rig import archive, rigged, site_tls, violations
 
 SCALE = 100_000
@@ -27,22 +29,40 @@ SMALL, LARGE = 2 * 10**9, 20 * 10**9  # 20 kB and 200 kB of real bytes
 SIZES = [SMALL, LARGE, SMALL, SMALL, LARGE, SMALL]
 COSTS = {"drives": 2, "time_scale": 5_000, "size_scale": SCALE}
 LIBRARY = LibraryConfig(**COSTS | {"drives": 4})
+PIN_S = rehearsal.PIN_WALL_S * COSTS["time_scale"]  # the default would run out in 3 s
 every_dialect = pytest.mark.parametrize("dialect", DIALECTS)
 
 
 @contextlib.asynccontextmanager
 async def connected(
-    tmp_path, dialect, sizes=SIZES, cache_bytes=10**8, quirks=None, library=LIBRARY, **keys
+    tmp_path,
+    dialect,
+    sizes=SIZES,
+    cache_bytes=10**8,
+    quirks=None,
+    library=LIBRARY,
+    impatient=False,
+    **keys,
 ):
-    """A rig whose `remote` is the site. The gateway is for the test to start."""
+    """A rig whose `remote` is the site. The gateway is for the test to start, and its stop waits
+    for its calls. Unless it is `impatient`, no visit is overdue: that takes under a second here,
+    and the stand-in for the leader would not order the reads again.
+    """
     port, token = free_port(), tmp_path / "token"
     token.write_text("first\n")
     keys = {"url": f"dav://127.0.0.1:{port}", "staged_bytes": 10**7} | COSTS | keys
-    site = make_site(tmp_path / "cluster", tape=RestConfig(token_file=str(token), **keys))
+    tape = RestConfig(token_file=str(token), disk_lifetime_s=PIN_S, **keys)
+    site = make_site(tmp_path / "cluster", tape=tape)
     files = archive(tmp_path / "tape", sizes, scale=SCALE)
     (tmp_path / "expected").write_text("first")
     async with rigged(site, files) as rig:
-        with contextlib.closing(eventlog.EventLog(rig.journal, logs.SITE_LOG)) as events:
+        with (
+            contextlib.closing(eventlog.EventLog(rig.journal, logs.SITE_LOG)) as events,
+            mock.patch.object(backend, "STOP_GRACE_S", PATIENCE_S),
+            contextlib.nullcontext()
+            if impatient
+            else mock.patch.multiple(turns, PATIENCE_POLLS=math.inf, FIRST_PATIENCE_POLLS=math.inf),
+        ):
             spoken = msgspec.structs.replace(DIALECTS[dialect], **quirks or {})
             rig.remote = TapeSite(library, tmp_path / "tape", events, spoken, cache_bytes)
             async with server.serve(rig.remote, port, tmp_path / "expected"):
@@ -110,7 +130,12 @@ async def test_small_visits_grow_old_together_unless_the_site_forbids_it(tmp_pat
         rig.remote.status = lambda name: (
             open_at_once.add(len(rig.remote.drives.visits())) or status(name)
         )
-        await rig.check_bytes([read for n in range(3) for read in rig.recall(n + 1, f"T{n}")])
+        start_s = rig.remote.now()
+        rig.remote.now = lambda: start_s  # the hour does not pass while the gateway is slow
+        reads = [read for n in range(3) for read in rig.recall(n + 1, f"T{n}")]
+        await until(lambda: (3 if age_s else 1) in open_at_once)
+        del rig.remote.now
+        await rig.check_bytes(reads)
         await until(lambda: sorted(rig.ended()) == [1, 2, 3])
     assert max(open_at_once) == (3 if age_s else 1)
     assert_clean(rig)
@@ -253,7 +278,8 @@ async def test_a_lost_release_reply_never_costs_another_user_their_hold(tmp_path
 
 @every_dialect
 async def test_reads_taken_back_are_cancelled_at_the_site(tmp_path, dialect):
-    async with connected(tmp_path, dialect) as rig, rig.tape():
+    """With no mount rule, the third visit waits for one of our drives however long that takes."""
+    async with connected(tmp_path, dialect, mount_age_s=0) as rig, rig.tape():
         stop_drives(rig)
         reads = [read for n in range(3) for read in rig.recall(n + 1, f"T{n}")]
         await until(lambda: recorded(rig) == ["held"] * 12)
@@ -383,10 +409,13 @@ async def test_what_a_wiped_gateway_leaves_pinned_is_bounded_and_does_not_last(t
         sizes = dict(rig.files.select("file", "size").iter_rows())
         assert 0 < sum(sizes[path] for path in rig.remote.pinned()) <= limit and not recorded(rig)
         if DIALECTS[dialect].firm_pins:
-            five_hours_on_s = rig.remote.now() + 5 * 3_600
-            rig.remote.now = lambda: five_hours_on_s
+            expired_s = rig.remote.now() + PIN_S + 3_600
+            rig.remote.now = lambda: expired_s
             rig.remote.apply_conditions()
             assert not rig.remote.pinned()
+            assert (
+                RestConfig(url="https://tape.invalid", staged_bytes=1).disk_lifetime_s < 5 * 3_600
+            )
         else:  # they give way to whoever needs the room
             others = rig.files["file"].to_list()[len(SIZES) :]
             rig.remote.stage([schema.StageFile(path) for path in others])

@@ -3,12 +3,13 @@
 import asyncio
 import math
 import shutil
+import time
 
 import pytest
 from OpenSSL import crypto
 
 from carousel.net.ports import free_port
-from carousel.tape.rest import server, witness
+from carousel.tape.rest import schema, server, witness
 from tests.support.sites import make_site, until
 from tests.tape.rig import site_tls
 from tests.tape.test_gateway import LARGE, SCALE, SMALL, assert_clean, connected
@@ -70,13 +71,33 @@ async def test_a_wrong_file_is_blamed_though_the_gateway_may_not_download(tmp_pa
             assert await rig.outcomes(rig.recall(visit, "T1", rig.reads("T1")[:1])) == [cause]
 
 
+async def test_a_gateway_that_was_paused_looks_at_its_test_before_it_blames(tmp_path, monkeypatch):
+    front = Front(monkeypatch, lambda request: None)
+    async with connected(tmp_path, "dcache", [SMALL]) as rig, rig.tape():
+        (sound,) = rig.recall(1, "T0")
+        await rig.check_bytes([sound])
+        status = rig.remote.status
+
+        def too_early(name):
+            if (answer := status(name)).files[0].path != sound.path:
+                return answer
+            rig.remote.status = status
+            time.sleep(2)  # longer than a test may take
+            return schema.Status([])
+
+        rig.remote.status = too_early
+        front.refuse = lambda request: 403 * is_download(request, by_gateway=True)
+        assert await rig.outcomes(rig.recall(2, "T1")) == ["drive"]
+        assert rig.remote.status == status
+
+
 @pytest.mark.parametrize("room_files", [2, 1])
 async def test_no_refused_download_is_blamed_while_a_request_waits(
     tmp_path, monkeypatch, room_files
 ):
     front = Front(monkeypatch, lambda request: None)
     room_bytes = room_files * SMALL // SCALE
-    site = connected(tmp_path, "dcache", [SMALL] * 2, staged_bytes=room_bytes)
+    site = connected(tmp_path, "dcache", [SMALL] * 2, impatient=True, staged_bytes=room_bytes)
     async with site as rig, rig.tape():
         await rig.check_bytes(rig.recall(1, "T0"))
         refused, waiting = rig.reads("T1")

@@ -1,7 +1,5 @@
 """Samples that are bad themselves make no outage without end."""
 
-import asyncio
-
 from carousel.errors import Forbidden
 from tests.tape.test_blame import books, listed_and_asked_for, on_tape, spoil
 from tests.tape.test_site_trouble import FILES, POLL_S, scene
@@ -39,9 +37,15 @@ async def test_samples_that_may_not_be_staged_have_nothing_held_in_an_outage(tmp
     async with scene(tmp_path, monkeypatch, cartridges=2) as it:
         forbid_all_but(it, it.names[FILES + 1])
         spoil(it, ["T0", "T1"], 3_600)
+        stage = it.remote.stage
+
+        def first(files):
+            spoil(it, ["T0", "T1"], 180 * POLL_S)  # it ends by itself, however late this test runs
+            it.remote.stage = stage
+            return stage(files)
+
+        it.remote.stage = first
         await listed_and_asked_for(it, "/raw/1/1 *")
-        await asyncio.sleep(180 * POLL_S)
-        spoil(it, ["T0", "T1"], -1)
         assert (await books(it, lambda more, _: not more.open)).committed == 1
 
 

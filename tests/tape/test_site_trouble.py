@@ -16,12 +16,12 @@ from carousel.config import LibraryConfig, RestConfig
 from carousel.eventlog import EventLog
 from carousel.net.ports import free_port
 from carousel.tape import conditions
-from carousel.tape.rest import record, schema, server
+from carousel.tape.rest import record, rehearsal, schema, server
 from carousel.tape.rest.dialects import DIALECTS
 from carousel.tape.rest.site import TapeSite
 from tests.support.clusters import Shell
 from tests.support.sites import PATIENCE_S, until
-from tests.tape.rig import archive
+from tests.tape.rig import archive, never_serve
 
 COSTS = {"drives": 2, "time_scale": 2_000, "size_scale": 10**6}
 POLL_S = 60 / COSTS["time_scale"]
@@ -66,19 +66,7 @@ class Scene:
         await until(lambda: not record.pins(self.shell.site.data("tape")))
 
     def never_serve(self, paths):
-        """The site queues these, and reads none until the returned function is called."""
-        recall, kept = self.remote._recall, []
-
-        def sift(files):
-            kept.extend(file for file in files if file.path in paths)
-            recall([file for file in files if file.path not in paths])
-
-        def relent():
-            self.remote._recall = recall
-            recall(kept)
-
-        self.remote._recall = sift
-        return relent
+        return never_serve(self.remote, paths)
 
 
 @contextlib.asynccontextmanager
@@ -87,7 +75,8 @@ async def scene(tmp_path, monkeypatch, dialect="dcache", sizes=None, cartridges=
     await asyncio.to_thread(shell.init, "--coordinators", 1)
     (tmp_path / "token").write_text("opaque")
     url, token = f"http://127.0.0.1:{port}", str(tmp_path / "token")
-    tape = RestConfig(url=url, staged_bytes=10**5, token_file=token, **COSTS)
+    pin_s = rehearsal.PIN_WALL_S * COSTS["time_scale"]  # the default would run out in 7 s
+    tape = RestConfig(url=url, staged_bytes=10**5, token_file=token, disk_lifetime_s=pin_s, **COSTS)
     cluster = msgspec.to_builtins(msgspec.structs.replace(shell.site.cluster, tape=tape))
     cluster = json.loads(
         json.dumps(cluster), object_hook=lambda t: {k: v for k, v in t.items() if v is not None}

@@ -8,7 +8,9 @@ from aiohttp import web
 from carousel.errors import Forbidden
 from carousel.protocol.tape import TakeBack, TapeReport
 from carousel.tape.rest import schema, server
+from carousel.tape.rest.holds import Holds
 from tests.support.sites import until
+from tests.tape.rig import never_serve
 from tests.tape.test_gateway import COSTS, SCALE, SMALL, connected, recorded, states
 
 POLL_S = 60 / COSTS["time_scale"]
@@ -81,14 +83,15 @@ async def test_a_refused_release_waits_with_an_alarm_and_the_drives_stay_up(tmp_
 async def test_a_file_whose_cancel_is_refused_is_released_when_it_comes(tmp_path, monkeypatch):
     front = Front(monkeypatch, lambda request: 403 * request.path.endswith("/cancel"))
     async with connected(tmp_path, "dcache", **ONE_FILE) as rig, rig.tape():
-        rig.remote.drives.hold(0)
-        reads = rig.recall(1, "T0")
+        reads = rig.reads("T0")
+        relent = never_serve(rig.remote, [reads[0].path])  # one that has begun is not cancelled
+        rig.recall(1, "T0", reads)
         await until(lambda: recorded(rig) == ["held"])
         rig.send(TakeBack([reads[0].copy]))
         assert await rig.outcomes(reads) == ["taken_back"]
         await until(lambda: len(front.refused) >= 10)
         assert not was_down(rig) and recorded(rig) == ["held"]
-        rig.remote.drives.resume(rig.remote.now(), 0)
+        relent()
         await until(lambda: not recorded(rig) and not rig.remote.pinned())
 
 
@@ -114,12 +117,13 @@ async def test_a_request_that_the_site_keeps_failing_is_made_again(tmp_path, mon
 async def test_such_a_request_frees_its_room_when_it_is_taken_back(tmp_path, monkeypatch):
     Front(monkeypatch, about_the_first(500, "/cancel"))
     async with connected(tmp_path, "dcache", **ONE_FILE) as rig, rig.tape():
-        rig.remote.drives.hold(0)
-        reads = rig.recall(1, "T0")
+        reads = rig.reads("T0")
+        relent = never_serve(rig.remote, [reads[0].path])
+        rig.recall(1, "T0", reads)
         await until(lambda: recorded(rig) == ["held"])
         rig.send(TakeBack([reads[0].copy]))
         await until(lambda: recorded(rig) == ["request_lost"])
-        rig.remote.drives.resume(rig.remote.now(), 0)
+        relent()
         await rig.check_bytes(rig.recall(2, "T1"))
 
 
@@ -193,7 +197,8 @@ async def test_a_request_that_was_given_up_is_released_once_the_site_answers(
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="files are staged again on top")
 async def test_an_outage_of_all_requests_stays_within_staged_bytes(tmp_path, monkeypatch):
-    made = []
+    begun, made, begin = [], [], Holds.stage
+    monkeypatch.setattr(Holds, "stage", lambda self, files: begun.append(1) or begin(self, files))
 
     def refuse(request):
         return 500 * (request.match_info.get("id") in made)
@@ -203,7 +208,7 @@ async def test_an_outage_of_all_requests_stays_within_staged_bytes(tmp_path, mon
         stage = rig.remote.stage
         rig.remote.stage = lambda files: made.append(name := stage(files)) or name
         rig.recall(1, "T0")
-        await until(lambda: len(front.refused) >= 100)
+        await until(lambda: len(front.refused) >= 100 and len(made) == len(begun))
         assert len(made) == 1
 
 

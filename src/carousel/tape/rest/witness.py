@@ -169,8 +169,10 @@ class Witness:
         return others or [file for file in files if places[file.path].locality == "TAPE"], sure
 
     async def _staged(self, hold: Hold, wait: Wait) -> bool | None:
-        give_up_s = time.monotonic() + self._patience_s
-        while await wait() and time.monotonic() < give_up_s:
+        """It gives up only on a poll that began too late, since we may have been paused."""
+        give_up_s, late = time.monotonic() + self._patience_s, False
+        while not late and await wait():
+            late = time.monotonic() >= give_up_s
             files = await self._client.poll(hold.request) or {}
             if (news := schema.news(files.get(hold.path))) in ("on_disk", "failed"):
                 return news == "on_disk"
