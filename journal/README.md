@@ -152,6 +152,7 @@ Names that begin with `r` and a number were known from earlier entries.
 | [cut-output-commits](bug-cut-output-commits.md) | Cut-off outputs committed after a clean-up, in `>(...)` and in a job with `&` |
 | [cut-output-in-jobs](bug-cut-output-in-jobs.md) | Cut-off outputs committed from jobs, and before a failed last stage |
 | [denied-key-still-leaves-superseded-files](bug-denied-key-still-leaves-superseded-files.md) | A store that denied a node for a moment still left superseded files for good |
+| [drain-waits-with-no-alarm](bug-drain-waits-with-no-alarm.md) | A drain waits with no alarm while no other node can fsync a hot file |
 | [dropped-and-replaced-counts](bug-dropped-and-replaced-counts.md) | Dropped outputs that a forgotten redo had replaced count as delivered after `resume` |
 | [dropped-status-unseen](bug-dropped-status-unseen.md) | A failed stage still commits where nothing is traced, or where it passes for a probe |
 | [gateways-swap-duty-for-ever](bug-gateways-swap-duty-for-ever.md) | Two gateways whose disks stalled in turn swapped duty for ever |
@@ -164,6 +165,7 @@ Names that begin with `r` and a number were known from earlier entries.
 | [lone-rollback-during-outage](bug-lone-rollback-during-outage.md) | A single coordinator's roll-back of what it recorded while its witnesses were down could pass for good |
 | [long-outage-holds](bug-long-outage-holds.md) | A long outage of a tape site holds tasks, if the inventory has few cartridges |
 | [lost-temporary-writes](bug-lost-temporary-writes.md) | A command that read zeros back from its temporary file committed a wrong result |
+| [lowered-cap-stops-all-work](bug-lowered-cap-stops-all-work.md) | A cap that is lowered below what half-read tasks hold stops all work |
 | [no-ptrace-misses-signals](bug-no-ptrace-misses-signals.md) | With `--no-require-ptrace`, a trapped signal and a crash under `SA_NOCLDWAIT` go unseen |
 | [one-input-waits-behind-wide-tasks](bug-one-input-waits-behind-wide-tasks.md) | A campaign with one input a task waited for paused ones with which it shared nothing |
 | [outage-of-polls-leaks-pins](bug-outage-of-polls-leaks-pins.md) | An outage of a tape site's polls left every pin behind |
@@ -180,6 +182,7 @@ Names that begin with `r` and a number were known from earlier entries.
 | [r34-node-and-leader-lost-together](bug-r34-node-and-leader-lost-together.md) | A storage node that is away for 7 s together with the leader has its files read again |
 | [r36-draft-outlasts-its-node](bug-r36-draft-outlasts-its-node.md) | A draft stays in a destination's folder if its node loses its disk |
 | [r36-pins-stay-at-the-site](bug-r36-pins-stay-at-the-site.md) | Files stay pinned at a tape site after a lost reply, or the loss of the gateway's folder |
+| [rare-waits-without-ptrace](bug-rare-waits-without-ptrace.md) | With `--no-require-ptrace`, two rare kinds of wait can fail a sound attempt |
 | [redo-removes-file-behind-a-link](bug-redo-removes-file-behind-a-link.md) | A redo removed a file that another campaign had delivered through a link |
 | [restore-believes-rolled-back-share](bug-restore-believes-rolled-back-share.md) | After a restore, a rolled-back disk's old share let the buffer pass its cap |
 | [restore-deletes-claimed-files](bug-restore-deletes-claimed-files.md) | A restore deletes the staged files, though they are claimed |
@@ -194,6 +197,7 @@ Names that begin with `r` and a number were known from earlier entries.
 | [sound-scripts-fail](bug-sound-scripts-fail.md) | More sound scripts failed in a pipeline |
 | [sound-tasks-flake](bug-sound-tasks-flake.md) | Identical sound tasks committed or failed by chance |
 | [spares-called-lost](bug-spares-called-lost.md) | After a restore, `wait` gave up on outputs that had two good copies |
+| [step-keeps-old-input-sizes](bug-step-keeps-old-input-sizes.md) | After a redo, a step's `input_bytes` keeps the old inputs' sizes |
 | [storage-node-runs-twice](bug-storage-node-runs-twice.md) | A storage node that ran twice swapped its link with its twin, and the buffer passed its cap |
 | [twin-keeps-restarted-node-out](bug-twin-keeps-restarted-node-out.md) | A refused twin kept the real node out after its restart |
 | [unheard-node-stops-joined-reads](bug-unheard-node-stops-joined-reads.md) | Under a new leader, an absent node stops tasks that would fit without it |
@@ -270,6 +274,7 @@ Names that begin with `r` and a number were known from earlier entries.
 | [drain-fills-the-others-for-good](bug-drain-fills-the-others-for-good.md) | A drain was accepted though the other nodes lacked room, and stopped all dispatch even once undone |
 | [drain-fills-the-smaller-node](bug-drain-fills-the-smaller-node.md) | A drain that could not fit was accepted when one of the other nodes was large |
 | [drain-strands-large-file](bug-drain-strands-large-file.md) | The only node that could stage a running campaign's files was let drain |
+| [drain-unchecked-by-new-leader](bug-drain-unchecked-by-new-leader.md) | A drain was not checked for room while a new leader had yet to hear a node |
 | [drain-undo-counts-a-removed-copy](bug-drain-undo-counts-a-removed-copy.md) | Draining and undraining the target of a copy left outputs with one copy, unseen |
 | [drain-waits-for-shared-input](bug-drain-waits-for-shared-input.md) | A drain waited for the last reader of a shared input on that node |
 | [drained-node-keeps-forgotten-outputs](bug-drained-node-keeps-forgotten-outputs.md) | A node was called drained while it had outputs that a restore had forgotten |
@@ -365,6 +370,7 @@ Names that begin with `r` and a number were known from earlier entries.
 | [latin1-task-name-kills-every-leader](bug-latin1-task-name-kills-every-leader.md) | A task name that was not UTF-8 ended every leader |
 | [leader-keeps-file-lists](bug-leader-keeps-file-lists.md) | Behind a slow destination, the leader kept the file lists of 20,000 outputs in memory |
 | [lift-offered-above-the-cap](bug-lift-offered-above-the-cap.md) | An alarm offered `limit --lift` for a limit above the cap |
+| [lift-offered-for-task-above-the-cap](bug-lift-offered-for-task-above-the-cap.md) | `limit --lift` was offered for a task that the whole cap could not hold |
 | [linked-folders-lose-outputs](bug-linked-folders-lose-outputs.md) | Two paths of one fetch were one file, and both outputs were deleted as verified |
 | [lone-checkpoint-crashes-on-full-disk](bug-lone-checkpoint-crashes-on-full-disk.md) | A checkpoint that met a full disk ended the coordinator |
 | [lone-disk-lacks-one-blob](bug-lone-disk-lacks-one-blob.md) | `backup --from-disk` gave nothing if the last disk lacked one bulk file |
@@ -379,6 +385,7 @@ Names that begin with `r` and a number were known from earlier entries.
 | [lost-election-by-pauses-alone](bug-lost-election-by-pauses-alone.md) | Pauses of the leader alone could leave a lost bid that rolled the catalog back |
 | [lost-election-rolls-back-catalog](bug-lost-election-rolls-back-catalog.md) | After a follower had lost a bid for the lead, the next full restart rolled the catalog back to that moment |
 | [lower-cap-is-passed](bug-lower-cap-is-passed.md) | A cap that was lowered was passed by new reads |
+| [lowered-cap-blames-bystander](bug-lowered-cap-blames-bystander.md) | After the cap was lowered, `why` told a campaign that held nothing to suspend itself |
 | [maintenance-page-holds-every-task](bug-maintenance-page-holds-every-task.md) | A maintenance page with status 200 in place of each download had every task held |
 | [maintenance-page-swallows-releases](bug-maintenance-page-swallows-releases.md) | A release that a maintenance page answered with 200 counted as done |
 | [many-campaigns-crash-every-checkpoint](bug-many-campaigns-crash-every-checkpoint.md) | After some thousands of campaigns, every checkpoint ended the leader |
@@ -422,6 +429,7 @@ Names that begin with `r` and a number were known from earlier entries.
 | [passing-read-error-deletes-last-copy](bug-passing-read-error-deletes-last-copy.md) | A read error that passed made storage nodes delete whole outputs, even their last copies |
 | [passing-read-error-sets-all-outputs-aside](bug-passing-read-error-sets-all-outputs-aside.md) | One failed read of a node's database made it give up all its outputs |
 | [path-hides-further-column](bug-path-hides-further-column.md) | A further column of inputs was missed if the campaign had a `path` |
+| [paused-gateway-blames](bug-paused-gateway-blames.md) | A gateway that was paused during its test of the site blamed a sound file |
 | [paused-node-overwrites-fix](bug-paused-node-overwrites-fix.md) | A storage node that woke from a pause completed its upload on top of the fix |
 | [paused-step-takes-every-slot](bug-paused-step-takes-every-slot.md) | Attempts that waited to store outputs for a paused step kept every slot |
 | [pending-signal-commits](bug-pending-signal-commits.md) | A TERM that a program noticed and left pending went unseen |
@@ -603,6 +611,7 @@ Names that begin with `r` and a number were known from earlier entries.
 | [task-table-with-path-crashes-submit](bug-task-table-with-path-crashes-submit.md) | `submit` crashed on a task table with `path` and a further column that had no text |
 | [task-with-needs-starves](bug-task-with-needs-starves.md) | An urgent campaign that named its memory got no slot beside a lesser one that named nothing |
 | [term-waits-for-the-flush](bug-term-waits-for-the-flush.md) | A worker that got TERM waited for its disk's flush |
+| [tied-helper-killed-from-outside](bug-tied-helper-killed-from-outside.md) | A cut-off output committed if a helper that was to die with its parent was killed from outside |
 | [too-large-bars-newcomers](bug-too-large-bars-newcomers.md) | One campaign's oversized file kept every campaign with several inputs a task queued |
 | [traded-names-wait-exits-3](bug-traded-names-wait-exits-3.md) | `wait` exited with 3 while two tasks of a redo were trading names |
 | [traded-names-with-drop-deadlock](bug-traded-names-with-drop-deadlock.md) | A redo with `drop` stopped for good, when its first tasks took names that its later ones had |
