@@ -18,6 +18,7 @@ from carousel.core.scheduler import Scheduler
 from carousel.errors import Conflict, Unavailable
 from carousel.net import security
 from carousel.protocol import commands as c
+from carousel.protocol.people import CALL_HEADER
 from tests.coordinator.test_callers import campaign
 from tests.coordinator.test_leading import playing
 from tests.support.sites import until
@@ -117,6 +118,16 @@ async def test_a_repeated_redo_is_no_second_decision(tmp_path, monkeypatch):
 
         monkeypatch.setattr(superseding, "_declare", deposed)
         await client.command(c.Redo(campaign="done", name="fix", revision=1, command=["new"]))
+        assert len(await client.decisions()) == before + 1
+
+
+async def test_another_change_under_a_used_id_is_a_decision_of_its_own(tmp_path, monkeypatch):
+    async with small(tmp_path) as (rig, client):
+        held = lose_next(monkeypatch, client)
+        await client.command(PAUSE)
+        before, call = len(await client.decisions()), held[0][1][CALL_HEADER].partition(".")[0]
+        redo = msgspec.json.encode(c.Redo(campaign="done", name="again", tasks=["0"]))
+        assert await post(rig, redo, {CALL_HEADER: f"{call}.3"}) == 200
         assert len(await client.decisions()) == before + 1
 
 

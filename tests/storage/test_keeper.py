@@ -461,7 +461,9 @@ async def test_no_loss_is_final_until_the_nodes_have_been_searched(cluster, only
     assert found or "`carousel redo`" in cluster.outputs.alarms()[0].text
 
 
-async def test_the_search_does_not_wait_for_a_node_that_stays_away(cluster, only_spares):
+@pytest.mark.parametrize("others", [(), ("s2", "s3")], ids=["alone", "with most"])
+async def test_the_search_does_not_wait_for_a_node_that_stays_away(cluster, only_spares, others):
+    await cluster.take_away(*others)
     cluster.now += GRACE_S / 2
     await until(lambda: not cluster.outputs.seeking())
     assert cluster.outputs.lost(0) == 12

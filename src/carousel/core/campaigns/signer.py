@@ -75,7 +75,8 @@ class Signer:
     def _sign(self, signature: Signature | None) -> None:
         now = self._context.now
         if signature and signature.signed_at != now:
-            repeated = self.since_carried_out(signature) is not None
+            earlier = self._people.decisions if signature.copy_number > 1 else ()
+            repeated = any((x.call, x.what) == (signature.call, signature.what) for x in earlier)
             continued, signature.signed_at = repeated or signature.signed_at is not None, now
             said = signature.what, signature.reason, signature.campaign
             who = signature.person or "operator"

@@ -266,9 +266,15 @@ class OutputKeeper:
         return alarms
 
     def _may_show_spares(self, node: LiveNode) -> bool:
+        """A leader that misses most nodes gives none up, so the search has its own patience."""
+        context = self._context
         if not node.presence.heard:
-            return not node.given_up
-        return node.up and (self._reconciler.is_listing(node) or self._repair.is_adopting(node))
+            due_at = context.started_at + context.durations.down_s
+            if awaited := context.now < due_at and not node.given_up:
+                context.wake(due_at)
+            return awaited
+        searched = self._reconciler.is_listing(node) or self._repair.is_adopting(node)
+        return searched and node.up and node.presence.answers
 
     def _may_need_spares(self, node: LiveNode) -> bool:
         """Whether a copy that the catalog does not name may yet turn out to be a last one."""
