@@ -469,6 +469,19 @@ async def test_the_search_does_not_wait_for_a_node_that_stays_away(cluster, only
     assert cluster.outputs.lost(0) == 12
 
 
+async def test_nor_for_one_that_is_up_and_never_lists_its_outputs(cluster, only_spares):
+    send = cluster.hub.send
+
+    def unless_listing(peer, message):
+        if not isinstance(message, m.ListOutputs):
+            send(peer, message)
+
+    cluster.hub.send = unless_listing
+    cluster.launch("s1")
+    await until(lambda: not cluster.outputs.seeking())
+    assert cluster.outputs.lost(0) == 12 and cluster.live("s1").up
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="they count until a spare is read")
 async def test_outputs_with_a_spare_never_count_as_lost(cluster, only_spares):
     assert cluster.outputs.lost(0) == 0

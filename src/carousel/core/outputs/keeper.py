@@ -266,15 +266,24 @@ class OutputKeeper:
         return alarms
 
     def _may_show_spares(self, node: LiveNode) -> bool:
-        """A leader that misses most nodes gives none up, so the search has its own patience."""
+        """The search has its own patience: a node may stay up and never answer, and a leader that
+        misses most nodes gives none up.
+        """
         context = self._context
-        if not node.presence.heard:
-            due_at = context.started_at + context.durations.down_s
-            if awaited := context.now < due_at and not node.given_up:
-                context.wake(due_at)
-            return awaited
-        searched = self._reconciler.is_listing(node) or self._repair.is_adopting(node)
-        return searched and node.up and node.presence.answers
+        if not node.presence.heard and not node.given_up:
+            since = context.started_at
+        elif not (node.up and node.presence.answers):
+            return False
+        elif self._repair.is_adopting(node):
+            return True  # an order lapses in time
+        elif self._reconciler.is_listing(node):
+            since = self._reconciler.waiting_since(node)
+        else:
+            return False
+        due_at = since + context.durations.down_s
+        if awaited := context.now < due_at:
+            context.wake(due_at)
+        return awaited
 
     def _may_need_spares(self, node: LiveNode) -> bool:
         """Whether a copy that the catalog does not name may yet turn out to be a last one."""

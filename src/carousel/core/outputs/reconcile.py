@@ -36,6 +36,7 @@ class _Pass:
     node: LiveNode
     steps: Steps | None = None
     token: int = 0  # of the question that is out
+    asked_at: float = 0
     check: bool = False  # these two are wanted, and have not begun
     listing: bool = False
     checking: bool = False
@@ -55,6 +56,11 @@ class Reconciler:
 
     def is_listing(self, node: LiveNode) -> bool:
         return node.peer in self._passes
+
+    def waiting_since(self, node: LiveNode) -> float:
+        """For a node that is being listed: since when it has owed an answer, or now."""
+        current = self._passes.get(node.peer) if node.peer is not None else None
+        return current.asked_at if current and current.token else self._context.now
 
     def start(self, peer: Peer, check: bool) -> None:
         """List the node's outputs. With `check`, first look for those it should have."""
@@ -84,7 +90,7 @@ class Reconciler:
             del self._passes[peer]
             return
         if question:
-            current.token = question.token
+            current.token, current.asked_at = question.token, context.now
             context.send(peer, question)
             return
         turns = len(self._passes) if self._doubts.checked(current.node) else 1
