@@ -2,6 +2,8 @@
 
 import asyncio
 
+import pytest
+
 from carousel.core.outputs.keeper import OutputKeeper
 from carousel.protocol.commands import SetHook
 from tests.coordinator.test_leading import FILES, playing
@@ -9,14 +11,17 @@ from tests.core.test_notices import Watched
 from tests.support.sites import PATIENCE_S, until
 
 
-async def test_wait_outlasts_the_search(tmp_path, monkeypatch):
-    monkeypatch.setattr(OutputKeeper, "lost", lambda *_: 1)
+@pytest.mark.parametrize("meanwhile", ["lost", "degraded"])
+async def test_wait_outlasts_the_search(tmp_path, monkeypatch, meanwhile):
+    """They are degraded while a holder that has come back has yet to say what it lacks."""
+    monkeypatch.setattr(OutputKeeper, meanwhile, lambda *_: 1)
     monkeypatch.setattr(OutputKeeper, "seeking", lambda _: True)
     async with playing(tmp_path) as (rig, client), rig.coordinator():
         await rig.submit(client)
         await until(lambda: len(rig.acknowledged()) == FILES)
         row = await client.campaign("reco")
         assert (row.state, row.ending) == ("done", None)
+        monkeypatch.setattr(OutputKeeper, "lost", lambda *_: 1)
         monkeypatch.setattr(OutputKeeper, "seeking", lambda _: False)
         async with asyncio.timeout(PATIENCE_S):
             assert (await client.wait(["reco"]))[0].ending == "incomplete"

@@ -70,8 +70,8 @@ class Watch:
             row.outputs_lost = engine.outputs.lost(campaign)
             row.outputs_degraded = engine.outputs.degraded(campaign, doubted)
         account.fold(leader.catalog, status)
-        for row in status.campaigns:
-            row.seeking = bool(row.outputs_lost) and engine.outputs.seeking()
+        for row in status.campaigns:  # a lost output is degraded while its holder is asked again
+            row.seeking = engine.outputs.seeking() and row.outputs_lost + row.outputs_degraded > 0
         unchecked = engine.outputs.unchecked()
         for node in status.storage:
             node.checking = node.name in unchecked

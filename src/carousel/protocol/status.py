@@ -92,7 +92,7 @@ class CampaignStatus(View, kw_only=True):
     unreplaced: int = 0  # for a step: old outputs that were to leave its destination, and cannot
     supplies: str | None = None  # the step whose shared files it stages
     pending: CampaignState | None = None  # it was cancelled, but has not ended: it is in this state
-    seeking: bool = False  # the nodes are still being searched for spares of its `outputs_lost`
+    seeking: bool = False  # it lacks copies, and the nodes are being searched for spares
 
     @property
     def ended(self) -> bool:
