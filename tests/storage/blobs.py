@@ -3,8 +3,10 @@
 import asyncio
 import base64
 import hashlib
+import hmac
 import re
 from collections import defaultdict
+from urllib.parse import unquote
 
 from aiohttp import web
 
@@ -39,6 +41,8 @@ class Blobs(Bucket):
             await request.read(),
             request.query.get("comp"),
         )
+        if request.method == "DELETE" and not _well_signed(request):
+            return web.Response(status=403, text="<Error><Code>AuthenticationFailed</Code></Error>")
         if part == "block":
             if self.before_block:
                 await self.before_block()
@@ -49,7 +53,7 @@ class Blobs(Bucket):
                 return web.Response(status=400, text="<Error><Code>InvalidBlockList</Code></Error>")
             self.write(key, b"".join(self.blocks[key][block] for block in wanted))
         elif part == "batch":
-            for path in re.findall(r"DELETE \S*/results/(\S+?)[ ?]", body.decode()):
+            for path in map(unquote, re.findall(r"DELETE \S*/results/(\S+?)[ ?]", body.decode())):
                 if self.before:
                     await self.before("DELETE", path)
                 self.objects.pop(path, None)
@@ -63,3 +67,13 @@ class Blobs(Bucket):
                 self.looked.set()
             return answer
         return web.Response(status=201, headers={"ETag": hashlib.sha1(body).hexdigest()})
+
+
+def _well_signed(request: web.Request) -> bool:
+    """As the specification of a service SAS says, the path is signed without percent-encoding."""
+    query = {**request.query, "path": f"/blob{request.path}"}
+    names = "sp st se path si sip spr sv sr snapshot ses rscc rscd rsce rscl rsct"
+    text = "\n".join(query.get(name, "") for name in names.split())
+    return (
+        query["sig"] == base64.b64encode(hmac.digest(b"made-up", text.encode(), "sha256")).decode()
+    )

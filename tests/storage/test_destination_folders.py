@@ -177,6 +177,19 @@ def test_two_mounts_of_one_share_give_a_folder_one_name(tmp_path, monkeypatch):
     assert mounts.names_of(tmp_path / "one2")[1] == f"/dev/sda1{tmp_path}/one2"
 
 
+@pytest.mark.parametrize("source", ["tmpfs", "s3fs", "/dev/fuse"])
+def test_two_file_systems_of_one_kind_share_no_name(tmp_path, monkeypatch, source):
+    tmp_path = tmp_path.resolve()
+    monkeypatch.setattr(mounts, "MOUNTS", tmp_path / "mounts")
+    mounts.MOUNTS.write_text(
+        f"2 1 0:8 / {tmp_path}/a rw - kind {source} rw\n"
+        f"3 1 0:9 / {tmp_path}/b rw - kind {source} rw\n"
+        f"4 1 0:8 /out {tmp_path}/bound rw - kind {source} rw\n"
+    )
+    a, b, bound = (set(mounts.names_of(tmp_path / way)) for way in ("a/out", "b/out", "bound"))
+    assert a & bound and not a & b
+
+
 def redone_beside_a_copy(carousel, name: str, *beside: str) -> Path:
     """Another campaign has the same files in a copy of its folder."""
     folder, copy = carousel.folder / name, carousel.folder / f"{name}-copy"

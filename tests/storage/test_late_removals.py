@@ -2,13 +2,18 @@
 
 import asyncio
 import contextlib
+import io
 import time
 from dataclasses import replace as changed
 from functools import partial
+from urllib.parse import unquote, urlsplit
 
 import pytest
 from aiohttp import web
+from botocore.awsrequest import AWSResponse
+from botocore.exceptions import ConnectionClosedError
 from botocore.httpsession import URLLib3Session
+from urllib3 import HTTPResponse
 
 from carousel.errors import Unavailable
 from carousel.protocol import storage as m
@@ -183,16 +188,119 @@ async def test_a_repeated_removal_spares_the_new_files_under_an_earlier_path(rig
     assert bucket.objects == {"was/same": b"1"}
 
 
-UNSIGNED = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-late-removal.md"
-)
+@pytest.mark.parametrize("region", ["", "eu-west-2"])
+def test_a_removal_is_signed_for_the_buckets_region(tmp_path, monkeypatch, region):
+    server = s3_servers.Server("minio", tmp_path, "eu-central-1")
+    for name, value in s3_servers.environment(server.port).items():
+        monkeypatch.setenv(name, value)
+    monkeypatch.delenv("AWS_REGION")
+    if region:
+        monkeypatch.setenv("AWS_REGION", region)
+    with server.up():
+        put(place := node("s1"), b"old")
+        remove(place)
+        assert server.objects() == {}
+
+
+@pytest.mark.parametrize("region", ["us-east-1", "eu-west-2", "eu-central-2"])
+def test_at_aws_a_removal_goes_to_the_buckets_regional_host(monkeypatch, region):
+    host, sent = "results.s3.eu-central-2.amazonaws.com", []
+
+    def answer(_, request):
+        sent.append(request.url)
+        done = 204 if request.method == "DELETE" else 200
+        status = done if urlsplit(request.url).netloc == host else 301
+        body = HTTPResponse(io.BytesIO(), preload_content=False)
+        return AWSResponse(request.url, status, {"x-amz-bucket-region": "eu-central-2"}, body)
+
+    monkeypatch.setattr(URLLib3Session, "send", answer)
+    for name, value in (s3_servers.environment(0) | {"AWS_REGION": region}).items():
+        monkeypatch.setenv(name, value)
+    monkeypatch.delenv("AWS_ENDPOINT_URL")
+    (store := s3.store(URL)).put("x", b"old", None)
+    assert store.sign_delete("x", "tag", 60).send()
+    assert "/eu-central-2/s3/aws4_request" in unquote(sent[-1])
+
+
+def test_an_error_does_not_quote_a_signed_url(server, monkeypatch):
+    def cut(_, request):
+        raise ConnectionClosedError(request=request, endpoint_url=request.url)
+
+    signed = s3.store(URL).sign_delete("x", "tag", 60)
+    monkeypatch.setattr(URLLib3Session, "send", cut)
+    with pytest.raises(Unavailable, match="Connection was closed") as raised:
+        signed.send()
+    assert str(raised.value).endswith('/results/x".')
 
 
 @pytest.mark.parametrize(
-    ("signs", "overtaken"),
-    [(True, True), (True, False), (False, False), pytest.param(False, True, marks=UNSIGNED)],
+    ("earlier", "needs_the_right"),
+    [([b"1", b"2"], True), ([b"1"], False), ([b"2", b"1"], False), ([b"2", b"3"], False)],
 )
-async def test_on_azure_a_removal_takes_only_the_blob_that_was_seen(monkeypatch, signs, overtaken):
+async def test_only_a_roll_back_waits_for_the_right_to_list_uploads(
+    rig, bucket, monkeypatch, earlier, needs_the_right
+):
+    def deny(*_: object) -> None:
+        raise PathClosed("the store answers 403")
+
+    bucket.objects, heir = {"x": earlier[-1]}, await parcel(rig, 9, {"x": b"1"})
+    heir.superseded = [version(n, {"x": data}) for n, data in enumerate(earlier, 1)]
+    monkeypatch.setattr(s3.S3, "abort_all", deny)
+    async with bucket.up():
+        answer = await replace(rig, URL, heir)
+        assert answer.delivered == ([] if needs_the_right else [9])
+        assert ("ListBucketMultipartUploads" in answer.outage) == needs_the_right
+        monkeypatch.setattr(s3.S3, "abort_all", lambda *_: None)
+        assert (await replace(rig, URL, heir)).delivered == [9]
+    assert bucket.objects == {"x": b"1"}
+
+
+OPEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-late-removal.md")
+
+
+@pytest.mark.parametrize(
+    ("url", "path"), [(URL, "deep/x"), pytest.param(f"{URL}/deep", "x", marks=OPEN)]
+)
+def test_a_removal_on_its_way_closes_its_key_under_any_url(server, monkeypatch, url, path):
+    late, other, closed = node("s1"), Bucket(s3.store(url), "s2"), []
+
+    def meanwhile() -> None:
+        try:
+            other.add(changed(write_of(b"old"), draft=Draft(path, 3, "s2"), contested=True), None)
+        except PathClosed:
+            closed.append(path)
+
+    server.client.put_object(Bucket=s3_servers.BUCKET, Key="deep/x", Body=b"old")
+    monkeypatch.setattr(leases, "LIFE_S", 3_600)
+    overtake(monkeypatch, lambda method, _: method == "DELETE", meanwhile)
+    late.remove(Draft("deep/x", 2, "s1"), late.find("deep/x"), lambda: None)
+    assert closed
+
+
+@OPEN
+def test_a_later_write_clears_away_the_lease_of_a_node_that_is_gone(server, monkeypatch):
+    put(gone := node("s1"), b"old")
+    monkeypatch.setattr(leases, "_release", lambda *_: None)
+    remove(gone)
+    monkeypatch.setattr(s3._Signing, "now", lambda _: time.time() + 3_600)
+    put(node("s2"), b"new")
+    assert server.objects() == {"x": b"new"}
+
+
+@pytest.mark.parametrize(
+    ("signs", "overtaken", "path"),
+    [
+        (True, True, "x"),
+        (True, False, "x"),
+        (False, False, "x"),
+        (True, False, "x y"),
+        pytest.param(False, True, "x", marks=OPEN),
+        pytest.param(True, True, "x y", marks=OPEN),
+    ],
+)
+async def test_on_azure_a_removal_takes_only_the_blob_that_was_seen(
+    monkeypatch, signs, overtaken, path
+):
     blobs = Blobs()
     for name, value in blobs.environment.items():
         monkeypatch.setenv(name, value)
@@ -201,10 +309,14 @@ async def test_on_azure_a_removal_takes_only_the_blob_that_was_seen(monkeypatch,
         monkeypatch.setenv("AZURE_STORAGE_SAS_KEY", "sv=1&sig=made-up")
 
     async def before(*request: str) -> None:
-        if overtaken and request == ("DELETE", "x"):
-            blobs.write("x", b"new")
+        if overtaken and request == ("DELETE", path):
+            blobs.write(path, b"new")
 
-    blobs.objects, blobs.before = {"x": b"old"}, before
+    def play() -> None:
+        place = Bucket(Azure("az://results"), "s1")
+        place.remove(Draft(path, 2, "s1"), place.find(path), lambda: None)
+
+    blobs.objects, blobs.before = {path: b"old"}, before
     async with blobs.up():
-        await asyncio.to_thread(lambda: remove(Bucket(Azure("az://results"), "s1")))
-    assert blobs.objects == ({"x": b"new"} if overtaken else {})
+        await asyncio.to_thread(play)
+    assert blobs.objects == ({path: b"new"} if overtaken else {})

@@ -32,10 +32,10 @@ def environment(port: int) -> dict[str, str]:
 
 
 class Server:
-    def __init__(self, program: str, folder: Path) -> None:
+    def __init__(self, program: str, folder: Path, region: str = "") -> None:
         if not shutil.which(program):
             pytest.skip(f"{program} is not installed")
-        self.port, self._folder = free_port(), folder
+        self.port, self._folder, self._region = free_port(), folder, region
         (folder / "data" / BUCKET).mkdir(parents=True)
         address = f"127.0.0.1:{self.port}"
         words = {
@@ -46,7 +46,7 @@ class Server:
         self._command = [*tethered, shutil.which(program), *words]
         self.client = botocore.session.Session().create_client(
             "s3",
-            region_name="us-east-1",
+            region_name=region or "us-east-1",
             endpoint_url=f"http://{address}",
             aws_access_key_id=KEY,
             aws_secret_access_key=SECRET,
@@ -57,6 +57,7 @@ class Server:
         """It ends by SIGKILL."""
         settings = {"MINIO_ROOT_USER": KEY, "MINIO_ROOT_PASSWORD": SECRET}
         settings |= {"MINIO_UPDATE": "off", "MINIO_BROWSER": "off", "MINIO_CI_CD": "on"}
+        settings |= {"MINIO_SITE_REGION": self._region} if self._region else {}
         env = {"PATH": os.environ["PATH"], "HOME": str(self._folder), **settings}
         with (
             (self._folder / "log").open("ab") as log,

@@ -193,7 +193,7 @@ class Exporter:
         contested = destination.may_clash(parcel.version.template)
         remove = partial(self._remove, job, parcel)
         going -= _make_way(job.place, remove, going, ours, contested)
-        inherited = {path for path, _ in stale}
+        inherited, replaced = {path for path, _ in stale}, _replaced(parcel)
         start = 0
         for path, file in files:
             write = Write(
@@ -207,6 +207,7 @@ class Exporter:
                 contested,
                 job.check_wanted,
                 path in inherited,
+                (path, file.sha256) in replaced,
             )
             _send_file(job, write, stale)
             start += file.size
@@ -267,6 +268,18 @@ def _stale(parcel: Parcel) -> set[tuple[str, bytes]]:
         for version in parcel.superseded
         for path, file in _placed(version, parcel.task)
     }
+
+
+def _replaced(parcel: Parcel) -> set[tuple[str, bytes]]:
+    """The superseded files at whose path a later superseded output has other bytes."""
+    latest: dict[str, bytes] = {}
+    found: set[tuple[str, bytes]] = set()
+    for version in sorted(parcel.superseded, key=lambda it: it.attempt):
+        for path, file in _placed(version, parcel.task):
+            if latest.get(path, file.sha256) != file.sha256:
+                found.add((path, latest[path]))
+            latest[path] = file.sha256
+    return found
 
 
 def _forestall(job: _Job, parcel: Parcel, going: set[tuple[str, bytes]]) -> None:

@@ -114,13 +114,17 @@ class Bucket:
         """Before the reading back, so that a late upload is either seen by that or never lands.
 
         The right to list uploads is needed only where nothing else keeps a superseded file out.
+        On S3 that is also so after a roll-back, which meets a late replacement's condition again.
         """
         if write.size > PART_BYTES or write.inherited:
             try:
                 self._store.abort_all(write.draft.path)
-            except Unavailable:
+            except Unavailable as error:
                 if write.inherited and not self._keeps_first:
                     raise
+                if write.rolls_back and self._leases and not isinstance(error, Unsupported):
+                    need = "to bring back a file's earlier bytes takes ListBucketMultipartUploads"
+                    raise type(error)(f"{need}, and {error}") from None
 
     def _read_back(self, write: Write, tag: str) -> None:
         path = write.draft.path

@@ -14,8 +14,10 @@ def names_of(folder: Path) -> list[str]:
     path, on_source, depth = PurePosixPath(real), real, 0
     for line in MOUNTS.read_bytes().splitlines():
         own, _, of_source = line.partition(b" - ")
-        fields = (*own.split(b" ")[3:5], of_source.split(b" ")[1])
-        root, point, source = (_text(_unescaped(field)) for field in fields)
+        fields = (*own.split(b" ")[2:5], of_source.split(b" ")[1])
+        device, root, point, source = (_text(_unescaped(field)) for field in fields)
+        if source == "/dev/fuse" or not {"/", ":"} & set(source):  # a kind, such as `tmpfs`
+            source = f"{source}@{device}"
         if path.is_relative_to(point) and len(point) >= depth:  # a later mount hides an earlier
             parts = f"{source}/{root}/{path.relative_to(point)}".split("/")
             on_source, depth = str(PurePosixPath("/", *parts)), len(point)

@@ -36,6 +36,7 @@ class Write:
     contested: bool  # another output may be given the same path
     check_wanted: Callable[[], None]  # raises once the order has lapsed
     inherited: bool  # a superseded output has this path
+    rolls_back: bool = False  # one had these bytes there, and a later one others
 
 
 @dataclass(frozen=True, slots=True)

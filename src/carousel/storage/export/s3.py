@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import re
 import threading
 import time
 from collections import deque
@@ -9,6 +10,7 @@ from collections.abc import Callable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 from email.utils import mktime_tz, parsedate_tz
 from functools import cached_property, partial
+from http import HTTPStatus
 from typing import Any
 from urllib.parse import unquote, urlsplit
 
@@ -31,6 +33,7 @@ _ABSENT = (403, 404)
 _DENIED = ("AccessDenied", "403")  # the latter if the answer has no body
 _DELETED, _BAD_REQUEST, TAKEN, _NOT_IMPLEMENTED = 204, 400, 412, 501
 _BAD_NAME = ("KeyTooLongError", "XMinioInvalidObjectName", "XMinioObjectExistsAsDirectory")
+_QUERY = re.compile(r'\?[^\s"]+')  # that of a signed URL is a credential
 
 _CONFIG = Config(
     connect_timeout=15,  # it also holds for each block that is sent
@@ -175,12 +178,21 @@ class _Signing(S3):
     def __init__(self, url: str, connected: Callable[[Config], Any]) -> None:
         super().__init__(url, connected(Config()))
         self._connected, self._signed, self._date = connected, threading.local(), ""
+        self._region: str | None = None  # the bucket's, to which the library follows a hint
         events = self._client.meta.events
-        events.register("after-call.s3", self._note_date)
+        events.register("after-call.s3", self._note_answer)
+        events.register("before-parameter-build.s3.DeleteObject", self._aim_as_other_calls)
         events.register("choose-signer.s3.DeleteObject", _keep_version_4)
 
-    def _note_date(self, http_response: Any, **_: object) -> None:
+    def _note_answer(self, http_response: Any, context: dict[str, Any], **_: object) -> None:
         self._date = http_response.headers.get("Date", self._date)
+        if http_response.status_code == HTTPStatus.OK:
+            self._region = context.get("signing", {}).get("region")
+
+    def _aim_as_other_calls(self, context: dict[str, Any], **_: object) -> None:
+        """The library would sign a URL for the node's region, and for AWS's global host."""
+        if context.get("is_presign_request"):
+            context.update(use_global_endpoint=False, signing={"region": self._region})
 
     def now(self) -> float:
         date = parsedate_tz(self._date)
@@ -232,4 +244,4 @@ def _outages() -> Iterator[None]:
     try:
         yield
     except (BotoCoreError, ResponseParserError, KeyError) as error:  # a key that an answer lacks
-        raise Unavailable(str(error).partition("\n")[0]) from None
+        raise Unavailable(_QUERY.sub("", str(error).partition("\n")[0])) from None
