@@ -22,4 +22,4 @@ device or share. The catalog keeps these names, and the search for sharers and t
 
 **Guessed wrongly.** The first test named the link by a plain path, and passed without the fix.
 
-**Cost.** A new record, once for each folder. Two file systems that give one source, as two of `tmpfs` do, can pass for one, and a file then stays. A copy of a folder has its mark too. A redo there spares a file that another campaign has at the same path in the original, and its own output is then refused, with the usual alarm. If that output has other paths, [the old file stays](bug-copied-folder-keeps-superseded.md).
+**Cost.** A new record, once for each folder. Two file systems that gave one source [passed for one](bug-two-mounts-pass-for-one.md). A copy of a folder has its mark too. A redo there spares a file that another campaign has at the same path in the original, and its own output is then refused, with the usual alarm. If that output has other paths, [the old file stays](bug-copied-folder-keeps-superseded.md).
