@@ -39,3 +39,18 @@ def test_nor_if_they_are_listed_as_urls(run):
     own, flat, header = (f"root://site/{name}" for name in ("/n1/a.fits", "/n1/flat", "/n1/a.hdr"))
     listed = [own, "/raw/bias", flat, header]
     assert run(listed, ("/n1/a.fits",)).skipped["inputs"].to_pylist() == [listed]
+
+
+@pytest.mark.parametrize(
+    "shared", [SHARED, SHARED.replace('"]', '", "{input_dir}/{input_name}.i"]')]
+)
+def test_an_own_file_and_its_header_that_imply_each_other_keep_their_places(saved, shared):
+    own = ["/n1/a.fits", "/n2/flat"]
+    whole = [*own, "/raw/bias", "/n1/flat", "/n1/a.hdr", "/n2/flat.hdr"]
+    whole += [f"{name}.i" for name in own if shared != SHARED]
+    held = archive([(name, "T1", 10, "raw", -1) for name in whole])
+    for listed in (own, whole):
+        saved("in.csv", "task,file\n" + "".join(f"t,{name}\n" for name in listed))
+        chosen = campaign.read(saved("c.toml", f'{TOP}[inputs]\ntasks = "in.csv"\n{shared}'))[1]
+        files = resolve(chosen, held, False).tasks["files"].to_pylist()
+        assert files == [list(range(len(whole)))]

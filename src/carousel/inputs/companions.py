@@ -60,7 +60,20 @@ def _implied(tasks: Ids, own: Ids, found: Sequence[Ids]) -> NDArray[np.bool_]:
         given = [(pairs + its)[rows & (its != own)] for its in found]
         return np.asarray(later & np.isin(pairs + own, np.concatenate(given)))
 
-    return by(~by(np.ones(len(own), np.bool_)))
+    def after(rows: NDArray[np.bool_]) -> NDArray[np.bool_]:
+        givers = [np.flatnonzero(rows & (its != own)) for its in found]
+        given = [pairs[at] + its[at] for at, its in zip(givers, found, strict=True)]
+        frame = pl.DataFrame({"pair": np.concatenate(given), "row": np.concatenate(givers)})
+        firsts = frame.group_by("pair").min()
+        giver = pl.Series(pairs + own).replace_strict(*firsts, default=len(own))
+        return np.asarray(giver.to_numpy() < np.arange(len(own)))
+
+    wanted = by(np.ones(len(own), np.bool_))
+    implied = by(~wanted)
+    # Of files that imply each other, as `flat` and `flat.hdr` can, the first is the task's own.
+    if (rest := wanted & ~implied).any():
+        implied = implied | after(rest & ~after(rest))
+    return implied
 
 
 class Companions:
