@@ -39,12 +39,13 @@ async def test_a_fork_that_has_grown_longer_is_still_an_old_copy(tmp_path: Path)
     async with started(tmp_path, 1) as cluster:
         await leave_old_copy(cluster)
         folder, whole = cluster.site.folder, cluster.site.cluster
+        await cluster.stop(*cluster.witnesses)
         init.save(folder, replace(whole, witnesses=[]))
         cluster.start("c1")
         await cluster.write(20)
         await cluster.stop("c1")
         init.save(folder, whole)
-        cluster.start("c1")
+        cluster.start("c1", *cluster.witnesses)
         await cluster.all_wait_for("has seen another entry 6")
 
 

@@ -1,13 +1,19 @@
 """The coordinators and the witnesses are changed together, and perhaps changed back."""
 
+import asyncio
 from collections.abc import AsyncIterator
 from pathlib import Path
 
 import pytest
 from msgspec.structs import replace
 
+from carousel.consensus import backup
+from carousel.consensus.peers import Peers, poll
+from carousel.consensus.restore import restore
+from carousel.consensus.witness import Ask
 from carousel.site import init
-from tests.consensus.rig import Rig, needs_etcd, rig
+from tests.consensus.rig import PATIENCE_S, Rig, needs_etcd, rig
+from tests.consensus.test_known_limits import known
 
 pytestmark = needs_etcd
 FIRST, SECOND = ["s1", "s2", "s3"], ["s4", "s5"]
@@ -17,11 +23,15 @@ class Changes:
     def __init__(self, cluster: Rig) -> None:
         self.cluster, self._whole = cluster, cluster.site.cluster
 
-    async def to(self, size: int, witnesses: list[str], *only: str) -> None:
-        cluster, coordinators = self.cluster, self._whole.coordinator[:size]
-        await cluster.stop(*cluster.keepers)
+    def save(self, size: int, witnesses: list[str]) -> None:
+        coordinators = self._whole.coordinator[:size]
         changed = replace(self._whole, coordinator=coordinators, witnesses=witnesses)
-        cluster.site = init.save(cluster.site.folder, changed)
+        self.cluster.site = init.save(self.cluster.site.folder, changed)
+
+    async def to(self, size: int, witnesses: list[str], *only: str) -> None:
+        cluster = self.cluster
+        await cluster.stop(*cluster.keepers)
+        self.save(size, witnesses)
         cluster.start(*only or cluster.coordinators[:size])
         if not only:
             await cluster.settled()
@@ -99,3 +109,103 @@ async def test_a_parting_mark_is_not_held_against_the_log_that_made_it(change: C
     await change.to(1, SECOND)
     await (await cluster.write(3)).checkpoint()
     await change.to(1, ["s3"])
+
+
+async def test_one_that_is_behind_does_not_go_on_with_a_witness_as_stale(change: Changes) -> None:
+    await change.cluster.stop("c1", "s1")
+    await change.cluster.settled()
+    await change.cluster.stop("c2", "c3")
+    change.cluster.start("s1")
+    await change.to(1, ["s1"], "c1")
+    await refuse(change.cluster, "its current data folder")
+    await change.to(3, FIRST)
+
+
+@pytest.mark.parametrize(("size", "words"), [(1, "its current data"), (3, "the former witness")])
+async def test_old_folders_are_refused_with_their_file(change: Changes, size, words) -> None:
+    cluster, names = change.cluster, change.cluster.coordinators[:size]
+    await change.to(size, FIRST)
+    await cluster.stop(*names, *FIRST)
+    for name in names:
+        cluster.copy_disk(name)
+    await change.to(size, SECOND)
+    await cluster.stop(*names)
+    for name in names:
+        cluster.roll_back(name)
+    cluster.start(*FIRST)
+    await change.to(size, FIRST, *names)
+    await refuse(cluster, words)
+
+
+async def answering(cluster: Rig, names: list[str]) -> None:
+    async with Peers(cluster.site) as peers, asyncio.timeout(PATIENCE_S):
+        while (await poll(names, lambda name: peers.ask(name, Ask())))[1]:
+            await asyncio.sleep(0.05)
+
+
+async def lose_the_current_log(change: Changes, restarts: int = 0) -> None:
+    """The first witnesses hear nothing of the time in between."""
+    cluster = change.cluster
+    await cluster.stop(*cluster.keepers, *FIRST)
+    for name in ("c2", "c3"):
+        cluster.copy_disk(name)
+    for _ in range(restarts):
+        await change.to(3, SECOND)
+    await change.to(1, SECOND)
+    await cluster.stop(*cluster.keepers)
+    cluster.wipe("c1")
+    for name in ("c2", "c3"):
+        cluster.roll_back(name)
+    cluster.start(*FIRST)
+
+
+async def test_an_empty_disk_does_not_make_old_logs_current(change: Changes) -> None:
+    await lose_the_current_log(change)
+    await change.to(3, FIRST, "c1", "c2", "c3")
+    await refuse(change.cluster, "the former witness")
+
+
+async def test_a_former_witness_that_missed_a_restore_has_no_say(change: Changes) -> None:
+    cluster, saved = change.cluster, change.cluster.site.folder / "backup.tar"
+    await lose_the_current_log(change, restarts=4)
+    await cluster.stop(*SECOND)
+    change.save(3, FIRST)
+    await answering(cluster, FIRST)
+    await backup.copy_from_disk(cluster.site, "c2", cluster.site.data("c2"), saved)
+    report = await restore(cluster.site, "c2", cluster.site.data("c2"), saved)
+    assert report.exact  # so that no generations are skipped
+    del cluster.acknowledged[1:]
+    cluster.start(*SECOND)
+    await answering(cluster, SECOND)
+    await change.to(3, FIRST)
+    await change.to(1, FIRST)
+
+
+@known
+async def test_an_old_log_waits_for_former_witnesses_that_are_down(change: Changes) -> None:
+    await lose_the_current_log(change)
+    cluster = change.cluster
+    await cluster.stop(*SECOND)
+    await change.to(3, FIRST, "c1", "c2", "c3")
+    await refuse(cluster, "the former witness")
+
+
+@known
+async def test_a_restore_stands_against_earlier_ones_that_it_missed(change: Changes) -> None:
+    cluster, saved = change.cluster, change.cluster.site.folder / "backup.tar"
+    data = cluster.site.data("c1")
+    await change.to(1, ["s4"])
+    await cluster.stop("c1")
+    await backup.copy_from_disk(cluster.site, "c1", data, saved)
+    for _ in range(2):
+        await restore(cluster.site, "c1", data, saved)
+    await change.to(1, ["s4"])
+    await cluster.stop("c1", "s4", *FIRST)
+    cluster.wipe("c1")
+    change.save(1, ["s5"])
+    await restore(cluster.site, "c1", data, saved)
+    cluster.start("s4")
+    await answering(cluster, ["s4"])
+    cluster.start("c1")
+    await cluster.until(lambda: cluster.keepers["c1"].term or "s4" in str(cluster.waiting()))
+    assert cluster.keepers["c1"].term

@@ -229,24 +229,23 @@ class Gate:
             raise Unavailable("any others that are starting")
 
     async def _prepare(self, disks: dict[str, Disk]) -> History:
-        """A cluster.toml that was put back hides the witnesses of the time in between. So unless
-        this is the freshest of all logs, the other storage nodes may object. None is needed.
+        """A cluster.toml that was put back hides the witnesses of the time in between. So the other
+        storage nodes may always object. None is needed.
         """
         history, roster = await self._secure(), self._peers.roster
         head = history.head
-        fresher = [name for name, disk in disks.items() if disk.head and head < disk.head]
-        others = ", ".join(n for n in roster.coordinators if n not in disks or n in fresher)
-        if others or head.roster not in ("", roster.digest):
-            answers = await self._peers.bystanders()
-            self._former |= {name: said for name, said in answers.items() if said.mark}
-            for name, said in sorted(self._former.items()):
-                if said.mark and head < said.mark:
-                    raise Unavailable(
-                        f"a coordinator whose log reaches entry {said.mark.sequence} of epoch "
-                        f"{said.mark.epoch}, which the former witness {name} has marked (this one "
-                        f"ends at {head.sequence}): start {others or 'the former coordinators'}, "
-                        "or use `carousel restore`"
-                    )
+        answers = await self._peers.bystanders()
+        self._former |= {name: said for name, said in answers.items() if said.mark}
+        for name, said in sorted(rules.with_a_say(head, self._former).items()):
+            if said.mark and head < said.mark:
+                fresher = [one for one, disk in disks.items() if disk.head and head < disk.head]
+                others = ", ".join(n for n in roster.coordinators if n not in disks or n in fresher)
+                raise Unavailable(
+                    f"a coordinator whose log reaches entry {said.mark.sequence} of epoch "
+                    f"{said.mark.epoch}, which the former witness {name} has marked (this one "
+                    f"ends at {head.sequence}): start {others or 'the one that has it'}, "
+                    "or use `carousel restore`"
+                )
         return history
 
     async def _secure(self) -> History:

@@ -119,8 +119,8 @@ class LocalLog:
             await self._term.resign()
         found = await in_thread(self._segments.read)
         heard = await self._hear_witnesses(found)
-        former = await lone_marks.former_witnesses(self._peers, found.head, heard)
-        await self._check(found, former)
+        former = await lone_marks.former_witnesses(self._peers)
+        await self._check(found, rules.with_a_say(found.head, former))
         history = await self._open(heard | former)
         if history.base and history.base_sequence > after:
             await self.blobs.secure(history.base.checkpoint.blobs, history.base_sequence)

@@ -55,15 +55,8 @@ def _is_foreign(mark: Head, history: History, unheard_since: Head | None) -> boo
     return unheard_since is not None and mark.sequence > unheard_since.sequence
 
 
-async def former_witnesses(
-    peers: Peers, head: Head, heard: dict[str, Testimony]
-) -> dict[str, Testimony]:
-    """Those that answer. They are asked only if a witness is new to this log's generation."""
-    if not head.sequence or all(
-        said.mark and said.mark.generation == said.sealed == head.generation
-        for said in heard.values()
-    ):
-        return {}
+async def former_witnesses(peers: Peers) -> dict[str, Testimony]:
+    """Those that answer. No log shows that the witnesses have not changed since it ended."""
     return {name: said for name, said in (await peers.bystanders()).items() if said.mark}
 
 

@@ -175,6 +175,11 @@ def obstacle(
     return None
 
 
+def with_a_say(head: Head, former: Mapping[str, Testimony]) -> dict[str, Testimony]:
+    """A former witness may have been down during a restore, which its mark must not undo."""
+    return {n: said for n, said in former.items() if said.mark and said.mark.origin >= head.origin}
+
+
 def too_few_witnesses(roster: Roster, testimonies: Mapping[str, Testimony]) -> str:
     silent = _names(name for name in roster.witnesses if name not in testimonies)
     return f"{roster.marks_needed} of the witnesses ({silent} not answering)"
