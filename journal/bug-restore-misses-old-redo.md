@@ -15,4 +15,4 @@ A restore under 0.2.0 between the backup and the redo can hide it too, since tha
 **Tests.** In `tests/coordinator/test_forgotten_redos.py`: `so_it_does_if_the_redo_was_given_before_the_upgrade`, and `so_it_does_if_no_leader_has_begun_since_the_upgrade`, which is expected to fail.
 The tester's script holds on e457525's data, with one coordinator and with three, and so does its control.
 
-**Cost.** A backup from before the last checkpoint of 0.2.0 has each campaign held that was redone before that checkpoint, even if it has the redo. `restore` cannot name such redos. A leader's first entry has some 10 bytes for each redone campaign.
+**Cost.** It had campaigns [held for redos that the backup has](bug-held-for-a-saved-redo.md). `restore` cannot name such redos. A leader's first entry has some 10 bytes for each redone campaign.

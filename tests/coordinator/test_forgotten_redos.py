@@ -1,6 +1,8 @@
 """A restore names the redos that it loses and holds their campaigns, whatever disks are gone."""
 
 import asyncio
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 
 import numpy as np
@@ -11,6 +13,7 @@ from carousel.consensus.frames import KEPT_REDONE, Redone, with_untold
 from carousel.consensus.interface import ANY_CAMPAIGN, Entry, Restored
 from carousel.coordinator import batches, checkpoints
 from carousel.core.catalog import records as r
+from carousel.core.catalog.campaign import NO_NODE
 from carousel.errors import Conflict
 from carousel.protocol.base import first_id
 from carousel.protocol.commands import (
@@ -93,6 +96,16 @@ async def test_each_restore_knows_the_campaigns_that_were_redone_since(tmp_path,
         assert await held_by_restoring(cluster, after) == []
 
 
+async def checkpoint(rig, client, monkeypatch) -> None:
+    await client.status()  # so that it stands for an entry that no earlier backup has
+    with monkeypatch.context() as often:
+        often.setattr(checkpoints, "MAX_TAIL_ENTRIES", 0)
+        first_file = rig.site.data("c1") / "consensus" / "live" / f"{0:020}"
+        async with asyncio.timeout(PATIENCE_S):
+            while first_file.exists():
+                await client.status()  # only an append starts a checkpoint
+
+
 @pytest.mark.parametrize("checkpointed", [False, True], ids=["in the log", "in a checkpoint"])
 async def test_so_it_does_if_the_redo_was_given_before_the_upgrade(
     tmp_path, monkeypatch, checkpointed: bool
@@ -106,12 +119,8 @@ async def test_so_it_does_if_the_redo_was_given_before_the_upgrade(
                 await until(lambda: len(rig.acknowledged()) == FILES)
                 await carousel(rig.site, "backup", early)
                 await client.command(Redo(campaign="reco", name="fix", tasks=["7"]))
-                with monkeypatch.context() as often:
-                    often.setattr(checkpoints, "MAX_TAIL_ENTRIES", 0 if checkpointed else 10**9)
-                    first_file = rig.site.data("c1") / "consensus" / "live" / f"{0:020}"
-                    async with asyncio.timeout(PATIENCE_S):
-                        while checkpointed and first_file.exists():
-                            await client.status()  # only an append starts a checkpoint
+                if checkpointed:
+                    await checkpoint(rig, client, monkeypatch)
                 await carousel(rig.site, "backup", late)
         async with rig.coordinator():
             await client.status()
@@ -122,10 +131,43 @@ async def test_so_it_does_if_the_redo_was_given_before_the_upgrade(
             assert (await client.campaign("reco")).ending == "held"
 
 
+@pytest.mark.parametrize(("saved", "forgotten"), [(0, 0), (1, 0), (1, 1)])
+async def test_a_checkpoint_from_before_the_upgrade_holds_none_for_redos_that_the_backup_has(
+    tmp_path, monkeypatch, saved: int, forgotten: int
+) -> None:
+    async with playing(tmp_path) as (rig, client):
+        with monkeypatch.context() as old_release:
+            old_release.setattr(batches, "redone_by", lambda _: [])
+            async with rig.coordinator():
+                await rig.submit(client)
+                await until(lambda: len(rig.acknowledged()) == FILES)
+                if saved:
+                    await client.command(Redo(campaign="reco", name="fix", tasks=["7"]))
+                await carousel(rig.site, "backup", path := tmp_path / "backup.tar")
+                if forgotten:
+                    await client.command(Redo(campaign="reco", name="more", tasks=["6"]))
+                await checkpoint(rig, client, monkeypatch)
+        async with rig.coordinator():
+            await client.status()
+        report = await carousel(rig.site, "restore", path, "--yes")
+        assert saved or not report["holds_campaigns"]
+        async with rig.coordinator():
+            alarms = (await client.status()).alarms
+            assert sum("forgotten a redo" in alarm for alarm in alarms) == forgotten
+
+
+def test_a_withdrawal_counts_as_a_redo_before_any_output_is_superseded():
+    site = Works(4)
+    site.head("reco")
+    site.settle()
+    site.catalog.apply(r.RevisionWithdrawn(site.now, 0, 1, first_id(2)))
+    assert site.catalog.campaigns[0].redone_total == 1
+
+
 def test_what_a_head_has_told_of_is_not_put_later_by_a_checkpoint():
     known = (Redone(0, 5, 1),)
-    assert with_untold(known, {1: 90, 2: 90}) == (*known, Redone(0, 90, 2))
-    assert with_untold(known := (Redone(0, 5, ANY_CAMPAIGN),), {2: 90}) == known
+    assert with_untold(known, {1: 90, 2: 90}, {1: 3, 2: 4}) == (*known, Redone(0, 90, 2, 4))
+    assert with_untold(known := (Redone(0, 5, ANY_CAMPAIGN),), {2: 90}, {2: 4}) == known
 
 
 @pytest.mark.xfail(
@@ -287,6 +329,51 @@ def test_a_new_leader_looks_for_them_though_every_node_joins_before_it_has_count
     assert "the oldest order went out" in site.status("reco").why.message
 
 
+def resumed_with_a_step(dropped: list[int], drop: bool = True) -> Works:
+    """The step has read nothing, and so claims every output."""
+    site = Works(12)
+    site.head("reco", destination=Destination(url="/results", drop=drop))
+    site.settle()
+    site.step("skim", "reco", seconds=10**6)
+    site.engine.context.record(r.OutputsFlagged(site.now, 0, r.pack(dropped), DROPPED))
+    site.catalog.apply(r.RestoredFromBackup(site.now, first_id(2), True, redone=[0]))
+    site.command(RESUME)
+    site.restart()
+    site.wait(20)
+    return site
+
+
+def arrive(site: Works, tasks: list[int]) -> None:
+    site.engine.outputs.deliveries._routes[0]._record_arrivals(np.array(tasks), "")
+
+
+@pytest.mark.parametrize("drop", [True, False])
+def test_only_an_output_that_had_been_dropped_is_dropped_for_being_found(drop: bool):
+    site = resumed_with_a_step([1, 9], drop)
+    site.engine.context.record(r.OutputsMoved(site.now, 0, r.pack([2]), r.pack([NO_NODE] * 2)))
+    arrive(site, [1, 2, 3, 9])
+    assert site.kept("reco") == [task for task in range(12) if task not in (1, 9)]
+
+
+def test_a_second_restore_leaves_the_drops_that_the_first_took_back_marked():
+    site = resumed_with_a_step([9])
+    site.engine.context.record(r.OutputsFlagged(site.now, 0, r.pack([1]), DROPPED))
+    site.catalog.apply(r.RestoredFromBackup(site.now, first_id(4), True, redone=[0]))
+    site.command(RESUME)
+    assert np.flatnonzero(site.catalog.campaigns[0].only_sought(np.arange(12))).tolist() == [1, 9]
+
+
+def test_outputs_that_are_only_looked_for_take_no_room_from_their_campaign():
+    site = resumed_with_a_step([1, 2, 9])
+    waiting = site.engine.scheduler.production._turnovers[0]._count_kept
+    assert waiting() == 9
+    arrive(site, [1])
+    assert waiting() == 9
+    spare = r.OutputsMoved(site.now, 0, r.pack([2]), r.pack(site.catalog.campaigns[0].holders[0]))
+    site.engine.context.record(spare)
+    assert waiting() == 10
+
+
 def redo_one(site: Works) -> None:
     site.redo("reco", [0])
 
@@ -350,6 +437,45 @@ def test_of_the_dropped_outputs_just_those_that_a_forgotten_redo_replaced_are_lo
         shell("wait", "reco")
         row = client.campaign("reco")
         assert (row.delivered, row.outputs_lost) == (3, 0)
+
+
+@contextmanager
+def resumed_without_a_file(tmp_path: Path) -> Iterator[tuple[Shell, Client, Path]]:
+    """The forgotten redo has replaced nothing, and the owner has moved that file on."""
+    shell = Shell(tmp_path)
+    write_files(tmp_path / "raw", 3, 100)
+    shell.init("--time-scale", 5_000, "--coordinators", 1)
+    with shell.cluster() as local, Client(shell.site) as client:
+        client.add_inventory(tmp_path / shell.json("library", "ingest", "raw")["inventory"])
+        command, there = ["echo", "same", ">", "out"], {"url": "results", "drop": True}
+        reco = shell.campaign("reco", command, {"datasets": ["raw"]}, destination=there)
+        shell("submit", reco, "--wait")
+        shell("backup", "catalog.tar")
+        shell("redo", "reco", "--name", "fix", "--task", 0, "--yes")
+        shell("wait", "reco")
+        local.stop("c1")
+        (file := max((tmp_path / "results").rglob("out"))).rename(tmp_path / "moved")
+        shell("restore", "catalog.tar", "--yes")
+        local.start()
+        local.wait_ready()
+        shell("resume", "reco")
+        yield shell, client, file
+
+
+def test_retry_finds_a_file_that_has_been_put_back(tmp_path):
+    with resumed_without_a_file(tmp_path) as (shell, client, file):
+        shell("wait", "reco", status=7)
+        (tmp_path / "moved").rename(file)
+        assert "1 lost output will be looked for" in shell("retry", "reco")
+        shell("wait", "reco")
+        row = client.campaign("reco")
+        assert (row.delivered, row.outputs_lost) == (3, 0)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-moved-on-called-lost.md")
+def test_a_file_that_was_moved_on_is_not_lost_for_a_redo_that_replaced_nothing(tmp_path):
+    with resumed_without_a_file(tmp_path) as (shell, _, _):
+        shell("wait", "reco")
 
 
 @pytest.mark.parametrize("again", [True, False], ids=["given again", "not given again"])

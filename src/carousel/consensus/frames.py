@@ -42,6 +42,7 @@ class Redone(NamedTuple):
     origin: int  # of the head that it made
     sequence: int
     campaign: int
+    total: int = 0  # as in `Entry.redone_totals`, where `sequence` may be too late
 
 
 def latest_redone(known: Iterable[Redone]) -> tuple[Redone, ...]:
@@ -53,10 +54,14 @@ def latest_redone(known: Iterable[Redone]) -> tuple[Redone, ...]:
     return tuple(latest)
 
 
-def with_untold(known: tuple[Redone, ...], before: dict[int, int]) -> tuple[Redone, ...]:
+def with_untold(
+    known: tuple[Redone, ...], before: dict[int, int], totals: dict[int, int]
+) -> tuple[Redone, ...]:
     """Add those that no head has told of. They are from releases whose heads had no origin."""
     told = {one.campaign for one in known}
-    untold = [Redone(0, sequence, one) for one, sequence in before.items() if one not in told]
+    untold = [
+        Redone(0, at, one, totals.get(one, 0)) for one, at in before.items() if one not in told
+    ]
     return known if ANY_CAMPAIGN in told else latest_redone([*known, *untold])
 
 

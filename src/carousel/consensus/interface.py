@@ -21,6 +21,7 @@ class Entry(msgspec.Struct, array_like=True):
     # In a leader's first, since releases up to 0.2.0 wrote no `redone`. By campaign: the last entry
     # that did so, or the checkpoint that stands for it.
     redone_before: dict[int, int] = {}
+    redone_totals: dict[int, int] = {}  # for each of those, a count that every such entry raises
 
 
 class Checkpoint(msgspec.Struct, array_like=True):
@@ -39,6 +40,8 @@ class Restored(msgspec.Struct, array_like=True):
     keeps_shares: bool = True  # releases up to 0.2.0 went on with the backup's shares of the cap
     lossless: bool = False  # the witnesses vouched that the backup had the log's last entry
     redone: list[int] = []  # as in the entries that it is known to have lost, or ANY_CAMPAIGN
+    # For some of those, as in `Entry`. A backup that has reached the total has lost no such entry.
+    redone_totals: dict[int, int] = {}
 
 
 class Lost(Exception):

@@ -89,6 +89,7 @@ async def restore(
             restored = Restored(
                 sequence, epoch + 1, keeps_shares=False, lossless=lossless, redone=since
             )
+            restored.redone_totals = {one.campaign: one.total for one in redone if one.total}
             link = frames.encode_link(history.head.digest, restored)
             digest = frames.digest_of(link)
             head = Head(generation, epoch, sequence, digest, roster.digest, generation)

@@ -44,7 +44,8 @@ class BaseTerm(ABC):
             redone = (frames.Redone(head.origin, head.sequence, one) for one in entry.redone)
             head = replace(head, redone=frames.latest_redone([*head.redone, *redone]))
         if entry.redone_before:
-            head = replace(head, redone=frames.with_untold(head.redone, entry.redone_before))
+            known = frames.with_untold(head.redone, entry.redone_before, entry.redone_totals)
+            head = replace(head, redone=known)
         self._appending = True
         try:
             await self._secure(entry)

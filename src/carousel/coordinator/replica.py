@@ -23,6 +23,7 @@ from carousel.coordinator.batches import Batch, Segment
 from carousel.coordinator.ledger import Ledger, campaigns_in
 from carousel.core.catalog import records as r
 from carousel.core.catalog import snapshot
+from carousel.core.catalog.campaign import Campaign
 from carousel.core.catalog.state import Catalog
 from carousel.protocol.base import first_id
 
@@ -52,6 +53,12 @@ class CheckpointBody(msgspec.Struct):
     pages: list[tuple[snapshot.PageKey, str]]
     segments: list[Segment]
     span_sequences: dict[int, list[int]]
+
+
+def _lost_a_redo(saved: Campaign, restored: Restored) -> bool:
+    total = restored.redone_totals.get(saved.id)
+    named = saved.id in restored.redone and saved.redone_total != total
+    return named or ANY_CAMPAIGN in restored.redone
 
 
 class Replica:
@@ -84,8 +91,7 @@ class Replica:
                         await self._restore(item)
                     case Restored():
                         facts = first_id(item.epoch), item.keeps_shares, item.lossless
-                        known = range(len(self.catalog.campaigns))
-                        redone = [n for n in known if {n, ANY_CAMPAIGN}.intersection(item.redone)]
+                        redone = [c.id for c in self.catalog.campaigns if _lost_a_redo(c, item)]
                         self.catalog.apply(r.RestoredFromBackup(0, *facts, redone))
                     case _:
                         await self._begin(item)
@@ -117,6 +123,7 @@ class Replica:
         data = batches.encode(batch)
         (entry,) = batches.to_entries(batch, data, self.sequence)
         entry.redone_before = self._redone
+        entry.redone_totals = {n: self.catalog.campaigns[n].redone_total for n in self._redone}
         await term.append(entry)
         self.note_durable(entry.sequence, batch, data, set())
 
@@ -149,6 +156,6 @@ class Replica:
         self._redone = {
             campaign.id: checkpoint.sequence
             for campaign in self.catalog.campaigns
-            if campaign.facts.counts[r.TaskState.SUPERSEDED] or campaign.facts.withdrawn
+            if campaign.redone_total
         }
         self.span_sequences, self.checkpointed = body.span_sequences, checkpoint.sequence

@@ -74,6 +74,10 @@ class Controls:
                 again = f"delivery of {count(refused, 'refused output')} is tried again"
                 outcome.message = f"{outcome.message}; {again}" if outcome.changed else again
                 outcome.changed = True
+            if tasks is None and (lost := self._deliveries.seek_again(campaign)):
+                again = f"{count(lost, 'lost output')} will be looked for at the destination again"
+                outcome.message = f"{outcome.message}; {again}" if outcome.changed else again
+                outcome.changed = True
             if tasks is None and self._deliveries.end_alarms(campaign):
                 ended = "the alarm about superseded files that stay is ended"
                 outcome.message = f"{outcome.message}; {ended}" if outcome.changed else ended

@@ -85,7 +85,7 @@ class Facts(msgspec.Struct):
     redo_forgotten: bool = False  # of a root: from a restore that lost one, until OutputsAccepted
     withdrawn_bytes: int | None = None  # of the outputs of `half_redone`, once they are counted
     redone_again: bool = False  # while `redo_forgotten`: a redo has been given since that restore
-    drops_undone: bool = False  # so an output with no copy is dropped once the destination has it
+    undropped: bytes = b""  # a bit for each task, set if its output's drop has been taken back
     # Of a root: by each folder that its family delivers to, the names that nodes have found for it.
     folder_names: dict[str, list[str]] = {}
 
@@ -176,6 +176,11 @@ class Campaign:
         return self.revisions[-1]
 
     @property
+    def redone_total(self) -> int:
+        """It rises whenever outputs are withdrawn or superseded, and never falls."""
+        return self.facts.counts[TaskState.SUPERSEDED] + len(self.facts.withdrawn)
+
+    @property
     def left_undone(self) -> bool:
         """Whether it was cancelled with tasks that have not committed."""
         return self.facts.phase == Phase.CANCELLED and any(self.facts.counts[: TaskState.COMMITTED])
@@ -245,6 +250,17 @@ class Campaign:
         place = self.revisions.index(revision)
         ran = (floors[place] <= self.attempt) & (self.attempt < floors[place + 1])
         return np.asarray(ran & (self.state == TaskState.COMMITTED))
+
+    def undropped(self, tasks: NDArray[Any]) -> NDArray[np.bool_]:
+        """Which of these have had their output's drop taken back."""
+        bits, marked = np.frombuffer(self.facts.undropped, np.uint8), np.zeros(len(tasks), np.bool_)
+        known = tasks < 8 * len(bits)
+        marked[known] = bits[tasks[known] // 8] >> (7 - tasks[known] % 8) & 1
+        return marked
+
+    def only_sought(self, tasks: NDArray[Any]) -> NDArray[np.bool_]:
+        """Such outputs take no room, and are dropped again once the destination shows them."""
+        return np.asarray(self.undropped(tasks) & (self.holders[tasks] == NO_NODE).all(axis=1))
 
     def claimed_inputs(self, tasks: NDArray[Any] | None = None) -> NDArray[np.int32]:
         """The inputs, with repeats, of those tasks (by default all) whose state makes a claim."""

@@ -667,7 +667,10 @@ class Catalog:
 
     def _drops_undone(self, record: r.DropsUndone) -> None:
         campaign, tasks = self.campaigns[record.campaign], r.unpack(record.tasks)
-        campaign.facts.drops_undone = True
+        bits = np.zeros(campaign.tasks.count, np.uint8)
+        earlier = np.unpackbits(np.frombuffer(campaign.facts.undropped, np.uint8))[: len(bits)]
+        bits[: len(earlier)], bits[tasks] = earlier, 1
+        campaign.facts.undropped = np.packbits(bits).tobytes()
         campaign.flags[tasks] &= ~np.uint8(TaskFlag.DROPPED)
         campaign.holders[tasks] = NO_NODE
         campaign.touch(tasks)

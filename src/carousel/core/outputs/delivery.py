@@ -165,6 +165,10 @@ class Deliveries:
         """Try the refused outputs again now, and count them."""
         return sum(self._routes[c.id].retry() for c in campaign.family if c.id in self._routes)
 
+    def seek_again(self, campaign: Campaign) -> int:
+        """Look for its lost outputs at the destination once more, and count them."""
+        return sum(self._routes[c.id].seek_again() for c in campaign.family if c.id in self._routes)
+
     def end_alarms(self, campaign: Campaign) -> bool:
         """Those of files that were spared. False if there is none."""
         routes = [self._routes[c.id] for c in campaign.family if c.id in self._routes]

@@ -343,6 +343,14 @@ class Route:
             self._sweep_in(0)
         return refused
 
+    def seek_again(self) -> int:
+        """The owner may have put back the files of lost outputs that were not there."""
+        if not self._not_there:
+            return 0
+        self._not_there.clear()
+        self._sweep_in(0)
+        return self.unsought()
+
     def close(self) -> None:
         """The campaign has another destination, or none. Answers no longer count."""
         self._closed = True
@@ -736,8 +744,7 @@ class Route:
         if mark and not self.campaign.facts.folder_mark:
             context.record(r.FolderMarked(context.now, self.campaign.id, mark))
         self._no_longer_owed(due := tasks[owed(self.campaign, tasks)])
-        found = due[(self.campaign.holders[due] == NO_NODE).all(axis=1)]
-        if self.campaign.facts.drops_undone and len(found):
+        if self.campaign.facts.undropped and len(found := due[self.campaign.only_sought(due)]):
             context.record(r.OutputsFlagged(context.now, self.campaign.id, r.pack(found), SETTLED))
             if not len(tasks := np.setdiff1d(tasks, found)):
                 return

@@ -80,6 +80,11 @@ class Production:
                     self._committed(self._campaigns[number], results)
         elif isinstance(record, r.OutputsFlagged):
             self._flagged(self._campaigns[record.campaign], record)
+        elif isinstance(record, r.OutputsMoved):
+            campaign = self._campaigns[record.campaign]
+            turnover = self._turnovers.get(campaign.root.id)
+            if turnover and campaign.undropped(r.unpack(record.tasks)).any():
+                turnover.recount()  # a spare copy may have been found of one that was dropped
         elif isinstance(record, r.TasksFormed):
             reader = self.readers[record.campaign]
             count = len(r.unpack(record.counts))
@@ -208,8 +213,6 @@ class Production:
     def _flagged(self, campaign: Campaign, record: r.OutputsFlagged) -> None:
         if record.flags & TaskFlag.DELIVERED and campaign.root.id in self._turnovers:
             tasks = r.unpack(record.tasks)
-            if record.flags & TaskFlag.DROPPED:
-                self._turnovers[campaign.root.id].dropped(len(tasks))
             self._consider(campaign.root, campaign.root.versions.keys(campaign, tasks))
 
     def _parent_changed(self, root: Campaign) -> None:

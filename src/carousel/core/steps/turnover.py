@@ -46,7 +46,11 @@ def is_intermediate(member: Campaign) -> bool:
 
 def on_the_nodes(member: Campaign) -> NDArray[np.bool_]:
     """Which tasks have a valid output on the storage nodes."""
-    return np.asarray((member.state == TaskState.COMMITTED) & (member.flags & DROPPED == 0))
+    there = np.asarray((member.state == TaskState.COMMITTED) & (member.flags & DROPPED == 0))
+    if member.facts.undropped:
+        rows = np.flatnonzero(there)
+        there[rows] = ~member.only_sought(rows)
+    return there
 
 
 class Turnover:
@@ -78,10 +82,8 @@ class Turnover:
         if self._last_traces:
             self._look_again_at = min(self._look_again_at, self._context.now + LOOK_AGAIN_S)
 
-    def dropped(self, outputs: int) -> None:
-        """With their delivery, and so not by its own doing."""
-        if self._kept is not None:
-            self._kept = max(self._kept - outputs, 0)
+    def recount(self) -> None:
+        self._kept = None
 
     def learn(self, commits: dict[int, Commit]) -> None:
         """Before they are removed, the files of these outputs may have to be looked at."""
