@@ -69,6 +69,48 @@ def test_a_new_node_gets_its_share_at_once_if_there_is_room_to_spare():
     assert set(site.reads.values()) == {1}
 
 
+@pytest.mark.parametrize("planning_s", [0, 5])
+@pytest.mark.parametrize("tasks", [[[0]], [[0, 1]]], ids=["single", "joined"])
+def test_a_read_that_a_new_node_leaves_too_large_for_any_share_gets_another_split(
+    tasks, planning_s
+):
+    table = inventory([0, 0], [3 * FILE_BYTES, FILE_BYTES // 10])
+    site = Site(table, shares=(4, 4), planning_s=planning_s)
+    site.submit("large", tasks)
+    site.until(lambda: 0 in site.engine.scheduler.buffer.by_file)
+    add_node(site, "s3", 4)
+    site.finish()
+
+
+@pytest.mark.parametrize("tasks", [[[0]], [[0, 1]]], ids=["single", "joined"])
+def test_a_lost_copy_that_no_share_would_hold_any_longer_gets_another_split(tasks):
+    site = Site(inventory([0, 0], [3 * FILE_BYTES, FILE_BYTES // 10]), shares=(4, 4))
+    site.set_pool("grid", False)
+    site.submit("large", tasks)
+    site.until(lambda: site.engine.scheduler.buffer.servable[0])
+    add_node(site, "s3", 4)
+    site.wait(100)
+    copy = site.engine.scheduler.buffer.by_file[0]
+    site.nodes.storage[copy.store.name].lose([copy.id], site.now)
+    site.set_pool("grid", True)
+    site.finish()
+
+
+def test_a_lost_copy_that_the_limit_keeps_from_coming_back_is_not_called_staged():
+    site = Site(inventory([0], [3 * FILE_BYTES]), shares=(4,))
+    site.set_pool("grid", False)
+    site.submit("large", each([0]))
+    site.until(lambda: site.engine.scheduler.buffer.servable[0])
+    assert site.command(Limit(buffer_bytes=2 * FILE_BYTES)).changed
+    site.wait(100)
+    site.nodes.storage["s1"].lose([site.engine.scheduler.buffer.by_file[0].id], site.now)
+    site.set_pool("grid", True)
+    site.wait(100)
+    assert "carousel limit --lift" in site.status("large").why.commands
+    site.command(Limit(lift=True))
+    site.finish()
+
+
 def test_a_queued_campaign_keeps_the_split_that_it_was_accepted_for():
     site = Site(tidy(64), shares=(4, 4))
     site.submit("rows", ROWS)

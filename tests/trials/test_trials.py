@@ -122,3 +122,7 @@ def test_the_bytes_of_a_withdrawn_revision_count_nowhere_though_its_redo_was_ref
 
 def test_no_read_is_ordered_for_a_node_that_has_no_room_for_it():
     assert ChangingTrial(93200070).run()["commits"]
+
+
+def test_a_file_whose_read_was_taken_back_from_a_node_that_shrank_is_read_after_all():
+    assert ChangingTrial(95001433).run()["commits"]

@@ -47,9 +47,10 @@ class Course:
         self.starter = Starter(progress, starts, self._queues) if starts else None
         self._overtaking = Overtaking(progress, self._budgets, self._outlook)
         self.guard: Guard | None = None
+        self.outgrown = False  # a file that the plan took as read has been lost, and fits no node
         for file in np.setdiff1d(self.plan.demand.on_disk, self._buffer.files()).tolist():
             if progress.has(file):
-                progress.give_back(file)
+                self._give_back(file)
         for file in self._not_struck():
             progress.strike(file)
         self.survey = self._outlook.survey(progress, timing)
@@ -96,7 +97,7 @@ class Course:
         """A task with several inputs has the others on disk, so its file is wanted at once."""
         progress = self.progress
         if progress.has(file) and not progress.state_at[file]:
-            progress.give_back(file)
+            self._give_back(file)
             if self.starter and self.plan.kinds.role[progress.kind_of(file)] != PLAIN:
                 self.starter.gone([file])
                 progress.owe(file, int(RIPE_TOLLS * self.survey.toll_bytes) + size)
@@ -216,6 +217,11 @@ class Course:
         """A minor file has been ordered before any task asked for it."""
         self._stakes_bytes += size
         self.spare_stakes_bytes -= size
+
+    def _give_back(self, file: int) -> None:
+        self.progress.give_back(file)
+        allowed_for_bytes = max((self.plan.largest_bytes, *self._buffer.shares))
+        self.outgrown |= self.plan.demand.size.item(file) > allowed_for_bytes
 
     def _stopped_since_the_plan(self, campaign: int) -> bool:
         """Whether files have been read for its joined tasks, and now the gates let in no more."""

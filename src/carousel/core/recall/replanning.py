@@ -103,7 +103,8 @@ class Replanner:
         self._stale |= admission.unsure
         self._look_for_obstructions()
         self._stale |= self._obstacles is not None and self._weighed != self._yielding()
-        self._stale |= bool(admission.course and admission.course.links_outdated)
+        if course := admission.course:
+            self._stale |= course.links_outdated or course.outgrown
         if not (self._stale or self._obstacles_shrank()):
             if admission.frozen and admission.drained and not self._blind:
                 # The bytes in use do not show a drain while other campaigns go on.
