@@ -341,6 +341,8 @@ def _by_tape(context: Context, of: Observed, queue: TaskQueue) -> Why:
     cartridges = set(progress.left_bytes(queue.id).nonzero()[0].tolist())
     staged = queue.ready_tasks() + len(queue.runs) >= queue.open_tasks
     if staged or (not cartridges and not of.visits.reading):
+        if not staged and progress.plan.largest_bytes > max(of.buffer.shares, default=0):
+            return room.too_small(context, of, queue)
         return Why(limit="none", message="all its files are staged, and its last tasks are running")
     if of.visits.peer is None:
         return Why(limit="drives", message="the tape service is not connected")
