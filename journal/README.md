@@ -155,6 +155,7 @@ Names that begin with `r` and a number were known from earlier entries.
 | [drain-waits-with-no-alarm](bug-drain-waits-with-no-alarm.md) | A drain waits with no alarm while no other node can fsync a hot file |
 | [dropped-and-replaced-counts](bug-dropped-and-replaced-counts.md) | Dropped outputs that a forgotten redo had replaced count as delivered after `resume` |
 | [dropped-status-unseen](bug-dropped-status-unseen.md) | A failed stage still commits where nothing is traced, or where it passes for a probe |
+| [former-witnesses-not-asked](bug-former-witnesses-not-asked.md) | An old log served though former witnesses that were up had later marks |
 | [gateways-swap-duty-for-ever](bug-gateways-swap-duty-for-ever.md) | Two gateways whose disks stalled in turn swapped duty for ever |
 | [handled-failures-blamed](bug-handled-failures-blamed.md) | Handled failures and harmless jobs failed sound scripts |
 | [held-kill-interrupted](bug-held-kill-interrupted.md) | With `--no-require-ptrace`, a shell's `kill` can fail if a child ends at that moment |
@@ -166,6 +167,7 @@ Names that begin with `r` and a number were known from earlier entries.
 | [long-outage-holds](bug-long-outage-holds.md) | A long outage of a tape site holds tasks, if the inventory has few cartridges |
 | [lost-temporary-writes](bug-lost-temporary-writes.md) | A command that read zeros back from its temporary file committed a wrong result |
 | [lowered-cap-stops-all-work](bug-lowered-cap-stops-all-work.md) | A cap that is lowered below what half-read tasks hold stops all work |
+| [moved-on-called-lost](bug-moved-on-called-lost.md) | Files that were moved on are called lost, though the forgotten redo replaced nothing |
 | [no-ptrace-misses-signals](bug-no-ptrace-misses-signals.md) | With `--no-require-ptrace`, a trapped signal and a crash under `SA_NOCLDWAIT` go unseen |
 | [one-input-waits-behind-wide-tasks](bug-one-input-waits-behind-wide-tasks.md) | A campaign with one input a task waited for paused ones with which it shared nothing |
 | [outage-of-polls-leaks-pins](bug-outage-of-polls-leaks-pins.md) | An outage of a tape site's polls left every pin behind |
@@ -318,6 +320,7 @@ Names that begin with `r` and a number were known from earlier entries.
 | [flipped-schema-bit-crashes-node](bug-flipped-schema-bit-crashes-node.md) | A flipped top bit in the schema of the outputs' database crashed the node at every start |
 | [follower-dies-of-dropped-entry](bug-follower-dies-of-dropped-entry.md) | A follower ended when the log dropped an entry that it had applied |
 | [forbidden-sample-holds-sound-files](bug-forbidden-sample-holds-sound-files.md) | Sound files were held in an outage, if the site forbade the file that it was tested with |
+| [found-output-loses-copies](bug-found-output-loses-copies.md) | An output that was found at its destination lost its good copies |
 | [from-disk-too-many-files](bug-from-disk-too-many-files.md) | `backup --from-disk` failed with over 1,020 bulk files |
 | [frozen-behind-hung-task](bug-frozen-behind-hung-task.md) | A queued campaign that waited for one hung task stopped all reads |
 | [full-campaign-blocks-cartridge](bug-full-campaign-blocks-cartridge.md) | A campaign with no room for its next file kept others from that cartridge |
@@ -335,6 +338,7 @@ Names that begin with `r` and a number were known from earlier entries.
 | [head-and-long-address](bug-head-and-long-address.md) | A follower answered HEAD with 503, and the error for a long address was not JSON |
 | [held-back-campaign-freezes-reads](bug-held-back-campaign-freezes-reads.md) | A campaign that was held back for its destination kept a drain of the buffer from ending |
 | [held-bytes-zero-after-failover](bug-held-bytes-zero-after-failover.md) | A new leader took held tasks to keep no buffer |
+| [held-for-a-saved-redo](bug-held-for-a-saved-redo.md) | A backup of 0.2.0 had a sound campaign held, and then called lost |
 | [held-outputs-are-dropped](bug-held-outputs-are-dropped.md) | Outputs that a restore held were dropped on the strength of deliveries that the forgotten redo had replaced |
 | [held-step-tasks-halt-the-site](bug-held-step-tasks-halt-the-site.md) | A step's held tasks let its intermediate parent fill the output area |
 | [hook-calls-partial-step-complete](bug-hook-calls-partial-step-complete.md) | A hook was told that a step was complete, though it lacked an input |
@@ -352,6 +356,7 @@ Names that begin with `r` and a number were known from earlier entries.
 | [killed-ingest-leaves-half](bug-killed-ingest-leaves-half.md) | An `ingest` that was killed left a whole inventory beside half of its cartridges |
 | [large-delete-stops-all-commits](bug-large-delete-stops-all-commits.md) | No task of any campaign could commit while many large outputs were being deleted |
 | [large-delivery-order-cuts-off-storage](bug-large-delivery-order-cuts-off-storage.md) | An order for outputs with many files outgrew a frame, and cut storage nodes off for ever |
+| [large-file-lost-after-shares-shrank](bug-large-file-lost-after-shares-shrank.md) | A large file was never read again once the shares had shrunk below it |
 | [large-file-no-gap](bug-large-file-no-gap.md) | A large file found no node with room beside a sick campaign's small ones |
 | [large-file-waits-for-dead-node](bug-large-file-waits-for-dead-node.md) | After the loss of any node, a file of most of the cap was never staged |
 | [large-orders-cut-off-worker](bug-large-orders-cut-off-worker.md) | Over 128 MiB of inputs' names, or a stored `env` of over 64 MiB, cut a worker off |
@@ -436,6 +441,7 @@ Names that begin with `r` and a number were known from earlier entries.
 | [piled-verdicts-hold-sound-files](bug-piled-verdicts-hold-sound-files.md) | Sound files were held after a spell in which a tape site served wrong bytes |
 | [plain-requests-get-500](bug-plain-requests-get-500.md) | Some plain requests got a bare 500 |
 | [progress-chart](bug-progress-chart.md) | The page's progress chart rose past 100% after a redo |
+| [put-back-stays-lost](bug-put-back-stays-lost.md) | A file that was put back at its destination stayed lost |
 | [quick-redo-gets-no-notice](bug-quick-redo-gets-no-notice.md) | A hook never heard of a redo that took less than a second |
 | [quick-return-of-follower-stops-all](bug-quick-return-of-follower-stops-all.md) | A follower that vanished and was back within seconds stopped all commits |
 | [r01-drain-removes-last-copy](bug-r01-drain-removes-last-copy.md) | A drain could remove an output's last good copy |
@@ -509,7 +515,9 @@ Names that begin with `r` and a number were known from earlier entries.
 | [refused-step-is-accepted](bug-refused-step-is-accepted.md) | `submit` of a step exited 2, and the step was running |
 | [refused-step-is-submitted](bug-refused-step-is-submitted.md) | A step whose shared file was refused was accepted all the same |
 | [remainder-of-remainder-invents-inputs](bug-remainder-of-remainder-invents-inputs.md) | The remainder of a remainder gave a task inputs that it never had |
+| [remainder-reorders-inputs](bug-remainder-reorders-inputs.md) | A remainder gave a task its inputs in another order |
 | [remainder-swaps-shared-inputs](bug-remainder-swaps-shared-inputs.md) | Tasks that were run again from a remainder got their shared inputs in another order |
+| [removal-signed-for-wrong-region](bug-removal-signed-for-wrong-region.md) | A replacing redo never ended if the bucket's region was not the node's |
 | [removed-pool-crashes-leader](bug-removed-pool-crashes-leader.md) | A pool taken out of cluster.toml ended the leader |
 | [renew-destroys-site-certificate](bug-renew-destroys-site-certificate.md) | `renew` and `replace-coordinator` overwrote a site's own key |
 | [repack-breaks-large-inventory](bug-repack-breaks-large-inventory.md) | After one file moved, an inventory with 2 GiB of datasets' names took no more work |
@@ -543,6 +551,7 @@ Names that begin with `r` and a number were known from earlier entries.
 | [retried-task-leaves-step-done](bug-retried-task-leaves-step-done.md) | A step passed for complete while a retried task of its parent waited for room |
 | [reused-pid-hides-outside-signal](bug-reused-pid-hides-outside-signal.md) | A stranger's TERM passed for the command's own, if its sender had the id of an ended process |
 | [revoked-token-finishes-request](bug-revoked-token-finishes-request.md) | A request whose body came after its token was revoked was carried out |
+| [roll-back-without-listing](bug-roll-back-without-listing.md) | A late replacement overwrote a roll-back if the key could not list uploads |
 | [rotten-ledger-is-believed](bug-rotten-ledger-is-believed.md) | A rotten segment of the ledger made the manifest name files that were never made |
 | [rotten-ledger-kills-leader](bug-rotten-ledger-kills-leader.md) | A damaged block of the ledger ended the leader at a delivery |
 | [rotten-skipped-list-is-served](bug-rotten-skipped-list-is-served.md) | A rotten list of skipped inputs was served unchecked |
@@ -566,6 +575,7 @@ Names that begin with `r` and a number were known from earlier entries.
 | [shared-redo-reaches-another-owner](bug-shared-redo-reaches-another-owner.md) | A redo of one's own `STEP.shared` superseded another owner's outputs |
 | [sharer-removes-the-new-file](bug-sharer-removes-the-new-file.md) | Of two tasks that had shared a file, one removed it just as the other had replaced it |
 | [sibling-removes-the-new-file](bug-sibling-removes-the-new-file.md) | One heir of a dissolved task removed the file that another had just delivered in the old one's place |
+| [signed-url-in-alarm](bug-signed-url-in-alarm.md) | An alarm quoted a signed URL |
 | [sigwait-without-info](bug-sigwait-without-info.md) | A TERM that a program took with `sigwaitinfo(set, NULL)` went unseen |
 | [silent-source-stops-all-repair](bug-silent-source-stops-all-repair.md) | A source that fell silent during an order to copy stopped all repair for many minutes |
 | [site-refuses-one-node](bug-site-refuses-one-node.md) | A tape site that refused one storage node had sound files called unreadable |
@@ -574,6 +584,7 @@ Names that begin with `r` and a number were known from earlier entries.
 | [small-campaign-waits-behind-dead-destination](bug-small-campaign-waits-behind-dead-destination.md) | A small campaign waited for as long as another's destination was dead |
 | [small-page-faults](bug-small-page-faults.md) | The page had six small faults |
 | [small-upload-swells-leader](bug-small-upload-swells-leader.md) | An upload of 729 bytes took 2 GB of the leader's memory |
+| [sought-outputs-take-room](bug-sought-outputs-take-room.md) | Outputs that were only looked for took room, and broke up a step's groups |
 | [stale-word-of-no-room](bug-stale-word-of-no-room.md) | An upload that had found room could lose its slot, and a campaign its one trial |
 | [stall-passes-for-a-slow-disk](bug-stall-passes-for-a-slow-disk.md) | A leader that stood still for 2 s during a trial of its disk gave up the lead |
 | [starved-leader-holds-on](bug-starved-leader-holds-on.md) | A starved leader that had been replaced kept its nodes for up to 44 s |
@@ -617,6 +628,7 @@ Names that begin with `r` and a number were known from earlier entries.
 | [traded-names-with-drop-deadlock](bug-traded-names-with-drop-deadlock.md) | A redo with `drop` stopped for good, when its first tasks took names that its later ones had |
 | [tripped-campaign-waits-behind-dead-destination](bug-tripped-campaign-waits-behind-dead-destination.md) | A campaign whose breaker had tripped got no probe while another's destination was dead |
 | [two-fetches-lose-outputs](bug-two-fetches-lose-outputs.md) | Two fetches into one folder overwrote each other, and both deleted their outputs |
+| [two-mounts-pass-for-one](bug-two-mounts-pass-for-one.md) | Two file systems of one kind passed for one |
 | [two-waiting-campaigns-rerun](bug-two-waiting-campaigns-rerun.md) | Two campaigns whose outputs found no room threw each other's work away for ever |
 | [unclaimed-large-file-ends-redundancy](bug-unclaimed-large-file-ends-redundancy.md) | One large file in the inventory put the whole cap on one node |
 | [uncovered-counts-lost-as-done](bug-uncovered-counts-lost-as-done.md) | `inventory list --campaign` called a file done whose output was lost |
