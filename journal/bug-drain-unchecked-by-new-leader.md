@@ -11,3 +11,6 @@ node that leaves, the catalog's estimate is used.
 **Test.** In `tests/scheduler/test_output_room.py`, `a_drain_is_checked_for_room_though_a_new_leader_has_not_heard_a_node`.
 
 **Cost.** A drain that needs an unheard node's room must be given again once that node is heard.
+
+**A slip in the fix.** A model tester found that a node with `output_bytes = 0` passed for unheard, so the refusal said to wait and not
+to add a node. It now asks whether the node has said hello: `test_a_node_that_keeps_no_outputs_does_not_pass_for_unheard`.

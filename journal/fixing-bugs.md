@@ -73,4 +73,10 @@ In `tests/tape`, time runs 2,000 to 5,000 times faster, so deadlines of hours pa
 `test_no_refused_download_is_blamed_while_a_request_waits[2]` was right to fail. A slow flush delayed a release, which left [no room to test the site](bug-no-room-to-test-the-site.md): with flushes of 0.1 s it fails before that fix and passes after it.
 The "overdue" in its log was a false lead, which turned up [another bug](bug-paused-gateway-blames.md).
 
+`test_one_that_skips_a_version_waits_and_harms_no_other` failed once in CI. Its mocked members went on saying 3.4 after their upgrade, so c1 got in only if it was at the gate within half a second of the others.
+With its retries 6 s apart it failed every time, and it passes now that the mock follows the upgrade. The other failure of that run was [a real race](bug-crash-reaped-while-seen.md).
+
+The whole suite at a load of 150 then showed four more. Two were in `tests/tape`. The test of secrets read the arguments of a child that had just ended, and now skips such a one.
+The search for the planted `a_spare_stays_condemned_when_the_other_copy_is_gone` takes 125 s of CPU, and ran into the limit of 300 s. That one is unchanged.
+
 Three suites at once use up the blocks of ports, which a test process keeps until it ends: one suite takes some 280 of 440.

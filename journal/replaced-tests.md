@@ -124,3 +124,17 @@ Each was checked by a model that had not written it, mostly by breaking what it 
 | `trials/production.py` | The simulated owner redoes only what a cancelled redo left | As strict, by reading: no rule changed |
 | `storage/test_hand_over.py`, the failed fsync | The node refuses the copy, and leaves its removal to the leader | As strict, by reading. That the copy then goes is tested only with a simulated node, and by the tester's script |
 | `storage/test_no_room.py`, `cli/test_notices.py` | An upload breaks off exactly once; a campaign's name | As strict, by reading |
+
+## With the last fixes
+
+Each was checked by a model that had not written it.
+
+| test | change | verdict |
+|---|---|---|
+| `consensus/test_versions.py`, `cli/test_security.py` | The mock follows the upgrade; a child that has ended is skipped | As strict: old and new catch the same breakages |
+| `worker/test_pipelines.py` | Scripts wait for their job, not for a time | As strict, by reading |
+| `coordinator/test_forgotten_redos.py` | Two expected failures pass, and their open halves have tests of their own | Stricter. Four breakages got past it, and have tests now |
+| `storage/test_late_writes.py` | Two expected failures gave way to held requests on real servers | Narrower. What the old ones still show is [a writer that does not see the lease](bug-late-removal.md), which is listed, and an order that has not lapsed |
+| `support/s3_servers.py` | A key that vanishes after the listing is skipped | Slightly looser, but every caller compares whole contents |
+| `tape/`, the rigs | No visit is overdue unless a test asks, pins last 10 minutes, and a stop waits 30 s | Weaker for two constants, which `test_patience.py` now tests on a made-up clock. `test_samples.py` catches a shortened `UNSURE_POLLS` in only 3 runs of 6 |
+| `tape/`, a denied gateway | It asks for blame after 240 polls, not at once | Weaker on timing, since blame at once held sound files |

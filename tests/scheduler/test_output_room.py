@@ -75,6 +75,13 @@ def test_a_drain_is_checked_for_room_though_a_new_leader_has_not_heard_a_node(un
     assert ("yet to hear from s3" in str(refusal)) == (unheard == "s3")
 
 
+def test_a_node_that_keeps_no_outputs_does_not_pass_for_unheard():
+    site = with_a_new_leader_that_has_not_heard("s1", full=True)
+    site.nodes.storage["s3"].send(OutputSpace(0, 0, True))
+    site.wait(1)
+    assert "add a node" in str(site.command(c.ChangeNode(node="s1", verb="drain")))
+
+
 def test_a_node_that_a_new_leader_has_not_heard_can_be_drained_if_the_others_have_room():
     site = with_a_new_leader_that_has_not_heard("s1", full=False)
     assert site.command(c.ChangeNode(node="s1", verb="drain")).changed

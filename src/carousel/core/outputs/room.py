@@ -63,7 +63,7 @@ def review_drain(context: Context, node: LiveNode) -> None:
     needs += [(beside[other] + twice_bytes, all_bytes - its) for other, its in rooms.items()]
     for need_bytes, room_bytes in needs:
         if (need_bytes := min(need_bytes, most_bytes)) > room_bytes:
-            if unheard := [each.facts.name for each in staying if not each.output_limit_bytes]:
+            if unheard := [each.facts.name for each in staying if not each.presence.heard]:
                 raise Conflict(
                     f"the leader has yet to hear from {', '.join(unheard)}, so it cannot tell "
                     f"whether the outputs of {node.facts.name} would fit: ask again once it has"

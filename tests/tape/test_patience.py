@@ -1,0 +1,34 @@
+"""The real lengths of the gateway's waits, which the other tests' rig sets aside."""
+
+from types import SimpleNamespace
+
+import pytest
+
+from carousel.config import RestConfig
+from carousel.tape import backend
+from carousel.tape.rest import turns
+
+POLL_S, MOUNT_S = 60, 100
+
+
+@pytest.mark.parametrize(("files", "polls"), [(0, 60), (1, 10)])
+def test_a_visit_is_overdue_after_two_mounts_and_so_many_polls(monkeypatch, files, polls):
+    clock = SimpleNamespace(monotonic=lambda: 0)
+    monkeypatch.setattr(turns, "time", clock)
+    config = RestConfig(url="dav://127.0.0.1", staged_bytes=10**9, drives=1, poll_s=POLL_S)
+    timing = SimpleNamespace(mount_s=MOUNT_S, drive_bytes_per_s=1)
+    queue = turns.Turns(config, timing, lambda _: None, lambda _: None)
+    visit = queue.visit(1, "T0")
+    queue.assign()
+    visit.files, due_s = files, 2 * MOUNT_S + polls * POLL_S
+    clock.monotonic = lambda: due_s - 1
+    assert not queue.is_overdue(visit)
+    clock.monotonic = lambda: due_s + 1
+    assert queue.is_overdue(visit)
+
+
+async def test_a_stop_gives_its_calls_three_seconds(monkeypatch):
+    asked, seconds = [], iter(range(100))
+    monkeypatch.setattr(backend, "time", SimpleNamespace(monotonic=lambda: next(seconds)))
+    await backend.wait_until(lambda: asked.append(None))
+    assert len(asked) == 3
