@@ -10,4 +10,8 @@ A test by the node itself would be better, and needs a new kind of order, for a 
 **Test.** `test_a_wrong_file_is_blamed_though_the_gateway_may_not_download` failed without the fix. It used to ask for blame at the first failure, which would also hold sound files in any short spell of wrong bytes.
 It now asks for no blame within those polls, and for blame after them. The tester's script held both with this fix and just before it, so it shows nothing either way.
 
+A model tester judged that version weaker: it got its blame only with `UNSURE_POLLS` at 0, and no test failed if every test of the site was taken for denied. The first version cannot hold. At the first failure, a gateway that may not download
+sees the same for one corrupt file as for a spell of wrong bytes, so to blame the one is to hold sound files in the other. The test now sets the witness's clock and leaves the constant alone: no blame at poll 239, and blame at 241.
+`test_but_never_while_the_site_is_merely_failing` fails if every test is taken for denied.
+
 **Cost.** One more request for each wrong download by a node. The file is staged again now and then for those polls. If a site denies the gateway and also gives the nodes wrong bytes for over 240 polls, sound tasks are held until a `retry`.

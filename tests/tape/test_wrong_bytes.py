@@ -63,3 +63,17 @@ async def test_one_test_of_the_site_blames_a_file_only_once(tmp_path, monkeypatc
         all_in.set()
         causes = [cause for order in orders for cause in await rig.outcomes(order)]
     assert causes.count("media") == 1
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-new-gateway-holds-sound-files.md"
+)
+async def test_a_new_gateway_blames_no_file_while_all_come_wrong(tmp_path, monkeypatch):
+    front = Front(monkeypatch, lambda request: None)
+    async with connected(tmp_path, "dcache", [SMALL] * 2) as rig:
+        async with rig.tape():
+            await rig.check_bytes(rig.recall(1, "T0"))
+        spoilt = {read.path for label in ("T0", "T1", "T2") for read in rig.reads(label)}
+        front.refuse = lambda request: 200 * (request.path in spoilt)
+        async with rig.tape():
+            assert await rig.outcomes(rig.recall(2, "T1")) == ["drive"] * 2

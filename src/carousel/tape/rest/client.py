@@ -227,6 +227,14 @@ class SiteClient:
         except SourceBroke:
             return False
 
+    async def denies(self, path: str) -> bool:
+        """Whether a download does not begin, unless the site says that it is busy or broken."""
+        try:
+            async with self.download(path):
+                return False
+        except SourceBroke as error:
+            return error.status != 429 and (error.status or 0) < 500
+
     @contextlib.asynccontextmanager
     async def download(self, path: str) -> AsyncIterator[tuple[AsyncIterator[bytes], int]]:
         """A file's bytes, and the site's adler32 for it. Both steps raise SourceBroke."""

@@ -47,6 +47,7 @@ FULL_POLL_EVERY = 10  # the polls between stop at the oldest request that is sti
 TOP_UP_SHARE = 0.25  # a short request waits until it would add this much to the site's queue
 INHERIT_S = 10.0  # from the first leader, until holds from before a restart are given up
 GRACE_POLLS = 2  # after a failure, in which another file may show that the site works
+RETEST_POLLS = 60  # between two tests of a failing site, while refused downloads wait for it
 OVERDUE_SHARE = 1 / 2  # of `staged_bytes`: overdue requests past this are cancelled
 _UNTESTED = (
     ". No other file has been found that is only on tape, so an outage cannot be told from bad "
@@ -89,6 +90,7 @@ class Gateway:
         self._witness = Witness(config, client, self._holds, self._abandon, tasks)
         self._suspects: dict[Job, _Charge] = {}
         self._accused = asyncio.Event()
+        self._retest_due, self._retested_s = False, -math.inf
         self._overdue: dict[Visit, None] = {}
         self._blocked: dict[Job, str] = {}  # staged, and their download has failed: why
         self._shunned = Counter[str]()  # by request: such polls in a row
@@ -117,6 +119,8 @@ class Gateway:
     def recall(self, order: Recall) -> None:
         if order.last and not order.reads and order.visit not in self._turns.visits:
             return
+        if all(job.overdue for job in self._jobs.values()):
+            self._witness.rested = True
         visit = self._turns.visit(order.visit, order.cartridge)
         visit.last, visit.linger_s = order.last, order.linger_s
         for read in order.reads:
@@ -509,6 +513,7 @@ class Gateway:
 
         While every download fails, the file keeps its pin, unless a probe needs the room.
         """
+        began_s = time.monotonic()
         for tries in itertools.count(1):
             try:
                 await self._copied(job, await self._copier.copy(job.read, job.path))
@@ -531,6 +536,10 @@ class Gateway:
             elif tries >= MAX_TRIES and not waits:
                 await self._never_came(job, broke)
             else:
+                due_s = max(began_s, self._retested_s) + RETEST_POLLS * self._poll_s
+                if waits and broke.status in (403, 404) and time.monotonic() > due_s:
+                    self._retest_due = True
+                    self._accused.set()
                 await asyncio.sleep(self._health.pause_s(tries))
                 continue
             break
@@ -568,7 +577,7 @@ class Gateway:
             self._health.failed(detail)
             self._fail(job, "node", detail)
         elif self._witness.knows_any:
-            denied = bool(node) and not await self._client.serves(job.path)
+            denied = bool(node) and await self._client.denies(job.path)
             charge = _Charge(failure.cause, failure.detail, True, in_doubt=False, came_wrong=True)
             await self._accuse(job, charge._replace(denied=denied))
         else:  # a sample's entry may be as wrong as this one
@@ -595,6 +604,29 @@ class Gateway:
                 await self._hear(
                     {j: c for j, c in self._suspects.items() if c.download is download}
                 )
+            if self._retest_due:
+                await self._retest()
+                self._retest_due, self._retested_s = False, time.monotonic()
+
+    async def _retest(self) -> None:
+        """If only refused files are wanted, none of them can show that an outage is over. This
+        test blames no file. A site that has served none, and failed no test, is left alone.
+        """
+
+        def is_wanted() -> bool:
+            stuck = self._health.failing and bool(self._blocked)
+            return stuck and not self._suspects and not self._stopping.is_set()
+
+        async def wait() -> bool:
+            await self._pause(self._poll_s)
+            return is_wanted()
+
+        if is_wanted() and (self._health.proven or self._witness.knows_any):
+            self._busy += 1
+            if await self._witness.ask(list(self._blocked), True, wait, denied=False):
+                self._health.served()
+            self._busy -= 1
+            self._turns.wake_starved()
 
     async def _hear(self, cases: dict[Job, _Charge]) -> None:
         def is_open(job: Job) -> bool:

@@ -39,6 +39,10 @@ class Health:
     def failing(self) -> bool:
         return self._proven or self._failures >= FAILURES_IN_A_ROW
 
+    @property
+    def proven(self) -> bool:
+        return self._proven
+
     def pause_s(self, tries: int) -> float:
         return self._poll_s * (1 << min(tries - 1, MAX_DOUBLINGS))
 

@@ -68,6 +68,8 @@ class Witness:
         self._first: list[Control] = []
         self._last: deque[Control] = deque(maxlen=KEPT)
         self._failed_at_s: float | None = None  # first, since the site last served a file
+        self._doubted: set[str] = set()  # the suspects of those tests
+        self.rested = False  # the gateway has had nothing to do at some time since the first
         self._turn = 0
         self.awaited_bytes = 0  # of `staged_bytes`, which visits must leave free for a test
         self.on_hold: frozenset[str] = frozenset()  # cartridges
@@ -86,6 +88,7 @@ class Witness:
 
     def served(self, job: Job) -> None:
         self._failed_at_s, self.at_a_loss = None, False
+        self._doubted.clear()
         if job.read.size:
             file = _control_of(job)
             if len(self._first) < KEPT and all(x.cartridge != file.cartridge for x in self._first):
@@ -112,7 +115,7 @@ class Witness:
         if not await self._await_room(min(file.size for file in files), wait):
             return None
         if not (files := [file for file in files if file.size <= self._holds.free_bytes]):
-            return self._failed(sure=False)
+            return self._failed(suspects, sure=False)
         file = files[self._turn % len(files)]
         self._turn += 1  # also if the site refuses this one, or never ends its stage
         works: bool | None
@@ -129,12 +132,19 @@ class Witness:
             self._tasks.create_task(self._undo(hold.request, [hold]))
         if works:
             self._failed_at_s, self._turn = None, self._turn - 1
+            self._doubted.clear()
         elif works is False:
-            return self._failed(sure and not denied)
+            return self._failed(suspects, sure and not denied)
         return works
 
-    def _failed(self, sure: bool) -> bool | None:
-        self._failed_at_s = self._failed_at_s or time.monotonic()
+    def _failed(self, suspects: Collection[Job], sure: bool) -> bool | None:
+        """New work does not inherit the polls that earlier files have used up. A file begins them
+        anew only once, so they end.
+        """
+        paths = {job.path for job in suspects}
+        if self._failed_at_s is None or (self.rested and not paths <= self._doubted):
+            self._failed_at_s, self.rested = time.monotonic(), False
+        self._doubted |= paths
         if not sure and time.monotonic() > self._failed_at_s + UNSURE_POLLS * self._poll_s:
             return None
         return False
