@@ -182,6 +182,32 @@ async def test_so_it_does_if_no_leader_has_begun_since_the_upgrade(tmp_path) -> 
         assert await held_by_restoring(cluster, path)
 
 
+UNDATED = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-restore-misses-old-redo.md"
+)
+
+
+@pytest.mark.parametrize("restored", [False, pytest.param(True, marks=UNDATED)])
+async def test_so_it_does_if_the_old_release_had_restored_a_backup(tmp_path, restored) -> None:
+    early, late = tmp_path / "early", tmp_path / "late"
+    async with started(tmp_path, 1) as cluster:
+        await carousel(cluster.site, "backup", early)
+        for number in range(10):
+            await record(cluster, declared(f"plain-{number}", None))
+        await carousel(cluster.site, "backup", late)
+        if restored:
+            await held_by_restoring(cluster, early)
+        leader = await cluster.leader()
+        # The redo as 0.2.0 appends it, and the first entry of a leader of this release.
+        redo = Entry(len(leader.catalog) + 1, batches.encode(batches.Batch([superseded(0)])))
+        first = Entry(redo.sequence + 1, batches.encode(batches.Batch()))
+        first.redone_before = {0: redo.sequence}
+        for entry in (redo, first):
+            await leader.term.append(entry)
+            leader.catalog.append(entry.data)
+        assert await held_by_restoring(cluster, late) == [0]
+
+
 async def test_all_are_held_only_if_too_many_were_redone_since_the_backup(tmp_path) -> None:
     early, late = tmp_path / "early", tmp_path / "late"
     async with started(tmp_path, 1) as cluster:

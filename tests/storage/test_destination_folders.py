@@ -190,6 +190,22 @@ def test_two_file_systems_of_one_kind_share_no_name(tmp_path, monkeypatch, sourc
     assert a & bound and not a & b
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-two-mounts-pass-for-one.md"
+)
+def test_nor_do_they_if_two_machines_have_mounted_them_in_another_order(tmp_path, monkeypatch):
+    tmp_path, names = tmp_path.resolve(), {"a": set(), "b": set()}
+    monkeypatch.setattr(mounts, "MOUNTS", tmp_path / "mounts")
+    for first, second in ("ab", "ba"):
+        mounts.MOUNTS.write_text(
+            f"2 1 0:8 / {tmp_path}/{first} rw - fuse.s3fs s3fs rw\n"
+            f"3 1 0:9 / {tmp_path}/{second} rw - fuse.s3fs s3fs rw\n"
+        )
+        for way, found in names.items():
+            found.update(mounts.names_of(tmp_path / way))
+    assert not names["a"] & names["b"]
+
+
 def redone_beside_a_copy(carousel, name: str, *beside: str) -> Path:
     """Another campaign has the same files in a copy of its folder."""
     folder, copy = carousel.folder / name, carousel.folder / f"{name}-copy"

@@ -5,7 +5,9 @@ import contextlib
 import io
 import time
 from dataclasses import replace as changed
+from datetime import UTC, datetime
 from functools import partial
+from types import SimpleNamespace
 from urllib.parse import unquote, urlsplit
 
 import pytest
@@ -21,6 +23,7 @@ from carousel.storage.export import leases, s3
 from carousel.storage.export.azure import Azure
 from carousel.storage.export.bucket import Bucket
 from carousel.storage.export.place import Draft, PathClosed
+from carousel.storage.export.store import Unsupported
 from tests.storage import test_export
 from tests.storage.blobs import Blobs
 from tests.storage.test_export import parcel, version
@@ -188,6 +191,42 @@ async def test_a_repeated_removal_spares_the_new_files_under_an_earlier_path(rig
     assert bucket.objects == {"was/same": b"1"}
 
 
+def set_the_nodes_clock(monkeypatch, ahead_s: float) -> None:
+    def now() -> float:
+        return time.time() + ahead_s
+
+    monkeypatch.setattr(s3, "time", SimpleNamespace(time=now))
+    monkeypatch.setattr(
+        "botocore.auth.get_current_datetime", lambda: datetime.fromtimestamp(now(), UTC)
+    )
+
+
+def is_closed(place: Bucket) -> bool:
+    try:
+        put(place, b"new")
+    except PathClosed:
+        return True
+    return False
+
+
+@pytest.mark.parametrize("ahead_s", [-600, 600], ids=["behind", "ahead"])
+def test_a_removal_and_its_lease_last_by_the_stores_clock(server, monkeypatch, ahead_s):
+    """The remover's clock is behind, by more than a removal lasts. The writer's is either."""
+    late, other, closed = node("s1"), node("s2"), []
+
+    def meanwhile() -> None:
+        set_the_nodes_clock(monkeypatch, ahead_s)
+        closed.append(is_closed(other))
+        set_the_nodes_clock(monkeypatch, -600)
+
+    put(other, b"old")
+    monkeypatch.setattr(leases, "LIFE_S", 300)
+    set_the_nodes_clock(monkeypatch, -600)
+    overtake(monkeypatch, lambda method, _: method == "DELETE", meanwhile)
+    remove(late)
+    assert closed == [True] and server.objects() == {}
+
+
 @pytest.mark.parametrize("region", ["", "eu-west-2"])
 def test_a_removal_is_signed_for_the_buckets_region(tmp_path, monkeypatch, region):
     server = s3_servers.Server("minio", tmp_path, "eu-central-1")
@@ -275,6 +314,74 @@ def test_a_removal_on_its_way_closes_its_key_under_any_url(server, monkeypatch, 
     overtake(monkeypatch, lambda method, _: method == "DELETE", meanwhile)
     late.remove(Draft("deep/x", 2, "s1"), late.find("deep/x"), lambda: None)
     assert closed
+
+
+@pytest.mark.parametrize("stalls", [False, pytest.param(True, marks=OPEN)])
+def test_the_late_end_of_one_lease_leaves_the_next(server, monkeypatch, stalls):
+    late, other, closed, ends = node("s1"), node("s2"), [], []
+
+    def meanwhile() -> None:
+        for end in ends:
+            end()
+        closed.append(is_closed(other))
+
+    put(other, b"first")
+    monkeypatch.setattr(leases, "LIFE_S", 3_600)
+    with monkeypatch.context() as stall:
+        if stalls:
+            release = leases._release
+
+            def later(lease: bytes, request: leases.SignedDelete) -> None:
+                release(lease, request._replace(send=lambda: ends.append(request.send)))
+
+            stall.setattr(leases, "_release", later)
+        remove(late)
+    put(late, b"old")
+    overtake(monkeypatch, lambda method, _: method == "DELETE", meanwhile)
+    remove(late)
+    assert closed == [True]
+
+
+@OPEN
+def test_a_late_removal_spares_a_file_of_another_program(server, monkeypatch):
+    write = partial(server.client.put_object, Bucket=s3_servers.BUCKET, Key="x", Body=b"theirs")
+    put(late := node("s1"), b"old")
+    monkeypatch.setattr(leases, "LIFE_S", 3_600)
+    overtake(monkeypatch, lambda method, _: method == "DELETE", write)
+    remove(late)
+    assert server.objects() == {"x": b"theirs"}
+
+
+NO_LISTING = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-roll-back-without-listing.md"
+)
+
+
+@pytest.mark.parametrize(
+    "refusal", [PathClosed, pytest.param(Unsupported, marks=NO_LISTING)], ids=["403", "501"]
+)
+def test_a_roll_back_that_counts_as_delivered_outlasts_a_late_replacement(
+    server, monkeypatch, refusal
+):
+    late, other, delivered = node("s1"), node("s2"), []
+
+    def refuse(*_: object) -> None:
+        raise refusal("the store lists no uploads")
+
+    def meanwhile() -> None:
+        put(other, b"new")
+        write = changed(write_of(b"old"), inherited=True, rolls_back=True)
+        with contextlib.suppress(Unavailable):
+            delivered.append(other.add(write, other.find("x")))
+
+    put(other, b"first")  # so that the next is an upload in parts, and has such a tag
+    put(other, b"old")
+    monkeypatch.setattr(s3.S3, "abort_all", refuse)
+    held = overtake(monkeypatch, lambda how, ask: how == "POST" and "uploadId" in ask, meanwhile)
+    with contextlib.suppress(Unavailable):
+        late.add(changed(write_of(b"new"), inherited=True), late.find("x"))
+    assert "overtaken" in held
+    assert not any(delivered) or server.objects() == {"x": b"old"}
 
 
 @OPEN

@@ -80,6 +80,26 @@ helpers = []
 thread.join()
 assert helpers[0].wait() == -9
 """
+# Once it has said who is who, it needs nothing of the keeper until it is dead.
+ENDS_UNANNOUNCED = """
+import ctypes, os, pathlib, signal, sys
+libc, (reading, writing), (unread, broken) = ctypes.CDLL(None), os.pipe(), os.pipe()
+os.close(unread)
+signal.signal(signal.SIGPIPE, signal.SIG_DFL)
+if not (helper := os.fork()):
+    libc.prctl(1, signal.SIGKILL)  # PR_SET_PDEATHSIG
+    os.write(writing, b"half")
+    signal.pause()
+os.close(writing)
+os.write(1, os.read(reading, 4))
+pids = pathlib.Path(os.environ["PIDS"])
+pids.with_suffix(".new").write_text(f"{helper} {os.getpid()} {sys.argv[1]}")
+pids.with_suffix(".new").rename(pids)
+os.read(reading, 4)
+if sys.argv[2] == "PIPE":
+    os.write(broken, b".")
+libc.syscall({"x86_64": 60, "aarch64": 93}[os.uname().machine], 0)
+"""
 
 
 @pytest.fixture(autouse=True)
@@ -235,6 +255,11 @@ async def test_a_helper_may_die_with_the_thread_that_made_it(bench):
     assert await run == {"x": b"\n"}
 
 
+async def test_a_job_that_the_end_of_its_pid_namespace_cuts_off_fails_the_attempt(bench):
+    command = ("unshare", "-Urpf", "--kill-child", "sh", "-c", "sleep 600 & echo")
+    assert "signal 9" in (await bench.fail(*command, ">", "x")).cause
+
+
 async def test_a_helper_that_is_killed_before_its_parent_ends_fails_the_attempt(bench, anywhere):
     script = f"setpriv --pdeathsig KILL {STAGE}; echo"
     why = await signalled(bench, bench.fail("sh", "-c", script, ">", "x"), signal.SIGKILL)
@@ -265,6 +290,46 @@ async def test_so_does_one_whose_parent_ends_before_the_keeper_looks(bench, anyw
     finally:
         os.kill(keeper, signal.SIGCONT)
     assert "signal 9" in (await run).cause
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.fail.Exception,
+    reason="journal/bug-tied-helper-killed-from-outside.md",
+)
+@pytest.mark.parametrize(("end", "ptrace"), [("exit", True), ("exit", False), ("PIPE", False)])
+async def test_so_it_does_if_that_parent_ends_unannounced(bench, end, ptrace):
+    bench.runner._processes._may_trace = bench.runner._processes._require_ptrace = ptrace
+    script, env = f'"$0" -c "$PARENT" $PPID {end}; true', {"PARENT": ENDS_UNANNOUNCED}
+    run = asyncio.create_task(bench.fail("sh", "-c", script, sys.executable, ">", "x", env=env))
+    await until(bench.pids.exists)
+    helper, parent, keeper = map(int, bench.pids.read_text().split())
+    os.kill(keeper, signal.SIGSTOP)
+    try:
+        await until(lambda: state_and_parent(keeper)[0] == "T")
+        os.kill(helper, signal.SIGKILL)
+        await until(lambda: state_and_parent(helper)[1] != parent)
+    finally:
+        os.kill(keeper, signal.SIGCONT)
+    assert "signal 9" in (await run).cause
+
+
+REAPED_UNSEEN = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-crash-reaped-while-seen.md"
+)
+
+
+@pytest.mark.parametrize("reaped", [False, pytest.param(True, marks=REAPED_UNSEEN)])
+def test_a_helper_that_died_with_its_parent_may_be_reaped_while_it_is_seen(reaped):
+    watch = tracer.Tracer(parent := os.getppid())
+    with subprocess.Popen(["sleep", "600"]) as orphan:
+        watch._tied[orphan.pid] = str(parent), signal.SIGKILL
+        orphan.kill()
+        os.waitid(os.P_PID, orphan.pid, os.WEXITED | os.WNOWAIT)
+        if reaped:
+            orphan.wait()
+        watch.ended(orphan.pid, -signal.SIGKILL)
+    assert not watch.killed
 
 
 @pytest.mark.parametrize("killed", ["before", "after"])
