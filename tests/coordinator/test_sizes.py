@@ -35,7 +35,9 @@ def test_a_huge_repeated_cell_is_refused_however_many_rows_it_has(tmp_path):
         tables.upload_weight(path, 1_000)
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bug-sizes-that-remain.md")
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="journal/bug-sizes-that-remain.md"
+)
 def test_a_huge_cell_is_refused_in_any_encoding(tmp_path):
     table, encoding = pa.table({"name": ["x" * 100_000] * 100}), {"name": "DELTA_BYTE_ARRAY"}
     pq.write_table(table, tmp_path / "upload", use_dictionary=False, column_encoding=encoding)

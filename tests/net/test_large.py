@@ -95,7 +95,11 @@ def test_attempts_with_many_inputs_are_assigned_in_several_messages(monkeypatch)
     assert max(len(wire._encode(message)) for message in sent) < wire.MAX_FRAME_BYTES / 2
 
 
-@pytest.mark.xfail(strict=True, reason="a storage node's hello lists every copy in one message")
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="a storage node's hello lists every copy in one message",
+)
 def test_a_storage_nodes_hello_fits_a_frame():
     copies = [Copy(2**41, 2**24, 2**20)] * 4_000_000
     hello = StorageHello("s1", "", 1, 0, 0, copies, [], 0, 0)

@@ -77,7 +77,9 @@ def test_bad_requests_are_refused(shell):
     assert "more than nothing" in shell("plan", toml, "--buffer", "0GB", *OFFLINE, status=2)
 
 
-EARLY = pytest.mark.xfail(strict=True, reason="journal/bug-r18-forecasts-are-early.md")
+EARLY = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-r18-forecasts-are-early.md"
+)
 
 
 @pytest.mark.parametrize(

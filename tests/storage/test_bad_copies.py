@@ -193,7 +193,9 @@ async def test_a_database_that_is_damaged_twice_is_set_aside_twice(cluster):
     assert kept == [b"1" * 5_000, b"2" * 5_000]
 
 
-@pytest.mark.xfail(strict=True, reason="rot is known only once something reads the copy")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="rot is known only once something reads the copy"
+)
 async def test_a_copy_that_has_just_rotted_counts_as_degraded(cluster):
     await cluster.commit([0])
     await cluster.settled()

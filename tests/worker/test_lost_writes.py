@@ -53,7 +53,9 @@ async def test_neither_a_small_temporary_file_nor_a_large_output_hides_the_loss(
         await bench.run("sh", "-c", script, ">", "x")
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bug-lost-temporary-writes.md")
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="journal/bug-lost-temporary-writes.md"
+)
 @pytest.mark.parametrize(
     "writes", ["echo a > t", f"yes | head -c {BYTES} > t; truncate -s {2 * BYTES} sparse"]
 )
@@ -63,7 +65,9 @@ async def test_nor_does_one_outside_the_working_folder(bench, writes):
         await bench.run("sh", "-c", script, ">", "x")
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bug-lost-temporary-writes.md")
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="journal/bug-lost-temporary-writes.md"
+)
 async def test_nor_does_one_on_another_file_system(bench, monkeypatch, tmp_path):
     with tempfile.TemporaryDirectory(dir="/dev/shm") as other:
         if (failing := os.stat(other).st_dev) == tmp_path.stat().st_dev:

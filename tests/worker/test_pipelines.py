@@ -11,6 +11,7 @@ import pytest
 
 from carousel.protocol import template
 from carousel.worker import pipelines, tracer
+from carousel.worker.job import NoResult
 
 LINES = random.Random(1).randbytes(100_000).hex("\n", 20).encode()
 CUT = gzip.compress(LINES)[:50_000]
@@ -226,7 +227,9 @@ async def test_a_job_under_timeout_is_excused_only_if_it_runs_out(bench, shell, 
     assert why.cause == f"exit {status} in the background"
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bug-failed-job-under-timeout.md")
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="journal/bug-failed-job-under-timeout.md"
+)
 @pytest.mark.parametrize("status", [124, 130])
 async def test_a_program_that_exits_as_timeout_would_has_not_run_out(bench, status):
     script = f"mkfifo f; timeout 60 sh -c 'echo half; exit {status}' > f & sort f; {REAPED}; echo"
@@ -258,7 +261,9 @@ async def test_a_campaign_can_leave_pipelines_to_its_scripts(bench, env):
     assert await bench.run("sh", "-c", "zcat $IN | sort", ">", "x", env=env)
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bug-dropped-status-unseen.md")
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="journal/bug-dropped-status-unseen.md"
+)
 @pytest.mark.parametrize(
     ("script", "trace"),
     [
@@ -285,7 +290,9 @@ async def test_every_dropped_failure_is_seen(bench, env, script, trace):
 
 def unseen(*values):
     reason = "journal/bug-cut-output-commits.md"
-    return pytest.param(*values, marks=pytest.mark.xfail(strict=True, reason=reason))
+    return pytest.param(
+        *values, marks=pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason=reason)
+    )
 
 
 @pytest.mark.parametrize(
@@ -305,12 +312,12 @@ async def test_a_failed_job_is_seen_in_any_shell_however_quiet(bench, env, shell
     assert why.cause == "exit 1 in the background"
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bug-sound-idioms-now-fail.md")
+@pytest.mark.xfail(strict=True, raises=NoResult, reason="journal/bug-sound-idioms-now-fail.md")
 async def test_a_script_file_may_end_on_a_false_test(bench):
     assert await bench.run("sh", "-c", "echo 'echo; [ a = b ] && echo' > s; sh s | cat", ">", "x")
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bug-sound-scripts-fail.md")
+@pytest.mark.xfail(strict=True, raises=NoResult, reason="journal/bug-sound-scripts-fail.md")
 @pytest.mark.parametrize(
     "script",
     [

@@ -5,6 +5,7 @@ import sys
 import pytest
 
 from carousel.protocol import template
+from carousel.worker.job import NoResult
 
 PROBES = [
     "os.popen('grep absent /dev/null').read()",
@@ -42,7 +43,7 @@ async def test_a_substitution_does_not_hide_a_failure(bench):
 
 
 ALOUD = "subprocess.Popen(['cat', 'absent'], stdout=subprocess.PIPE).stdout.read()"
-OPEN = pytest.mark.xfail(strict=True, reason="journal/bug-untraced-probe-fails.md")
+OPEN = pytest.mark.xfail(strict=True, raises=NoResult, reason="journal/bug-untraced-probe-fails.md")
 
 
 @pytest.mark.parametrize("watched", [False, True])

@@ -8,7 +8,7 @@ import sys
 
 import pytest
 
-from carousel.worker import endings
+from carousel.worker import endings, tracer
 from carousel.worker.job import NoResult
 from tests.support.sites import until
 
@@ -31,6 +31,21 @@ try:
     os.wait()
 except ChildProcessError:
     pass
+"""
+WANTS_NO_ZOMBIES = """
+import ctypes, os, pathlib, signal, time
+ctypes.CDLL(None).sigaction(signal.SIGCHLD, bytes(136) + b"\\2" + bytes(15), None)
+pids = pathlib.Path(os.environ["PIDS"])
+pids.with_suffix(".new").write_text(str(os.getppid()))
+pids.with_suffix(".new").rename(pids)
+while not pids.with_suffix(".go").exists():
+    time.sleep(0.01)
+if not (child := os.fork()):
+    print("half", flush=True)
+    os.abort()
+while os.path.exists(f"/proc/{child}"):
+    time.sleep(0.01)
+pids.with_suffix(".gone").touch()
 """
 
 
@@ -73,4 +88,22 @@ async def test_nor_does_one_under_a_parent_that_wants_no_zombies(bench):
     program = program.replace("try:", "import time; time.sleep(0.2)\ntry:")
     with contextlib.suppress(NoResult):
         await bench.run(sys.executable, "-c", program, ">", "x")
+    assert not bench.storage.outputs
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the kernel reaps it unseen")
+@pytest.mark.skipif(os.uname().machine != "x86_64", reason="it lays out a struct sigaction")
+@pytest.mark.parametrize("ptrace", [False])
+async def test_nor_if_that_child_lives_between_two_looks_of_the_keeper(bench):
+    run = asyncio.create_task(bench.run(sys.executable, "-c", WANTS_NO_ZOMBIES, ">", "x"))
+    await until(bench.pids.exists)
+    os.kill(keeper := int(bench.pids.read_text()), signal.SIGSTOP)
+    try:
+        await until(lambda: tracer.describe(keeper)["State"][0] == "T")
+        bench.pids.with_suffix(".go").touch()
+        await until(bench.pids.with_suffix(".gone").exists)
+    finally:
+        os.kill(keeper, signal.SIGCONT)
+    with contextlib.suppress(NoResult):
+        await run
     assert not bench.storage.outputs
