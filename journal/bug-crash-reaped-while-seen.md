@@ -17,6 +17,6 @@ is unchanged, and has one more case, with `__WNOTHREAD`.
 
 **Rerun.** The loops committed none of 1,792 runs, and none of 1,861 with `__WNOTHREAD`.
 
-**Cost.** A wait for a group takes the 5 ms that the others take. A helper that has asked to die with its parent is not excused if it is reaped between the two looks, since its parent is then unknown.
+**Cost.** A wait for a group takes the 5 ms that the others take. A helper that has asked to die with its parent is not excused if it is reaped between the two looks, since its parent is then unknown. That has a test in `tests/worker/test_endings.py`, which is expected to fail.
 
 **Left.** A wait with `__WNOTHREAD` or `__WCLONE` is still not held, so a child that it reaps and that died of PIPE can fail a sound attempt.

@@ -29,10 +29,12 @@ is left out of the signature, and a removal goes inside a batch, which the heade
 DELETE is on its way. A lease beside the file would be one for all. It was weighed and not built: it would not fit beside a key of nearly 1,024 bytes, and on MinIO and rclone it would lie in a folder that may have to become a file.
 The tester also showed that a later write leaves the expired lease of a node that is gone. Each has a test that is expected to fail.
 
-**Not covered.** A file that another program writes to the path, since that knows of no lease. And two stalls at one path: the late end of a lease can take away the next one.
+**Not covered.** A file that another program writes to the path, since that knows of no lease. And two stalls at one path: the late end of a lease can take away the next one. Each has a test that is expected to fail.
 
 **Tests.** `tests/storage/test_late_removals.py`, on real MinIO and rclone: twelve cases fail without the fixes, and those with a SAS token and with a path that needs percent-encoding are expected to fail. The tester's script now holds, with its trigger and without.
 Two tests that were expected to fail are replaced by those: one changed the mock's object behind the nodes' backs, and the other made the late request only after the later delivery, with an order that never lapsed.
+
+`a_removal_and_its_lease_last_by_the_stores_clock` sets a node's clock ten minutes wrong. It fails without the allowance for that, in the signature or in the lease.
 
 **Cost.** On S3, four more requests for a removal, two or three for a replacement, and one for a write to an inherited or contested path. After a node is lost in a removal, or the store gives no clear answer, that path waits
 up to 75 s, with an alarm. A lease stays in the bucket if its node never returns and its file has gone.

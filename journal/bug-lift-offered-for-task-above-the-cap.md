@@ -9,5 +9,7 @@ out still is.
 
 **Test.** In `tests/scheduler/test_room.py`, `a_limit_is_not_blamed_for_a_task_that_the_whole_cap_could_not_hold`.
 
-**Cost.** Where a drain and a limit are both in the way, the lift is named only once the drain is undone. The site's alarm,
-`buffer_too_small`, still offers it under any limit that binds.
+**Cost.** Where a drain and a limit are both in the way, the lift is named only once the drain is undone.
+
+**Open** for the site's alarm, `buffer_too_small`, which offers it under any limit that binds.
+`the_alarm_offers_no_lift_that_would_leave_the_buffer_too_small` is expected to fail.

@@ -10,4 +10,7 @@ Found by a model tester, on real processes with two mounts of `tmpfs`. It came w
 
 **Test.** `test_two_file_systems_of_one_kind_share_no_name` in `tests/storage/test_destination_folders.py` fails without it. The tester's script holds.
 
-**Cost.** Two separate mounts of one such share are tied only by a folder's mark, as a share under two names is. Numbers are a machine's own, so two can still agree between machines or after a reboot, and a file then stays.
+**Cost.** Two separate mounts of one such share are tied only by a folder's mark, as a share under two names is.
+
+**Open.** Numbers are a machine's own, so two can still agree between machines or after a reboot, and a file then stays.
+`nor_do_they_if_two_machines_have_mounted_them_in_another_order` shows that on made-up tables of mounts, and is expected to fail.

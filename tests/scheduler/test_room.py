@@ -288,6 +288,16 @@ def test_after_the_cap_is_lowered_the_advice_is_to_suspend_the_campaign_that_hol
 
 
 @pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-lift-offered-for-task-above-the-cap.md"
+)
+def test_the_alarm_offers_no_lift_that_would_leave_the_buffer_too_small():
+    site = with_a_cap_below_what_half_read_tasks_hold([[120]])
+    site.command(Limit(buffer_bytes=20 * FILE_BYTES))
+    site.wait(100)
+    assert "carousel limit --lift" not in alarm(site, "buffer_too_small").commands
+
+
+@pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="journal/bug-lowered-cap-stops-all-work.md"
 )
 def test_work_goes_on_under_a_cap_that_is_below_what_half_read_tasks_hold():
