@@ -68,7 +68,9 @@ async def test_the_last_cartridge_is_blamed_while_others_can_be_read(tmp_path, m
         await it.leaves_nothing()
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bug-bad-files-pass-for-an-outage.md")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-bad-files-pass-for-an-outage.md"
+)
 async def test_the_last_cartridge_is_blamed_at_a_site_that_evicts_nothing(tmp_path, monkeypatch):
     async with scene(tmp_path, monkeypatch, cartridges=2) as it:
         monkeypatch.setattr(it.remote, "evict", lambda path: None)
