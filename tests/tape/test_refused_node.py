@@ -108,6 +108,20 @@ async def test_later_work_has_polls_of_its_own_but_only_once(tmp_path, monkeypat
         assert [await verdict(file, 491) for file in (0, 1)] == ["media", "media"]
 
 
+COUNTED_AS_ONE = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-old-failure-spends-the-patience.md"
+)
+
+
+@pytest.mark.parametrize("second_poll", [200, pytest.param(5_000, marks=COUNTED_AS_ONE)])
+async def test_the_time_between_two_outages_is_no_outage(tmp_path, monkeypatch, second_poll):
+    """The file is asked for once in each of two short spells of wrong bytes, and nothing is
+    asked for between them.
+    """
+    async with wrong_files(tmp_path, monkeypatch, 403) as verdict:
+        assert [await verdict(0, poll) for poll in (0, second_poll)] == ["drive", "drive"]
+
+
 async def test_a_refused_file_is_blamed_once_an_outage_is_over(tmp_path, monkeypatch):
     front = Front(monkeypatch, lambda request: None)
     async with connected(tmp_path, "dcache", [SMALL] * 2) as rig, rig.tape():
