@@ -16,7 +16,8 @@ connection, but a new leader calls those suspect, so it would have waited for no
 A model tester then made `wait` hang: a leader that misses most nodes gives none up, so the search waited for them for ever. It now
 waits for an unheard node for the first 11 s of a term, as long for each page of a listing, and not at all for a silent node.
 The same tester had `wait` exit with 0: a written-off holder came back empty during the search, and until it had been asked,
-nothing counted as lost. So a campaign with degraded outputs is `seeking` too.
+nothing counted as lost. So a campaign with degraded outputs is `seeking` too. Another tester hit the same 20 ms with no search
+under way, as was possible before any of this. So a node that joins while outputs are stranded begins the search anew.
 
 **Tests.** `test_no_loss_is_final_until_the_nodes_have_been_searched` and its neighbour in `tests/storage/test_keeper.py`, and
 `tests/coordinator/test_sought_outputs.py`. In the tester's script `wait` now says `complete`.

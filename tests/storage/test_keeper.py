@@ -482,6 +482,24 @@ async def test_nor_for_one_that_is_up_and_never_lists_its_outputs(cluster, only_
     assert cluster.outputs.lost(0) == 12 and cluster.live("s1").up
 
 
+async def test_the_search_begins_anew_when_a_holder_of_stranded_outputs_is_back(cluster):
+    await cluster.commit(range(5))
+    await cluster.write_off("s1", "s2")
+    await until(lambda: cluster.outputs.lost(0) == 5 and not cluster.outputs.seeking())
+    send, seen = cluster.hub.send, []
+
+    def noting_the_check(peer, message):
+        if isinstance(message, m.CheckOutputs):
+            seen.append((cluster.outputs.lost(0), cluster.outputs.seeking()))
+        send(peer, message)
+
+    cluster.hub.send = noting_the_check
+    cluster.wipe("s1")
+    await cluster.start("s1")
+    assert (await until(lambda: seen))[0] == (0, True)
+    await until(lambda: cluster.outputs.lost(0) == 5 and not cluster.outputs.seeking())
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="they count until a spare is read")
 async def test_outputs_with_a_spare_never_count_as_lost(cluster, only_spares):
     assert cluster.outputs.lost(0) == 0

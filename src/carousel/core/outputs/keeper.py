@@ -306,6 +306,11 @@ class OutputKeeper:
         return self._needs.count(campaign, *needs)
 
     def _nodes_changed(self, record: r.NodeJoined | r.WrittenOff | r.NodeDraining) -> None:
+        if isinstance(record, r.NodeJoined) and any(
+            self._needs.count(campaign.id, Need.STRANDED)
+            for campaign in self._context.catalog.campaigns
+        ):
+            self._losses_sought = -1  # its copies count again before it has been asked for them
         self._needs.review_nodes()
         self._repair.nudge()
         if isinstance(record, r.NodeJoined):
