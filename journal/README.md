@@ -155,6 +155,7 @@ Names that begin with `r` and a number were known from earlier entries.
 | [drain-waits-with-no-alarm](bug-drain-waits-with-no-alarm.md) | A drain waits with no alarm while no other node can fsync a hot file |
 | [dropped-and-replaced-counts](bug-dropped-and-replaced-counts.md) | Dropped outputs that a forgotten redo had replaced count as delivered after `resume` |
 | [dropped-status-unseen](bug-dropped-status-unseen.md) | A failed stage still commits where nothing is traced, or where it passes for a probe |
+| [first-delivery-passes-for-roll-back](bug-first-delivery-passes-for-roll-back.md) | A first delivery waits for a right that only a roll-back needs |
 | [former-witnesses-not-asked](bug-former-witnesses-not-asked.md) | An old log served though former witnesses that were up had later marks |
 | [gateways-swap-duty-for-ever](bug-gateways-swap-duty-for-ever.md) | Two gateways whose disks stalled in turn swapped duty for ever |
 | [handled-failures-blamed](bug-handled-failures-blamed.md) | Handled failures and harmless jobs failed sound scripts |
@@ -162,12 +163,14 @@ Names that begin with `r` and a number were known from earlier entries.
 | [helper-dies-with-its-thread](bug-helper-dies-with-its-thread.md) | A helper that asked to die with a threaded launcher fails a sound attempt |
 | [late-plain-request](bug-late-plain-request.md) | An HTTP request with no `Carousel-Call` can arrive late, and undo a later one |
 | [late-removal](bug-late-removal.md) | At an object store, a paused node's removal can take a later file |
+| [lift-offered-for-task-above-the-cap](bug-lift-offered-for-task-above-the-cap.md) | `limit --lift` was offered for a task that the whole cap could not hold |
 | [lone-needs-more-than-16-mb](bug-lone-needs-more-than-16-mb.md) | A single coordinator needed more free room than it said |
 | [lone-rollback-during-outage](bug-lone-rollback-during-outage.md) | A single coordinator's roll-back of what it recorded while its witnesses were down could pass for good |
 | [long-outage-holds](bug-long-outage-holds.md) | A long outage of a tape site holds tasks, if the inventory has few cartridges |
 | [lost-temporary-writes](bug-lost-temporary-writes.md) | A command that read zeros back from its temporary file committed a wrong result |
 | [lowered-cap-stops-all-work](bug-lowered-cap-stops-all-work.md) | A cap that is lowered below what half-read tasks hold stops all work |
 | [moved-on-called-lost](bug-moved-on-called-lost.md) | Files that were moved on are called lost, though the forgotten redo replaced nothing |
+| [new-gateway-holds-sound-files](bug-new-gateway-holds-sound-files.md) | A spell of wrong bytes holds sound files if the gateway has been served none |
 | [no-ptrace-misses-signals](bug-no-ptrace-misses-signals.md) | With `--no-require-ptrace`, a trapped signal and a crash under `SA_NOCLDWAIT` go unseen |
 | [one-input-waits-behind-wide-tasks](bug-one-input-waits-behind-wide-tasks.md) | A campaign with one input a task waited for paused ones with which it shared nothing |
 | [outage-of-polls-leaks-pins](bug-outage-of-polls-leaks-pins.md) | An outage of a tape site's polls left every pin behind |
@@ -186,9 +189,11 @@ Names that begin with `r` and a number were known from earlier entries.
 | [r36-pins-stay-at-the-site](bug-r36-pins-stay-at-the-site.md) | Files stay pinned at a tape site after a lost reply, or the loss of the gateway's folder |
 | [rare-waits-without-ptrace](bug-rare-waits-without-ptrace.md) | With `--no-require-ptrace`, two rare kinds of wait can fail a sound attempt |
 | [redo-removes-file-behind-a-link](bug-redo-removes-file-behind-a-link.md) | A redo removed a file that another campaign had delivered through a link |
+| [refused-file-outlives-the-outage](bug-refused-file-outlives-the-outage.md) | A refused file was never held after an outage of the tape site |
 | [restore-believes-rolled-back-share](bug-restore-believes-rolled-back-share.md) | After a restore, a rolled-back disk's old share let the buffer pass its cap |
 | [restore-deletes-claimed-files](bug-restore-deletes-claimed-files.md) | A restore deletes the staged files, though they are claimed |
 | [restore-misses-old-redo](bug-restore-misses-old-redo.md) | A restore holds nothing for a redo that was given before the upgrade |
+| [roll-back-without-listing](bug-roll-back-without-listing.md) | A late replacement overwrote a roll-back if the key could not list uploads |
 | [roster-there-and-back](bug-roster-there-and-back.md) | With the first `cluster.toml` put back, two old logs outvoted the current one |
 | [rotted-copy-counts-as-good](bug-rotted-copy-counts-as-good.md) | A copy of an output that has rotted counts as good until something reads it |
 | [saved-status-after-grep](bug-saved-status-after-grep.md) | A script that exits with its failed program's 1 commits, if a `grep` said no in between |
@@ -201,7 +206,9 @@ Names that begin with `r` and a number were known from earlier entries.
 | [spares-called-lost](bug-spares-called-lost.md) | After a restore, `wait` gave up on outputs that had two good copies |
 | [step-keeps-old-input-sizes](bug-step-keeps-old-input-sizes.md) | After a redo, a step's `input_bytes` keeps the old inputs' sizes |
 | [storage-node-runs-twice](bug-storage-node-runs-twice.md) | A storage node that ran twice swapped its link with its twin, and the buffer passed its cap |
+| [tied-helper-killed-from-outside](bug-tied-helper-killed-from-outside.md) | A cut-off output committed if a helper that was to die with its parent was killed from outside |
 | [twin-keeps-restarted-node-out](bug-twin-keeps-restarted-node-out.md) | A refused twin kept the real node out after its restart |
+| [two-mounts-pass-for-one](bug-two-mounts-pass-for-one.md) | Two file systems of one kind passed for one |
 | [unheard-node-stops-joined-reads](bug-unheard-node-stops-joined-reads.md) | Under a new leader, an absent node stops tasks that would fit without it |
 | [untraced-probe-fails](bug-untraced-probe-fails.md) | Where nothing is traced, a probe that nothing waits for fails a sound attempt |
 | [woken-upload-revives-superseded-file](bug-woken-upload-revives-superseded-file.md) | A node that woke from a pause completed the upload of a file that a redo had removed |
@@ -375,7 +382,6 @@ Names that begin with `r` and a number were known from earlier entries.
 | [latin1-task-name-kills-every-leader](bug-latin1-task-name-kills-every-leader.md) | A task name that was not UTF-8 ended every leader |
 | [leader-keeps-file-lists](bug-leader-keeps-file-lists.md) | Behind a slow destination, the leader kept the file lists of 20,000 outputs in memory |
 | [lift-offered-above-the-cap](bug-lift-offered-above-the-cap.md) | An alarm offered `limit --lift` for a limit above the cap |
-| [lift-offered-for-task-above-the-cap](bug-lift-offered-for-task-above-the-cap.md) | `limit --lift` was offered for a task that the whole cap could not hold |
 | [linked-folders-lose-outputs](bug-linked-folders-lose-outputs.md) | Two paths of one fetch were one file, and both outputs were deleted as verified |
 | [lone-checkpoint-crashes-on-full-disk](bug-lone-checkpoint-crashes-on-full-disk.md) | A checkpoint that met a full disk ended the coordinator |
 | [lone-disk-lacks-one-blob](bug-lone-disk-lacks-one-blob.md) | `backup --from-disk` gave nothing if the last disk lacked one bulk file |
@@ -413,6 +419,7 @@ Names that begin with `r` and a number were known from earlier entries.
 | [no-pipeline-refused-as-one](bug-no-pipeline-refused-as-one.md) | Scripts with no pipeline were refused for having one |
 | [no-room-to-test-the-site](bug-no-room-to-test-the-site.md) | A sound file was blamed if `staged_bytes` had no room for a file to test the site with |
 | [old-cancelled-redo-not-taken-up](bug-old-cancelled-redo-not-taken-up.md) | `redo --revision` did not take up what a cancelled redo of 0.1.0 had left |
+| [old-failure-spends-the-patience](bug-old-failure-spends-the-patience.md) | One corrupt file used up the patience for a later outage of the tape site |
 | [one-bad-file-stops-redo-and-neighbour](bug-one-bad-file-stops-redo-and-neighbour.md) | One file that could not be replaced stopped the rest of its redo, and a campaign beside it |
 | [one-cut-off-coordinator-blocks-the-start](bug-one-cut-off-coordinator-blocks-the-start.md) | One coordinator that was cut off from the witnesses, or from the others' etcd, blocked the start |
 | [one-etcd-member-answers-before-fsync](bug-one-etcd-member-answers-before-fsync.md) | One coordinator on an early etcd answered before its fsync |
@@ -551,7 +558,6 @@ Names that begin with `r` and a number were known from earlier entries.
 | [retried-task-leaves-step-done](bug-retried-task-leaves-step-done.md) | A step passed for complete while a retried task of its parent waited for room |
 | [reused-pid-hides-outside-signal](bug-reused-pid-hides-outside-signal.md) | A stranger's TERM passed for the command's own, if its sender had the id of an ended process |
 | [revoked-token-finishes-request](bug-revoked-token-finishes-request.md) | A request whose body came after its token was revoked was carried out |
-| [roll-back-without-listing](bug-roll-back-without-listing.md) | A late replacement overwrote a roll-back if the key could not list uploads |
 | [rotten-ledger-is-believed](bug-rotten-ledger-is-believed.md) | A rotten segment of the ledger made the manifest name files that were never made |
 | [rotten-ledger-kills-leader](bug-rotten-ledger-kills-leader.md) | A damaged block of the ledger ended the leader at a delivery |
 | [rotten-skipped-list-is-served](bug-rotten-skipped-list-is-served.md) | A rotten list of skipped inputs was served unchecked |
@@ -622,13 +628,11 @@ Names that begin with `r` and a number were known from earlier entries.
 | [task-table-with-path-crashes-submit](bug-task-table-with-path-crashes-submit.md) | `submit` crashed on a task table with `path` and a further column that had no text |
 | [task-with-needs-starves](bug-task-with-needs-starves.md) | An urgent campaign that named its memory got no slot beside a lesser one that named nothing |
 | [term-waits-for-the-flush](bug-term-waits-for-the-flush.md) | A worker that got TERM waited for its disk's flush |
-| [tied-helper-killed-from-outside](bug-tied-helper-killed-from-outside.md) | A cut-off output committed if a helper that was to die with its parent was killed from outside |
 | [too-large-bars-newcomers](bug-too-large-bars-newcomers.md) | One campaign's oversized file kept every campaign with several inputs a task queued |
 | [traded-names-wait-exits-3](bug-traded-names-wait-exits-3.md) | `wait` exited with 3 while two tasks of a redo were trading names |
 | [traded-names-with-drop-deadlock](bug-traded-names-with-drop-deadlock.md) | A redo with `drop` stopped for good, when its first tasks took names that its later ones had |
 | [tripped-campaign-waits-behind-dead-destination](bug-tripped-campaign-waits-behind-dead-destination.md) | A campaign whose breaker had tripped got no probe while another's destination was dead |
 | [two-fetches-lose-outputs](bug-two-fetches-lose-outputs.md) | Two fetches into one folder overwrote each other, and both deleted their outputs |
-| [two-mounts-pass-for-one](bug-two-mounts-pass-for-one.md) | Two file systems of one kind passed for one |
 | [two-waiting-campaigns-rerun](bug-two-waiting-campaigns-rerun.md) | Two campaigns whose outputs found no room threw each other's work away for ever |
 | [unclaimed-large-file-ends-redundancy](bug-unclaimed-large-file-ends-redundancy.md) | One large file in the inventory put the whole cap on one node |
 | [uncovered-counts-lost-as-done](bug-uncovered-counts-lost-as-done.md) | `inventory list --campaign` called a file done whose output was lost |

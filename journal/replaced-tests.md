@@ -137,4 +137,4 @@ Each was checked by a model that had not written it.
 | `storage/test_late_writes.py` | Two expected failures gave way to held requests on real servers | Narrower. What the old ones still show is [a writer that does not see the lease](bug-late-removal.md), which is listed, and an order that has not lapsed |
 | `support/s3_servers.py` | A key that vanishes after the listing is skipped | Slightly looser, but every caller compares whole contents |
 | `tape/`, the rigs | No visit is overdue unless a test asks, pins last 10 minutes, and a stop waits 30 s | Weaker for two constants, which `test_patience.py` now tests on a made-up clock. `test_samples.py` catches a shortened `UNSURE_POLLS` in only 3 runs of 6 |
-| `tape/`, a denied gateway | It asks for blame after 240 polls, not at once | Weaker on timing, since blame at once held sound files |
+| `tape/`, a denied gateway | It asks for blame after 240 polls, not at once | Weaker on timing, since blame at once held sound files. It now sets the clock, and asks at polls 239 and 241 |

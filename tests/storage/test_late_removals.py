@@ -427,3 +427,16 @@ async def test_on_azure_a_removal_takes_only_the_blob_that_was_seen(
     async with blobs.up():
         await asyncio.to_thread(play)
     assert blobs.objects == ({path: b"new"} if overtaken else {})
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it passes for a roll-back")
+async def test_a_first_delivery_needs_no_right_to_list_uploads(rig, bucket, monkeypatch):
+    def deny(*_: object) -> None:
+        raise PathClosed("the store answers 403")
+
+    heir = await parcel(rig, 9, {"x": b"1"})
+    heir.superseded = [version(1, {"x": b"1"}), version(2, {"x": b"2"})]
+    monkeypatch.setattr(s3.S3, "abort_all", deny)
+    async with bucket.up():
+        answer = await replace(rig, URL, heir)
+    assert answer.delivered == [9], answer.outage
