@@ -51,6 +51,8 @@ class Growth:
     async def follow(self) -> NoReturn:
         while True:
             await asyncio.sleep(LOOK_EVERY_S)
+            if self._leading.inventory_lock.locked():  # its holder is to have the news
+                continue
             with self._leading.leader.alone("the search for open campaigns' new files"):
                 await self.catch_up()
 
