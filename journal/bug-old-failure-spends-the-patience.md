@@ -10,5 +10,7 @@ A reset after 240 polls with no failed test was not built: the tester's cluster 
 
 **Tests.** `test_later_work_has_polls_of_its_own_but_only_once`, and `test_but_never_while_the_site_is_merely_failing` with 429 and 503, failed without the fix. The tester's script held 0 of 12.
 
-**Cost.** Where tests are unsure, bad files that are ordered one after another each wait their own 240 polls. Two outages still count as one if no file is served between them, and the same files are wanted or the gateway is never idle.
-That is the limit of unsure tests in the README's known issues.
+**Cost.** Where tests are unsure, bad files that are ordered one after another each wait their own 240 polls. And [a lasting 5xx shields a corrupt file](bug-busy-answer-shields-a-corrupt-file.md).
+
+**Open** where tests are unsure: two outages still count as one, with the time between them, if no file is served meanwhile, and the same files are wanted or the gateway is never idle. Sound tasks can then be held until a `retry`.
+If the same file began the polls anew, a corrupt one that is ordered again after each failure would never be held. `test_the_time_between_two_outages_is_no_outage` in `tests/tape/test_refused_node.py` is expected to fail for it.
