@@ -147,10 +147,12 @@ Names that begin with `r` and a number were known from earlier entries.
 | --- | --- |
 | [absent-share-is-not-lent](bug-absent-share-is-not-lent.md) | Work waits for an absent node whose share leaves too little of the cap |
 | [bad-files-pass-for-an-outage](bug-bad-files-pass-for-an-outage.md) | Ten bad files in a row, with nothing else left to read, pass for an outage of the site |
+| [busy-answer-shields-a-corrupt-file](bug-busy-answer-shields-a-corrupt-file.md) | A corrupt file is never held if the gateway's own downloads always get a 5xx |
 | [copied-folder-keeps-superseded](bug-copied-folder-keeps-superseded.md) | A replacing redo leaves its superseded files if another campaign has them in a copy of the folder |
 | [crawl-beside-stalled-campaign](bug-crawl-beside-stalled-campaign.md) | Tasks that nothing links to a stalled campaign crawled beside it |
 | [cut-output-commits](bug-cut-output-commits.md) | Cut-off outputs committed after a clean-up, in `>(...)` and in a job with `&` |
 | [cut-output-in-jobs](bug-cut-output-in-jobs.md) | Cut-off outputs committed from jobs, and before a failed last stage |
+| [denied-gateway-keeps-a-refused-file](bug-denied-gateway-keeps-a-refused-file.md) | A refused file is never held if the gateway may not download |
 | [denied-key-still-leaves-superseded-files](bug-denied-key-still-leaves-superseded-files.md) | A store that denied a node for a moment still left superseded files for good |
 | [drain-waits-with-no-alarm](bug-drain-waits-with-no-alarm.md) | A drain waits with no alarm while no other node can fsync a hot file |
 | [dropped-and-replaced-counts](bug-dropped-and-replaced-counts.md) | Dropped outputs that a forgotten redo had replaced count as delivered after `resume` |
@@ -172,6 +174,7 @@ Names that begin with `r` and a number were known from earlier entries.
 | [moved-on-called-lost](bug-moved-on-called-lost.md) | Files that were moved on are called lost, though the forgotten redo replaced nothing |
 | [new-gateway-holds-sound-files](bug-new-gateway-holds-sound-files.md) | A spell of wrong bytes holds sound files if the gateway has been served none |
 | [no-ptrace-misses-signals](bug-no-ptrace-misses-signals.md) | With `--no-require-ptrace`, a trapped signal and a crash under `SA_NOCLDWAIT` go unseen |
+| [old-failure-spends-the-patience](bug-old-failure-spends-the-patience.md) | One corrupt file used up the patience for a later outage of the tape site |
 | [one-input-waits-behind-wide-tasks](bug-one-input-waits-behind-wide-tasks.md) | A campaign with one input a task waited for paused ones with which it shared nothing |
 | [outage-of-polls-leaks-pins](bug-outage-of-polls-leaks-pins.md) | An outage of a tape site's polls left every pin behind |
 | [paused-step-paces-anothers-campaign](bug-paused-step-paces-anothers-campaign.md) | Another owner's paused step paces a campaign that is later made intermediate, or given `drop` |
@@ -193,6 +196,7 @@ Names that begin with `r` and a number were known from earlier entries.
 | [restore-believes-rolled-back-share](bug-restore-believes-rolled-back-share.md) | After a restore, a rolled-back disk's old share let the buffer pass its cap |
 | [restore-deletes-claimed-files](bug-restore-deletes-claimed-files.md) | A restore deletes the staged files, though they are claimed |
 | [restore-misses-old-redo](bug-restore-misses-old-redo.md) | A restore holds nothing for a redo that was given before the upgrade |
+| [retest-gets-no-room](bug-retest-gets-no-room.md) | A refused file outlives an outage if its pin leaves no room for a test |
 | [roll-back-without-listing](bug-roll-back-without-listing.md) | A late replacement overwrote a roll-back if the key could not list uploads |
 | [roster-there-and-back](bug-roster-there-and-back.md) | With the first `cluster.toml` put back, two old logs outvoted the current one |
 | [rotted-copy-counts-as-good](bug-rotted-copy-counts-as-good.md) | A copy of an output that has rotted counts as good until something reads it |
@@ -218,6 +222,7 @@ Names that begin with `r` and a number were known from earlier entries.
 | entry | about |
 | --- | --- |
 | [abandon-takes-more-than-asked](bug-abandon-takes-more-than-asked.md) | `abandon` gave up tasks that were held while it asked |
+| [add-omits-what-is-taken-in](bug-add-omits-what-is-taken-in.md) | `inventory add` now and then did not say what an open campaign took in |
 | [alarm-names-no-such-command](bug-alarm-names-no-such-command.md) | An alarm advised `carousel node undrain`, which is no command |
 | [amend-back-forgets-the-mark](bug-amend-back-forgets-the-mark.md) | A campaign that was amended back to an earlier folder had forgotten its mark |
 | [amend-false-deletes-outputs](bug-amend-false-deletes-outputs.md) | `amend --intermediate false` turned the setting on, and outputs were deleted |
@@ -419,7 +424,6 @@ Names that begin with `r` and a number were known from earlier entries.
 | [no-pipeline-refused-as-one](bug-no-pipeline-refused-as-one.md) | Scripts with no pipeline were refused for having one |
 | [no-room-to-test-the-site](bug-no-room-to-test-the-site.md) | A sound file was blamed if `staged_bytes` had no room for a file to test the site with |
 | [old-cancelled-redo-not-taken-up](bug-old-cancelled-redo-not-taken-up.md) | `redo --revision` did not take up what a cancelled redo of 0.1.0 had left |
-| [old-failure-spends-the-patience](bug-old-failure-spends-the-patience.md) | One corrupt file used up the patience for a later outage of the tape site |
 | [one-bad-file-stops-redo-and-neighbour](bug-one-bad-file-stops-redo-and-neighbour.md) | One file that could not be replaced stopped the rest of its redo, and a campaign beside it |
 | [one-cut-off-coordinator-blocks-the-start](bug-one-cut-off-coordinator-blocks-the-start.md) | One coordinator that was cut off from the witnesses, or from the others' etcd, blocked the start |
 | [one-etcd-member-answers-before-fsync](bug-one-etcd-member-answers-before-fsync.md) | One coordinator on an early etcd answered before its fsync |
