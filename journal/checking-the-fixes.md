@@ -23,13 +23,13 @@ They were not run again.
 ### A crawl beside a stalled campaign
 
 Three runs had 30 s with under four commands running, while tasks waited that nothing links to the stalled campaign. In `pause`, starts fell from about 12 a second to 8 and came back, and never stopped.
-The stalled campaign and those that share its files hold ever more of a 12 MB buffer, and the load was not to blame: [it had three causes](bug-crawl-beside-stalled-campaign.md).
+The stalled campaign and those that share its files hold ever more of a 12 MB buffer, and the load was not to blame: [it had three causes](bugs/crawl-beside-stalled-campaign.md).
 
 ## Trials and schedules
 
-On `d6c91ec`, 250 fresh seeds of the plain trials passed, 250 with `--changing` and 100 with `--steps`, all from 88,100,000. Of some 900 on earlier commits, [one failed](bug-withdrawn-bytes-count.md).
-On `51e0593`, 1,000 plain seeds passed and 1,000 with `--changing`, from 91,000,000. Two of 500 with `--steps` failed, through [a fault of the simulated owner](bug-seed-91100195.md).
-On `427b21b`, 1,000 plain seeds, 1,000 with `--changing` and 300 with `--steps` ran from 93,000,000, and [one failed](bug-seed-93200070.md).
+On `d6c91ec`, 250 fresh seeds of the plain trials passed, 250 with `--changing` and 100 with `--steps`, all from 88,100,000. Of some 900 on earlier commits, [one failed](bugs/withdrawn-bytes-count.md).
+On `51e0593`, 1,000 plain seeds passed and 1,000 with `--changing`, from 91,000,000. Two of 500 with `--steps` failed, through [a fault of the simulated owner](bugs/seed-91100195.md).
+On `427b21b`, 1,000 plain seeds, 1,000 with `--changing` and 300 with `--steps` ran from 93,000,000, and [one failed](bugs/seed-93200070.md).
 
 On `427b21b`, `bench/schedule.py` and `--hard` met all 22 targets on seed 1.
 
@@ -46,5 +46,5 @@ On `427b21b`, `bench/schedule.py` and `--hard` met all 22 targets on seed 1.
 A model tester checked its record of 14 runs on `0026f74`, with 319 faults and 32,229 commits. It found no lost data, one wrong count, one wrong size and one hang, which are fixed.
 Copies that go as their nodes come back, a `status` that hangs at a rejoin, and storage nodes that run out of memory did not show, on one machine and with 100 workers at most.
 
-Another extended that checker, and ran it on `f24c93a`: 7 runs with about 350 faults and 17,000 commits, and 78 power cuts during moves. Those broke no safety promise; [a failed fsync](bug-failed-fsync-of-staged-copy.md) did.
+Another extended that checker, and ran it on `f24c93a`: 7 runs with about 350 faults and 17,000 commits, and 78 power cuts during moves. Those broke no safety promise; [a failed fsync](bugs/failed-fsync-of-staged-copy.md) did.
 It does not judge the gateway, object stores, security, notices or restores.

@@ -1,7 +1,7 @@
 # What the fixes of 0.3.0 cost together
 
 Release 0.2.0 (`e457525`) and the fixed code took turns, three runs each, on a 32-core EPYC VM that ran nothing else. Each cell is the range.
-The rows on bytes were run before [a temporary file came to cause a flush](bug-lost-temporary-writes.md); their commands make none.
+The rows on bytes were run before [a temporary file came to cause a flush](bugs/lost-temporary-writes.md); their commands make none.
 
 | `python bench/...` | figure | 0.2.0 | 0.3.0 |
 | --- | --- | --- | --- |
@@ -23,6 +23,6 @@ The rows on bytes were run before [a temporary file came to cause a flush](bug-l
 So a task costs 3 ms more, large files move about a fifth slower and small ones a tenth, and the leader keeps its rate with a p99 wait that is some 45% longer.
 A rate above the 20,500 offered is a backlog that drained while it was measured. Nothing was done to speed up fetches or delivery, and we take that gain for noise.
 
-On `e6a7087`, where the tracer also [stops every exit](bug-tied-helper-killed-from-outside.md), `overhead.py` gave a mean of 17.0 to 19.9 ms against 12.8 to 15.4: 4 to 5 ms more in each pair of runs.
+On `e6a7087`, where the tracer also [stops every exit](bugs/tied-helper-killed-from-outside.md), `overhead.py` gave a mean of 17.0 to 19.9 ms against 12.8 to 15.4: 4 to 5 ms more in each pair of runs.
 
 The 3 ms are [the worker's flush and checks](cost-of-the-workers-guards.md), and the memory is names and task lists that are no longer mapped. The other differences were not traced to single fixes.

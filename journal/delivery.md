@@ -59,7 +59,7 @@ blocks by itself.
 Google keeps and bills them for ever, so `gs://` had the same leak. One PUT a file would avoid it, but
 cannot be given up half-way when its order lapses. Google's own client would be a third set of calls.
 Its XML API is S3's, so `gs://` now uses the S3 code, with a bearer token from google-auth and another
-header for "only if absent". It has met only our stand-in. ([Later](bug-late-upload-overwrites.md) it went to one PUT a file after all.)
+header for "only if absent". It has met only our stand-in. ([Later](bugs/late-upload-overwrites.md) it went to one PUT a file after all.)
 
 Aborting by key at a restart would kill the other holder's live upload of the same file. So a node
 notes the upload's id on its own disk and aborts just that, and aborts by key only once the object

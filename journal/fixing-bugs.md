@@ -8,12 +8,12 @@ Further model testers, who had written none of it, then read the changes and att
 
 - **Two right fixes made a wrong one.** Task tables sent their further columns as lists, just as uploads came to refuse lists, and every such table was refused. The test of the first called the reader and not a leader,
   and its script counted *any* refusal as the cure. A refusal has to be checked for its words.
-- **A window that was judged narrow was not.** [A removal](bug-sibling-removes-the-new-file.md) was left as a check and then a delete, and another fix gave it a rival in plain use.
-- **Stricter rules hit sound work:** [a payload's probes](bug-unwaited-probe-fails-sound-payload.md), and [a column's heading](bug-cksum-column-taken-for-adler.md).
-- **A rule that reads shell scripts never settled.** [Judging pipelines](bug-dropped-status-unseen.md) was patched five times, and each attack found both sound scripts that failed and broken ones that committed.
+- **A window that was judged narrow was not.** [A removal](bugs/sibling-removes-the-new-file.md) was left as a check and then a delete, and another fix gave it a rival in plain use.
+- **Stricter rules hit sound work:** [a payload's probes](bugs/unwaited-probe-fails-sound-payload.md), and [a column's heading](bugs/cksum-column-taken-for-adler.md).
+- **A rule that reads shell scripts never settled.** [Judging pipelines](bugs/dropped-status-unseen.md) was patched five times, and each attack found both sound scripts that failed and broken ones that committed.
   A false test and a failure make the same system calls. Only a script that says `pipefail` is judged for sure.
-- **A rule that was widened met cases that its old scope had kept out.** Giving up slots went from campaigns with `drop` to all, and then [two evicted each other](bug-two-waiting-campaigns-rerun.md)
-  and [an upload was stopped](bug-upload-under-way-is-cancelled.md). Honouring [a step's priority](bug-step-priority-is-ignored.md) starved the step of an urgent campaign.
+- **A rule that was widened met cases that its old scope had kept out.** Giving up slots went from campaigns with `drop` to all, and then [two evicted each other](bugs/two-waiting-campaigns-rerun.md)
+  and [an upload was stopped](bugs/upload-under-way-is-cancelled.md). Honouring [a step's priority](bugs/step-priority-is-ignored.md) starved the step of an urgent campaign.
 
 ## Scripts that no longer reach their fault
 
@@ -23,7 +23,7 @@ They end with no verdict, and were not changed. Each held when its fix went in, 
 | --- | --- | --- |
 | refused-checkpoint-comes-to-life, lone-needs-more-than-16-mb | they swell the log with a long `reason`, which is refused | adapted, see below |
 | one-stuck-unlink-hangs-submit, commit-on-a-given-up-node-is-never-repaired, drain-undo-counts-a-removed-copy | they wait for what no longer happens: an unlink under the first name, a lone first copy, a needed witness that is `drained` | adapted, see below |
-| fallback-misses-unreaped-crash | its worker lacks `--no-require-ptrace`, so it rightly runs no task | [a copy with that option](bug-fallback-misses-unreaped-crash.md) holds |
+| fallback-misses-unreaped-crash | its worker lacks `--no-require-ptrace`, so it rightly runs no task | [a copy with that option](bugs/fallback-misses-unreaped-crash.md) holds |
 
 Copies of the first five reach the same faults by other roads, on real processes. Each shows its bug on `e457525` and holds on the fixed code, and each control holds on both. Each was judged by one run.
 
@@ -35,9 +35,9 @@ Copies of the first five reach the same faults by other roads, on real processes
 | commit-on-a-given-up-node-is-never-repaired | the worker has both receipts, and is cut off from the leader until the node is given up | 5 of 8 outputs have one copy, and none is degraded |
 | drain-undo-counts-a-removed-copy | the drained node is no witness. Its spares do not count, and it is stopped | 22 outputs are lost with one disk |
 
-The second holds only because its verdict accepts a named figure, here 46 MB. The promised 16 MB are [a known issue](bug-lone-needs-more-than-16-mb.md).
+The second holds only because its verdict accepts a named figure, here 46 MB. The promised 16 MB are [a known issue](bugs/lone-needs-more-than-16-mb.md).
 
-Eleven more had a harmless pipeline, which was refused for a time. Since [the tracer judges pipelines](bug-r13-pipeline-commits-cut-output.md), each holds unchanged, with its trigger and in its control:
+Eleven more had a harmless pipeline, which was refused for a time. Since [the tracer judges pipelines](bugs/r13-pipeline-commits-cut-output.md), each holds unchanged, with its trigger and in its control:
 amend-false-deletes-outputs, cancel-says-it-frees-nothing, bare-wait-answers-for-supplier, drop-takes-shared-copies, both suppliers-step-redo, no-destination-deletes-undelivered,
 redo-gridlocks-output-area, redo-no-intermediate-ignored, slow-link-never-delivers and unstarted-node-takes-share.
 
@@ -70,11 +70,11 @@ In `tests/tape`, time runs 2,000 to 5,000 times faster, so deadlines of hours pa
 - `test_small_visits_grow_old_together_unless_the_site_forbids_it` raced the site's hour, and now stops the site's clock until the requests are in. Two tests of a refused cancel raced the start of the read, and now keep the file queued.
 - `test_samples_that_may_not_be_staged_have_nothing_held_in_an_outage` had 1.8 s to end its outage in. The outage now ends by itself, 180 polls after the first stage. The outages in `test_blame.py` are still ended by the test, with some 4 s to spare.
 
-`test_no_refused_download_is_blamed_while_a_request_waits[2]` was right to fail. A slow flush delayed a release, which left [no room to test the site](bug-no-room-to-test-the-site.md): with flushes of 0.1 s it fails before that fix and passes after it.
-The "overdue" in its log was a false lead, which turned up [another bug](bug-paused-gateway-blames.md).
+`test_no_refused_download_is_blamed_while_a_request_waits[2]` was right to fail. A slow flush delayed a release, which left [no room to test the site](bugs/no-room-to-test-the-site.md): with flushes of 0.1 s it fails before that fix and passes after it.
+The "overdue" in its log was a false lead, which turned up [another bug](bugs/paused-gateway-blames.md).
 
 `test_one_that_skips_a_version_waits_and_harms_no_other` failed once in CI. Its mocked members went on saying 3.4 after their upgrade, so c1 got in only if it was at the gate within half a second of the others.
-With its retries 6 s apart it failed every time, and it passes now that the mock follows the upgrade. The other failure of that run was [a real race](bug-crash-reaped-while-seen.md).
+With its retries 6 s apart it failed every time, and it passes now that the mock follows the upgrade. The other failure of that run was [a real race](bugs/crash-reaped-while-seen.md).
 
 The whole suite at a load of 150 then showed four more. Two were in `tests/tape`. The test of secrets read the arguments of a child that had just ended, and now skips such a one.
 The search for the planted `a_spare_stays_condemned_when_the_other_copy_is_gone` takes 125 s of CPU, and ran into the limit of 300 s. That one is unchanged.

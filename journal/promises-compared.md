@@ -7,10 +7,10 @@ README lists the miss, or the changelog has it as a break with its gain.
 
 | promise | the manual had come to say | now |
 | --- | --- | --- |
-| A redo removes no file that a standing output shares | give one folder by one path | [It lost data.](bug-redo-removes-file-behind-a-link.md) Fixed in part, and the rest is a known issue |
-| A site's outage holds no task | after 240 polls only the count decides | [A known issue](bug-long-outage-holds.md) |
-| A single coordinator returns at 16 MB free | 16 MB more than its log | Restored, and [a known issue](bug-lone-needs-more-than-16-mb.md) |
-| Only tasks with an input on a sick node wait | a new leader orders no read for 11 s | [A known issue](bug-r34-node-and-leader-lost-together.md). The page of promises had it, and the README did not |
+| A redo removes no file that a standing output shares | give one folder by one path | [It lost data.](bugs/redo-removes-file-behind-a-link.md) Fixed in part, and the rest is a known issue |
+| A site's outage holds no task | after 240 polls only the count decides | [A known issue](bugs/long-outage-holds.md) |
+| A single coordinator returns at 16 MB free | 16 MB more than its log | Restored, and [a known issue](bugs/lone-needs-more-than-16-mb.md) |
+| Only tasks with an input on a sick node wait | a new leader orders no read for 11 s | [A known issue](bugs/r34-node-and-leader-lost-together.md). The page of promises had it, and the README did not |
 | `library verify` reads each cartridge against its SHA-256 | it finds damaged ones | The code does, and the words are back |
 
 ## Breaks that the changelog lacked
@@ -33,7 +33,7 @@ Here 0.2.0's manual contradicted itself, and one page now says what another said
 | `drop` and operators remove outputs too | `storage.md`, `people.md` |
 | nothing runs twice if the worker finds the next leader in time | `promises.md` |
 
-The three rules of the trials whose words changed [became stricter](bug-r39-checkers-excuses.md).
+The three rules of the trials whose words changed [became stricter](bugs/r39-checkers-excuses.md).
 
 ## Known issues and their tests
 

@@ -43,7 +43,7 @@ Another model, which wrote none of them, read the later changes to existing test
 | `tape/test_library.py` | It sums the files at any depth, where it summed the top folder's entries | As strict. The bound is still 2,000 bytes, and the new register's files count (512 of 1,320 bytes). Only that folder's own block of 4,096 is left out |
 | `sim/test_plan.py` | `urgent` is also held to 5%, as a strict expected failure | As strict as e457525: 10% for `urgent`, 5% for the rest. The 5% that c9876db eased before that release is recorded, not met: the plan is 8.3% early |
 | `scheduler/test_shares.py` | A bound goes from 1.3 back to its first value, 1.25 | Stricter, and it passes |
-| `inputs/test_places_and_sums.py` | `cksum`, `CHKSUM` and `file_checksum` are no longer read as Adler-32 by their heading alone | As strict. The old cases asserted [the bug](bug-cksum-column-taken-for-adler.md). Each must now be refused with its line and remedy, and give the same exact value once its kind is stated, so ignoring the column still fails |
+| `inputs/test_places_and_sums.py` | `cksum`, `CHKSUM` and `file_checksum` are no longer read as Adler-32 by their heading alone | As strict. The old cases asserted [the bug](bugs/cksum-column-taken-for-adler.md). Each must now be refused with its line and remedy, and give the same exact value once its kind is stated, so ignoring the column still fails |
 
 ## Changes since 47cb617
 
@@ -134,7 +134,7 @@ Each was checked by a model that had not written it.
 | `consensus/test_versions.py`, `cli/test_security.py` | The mock follows the upgrade; a child that has ended is skipped | As strict: old and new catch the same breakages |
 | `worker/test_pipelines.py` | Scripts wait for their job, not for a time | As strict, by reading |
 | `coordinator/test_forgotten_redos.py` | Two expected failures pass, and their open halves have tests of their own | Stricter. Four breakages got past it, and have tests now |
-| `storage/test_late_writes.py` | Two expected failures gave way to held requests on real servers | Narrower. What the old ones still show is [a writer that does not see the lease](bug-late-removal.md), which is listed, and an order that has not lapsed |
+| `storage/test_late_writes.py` | Two expected failures gave way to held requests on real servers | Narrower. What the old ones still show is [a writer that does not see the lease](bugs/late-removal.md), which is listed, and an order that has not lapsed |
 | `support/s3_servers.py` | A key that vanishes after the listing is skipped | Slightly looser, but every caller compares whole contents |
 | `tape/`, the rigs | No visit is overdue unless a test asks, pins last 10 minutes, and a stop waits 30 s | Weaker for two constants, which `test_patience.py` now tests on a made-up clock. `test_samples.py` catches a shortened `UNSURE_POLLS` in only 3 runs of 6 |
 | `tape/`, a denied gateway | It asks for blame after 240 polls, not at once | Weaker on timing, since blame at once held sound files. It now sets the clock, and asks at polls 239 and 241 |

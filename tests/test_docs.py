@@ -11,7 +11,7 @@ from carousel.cli.main import build
 ROOT = Path(__file__).parent.parent
 MANUAL = [*ROOT.glob("docs/*.md"), ROOT / "checker/README.md", *ROOT.glob("examples/*/README.md")]
 PAGES = [*ROOT.glob("*.md"), *MANUAL]
-JOURNAL = list(ROOT.glob("journal/*.md"))
+JOURNAL = list(ROOT.glob("journal/**/*.md"))
 BASELINE = "84f9ff9"
 
 
@@ -66,7 +66,9 @@ def test_the_manual_cites_no_revision_but_the_baseline(page):
     assert set(cited) <= {BASELINE}
 
 
-def test_the_journals_index_has_one_line_for_each_entry():
-    index = ROOT / "journal/README.md"
-    listed = re.findall(r"^\| \[[^]]+]\(([^)]+)\) \|", index.read_text(), re.MULTILINE)
-    assert sorted(listed) == sorted(entry.name for entry in JOURNAL if entry != index)
+@each([ROOT / "journal/README.md", ROOT / "journal/bugs/README.md"])
+def test_the_journals_index_has_one_line_for_each_entry(page):
+    listed = re.findall(r"^\| \[[^]]+]\(([^)]+)\) \|", page.read_text(), re.MULTILINE)
+    assert sorted(listed) == sorted(
+        entry.name for entry in page.parent.glob("*.md") if entry != page
+    )

@@ -1,4 +1,4 @@
-"""What keeps coordinators waiting, or should. The README's known issues describe each."""
+"""What keeps coordinators waiting, or should. The known issues describe each."""
 
 import shutil
 from pathlib import Path

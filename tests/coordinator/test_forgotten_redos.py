@@ -171,7 +171,7 @@ def test_what_a_head_has_told_of_is_not_put_later_by_a_checkpoint():
 
 
 @pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-restore-misses-old-redo.md"
+    strict=True, raises=AssertionError, reason="journal/bugs/restore-misses-old-redo.md"
 )
 async def test_so_it_does_if_no_leader_has_begun_since_the_upgrade(tmp_path) -> None:
     async with started(tmp_path, 1) as cluster:
@@ -183,7 +183,7 @@ async def test_so_it_does_if_no_leader_has_begun_since_the_upgrade(tmp_path) -> 
 
 
 UNDATED = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-restore-misses-old-redo.md"
+    strict=True, raises=AssertionError, reason="journal/bugs/restore-misses-old-redo.md"
 )
 
 
@@ -423,7 +423,7 @@ def test_a_redo_from_before_a_second_restore_is_not_the_one_that_it_forgot():
 
 
 @pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-dropped-and-replaced-counts.md"
+    strict=True, raises=AssertionError, reason="journal/bugs/dropped-and-replaced-counts.md"
 )
 @pytest.mark.parametrize("change", [redo_one, move])
 def test_nor_do_those_count_as_delivered(change):
@@ -498,7 +498,9 @@ def test_retry_finds_a_file_that_has_been_put_back(tmp_path):
         assert (row.delivered, row.outputs_lost) == (3, 0)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-moved-on-called-lost.md")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/moved-on-called-lost.md"
+)
 def test_a_file_that_was_moved_on_is_not_lost_for_a_redo_that_replaced_nothing(tmp_path):
     with resumed_without_a_file(tmp_path) as (shell, _, _):
         shell("wait", "reco")

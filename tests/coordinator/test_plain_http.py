@@ -124,7 +124,7 @@ async def test_a_script_that_keeps_its_connections_is_never_taken_for_late(tmp_p
             await client.command(RESUME)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-late-plain-request.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/late-plain-request.md")
 async def test_a_copy_that_a_proxy_held_back_does_not_undo_a_later_call(tmp_path):
     async with small(tmp_path) as (rig, client):
         await post(rig, BODY, {})
@@ -133,7 +133,7 @@ async def test_a_copy_that_a_proxy_held_back_does_not_undo_a_later_call(tmp_path
         assert (await client.campaign("reco")).state != "paused"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-late-plain-request.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/late-plain-request.md")
 async def test_a_call_that_is_only_just_late_does_not_undo_a_later_call(tmp_path, monkeypatch):
     monkeypatch.setattr(calls, "LATE_S", PATIENCE_S)  # however slow the machine is
     async with small(tmp_path) as (rig, client):

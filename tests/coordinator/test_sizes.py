@@ -36,7 +36,7 @@ def test_a_huge_repeated_cell_is_refused_however_many_rows_it_has(tmp_path):
 
 
 @pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="journal/bug-sizes-that-remain.md"
+    strict=True, raises=pytest.fail.Exception, reason="journal/bugs/sizes-that-remain.md"
 )
 def test_a_huge_cell_is_refused_in_any_encoding(tmp_path):
     table, encoding = pa.table({"name": ["x" * 100_000] * 100}), {"name": "DELTA_BYTE_ARRAY"}

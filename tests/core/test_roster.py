@@ -90,7 +90,7 @@ def test_the_time_that_a_node_took_to_be_noticed_counts_towards_the_wait(finding
     assert core.requests in core.replies
 
 
-@known("journal/bug-slow-node-is-noticed-late.md")
+@known("journal/bugs/slow-node-is-noticed-late.md")
 def test_a_submission_waits_no_longer_for_a_node_that_has_yet_to_be_noticed():
     core = Harness()
     core.deaf = {"s2"}
@@ -208,7 +208,7 @@ def test_a_refused_twin_does_not_keep_a_node_out_that_restarts(twin_is_first):
         assert not gets_in(core, "twin", 2)
 
 
-@known("journal/bug-twin-keeps-restarted-node-out.md")
+@known("journal/bugs/twin-keeps-restarted-node-out.md")
 def test_a_refused_twin_does_not_keep_a_node_out_that_restarts_under_a_new_leader(monkeypatch):
     catalog = with_a_refused_twin().catalog
     monkeypatch.setattr(Harness, "join", lambda *_: None)  # the twin is the first to come
@@ -227,7 +227,7 @@ def test_a_twin_that_has_long_been_the_node_keeps_the_name_when_the_old_machine_
     assert not gets_in(core, "url/s1", 3)
 
 
-@known("journal/bug-storage-node-runs-twice.md")
+@known("journal/bugs/storage-node-runs-twice.md")
 def test_the_newer_of_two_processes_takes_over_when_the_older_falls_silent():
     core = with_a_refused_twin()
     core.engine.receive(core.now, core.context.nodes[0].peer, [Silence()])

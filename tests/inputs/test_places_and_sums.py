@@ -129,7 +129,9 @@ def test_retiring_and_adding_marks_a_file_that_passed_for_a_repack(stored):
 
 
 @pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-r16-rewritten-file-passes-for-repack.md"
+    strict=True,
+    raises=AssertionError,
+    reason="journal/bugs/r16-rewritten-file-passes-for-repack.md",
 )
 def test_a_file_that_passed_for_a_repack_can_still_be_corrected(stored):
     stored.offer(ORDERED + "/a,T,1,10,1\n")

@@ -1,4 +1,4 @@
-"""Each script in these folders shows one of the README's known issues on real processes.
+"""Each script in these folders shows one of the known issues on real processes.
 
 `make open-bugs` runs them, as root. Model testers wrote them, and the labels in their first lines
 are the testers' own. When a bug is fixed, its script gives way to a quick test.
@@ -37,5 +37,5 @@ def test_the_promise_holds(script):
 
 
 def test_the_readme_lists_each_script():
-    issues = (HERE.parents[1] / "README.md").read_text().partition("## Known issues")[2]
+    issues = (HERE.parents[1] / "docs/known-issues.md").read_text()
     assert [script.stem for script in SCRIPTS if f"`{script.stem}`" not in issues] == []

@@ -43,7 +43,7 @@ def test_a_newcomer_by_another_way_waits_for_a_removal_that_is_under_way():
 
 
 OPEN = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-redo-removes-file-behind-a-link.md"
+    strict=True, raises=AssertionError, reason="journal/bugs/redo-removes-file-behind-a-link.md"
 )
 
 

@@ -122,7 +122,9 @@ def test_with_another_path_a_late_write_is_removed_but_not_the_new_files_under_t
 
 
 @pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-woken-upload-revives-superseded-file.md"
+    strict=True,
+    raises=AssertionError,
+    reason="journal/bugs/woken-upload-revives-superseded-file.md",
 )
 def test_a_late_write_is_removed_from_a_place_that_the_campaign_has_left():
     site = Delivering()

@@ -35,7 +35,7 @@ def test_a_shared_input_is_handed_over_when_its_node_is_stopped():
 
 
 @pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-r25-hot-file-stops-linked-campaign.md"
+    strict=True, raises=AssertionError, reason="journal/bugs/r25-hot-file-stops-linked-campaign.md"
 )
 def test_a_shared_input_that_is_slow_to_copy_does_not_wait_for_a_stopped_node():
     site, node = sharing_one_file()
@@ -241,7 +241,7 @@ def test_a_move_whose_copy_cannot_be_fsynced_is_tried_again_at_a_slackening_pace
 
 
 @pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-drain-waits-with-no-alarm.md"
+    strict=True, raises=AssertionError, reason="journal/bugs/drain-waits-with-no-alarm.md"
 )
 def test_an_alarm_names_a_draining_node_whose_shared_input_no_other_can_fsync():
     site, node = sharing_one_file()

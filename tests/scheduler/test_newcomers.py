@@ -65,7 +65,7 @@ def test_the_older_campaign_goes_on_if_the_newcomer_is_paused_as_it_overtakes():
     site.finish()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-r21-newcomer-waits.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/r21-newcomer-waits.md")
 def test_a_newcomer_whose_tasks_take_over_half_the_buffer_does_not_wait_either():
     site = crowded_site()
     site.submit("new", groups(range(FILES, FILES + 70), 35), priority=100)

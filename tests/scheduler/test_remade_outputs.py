@@ -94,7 +94,7 @@ def test_a_task_that_its_outputs_still_suit_keeps_its_name():
 
 
 @pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-step-keeps-old-input-sizes.md"
+    strict=True, raises=AssertionError, reason="journal/bugs/step-keeps-old-input-sizes.md"
 )
 def test_a_step_counts_the_sizes_of_the_inputs_that_were_made_again():
     site = run_first(["a"], {"files_per_task": 100})

@@ -148,7 +148,7 @@ def test_the_disk_of_a_node_that_was_declared_destroyed_does_not_bring_its_share
     assert 26 < sum(shares(site)[:3]) < 27
 
 
-@known("journal/bug-restore-believes-rolled-back-share.md")
+@known("journal/bugs/restore-believes-rolled-back-share.md")
 def test_shares_that_every_node_in_reach_remembers_wrongly_are_not_given():
     site = roomy_site()
     orders = last_orders(site)

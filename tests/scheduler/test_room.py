@@ -288,7 +288,7 @@ def test_after_the_cap_is_lowered_the_advice_is_to_suspend_the_campaign_that_hol
 
 
 @pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-lift-offered-for-task-above-the-cap.md"
+    strict=True, raises=AssertionError, reason="journal/bugs/lift-offered-for-task-above-the-cap.md"
 )
 def test_the_alarm_offers_no_lift_that_would_leave_the_buffer_too_small():
     site = with_a_cap_below_what_half_read_tasks_hold([[120]])
@@ -298,14 +298,14 @@ def test_the_alarm_offers_no_lift_that_would_leave_the_buffer_too_small():
 
 
 @pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-lowered-cap-stops-all-work.md"
+    strict=True, raises=AssertionError, reason="journal/bugs/lowered-cap-stops-all-work.md"
 )
 def test_work_goes_on_under_a_cap_that_is_below_what_half_read_tasks_hold():
     assert with_a_cap_below_what_half_read_tasks_hold([[120]]).status("other").committed
 
 
 @pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-lowered-cap-stops-all-work.md"
+    strict=True, raises=AssertionError, reason="journal/bugs/lowered-cap-stops-all-work.md"
 )
 def test_the_leader_chooses_no_split_that_passes_a_lowered_cap():
     site = with_a_cap_below_what_half_read_tasks_hold([[120]], planning_s=0)

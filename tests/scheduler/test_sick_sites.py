@@ -86,7 +86,7 @@ def test_the_room_for_a_task_that_cannot_run_is_not_kept_from_others(sick_s, wid
     site.until(lambda: site.fates["well", "committed"] == 20, within_s=3_000)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-sick-hold-half.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/sick-hold-half.md")
 def test_a_newcomer_runs_whose_task_is_larger_than_the_room_that_the_sick_have_left():
     site = Site(tidy(100), shares=(30,))
     site.submit("sick", each(range(60)), seconds=10**6)

@@ -124,7 +124,7 @@ def test_one_that_fails_for_good_after_many_changes_is_still_relieved(fault, wit
 
 
 @pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-gateways-swap-duty-for-ever.md"
+    strict=True, raises=AssertionError, reason="journal/bugs/gateways-swap-duty-for-ever.md"
 )
 def test_one_that_hangs_after_many_changes_is_relieved_as_soon_as_ever():
     site, *tapes = two_services()

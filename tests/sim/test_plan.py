@@ -78,7 +78,7 @@ def test_bad_requests_are_refused(shell):
 
 
 EARLY = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-r18-forecasts-are-early.md"
+    strict=True, raises=AssertionError, reason="journal/bugs/r18-forecasts-are-early.md"
 )
 
 

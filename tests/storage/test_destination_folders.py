@@ -152,7 +152,7 @@ def test_so_it_does_if_one_of_them_names_the_folder_by_a_link(carousel, below, r
 
 
 @pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-redo-removes-file-behind-a-link.md"
+    strict=True, raises=AssertionError, reason="journal/bugs/redo-removes-file-behind-a-link.md"
 )
 def test_so_it_does_if_the_link_is_within_a_destinations_folder(carousel):
     folder, target = carousel.folder / "within", carousel.folder / "without"
@@ -191,7 +191,7 @@ def test_two_file_systems_of_one_kind_share_no_name(tmp_path, monkeypatch, sourc
 
 
 @pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-two-mounts-pass-for-one.md"
+    strict=True, raises=AssertionError, reason="journal/bugs/two-mounts-pass-for-one.md"
 )
 def test_nor_do_they_if_two_machines_have_mounted_them_in_another_order(tmp_path, monkeypatch):
     tmp_path, names = tmp_path.resolve(), {"a": set(), "b": set()}
@@ -233,7 +233,7 @@ def test_an_alarm_tells_of_files_that_stay_because_of_a_folders_mark(carousel):
 
 
 @pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-copied-folder-keeps-superseded.md"
+    strict=True, raises=AssertionError, reason="journal/bugs/copied-folder-keeps-superseded.md"
 )
 def test_a_redo_removes_files_that_another_campaign_has_only_in_a_copy(carousel):
     left = set(tree(redone_beside_a_copy(carousel, "copied")).values())

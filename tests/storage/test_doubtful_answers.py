@@ -87,7 +87,7 @@ async def test_trouble_does_not_pass_for_the_loss_of_an_output(rig, bucket, trou
         assert (await deliver(rig, URL, sought)).absent == [1]
 
 
-@known("bug-denied-key-still-leaves-superseded-files")
+@known("bugs/denied-key-still-leaves-superseded-files")
 async def test_a_denial_of_the_old_path_alone_does_not_pass_for_a_removal(rig, bucket):
     bucket.lists, bucket.objects, bucket.locked = False, {"x": b"old"}, {"x"}
     async with bucket.up():
@@ -128,7 +128,7 @@ async def test_a_redo_takes_the_drafts_of_files_that_it_removes(rig, tmp_path):
     assert tree(root) == {"reco/task/y": b"2"}
 
 
-@known("bug-woken-upload-revives-superseded-file")
+@known("bugs/woken-upload-revives-superseded-file")
 async def test_a_write_that_is_already_on_its_way_brings_no_removed_file_back(rig, bucket):
     heir, arrived, go = await heir_of(rig, {"x": b"old"}), asyncio.Event(), asyncio.Event()
 

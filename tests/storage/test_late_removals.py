@@ -294,7 +294,7 @@ async def test_only_a_roll_back_waits_for_the_right_to_list_uploads(
     assert bucket.objects == {"x": b"1"}
 
 
-OPEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-late-removal.md")
+OPEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/late-removal.md")
 
 
 @pytest.mark.parametrize(
@@ -353,7 +353,7 @@ def test_a_late_removal_spares_a_file_of_another_program(server, monkeypatch):
 
 
 NO_LISTING = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-roll-back-without-listing.md"
+    strict=True, raises=AssertionError, reason="journal/bugs/roll-back-without-listing.md"
 )
 
 

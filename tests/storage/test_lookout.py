@@ -172,7 +172,7 @@ async def test_a_late_node_that_passes_its_probes_is_faulted_for_as_long_as_it_l
     assert not rig.silent()
 
 
-@known("journal/bug-slow-node-is-noticed-late.md")
+@known("journal/bugs/slow-node-is-noticed-late.md")
 async def test_a_slow_node_that_passes_its_probes_is_faulted_within_two_seconds(monkeypatch):
     async def soonest_loss(rig, name, others):
         due = rig.ticks + LEAST_PATIENCE_S / module.TICK_S

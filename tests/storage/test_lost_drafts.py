@@ -70,7 +70,7 @@ def test_its_draft_goes_though_the_campaign_had_no_destination_meanwhile(carouse
     assert tree(carousel.folder / "real") == {"x": b"1\n"}
 
 
-@known("bug-r36-draft-outlasts-its-node")
+@known("bugs/r36-draft-outlasts-its-node")
 def test_its_draft_goes_though_the_output_is_delivered_elsewhere(carousel):
     draft = lose_a_writer(carousel)
     carousel("amend", "reco", "--destination", carousel.folder / "elsewhere")

@@ -69,7 +69,7 @@ async def test_the_last_cartridge_is_blamed_while_others_can_be_read(tmp_path, m
 
 
 @pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-bad-files-pass-for-an-outage.md"
+    strict=True, raises=AssertionError, reason="journal/bugs/bad-files-pass-for-an-outage.md"
 )
 async def test_the_last_cartridge_is_blamed_at_a_site_that_evicts_nothing(tmp_path, monkeypatch):
     async with scene(tmp_path, monkeypatch, cartridges=2) as it:
@@ -113,7 +113,7 @@ async def test_an_outage_before_the_first_file_holds_nothing(tmp_path, monkeypat
         await it.leaves_nothing()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-long-outage-holds.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/long-outage-holds.md")
 async def test_nor_does_a_long_one_at_a_site_with_few_cartridges(tmp_path, monkeypatch):
     async with scene(tmp_path, monkeypatch, cartridges=2) as it:
         spoil(it, ["T0", "T1"], 3_600)

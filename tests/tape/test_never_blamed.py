@@ -16,7 +16,7 @@ MANY_TRIES = 30  # of one download, over 200 polls: three times the pause betwee
 
 
 def open_bug(value, name):
-    reason = f"journal/bug-{name}.md"
+    reason = f"journal/bugs/{name}.md"
     mark = pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
     return pytest.param(value, marks=mark)
 

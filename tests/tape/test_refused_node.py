@@ -109,7 +109,7 @@ async def test_later_work_has_polls_of_its_own_but_only_once(tmp_path, monkeypat
 
 
 COUNTED_AS_ONE = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-old-failure-spends-the-patience.md"
+    strict=True, raises=AssertionError, reason="journal/bugs/old-failure-spends-the-patience.md"
 )
 
 
@@ -138,7 +138,7 @@ async def test_a_refused_file_is_blamed_once_an_outage_is_over(tmp_path, monkeyp
 
 
 UNTESTED = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-refused-file-outlives-the-outage.md"
+    strict=True, raises=AssertionError, reason="journal/bugs/refused-file-outlives-the-outage.md"
 )
 
 

@@ -66,7 +66,7 @@ async def test_one_test_of_the_site_blames_a_file_only_once(tmp_path, monkeypatc
 
 
 @pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-new-gateway-holds-sound-files.md"
+    strict=True, raises=AssertionError, reason="journal/bugs/new-gateway-holds-sound-files.md"
 )
 async def test_a_new_gateway_blames_no_file_while_all_come_wrong(tmp_path, monkeypatch):
     front = Front(monkeypatch, lambda request: None)

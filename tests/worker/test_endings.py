@@ -247,7 +247,7 @@ async def test_what_a_command_does_to_its_own_processes_is_its_business(bench, a
 
 
 @pytest.mark.xfail(
-    strict=True, raises=NoResult, reason="journal/bug-helper-dies-with-its-thread.md"
+    strict=True, raises=NoResult, reason="journal/bugs/helper-dies-with-its-thread.md"
 )
 async def test_a_helper_may_die_with_the_thread_that_made_it(bench):
     script = '"$0" -c "$LAUNCH" && echo'
@@ -295,7 +295,7 @@ async def test_so_does_one_whose_parent_ends_before_the_keeper_looks(bench, anyw
 @pytest.mark.xfail(
     strict=True,
     raises=pytest.fail.Exception,
-    reason="journal/bug-tied-helper-killed-from-outside.md",
+    reason="journal/bugs/tied-helper-killed-from-outside.md",
 )
 @pytest.mark.parametrize(("end", "ptrace"), [("exit", True), ("exit", False), ("PIPE", False)])
 async def test_so_it_does_if_that_parent_ends_unannounced(bench, end, ptrace):
@@ -315,7 +315,7 @@ async def test_so_it_does_if_that_parent_ends_unannounced(bench, end, ptrace):
 
 
 REAPED_UNSEEN = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-crash-reaped-while-seen.md"
+    strict=True, raises=AssertionError, reason="journal/bugs/crash-reaped-while-seen.md"
 )
 
 

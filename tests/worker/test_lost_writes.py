@@ -54,7 +54,7 @@ async def test_neither_a_small_temporary_file_nor_a_large_output_hides_the_loss(
 
 
 @pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="journal/bug-lost-temporary-writes.md"
+    strict=True, raises=pytest.fail.Exception, reason="journal/bugs/lost-temporary-writes.md"
 )
 @pytest.mark.parametrize(
     "writes", ["echo a > t", f"yes | head -c {BYTES} > t; truncate -s {2 * BYTES} sparse"]
@@ -66,7 +66,7 @@ async def test_nor_does_one_outside_the_working_folder(bench, writes):
 
 
 @pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="journal/bug-lost-temporary-writes.md"
+    strict=True, raises=pytest.fail.Exception, reason="journal/bugs/lost-temporary-writes.md"
 )
 async def test_nor_does_one_on_another_file_system(bench, monkeypatch, tmp_path):
     with tempfile.TemporaryDirectory(dir="/dev/shm") as other:

@@ -228,7 +228,7 @@ async def test_a_job_under_timeout_is_excused_only_if_it_runs_out(bench, shell, 
 
 
 @pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="journal/bug-failed-job-under-timeout.md"
+    strict=True, raises=pytest.fail.Exception, reason="journal/bugs/failed-job-under-timeout.md"
 )
 @pytest.mark.parametrize("status", [124, 130])
 async def test_a_program_that_exits_as_timeout_would_has_not_run_out(bench, status):
@@ -262,7 +262,7 @@ async def test_a_campaign_can_leave_pipelines_to_its_scripts(bench, env):
 
 
 @pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="journal/bug-dropped-status-unseen.md"
+    strict=True, raises=pytest.fail.Exception, reason="journal/bugs/dropped-status-unseen.md"
 )
 @pytest.mark.parametrize(
     ("script", "trace"),
@@ -289,7 +289,7 @@ async def test_every_dropped_failure_is_seen(bench, env, script, trace):
 
 
 def unseen(*values):
-    reason = "journal/bug-cut-output-commits.md"
+    reason = "journal/bugs/cut-output-commits.md"
     return pytest.param(
         *values, marks=pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason=reason)
     )
@@ -312,12 +312,12 @@ async def test_a_failed_job_is_seen_in_any_shell_however_quiet(bench, env, shell
     assert why.cause == "exit 1 in the background"
 
 
-@pytest.mark.xfail(strict=True, raises=NoResult, reason="journal/bug-sound-idioms-now-fail.md")
+@pytest.mark.xfail(strict=True, raises=NoResult, reason="journal/bugs/sound-idioms-now-fail.md")
 async def test_a_script_file_may_end_on_a_false_test(bench):
     assert await bench.run("sh", "-c", "echo 'echo; [ a = b ] && echo' > s; sh s | cat", ">", "x")
 
 
-@pytest.mark.xfail(strict=True, raises=NoResult, reason="journal/bug-sound-scripts-fail.md")
+@pytest.mark.xfail(strict=True, raises=NoResult, reason="journal/bugs/sound-scripts-fail.md")
 @pytest.mark.parametrize(
     "script",
     [

@@ -43,7 +43,9 @@ async def test_a_substitution_does_not_hide_a_failure(bench):
 
 
 ALOUD = "subprocess.Popen(['cat', 'absent'], stdout=subprocess.PIPE).stdout.read()"
-OPEN = pytest.mark.xfail(strict=True, raises=NoResult, reason="journal/bug-untraced-probe-fails.md")
+OPEN = pytest.mark.xfail(
+    strict=True, raises=NoResult, reason="journal/bugs/untraced-probe-fails.md"
+)
 
 
 @pytest.mark.parametrize("watched", [False, True])

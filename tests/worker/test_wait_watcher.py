@@ -106,7 +106,7 @@ async def test_nor_does_it_make_one_of_a_sound_end(watched, group, wait, end):
     assert await watched.run(sys.executable, "-c", program, ">", "x") == {"x": b"\n"}
 
 
-@pytest.mark.xfail(strict=True, raises=NoResult, reason="journal/bug-held-kill-interrupted.md")
+@pytest.mark.xfail(strict=True, raises=NoResult, reason="journal/bugs/held-kill-interrupted.md")
 async def test_a_child_may_end_just_as_its_shell_sends_a_signal(watched):
     script = 'sleep 600 & echo $$ $PPID > "$PIDS.new"; mv "$PIDS.new" "$PIDS"'
     script += '; : > "$PIDS.ready"; until [ -e "$PIDS.go" ]; do :; done; kill $! || exit; echo'
@@ -129,7 +129,7 @@ async def test_a_child_may_end_just_as_its_shell_sends_a_signal(watched):
     assert await run == {"x": b"\n"}
 
 
-@pytest.mark.xfail(strict=True, raises=NoResult, reason="journal/bug-rare-waits-without-ptrace.md")
+@pytest.mark.xfail(strict=True, raises=NoResult, reason="journal/bugs/rare-waits-without-ptrace.md")
 async def test_a_child_may_die_of_a_broken_pipe_during_a_wait_of_a_rare_kind(watched):
     run = asyncio.create_task(watched.run(sys.executable, "-c", REAPED_UNHELD, ">", "x"))
     await until(watched.pids.exists)
@@ -148,7 +148,7 @@ async def test_a_child_may_die_of_a_broken_pipe_during_a_wait_of_a_rare_kind(wat
     assert await run == {"x": b"\n"}
 
 
-@pytest.mark.xfail(strict=True, raises=NoResult, reason="journal/bug-rare-waits-without-ptrace.md")
+@pytest.mark.xfail(strict=True, raises=NoResult, reason="journal/bugs/rare-waits-without-ptrace.md")
 @pytest.mark.parametrize("whom", ["child.pid", "0"])
 async def test_a_parent_may_wait_for_its_child_to_be_continued(watched, whom):
     program = f"""if True:

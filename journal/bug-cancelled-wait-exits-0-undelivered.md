@@ -1,13 +1,0 @@
-# A hook heard of a cancelled campaign's end before its outputs were delivered
-
-**How it showed.** A model tester found it. An open campaign was ended with `cancel` while outputs were owed, and
-`wait` exited with 0.
-
-**Cause.** The state `cancelled` counted as the end.
-
-**Fix.** The end is decided in [one place](bug-wait-cancelled-undelivered.md), after delivery.
-
-**Test.** In `tests/scheduler/test_endings.py`, `a_cancelled_campaign_has_not_ended_while_it_owes_outputs`. The
-tester's script holds, with its trigger and without.
-
-**Cost.** None.

@@ -1,42 +1,0 @@
-# Tasks that nothing links to a stalled campaign crawled beside it
-
-**Open** in part: see the end.
-
-**Found** by [the lab](checking-the-fixes.md#a-crawl-beside-a-stalled-campaign), in `stalls` and `pause`, and traced by a model with `status` every 2 s and the lab's load in virtual time.
-In `stalls`, on seed 2704, two newcomers stood still for 170 s with half of the buffer free. There were three causes.
-
-**1. Room was kept for a task that could not run.** The guard refuses an early read that would take the room of the next tasks beside what sick campaigns hold. But those tasks were waiting for the stalled
-campaign's own files. So the newcomer's large file was refused, nothing moved, and the last resort read for the first task, past every budget, one at a time. Each such read
-gave the stalled campaign one more file. In virtual time it came to hold nine tenths of the buffer, the rest was full too, and the newcomer never began.
-
-*Fix.* That rule rests while the first task waits for another campaign's owner or pool, as it did for a task that is held. The proof against gridlock never relied on it.
-
-*Built and dropped:* putting the held-up campaigns last in the fixed order as well. It cured the same seeds, but a campaign that came later and shared their files then went before them. That order left 0.4 of 12 MB
-spare, and a seed crawled that had not. Leaving out the last resort for such tasks changed none of 35 sites.
-
-**2. Reserves were kept for campaigns that could read nothing.** With that fixed, the lab's newcomers still stood for 27 s. In virtual time all 7 MB that were free were reserves, 6 of them for
-campaigns whose every remaining file waited for the stalled one. The newcomers had 0.5 MB each, and a file of 1.2.
-
-*Fix.* Others may use such a campaign's reserve until it can read again. It still counts when windows are set, and when it is judged whether the stalled campaign's files all fit. Otherwise the stalled one would have got the room.
-
-**Tests.** The last two in `tests/scheduler/test_bystanders.py`. Each failed without its fix.
-
-**Reruns.** The whole of `stalls` on seed 2704, with the first fix alone, broke `delays_only_the_linked` once, in those 27 s, and kept every other check. With both, on a quieter machine, the newcomers of its first two scenes took about 13 s and 20 s, and never stood still. That run was stopped there, unjudged, and `pause` was not run again.
-In virtual time the newcomers of one seed took 120 s before and 8 s after, and those of another 32 s and 7 s.
-
-**Cost.** `bench/schedule.py` and `--hard` met all 22 targets on seed 1, with [the days that they had before](bug-r21-newcomer-waits.md). A campaign that can read again may have to wait for its reserve until another's tasks have run.
-
-**3. Less room is slower where room sets the pace.** In `pause` each order waits 9 s for its mount, so the pace is what may be on order. A newcomer beside sick campaigns starts with a small window: on seed 2703 it had 0.5 MB on order, with 7 MB free.
-In virtual time, with drives that do not linger, the two newcomers took:
-
-| site | seconds |
-| --- | --- |
-| empty, 12 MB | 50 |
-| empty, and smaller by the 5.4 MB that the stalled campaign holds | 95 |
-| beside the stalled campaign | 114 |
-| likewise, with orders three times as large | 122 |
-
-The step from 50 to 95 follows from the cap, since nothing is evicted. The rest is the price of not handing a newcomer all that is left before it has shown that it can finish a task; with long tasks it is a factor of 2.3.
-It was left. `test_a_newcomer_beside_a_stalled_campaign_is_as_fast_as_in_the_room_that_is_left`, in `tests/scheduler/test_open_bugs.py`, is expected to fail.
-
-Even those 50 s keep only 3.9 slots busy, where the check asks for 4. So `pause` can break `delays_only_the_linked` with no stall to blame. The check was not changed.

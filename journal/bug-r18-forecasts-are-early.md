@@ -1,36 +1,0 @@
-# Forecasts can be far too early
-
-**Open.** It was in the project's own records ([forecast-errors](forecast-errors.md)). One cause is fixed, and the others are not.
-
-## Fixed: the replay steered too soon
-
-Two bounds had been eased with no review. That of `test_arrivals_abandon_no_task_that_is_half_read` is 1.25 again, and holds. The other was the plan for the urgent campaign in
-`test_the_forecast_is_near_the_simulation`, eased from 5 to 10%. It was 8.3% early, and that seed was one of the best: seeds 1 to 12 were 24% early on average, and 44% at worst.
-
-The replay and the simulation were printed side by side, every 4,000 s. The scheduler oscillates. The urgent campaign's narrow visits overfill the pool, its riders get a backlog, and so its next visits take whole cartridges, for six hours each.
-In the simulation 23 drives of 24 turned at once, and in the replay 16 or none. The scheduler chooses a visit when the one before it has all its reads on order, which was 2,700 s before the mount. The narrow visits that are already chosen
-keep the backlog up meanwhile. The replay chose when the drive fell free. It now chooses by the backlogs as they were that much earlier, with the delay worked out from the scheduler's own rule.
-
-| seeds 1 to 12, mean error of `plan` | before | after |
-| --- | --- | --- |
-| as the leader sees the running campaigns | -24% | -19% |
-| given their true run times | -15% | -1% |
-
-So the rest is the run time of a rival that is an hour old. Twenty of its tasks have ended, the estimate is 5% low with a spread of 8%, and the pool is just at its limit, where that decides whether the oscillation starts.
-The test's first bound of 5% holds again on its own seed, and fails without the change. On 26 random sites and 14 named workloads nothing else moved: 574 of 867 forecasts on the former were within 10%, against 573.
-It costs a list of each step's backlogs.
-
-## Failed: saying "unknown" where it would be wrong
-
-A deadline that only looks met is worse than no forecast. So three rules for withholding one were tried on 874 forecasts of sites 4100 to 4126. Of those, 78 were over 25% early, and 581 within 10%.
-
-| withhold if | of the 78 | of the 581 |
-| --- | --- | --- |
-| the forecast has slipped by half the time since the last | 19 | 97 |
-| another campaign's tasks of several inputs read a tenth of its files | 34 | 118 |
-| any campaign has tasks of several inputs | 77 | 462 |
-
-The first was expected to work, and does not: a wrong forecast mostly stays as wrong, look after look, until the campaign's tail. The last finds nearly all, which says where the replay is blind, but would take away four good forecasts in five.
-None was kept. The real scheduler, run forward, [misses too](forecast-errors.md#a-second-design-the-real-scheduler-run-forward).
-
-The same test on seed 3 is expected to fail.

@@ -1,0 +1,538 @@
+# Bugs
+
+One entry for each bug of 0.2.0 (commit `e457525`), or of a fix. A script that an entry names is a model tester's, and is kept in `tests/open_bugs` only while its bug is open.
+Names that begin with `r` and a number were known from earlier entries.
+
+## Tried, and still open
+
+| entry | about |
+| --- | --- |
+| [absent-share-is-not-lent](absent-share-is-not-lent.md) | Work waits for an absent node whose share leaves too little of the cap |
+| [bad-files-pass-for-an-outage](bad-files-pass-for-an-outage.md) | Ten bad files in a row, with nothing else left to read, pass for an outage of the site |
+| [busy-answer-shields-a-corrupt-file](busy-answer-shields-a-corrupt-file.md) | A corrupt file is never held if the gateway's own downloads always get a 5xx |
+| [copied-folder-keeps-superseded](copied-folder-keeps-superseded.md) | A replacing redo leaves its superseded files if another campaign has them in a copy of the folder |
+| [crawl-beside-stalled-campaign](crawl-beside-stalled-campaign.md) | Tasks that nothing links to a stalled campaign crawled beside it |
+| [cut-output-commits](cut-output-commits.md) | Cut-off outputs committed after a clean-up, in `>(...)` and in a job with `&` |
+| [cut-output-in-jobs](cut-output-in-jobs.md) | Cut-off outputs committed from jobs, and before a failed last stage |
+| [denied-gateway-keeps-a-refused-file](denied-gateway-keeps-a-refused-file.md) | A refused file is never held if the gateway may not download |
+| [denied-key-still-leaves-superseded-files](denied-key-still-leaves-superseded-files.md) | A store that denied a node for a moment still left superseded files for good |
+| [drain-waits-with-no-alarm](drain-waits-with-no-alarm.md) | A drain waits with no alarm while no other node can fsync a hot file |
+| [dropped-and-replaced-counts](dropped-and-replaced-counts.md) | Dropped outputs that a forgotten redo had replaced count as delivered after `resume` |
+| [dropped-status-unseen](dropped-status-unseen.md) | A failed stage still commits where nothing is traced, or where it passes for a probe |
+| [first-delivery-passes-for-roll-back](first-delivery-passes-for-roll-back.md) | A first delivery waits for a right that only a roll-back needs |
+| [former-witnesses-not-asked](former-witnesses-not-asked.md) | An old log served though former witnesses that were up had later marks |
+| [gateways-swap-duty-for-ever](gateways-swap-duty-for-ever.md) | Two gateways whose disks stalled in turn swapped duty for ever |
+| [handled-failures-blamed](handled-failures-blamed.md) | Handled failures and harmless jobs failed sound scripts |
+| [held-kill-interrupted](held-kill-interrupted.md) | With `--no-require-ptrace`, a shell's `kill` can fail if a child ends at that moment |
+| [helper-dies-with-its-thread](helper-dies-with-its-thread.md) | A helper that asked to die with a threaded launcher fails a sound attempt |
+| [late-plain-request](late-plain-request.md) | An HTTP request with no `Carousel-Call` can arrive late, and undo a later one |
+| [late-removal](late-removal.md) | At an object store, a paused node's removal can take a later file |
+| [lift-offered-for-task-above-the-cap](lift-offered-for-task-above-the-cap.md) | `limit --lift` was offered for a task that the whole cap could not hold |
+| [lone-needs-more-than-16-mb](lone-needs-more-than-16-mb.md) | A single coordinator needed more free room than it said |
+| [lone-rollback-during-outage](lone-rollback-during-outage.md) | A single coordinator's roll-back of what it recorded while its witnesses were down could pass for good |
+| [long-outage-holds](long-outage-holds.md) | A long outage of a tape site holds tasks, if the inventory has few cartridges |
+| [lost-temporary-writes](lost-temporary-writes.md) | A command that read zeros back from its temporary file committed a wrong result |
+| [lowered-cap-stops-all-work](lowered-cap-stops-all-work.md) | A cap that is lowered below what half-read tasks hold stops all work |
+| [moved-on-called-lost](moved-on-called-lost.md) | Files that were moved on are called lost, though the forgotten redo replaced nothing |
+| [new-gateway-holds-sound-files](new-gateway-holds-sound-files.md) | A spell of wrong bytes holds sound files if the gateway has been served none |
+| [no-ptrace-misses-signals](no-ptrace-misses-signals.md) | With `--no-require-ptrace`, a trapped signal and a crash under `SA_NOCLDWAIT` go unseen |
+| [old-failure-spends-the-patience](old-failure-spends-the-patience.md) | One corrupt file used up the patience for a later outage of the tape site |
+| [one-input-waits-behind-wide-tasks](one-input-waits-behind-wide-tasks.md) | A campaign with one input a task waited for paused ones with which it shared nothing |
+| [outage-of-polls-leaks-pins](outage-of-polls-leaks-pins.md) | An outage of a tape site's polls left every pin behind |
+| [paused-step-paces-anothers-campaign](paused-step-paces-anothers-campaign.md) | Another owner's paused step paces a campaign that is later made intermediate, or given `drop` |
+| [r03-old-disk-copies-deleted](r03-old-disk-copies-deleted.md) | Claimed copies that an old disk brings back are deleted |
+| [r04-queued-campaign-has-no-claims](r04-queued-campaign-has-no-claims.md) | A queued campaign is accepted with no claims, and its staged inputs are deleted |
+| [r16-rewritten-file-passes-for-repack](r16-rewritten-file-passes-for-repack.md) | With no checksum, a file that was written anew at the same size passes for a repack |
+| [r18-forecasts-are-early](r18-forecasts-are-early.md) | Forecasts can be far too early |
+| [r19-why-misses](r19-why-misses.md) | `why` sometimes omits the remedy that helps, or names one that does not |
+| [r20-paused-campaign-stops-sharer](r20-paused-campaign-stops-sharer.md) | A paused campaign stops a healthy one that shares its inputs |
+| [r21-newcomer-waits](r21-newcomer-waits.md) | An urgent newcomer waits for most of an older campaign whose half-read tasks keep the buffer full |
+| [r24-power-cut-needs-operator](r24-power-cut-needs-operator.md) | With three witnesses, a power cut that one coordinator and one witness do not survive needs an operator |
+| [r25-hot-file-stops-linked-campaign](r25-hot-file-stops-linked-campaign.md) | A node that was stopped in good order with a shared input stopped its readers for the whole grace |
+| [r34-node-and-leader-lost-together](r34-node-and-leader-lost-together.md) | A storage node that is away for 7 s together with the leader has its files read again |
+| [r36-draft-outlasts-its-node](r36-draft-outlasts-its-node.md) | A draft stays in a destination's folder if its node loses its disk |
+| [r36-pins-stay-at-the-site](r36-pins-stay-at-the-site.md) | Files stay pinned at a tape site after a lost reply, or the loss of the gateway's folder |
+| [rare-waits-without-ptrace](rare-waits-without-ptrace.md) | With `--no-require-ptrace`, two rare kinds of wait can fail a sound attempt |
+| [redo-removes-file-behind-a-link](redo-removes-file-behind-a-link.md) | A redo removed a file that another campaign had delivered through a link |
+| [refused-file-outlives-the-outage](refused-file-outlives-the-outage.md) | A refused file was never held after an outage of the tape site |
+| [restore-believes-rolled-back-share](restore-believes-rolled-back-share.md) | After a restore, a rolled-back disk's old share let the buffer pass its cap |
+| [restore-deletes-claimed-files](restore-deletes-claimed-files.md) | A restore deletes the staged files, though they are claimed |
+| [restore-misses-old-redo](restore-misses-old-redo.md) | A restore holds nothing for a redo that was given before the upgrade |
+| [retest-gets-no-room](retest-gets-no-room.md) | A refused file outlives an outage if its pin leaves no room for a test |
+| [roll-back-without-listing](roll-back-without-listing.md) | A late replacement overwrote a roll-back if the key could not list uploads |
+| [roster-there-and-back](roster-there-and-back.md) | With the first `cluster.toml` put back, two old logs outvoted the current one |
+| [rotted-copy-counts-as-good](rotted-copy-counts-as-good.md) | A copy of an output that has rotted counts as good until something reads it |
+| [saved-status-after-grep](saved-status-after-grep.md) | A script that exits with its failed program's 1 commits, if a `grep` said no in between |
+| [sick-hold-half](sick-hold-half.md) | Sick campaigns that held half of a small buffer stopped a healthy one that shared nothing with them |
+| [sizes-that-remain](sizes-that-remain.md) | A cluster's life, a storage node's hello and an upload's cells have limits |
+| [slow-node-is-noticed-late](slow-node-is-noticed-late.md) | A node that is only slow is noticed late, and a `submit` waits for that |
+| [sound-idioms-now-fail](sound-idioms-now-fail.md) | Loops that end on a false test failed, though no program in them had |
+| [sound-scripts-fail](sound-scripts-fail.md) | More sound scripts failed in a pipeline |
+| [sound-tasks-flake](sound-tasks-flake.md) | Identical sound tasks committed or failed by chance |
+| [spares-called-lost](spares-called-lost.md) | After a restore, `wait` gave up on outputs that had two good copies |
+| [step-keeps-old-input-sizes](step-keeps-old-input-sizes.md) | After a redo, a step's `input_bytes` keeps the old inputs' sizes |
+| [storage-node-runs-twice](storage-node-runs-twice.md) | A storage node that ran twice swapped its link with its twin, and the buffer passed its cap |
+| [tied-helper-killed-from-outside](tied-helper-killed-from-outside.md) | A cut-off output committed if a helper that was to die with its parent was killed from outside |
+| [twin-keeps-restarted-node-out](twin-keeps-restarted-node-out.md) | A refused twin kept the real node out after its restart |
+| [two-mounts-pass-for-one](two-mounts-pass-for-one.md) | Two file systems of one kind passed for one |
+| [unheard-node-stops-joined-reads](unheard-node-stops-joined-reads.md) | Under a new leader, an absent node stops tasks that would fit without it |
+| [untraced-probe-fails](untraced-probe-fails.md) | Where nothing is traced, a probe that nothing waits for fails a sound attempt |
+| [woken-upload-revives-superseded-file](woken-upload-revives-superseded-file.md) | A node that woke from a pause completed the upload of a file that a redo had removed |
+
+## Fixed
+
+| entry | about |
+| --- | --- |
+| [abandon-takes-more-than-asked](abandon-takes-more-than-asked.md) | `abandon` gave up tasks that were held while it asked |
+| [add-omits-what-is-taken-in](add-omits-what-is-taken-in.md) | `inventory add` now and then did not say what an open campaign took in |
+| [alarm-names-no-such-command](alarm-names-no-such-command.md) | An alarm advised `carousel node undrain`, which is no command |
+| [amend-back-forgets-the-mark](amend-back-forgets-the-mark.md) | A campaign that was amended back to an earlier folder had forgotten its mark |
+| [amend-false-deletes-outputs](amend-false-deletes-outputs.md) | `amend --intermediate false` turned the setting on, and outputs were deleted |
+| [amend-hides-that-redo-keeps-command](amend-hides-that-redo-keeps-command.md) | An `amend` with a setting and a command did not say that running redos keep their command |
+| [amend-intermediate-deletes-past-outputs](amend-intermediate-deletes-past-outputs.md) | `amend --intermediate` deleted earlier outputs with no word and no question |
+| [amend-misses-reconnecting-worker](amend-misses-reconnecting-worker.md) | `pause` and `amend` missed the attempts that waited on a worker between two links |
+| [amend-spills-into-other-redos](amend-spills-into-other-redos.md) | `amend` of one redo also changed every later redo of the same campaign |
+| [amend-stray-word-is-a-command](amend-stray-word-is-a-command.md) | `amend --keep-logs true` made `true` the campaign's command |
+| [amended-env-cuts-off-workers](amended-env-cuts-off-workers.md) | Amendments added up to an environment that no link could carry |
+| [aside-by-any-submit](aside-by-any-submit.md) | Any submission made a stalled campaign stand aside, and deleted its staged files |
+| [assign-leaves-shared-behind](assign-leaves-shared-behind.md) | `assign STEP` left `STEP.shared` with the old owner |
+| [audit-stops-reading-after-4-gib-ever](audit-stops-reading-after-4-gib-ever.md) | Once a cluster had ever made 4 GiB of outputs, `audit` never read one again |
+| [azure-http-endpoint](azure-http-endpoint.md) | `az://` never delivered to an `http://` endpoint |
+| [azure-large-file-panics](azure-large-file-panics.md) | No file of over 8 MiB could be delivered to Azure |
+| [backup-of-large-catalog-times-out](backup-of-large-catalog-times-out.md) | `backup` gave up on a catalog that took its disk over a minute to read |
+| [bad-copy-that-cannot-be-removed-is-never-reported](bad-copy-that-cannot-be-removed-is-never-reported.md) | A bad copy that could not be removed was never reported, and `audit` called the node clean |
+| [bad-key-stops-all-delivery](bad-key-stops-all-delivery.md) | A key that the store rejected stopped the delivery of good outputs |
+| [bad-sector-keeps-coordinator-down](bad-sector-keeps-coordinator-down.md) | One unreadable bulk file ended a coordinator at every start |
+| [bad-sector-parks-the-task](bad-sector-parks-the-task.md) | A task went on waiting for over a minute after its unreadable input had been replaced |
+| [bare-wait-answers-for-supplier](bare-wait-answers-for-supplier.md) | `wait` with no name answered for a supplier or a redo, and not for the work that it belongs to |
+| [brief-lack-of-room-closes-group](brief-lack-of-room-closes-group.md) | A lack of room that passed by itself closed a step's group early |
+| [broken-cartridge-makes-endless-outage](broken-cartridge-makes-endless-outage.md) | One broken cartridge among the samples made any bad file an outage without end |
+| [broken-joiner-keeps-the-seat](broken-joiner-keeps-the-seat.md) | A coordinator that could not finish joining kept a healthy one out for ever |
+| [buffer-limit-is-passed](buffer-limit-is-passed.md) | New reads passed `limit --buffer` |
+| [cached-input-unchecked](cached-input-unchecked.md) | A shared input that had rotted in a worker's cache was given to tasks |
+| [cancel-says-it-frees-nothing](cancel-says-it-frees-nothing.md) | Cancelling one of two steps said that it frees nothing, and deleted the parent's intermediate outputs |
+| [cancelled-redo-splits-first-group](cancelled-redo-splits-first-group.md) | Cancelling a redo split a step's group that had yet to form |
+| [cancelled-redo-splits-group](cancelled-redo-splits-group.md) | Cancelling a half-done redo split a step's task for good |
+| [cancelled-wait-exits-0-undelivered](cancelled-wait-exits-0-undelivered.md) | A hook heard of a cancelled campaign's end before its outputs were delivered |
+| [changed-path-keeps-superseded-copy](changed-path-keeps-superseded-copy.md) | After a change of path, a superseded file stayed at the old one if the redo made it alike |
+| [checkpoint-memory-grows](checkpoint-memory-grows.md) | Each merge of the ledger took 2 GB more than the one before |
+| [checksum-heading-is-ignored](checksum-heading-is-ignored.md) | Checksums under a heading such as `cksum`, or beside an empty `adler32`, were dropped in silence |
+| [cksum-column-taken-for-adler](cksum-column-taken-for-adler.md) | An inventory's column `cksum` was taken for Adler-32, which made sound files unreadable |
+| [clean-up-crosses-mounts](clean-up-crosses-mounts.md) | The worker emptied a shared folder that a command had left mounted in its scratch |
+| [client-wait-generator](client-wait-generator.md) | `Client.wait` with a generator of names returned at once |
+| [client-waits-for-itself](client-waits-for-itself.md) | A `Client` that was called from its own `watch`, or after a fork, hung for ever |
+| [close-crashes-leader](close-crashes-leader.md) | Closing an open campaign whose step was far behind ended the leader |
+| [closed-subfolder-starves-others](closed-subfolder-starves-others.md) | Outputs whose subfolder could not be written kept sound ones from being delivered |
+| [comment-swallows-rows](comment-swallows-rows.md) | A comment with an open quote swallowed the rows below it |
+| [commit-on-a-given-up-node-is-never-repaired](commit-on-a-given-up-node-is-never-repaired.md) | An output that committed on a node that was already given up never got a second copy |
+| [copy-on-a-suspect-node-recorded-as-gone](copy-on-a-suspect-node-recorded-as-gone.md) | A copy that had come to a suspect node was recorded as gone |
+| [correct-ignores-new-order](correct-ignores-new-order.md) | `inventory correct` took a file that was written anew further along its cartridge for one that had only moved |
+| [correct-leaves-deferred-tasks](correct-leaves-deferred-tasks.md) | `inventory correct` left deferred the tasks that the wrong entry had stopped |
+| [correct-misses-new-fseq](correct-misses-new-fseq.md) | `inventory correct` missed a new `fseq` on the same cartridge |
+| [correct-with-failover-strands-campaign](correct-with-failover-strands-campaign.md) | A leader that died during `inventory correct` left the file's tasks deferred for good |
+| [corrupt-file-never-held](corrupt-file-never-held.md) | Behind the gateway, a corrupt file was staged for ever and its task never held |
+| [crash-reaped-while-seen](crash-reaped-while-seen.md) | With `--no-require-ptrace`, a crash went unseen if the parent waited for a process group |
+| [csv-round-trip-renames-dataset](csv-round-trip-renames-dataset.md) | A table of files, written as CSV and given back, renamed the dataset `-20C` |
+| [cta-folder-leaves-listings-out](cta-folder-leaves-listings-out.md) | A folder of CTA listings was taken in without those in `HX0002.gz`, or behind a link |
+| [cut-off-node-stops-production](cut-off-node-stops-production.md) | A storage node that only the leader could reach stopped a whole production |
+| [cut-output-still-commits](cut-output-still-commits.md) | A cut-off input committed through `<(...)`, and behind `bash -Eeuc` |
+| [damaged-sector-in-sqlite-crashes-node](damaged-sector-in-sqlite-crashes-node.md) | A zeroed sector in a node's database ended the node at every start |
+| [data-option-never-founds](data-option-never-founds.md) | A first start with `--data`, as the manual has it, never formed a cluster |
+| [dead-destination-with-step-halts-site](dead-destination-with-step-halts-site.md) | A dead destination still filled the output area, if a step read its campaign's outputs |
+| [deep-folder-kills-worker](deep-folder-kills-worker.md) | A task that left folders 1,000 deep ended its whole worker |
+| [deep-redirect-kills-workers](deep-redirect-kills-workers.md) | A redirect to a name 1,500 folders deep ended each worker |
+| [degraded-is-zero-with-most-nodes-gone](degraded-is-zero-with-most-nodes-gone.md) | When most storage nodes fell silent together, no output counted as degraded for 15 s |
+| [delivered-counts-superseded](delivered-counts-superseded.md) | Superseded outputs counted as `delivered` |
+| [denied-prefix-holds-up-the-rest](denied-prefix-holds-up-the-rest.md) | At an object store, outputs whose own paths were denied kept sound ones out |
+| [deposed-leader-denies-campaign](deposed-leader-denies-campaign.md) | A leader that had been replaced said that a new campaign did not exist |
+| [dissolved-task-leaves-its-files](dissolved-task-leaves-its-files.md) | The files of a dissolved task with no successor stayed at the destination |
+| [done-while-outputs-are-owed](done-while-outputs-are-owed.md) | A campaign was `done` while written-off nodes had outputs that its destination lacked |
+| [drain-fills-the-others-for-good](drain-fills-the-others-for-good.md) | A drain was accepted though the other nodes lacked room, and stopped all dispatch even once undone |
+| [drain-fills-the-smaller-node](drain-fills-the-smaller-node.md) | A drain that could not fit was accepted when one of the other nodes was large |
+| [drain-strands-large-file](drain-strands-large-file.md) | The only node that could stage a running campaign's files was let drain |
+| [drain-unchecked-by-new-leader](drain-unchecked-by-new-leader.md) | A drain was not checked for room while a new leader had yet to hear a node |
+| [drain-undo-counts-a-removed-copy](drain-undo-counts-a-removed-copy.md) | Draining and undraining the target of a copy left outputs with one copy, unseen |
+| [drain-waits-for-shared-input](drain-waits-for-shared-input.md) | A drain waited for the last reader of a shared input on that node |
+| [drained-node-keeps-forgotten-outputs](drained-node-keeps-forgotten-outputs.md) | A node was called drained while it had outputs that a restore had forgotten |
+| [drained-node-keeps-share](drained-node-keeps-share.md) | A node was called `drained` before it had given its share back |
+| [drained-nodes-hide-too-large-output](drained-nodes-hide-too-large-output.md) | Beside two drained nodes, an output larger than any area waited for ever |
+| [drained-with-the-last-copies](drained-with-the-last-copies.md) | After a restore, a node with the last copies of outputs showed as `drained` |
+| [drop-takes-shared-copies](drop-takes-shared-copies.md) | `drop` on `STEP.shared` removed copies that the step had yet to read |
+| [dropped-restore-comes-back](dropped-restore-comes-back.md) | A restore that the other coordinators had overtaken came to life at a later restart |
+| [emptied-folder-refuses-the-fix](emptied-folder-refuses-the-fix.md) | A redo's file was kept out by the folder that its superseded files had been in |
+| [empty-shared-copy-kills-every-leader](empty-shared-copy-kills-every-leader.md) | A redo of `STEP.shared` with a command that leaves no file killed every leader |
+| [empty-shared-input](empty-shared-input.md) | A campaign whose tasks shared one empty file made `status` answer 500 to everybody |
+| [empty-supplier-kills-every-leader](empty-supplier-kills-every-leader.md) | An output of `STEP.shared` with no file killed every leader, again after each restart |
+| [excused-probes-fail](excused-probes-fail.md) | Probes that the manual excuses failed within a subshell, Make or zsh |
+| [exec-from-a-thread-hangs](exec-from-a-thread-hangs.md) | A program that called exec from a thread hung for ever |
+| [expired-credentials-kill-nodes](expired-credentials-kill-nodes.md) | S3 credentials that ran out ended every storage node |
+| [failed-fsync-names-no-file](failed-fsync-names-no-file.md) | A coordinator whose fsync failed exited with a bare "Input/output error" |
+| [failed-fsync-of-staged-copy](failed-fsync-of-staged-copy.md) | One failed fsync of a hot file's new copy stopped a drain or a campaign, and a restart forgot it |
+| [failed-job-under-timeout](failed-job-under-timeout.md) | A job that failed under `timeout` passed for one that ran out |
+| [failed-stages-still-commit](failed-stages-still-commit.md) | Four more kinds of failed stage committed a cut-off output |
+| [failing-delete-stops-all-reads](failing-delete-stops-all-reads.md) | One call that a tape site kept failing stopped all reads |
+| [failing-request-is-never-made-again](failing-request-is-never-made-again.md) | A stage request that the site kept failing was never made again |
+| [failover-kills-a-node-with-a-full-disk](failover-kills-a-node-with-a-full-disk.md) | A storage node with a full disk died at the next change of leader, and at every start after it |
+| [failover-makes-manifest-404](failover-makes-manifest-404.md) | A manifest that was being written at a failover ended in a bare 404 |
+| [failures-names-100-bad-files](failures-names-100-bad-files.md) | `failures` named only the latest 100 bad files |
+| [failures-stops-naming-after-100](failures-stops-naming-after-100.md) | After 100 bad files, `failures` named no further one |
+| [fallback-misses-unreaped-crash](fallback-misses-unreaped-crash.md) | Where `ptrace` is forbidden, the crash of a young child whose parent ignores CHLD went unseen |
+| [fast-clock-silences-stall-alarm](fast-clock-silences-stall-alarm.md) | A leader whose clock was ahead silenced the next one's stall alarms |
+| [fetch-and-delete-takes-unreplaced](fetch-and-delete-takes-unreplaced.md) | `--fetch --delete` deleted superseded outputs that had no successor, without fetching them |
+| [fetch-calls-deleted-delivered](fetch-calls-deleted-delivered.md) | A fetch said that deleted outputs had been delivered |
+| [fetch-crawls-past-paused-node](fetch-crawls-past-paused-node.md) | A fetch waited 30 s for a hung storage node at each output |
+| [fetch-delete-superseded-saves-nothing](fetch-delete-superseded-saves-nothing.md) | `--fetch --delete --superseded` said "all verified", and deleted outputs that it had not fetched |
+| [fetch-deletes-withdrawn-outputs](fetch-deletes-withdrawn-outputs.md) | `--fetch --delete` took the outputs of a half-finished redo, which it had not fetched |
+| [fetch-misses-file-and-folder-clash](fetch-misses-file-and-folder-clash.md) | A fetch was not refused beforehand if one file lay where another needed a folder |
+| [fetch-of-redo-passes-superseded](fetch-of-redo-passes-superseded.md) | `--fetch` by a redo's name passed the files that the redo had superseded |
+| [final-and-duplicate-park-for-ever](final-and-duplicate-park-for-ever.md) | A task whose attempt exited with a final code, and its duplicate with another, stayed open for ever |
+| [finish-tile](finish-tile.md) | The page gave a finish time while a campaign had no forecast |
+| [finish-while-undelivered](finish-while-undelivered.md) | A campaign had a finish time while its destination was failing |
+| [finished-trial-widens-redos](finished-trial-widens-redos.md) | A step's finished trial made a redo of one task supersede a whole group |
+| [flag-ignored-after-dissolve](flag-ignored-after-dissolve.md) | `redo --replace-superseded` replaced nothing for tasks whose forerunners an earlier redo had dissolved |
+| [flipped-row-loses-copy-uncounted](flipped-row-loses-copy-uncounted.md) | A flipped bit in a row's task made the leader remove a good copy and go on counting it |
+| [flipped-schema-bit-crashes-node](flipped-schema-bit-crashes-node.md) | A flipped top bit in the schema of the outputs' database crashed the node at every start |
+| [follower-dies-of-dropped-entry](follower-dies-of-dropped-entry.md) | A follower ended when the log dropped an entry that it had applied |
+| [forbidden-sample-holds-sound-files](forbidden-sample-holds-sound-files.md) | Sound files were held in an outage, if the site forbade the file that it was tested with |
+| [found-output-loses-copies](found-output-loses-copies.md) | An output that was found at its destination lost its good copies |
+| [from-disk-too-many-files](from-disk-too-many-files.md) | `backup --from-disk` failed with over 1,020 bulk files |
+| [frozen-behind-hung-task](frozen-behind-hung-task.md) | A queued campaign that waited for one hung task stopped all reads |
+| [full-campaign-blocks-cartridge](full-campaign-blocks-cartridge.md) | A campaign with no room for its next file kept others from that cartridge |
+| [full-disk-cannot-be-emptied](full-disk-cannot-be-emptied.md) | A storage node whose disk was full could not delete outputs |
+| [gained-checksum-is-not-checked](gained-checksum-is-not-checked.md) | A checksum that `inventory add` gave to a staged file was never checked |
+| [gateway-stages-from-held-cartridge](gateway-stages-from-held-cartridge.md) | The gateway had the site mount a cartridge that was on hold |
+| [grep-excuses-a-later-exit](grep-excuses-a-later-exit.md) | A `grep` without a match excused a later `exit 3`, and a cut-off output committed |
+| [group-kill-races-with-fork](group-kill-races-with-fork.md) | A command that killed its own group could fail as if killed from outside |
+| [group-never-closes-beside-busy](group-never-closes-beside-busy.md) | Beside a campaign that wanted slots, a step's group never closed for want of room |
+| [growth-breaks-a-redos-selection](growth-breaks-a-redos-selection.md) | A redo could fail if its open campaign grew while it selected |
+| [guard-kept-for-sick](guard-kept-for-sick.md) | The room kept for a campaign that could not run stopped a healthy one |
+| [guards-let-cut-output-through](guards-let-cut-output-through.md) | A cut-off output committed under `\| tee`, or from a pipeline in a here-document |
+| [half-stored-outputs-fill-the-areas](half-stored-outputs-fill-the-areas.md) | First copies of different attempts filled every output area, and nothing committed again |
+| [hash-in-url-cuts-prefix](hash-in-url-cuts-prefix.md) | A `#` in a bucket's URL cut its prefix short |
+| [head-and-long-address](head-and-long-address.md) | A follower answered HEAD with 503, and the error for a long address was not JSON |
+| [held-back-campaign-freezes-reads](held-back-campaign-freezes-reads.md) | A campaign that was held back for its destination kept a drain of the buffer from ending |
+| [held-bytes-zero-after-failover](held-bytes-zero-after-failover.md) | A new leader took held tasks to keep no buffer |
+| [held-for-a-saved-redo](held-for-a-saved-redo.md) | A backup of 0.2.0 had a sound campaign held, and then called lost |
+| [held-outputs-are-dropped](held-outputs-are-dropped.md) | Outputs that a restore held were dropped on the strength of deliveries that the forgotten redo had replaced |
+| [held-step-tasks-halt-the-site](held-step-tasks-halt-the-site.md) | A step's held tasks let its intermediate parent fill the output area |
+| [hook-calls-partial-step-complete](hook-calls-partial-step-complete.md) | A hook was told that a step was complete, though it lacked an input |
+| [hook-error-shows-address](hook-error-shows-address.md) | A failing command hook showed its secret address to every viewer |
+| [hook-misses-end-of-idle-campaign](hook-misses-end-of-idle-campaign.md) | A new hook missed the end of an idle campaign that was closed at once |
+| [huge-sample-kills-coordinators](huge-sample-kills-coordinators.md) | A step's sample of 10^20 tasks ended each leader in turn |
+| [huge-sample-kills-every-leader](huge-sample-kills-every-leader.md) | A step's sample of 10^20 tasks ended each leader in turn, as a second tester found |
+| [hung-disk-stops-all-repair](hung-disk-stops-all-repair.md) | One node whose disk hung during an order to copy stopped every repair and drain |
+| [interrupted-trial-pins-its-files](interrupted-trial-pins-its-files.md) | A trial that failed after its client had left kept its files in the buffer |
+| [inventory-list-of-step-500](inventory-list-of-step-500.md) | `inventory list --campaign STEP` failed with an internal error |
+| [json-missing-on-full-disk](json-missing-on-full-disk.md) | A full disk gave a traceback, and no JSON |
+| [kept-results-too-large-to-report](kept-results-too-large-to-report.md) | A worker could never hand in the results that it had kept through an outage |
+| [kill-leaves-aside-file](kill-leaves-aside-file.md) | A node that was killed while it removed a superseded file left it in the folder under another name |
+| [killed-fetch-leaves-empty-file](killed-fetch-leaves-empty-file.md) | A fetch that got TERM left an empty file under an output's name, and every repeat failed on it |
+| [killed-ingest-leaves-half](killed-ingest-leaves-half.md) | An `ingest` that was killed left a whole inventory beside half of its cartridges |
+| [large-delete-stops-all-commits](large-delete-stops-all-commits.md) | No task of any campaign could commit while many large outputs were being deleted |
+| [large-delivery-order-cuts-off-storage](large-delivery-order-cuts-off-storage.md) | An order for outputs with many files outgrew a frame, and cut storage nodes off for ever |
+| [large-file-lost-after-shares-shrank](large-file-lost-after-shares-shrank.md) | A large file was never read again once the shares had shrunk below it |
+| [large-file-no-gap](large-file-no-gap.md) | A large file found no node with room beside a sick campaign's small ones |
+| [large-file-waits-for-dead-node](large-file-waits-for-dead-node.md) | After the loss of any node, a file of most of the cap was never staged |
+| [large-orders-cut-off-worker](large-orders-cut-off-worker.md) | Over 128 MiB of inputs' names, or a stored `env` of over 64 MiB, cut a worker off |
+| [late-campaign-loses-shared-file](late-campaign-loses-shared-file.md) | A campaign that was submitted during a redo was delivered by a file that the redo then removed |
+| [late-command-undoes-later-one](late-command-undoes-later-one.md) | A command that the client had given up and sent again arrived late, and undid the commands after it |
+| [late-commit-crashes-leader](late-commit-crashes-leader.md) | A commit from a worker that had been given up ended the leader |
+| [late-failure-commits](late-failure-commits.md) | A process that failed just after the command went unseen, and its cut-off output committed |
+| [late-fork-event](late-fork-event.md) | Identical sound tasks failed at random on a busy machine |
+| [late-step-deposes-every-leader](late-step-deposes-every-leader.md) | A step that found a backlog of outputs with many files deposed every leader |
+| [late-upload-overwrites](late-upload-overwrites.md) | On Google, Azure and stores that ignore conditions, a paused node's upload could overwrite a later file |
+| [late-witness-behind-a-checkpoint](late-witness-behind-a-checkpoint.md) | A single coordinator's roll-back passed for good if it checkpointed and restarted before the witness that knew came back |
+| [later-piece-never-replaces](later-piece-never-replaces.md) | A later piece of a remade output was refused for ever, for a bad file that waited for its delivery |
+| [later-sweep-is-spent](later-sweep-is-spent.md) | A task that was deferred after its campaign's later sweep never got one |
+| [latin1-locale-kills-storage-nodes](latin1-locale-kills-storage-nodes.md) | Under a Latin-1 locale, delivering a Greek name ended the storage nodes |
+| [latin1-locale-kills-workers](latin1-locale-kills-workers.md) | Under a Latin-1 locale, an input with a Greek letter in its name ended each worker |
+| [latin1-task-name-kills-every-leader](latin1-task-name-kills-every-leader.md) | A task name that was not UTF-8 ended every leader |
+| [leader-keeps-file-lists](leader-keeps-file-lists.md) | Behind a slow destination, the leader kept the file lists of 20,000 outputs in memory |
+| [lift-offered-above-the-cap](lift-offered-above-the-cap.md) | An alarm offered `limit --lift` for a limit above the cap |
+| [linked-folders-lose-outputs](linked-folders-lose-outputs.md) | Two paths of one fetch were one file, and both outputs were deleted as verified |
+| [lone-checkpoint-crashes-on-full-disk](lone-checkpoint-crashes-on-full-disk.md) | A checkpoint that met a full disk ended the coordinator |
+| [lone-disk-lacks-one-blob](lone-disk-lacks-one-blob.md) | `backup --from-disk` gave nothing if the last disk lacked one bulk file |
+| [lone-folder-from-before-restore](lone-folder-from-before-restore.md) | A single coordinator served a folder from before a restore |
+| [lone-old-folder-passes-after-restart](lone-old-folder-passes-after-restart.md) | A single coordinator's old folder was refused once, and accepted after a restart |
+| [long-command-stalls-leader](long-command-stalls-leader.md) | A plan with a command of 28 MB cost the leader its term |
+| [long-estimate-freezes-failures](long-estimate-freezes-failures.md) | A task with no retry left stayed open for hours after a campaign with a long estimate |
+| [long-estimate-stops-rounds](long-estimate-stops-rounds.md) | One campaign's long estimate stopped the probes and verdicts of all others for hours |
+| [long-notice-blocks-command-hook](long-notice-blocks-command-hook.md) | A notice of over 128 KiB blocked a command hook for ever |
+| [long-reboot-fills-output-areas-for-good](long-reboot-fills-output-areas-for-good.md) | A slow reboot of one storage node filled the others' output areas for good |
+| [loop-over-grep-fails-at-random](loop-over-grep-fails-at-random.md) | A sound loop over `zcat \| grep` failed at random |
+| [lost-election-by-pauses-alone](lost-election-by-pauses-alone.md) | Pauses of the leader alone could leave a lost bid that rolled the catalog back |
+| [lost-election-rolls-back-catalog](lost-election-rolls-back-catalog.md) | After a follower had lost a bid for the lead, the next full restart rolled the catalog back to that moment |
+| [lower-cap-is-passed](lower-cap-is-passed.md) | A cap that was lowered was passed by new reads |
+| [lowered-cap-blames-bystander](lowered-cap-blames-bystander.md) | After the cap was lowered, `why` told a campaign that held nothing to suspend itself |
+| [maintenance-page-holds-every-task](maintenance-page-holds-every-task.md) | A maintenance page with status 200 in place of each download had every task held |
+| [maintenance-page-swallows-releases](maintenance-page-swallows-releases.md) | A release that a maintenance page answered with 200 counted as done |
+| [many-campaigns-crash-every-checkpoint](many-campaigns-crash-every-checkpoint.md) | After some thousands of campaigns, every checkpoint ended the leader |
+| [many-outputs-hide-lost-writes](many-outputs-hide-lost-writes.md) | An output of many files hid the loss of a temporary file's writes |
+| [many-results-never-reported](many-results-never-reported.md) | A worker with 72 large results lost its link three times a second |
+| [missing-files-depose-every-leader](missing-files-depose-every-leader.md) | Missing files beside many held tasks cost every leader the lead |
+| [mistyped-azure-url-kills-storage-nodes](mistyped-azure-url-kills-storage-nodes.md) | A mistyped Azure URL ended every storage node, at every start |
+| [move-trades-durable-copy-for-unsynced](move-trades-durable-copy-for-unsynced.md) | A durable staged copy was deleted in favour of one that was never fsynced |
+| [move-waits-for-read-only-node](move-waits-for-read-only-node.md) | A hot file's move waited for ever for a node whose buffer had become read-only |
+| [name-becomes-option-in-script](name-becomes-option-in-script.md) | In a script, a name that begins with `-` was taken as an option |
+| [named-operator-gets-backup](named-operator-gets-backup.md) | A named operator could download the backup |
+| [nested-prefixes-overwrite](nested-prefixes-overwrite.md) | Two campaigns that reached one object through nested prefixes overwrote each other |
+| [nested-subshells-kill-keeper](nested-subshells-kill-keeper.md) | 600 nested subshells that failed in a stage killed the keeper |
+| [new-checksum-spares-staged-copy](new-checksum-spares-staged-copy.md) | A staged copy was served on after its entry had gained a checksum that it did not have |
+| [new-filter-drops-notices](new-filter-drops-notices.md) | `notify add` with another `--only` or `--campaign` dropped the notices that waited |
+| [new-filter-loses-a-clearing](new-filter-loses-a-clearing.md) | A hook whose filter changed as an alarm ended never heard that it cleared |
+| [new-leader-never-seeks](new-leader-never-seeks.md) | A new leader could fail to look for lost outputs at their destination |
+| [no-alarm-beside-failing](no-alarm-beside-failing.md) | A bad release's probes hid the stall of the campaign that it held up |
+| [no-destination-deletes-undelivered](no-destination-deletes-undelivered.md) | `amend --no-destination` said that undelivered outputs stay, and intermediate ones were deleted at once |
+| [no-pipeline-refused-as-one](no-pipeline-refused-as-one.md) | Scripts with no pipeline were refused for having one |
+| [no-room-to-test-the-site](no-room-to-test-the-site.md) | A sound file was blamed if `staged_bytes` had no room for a file to test the site with |
+| [old-cancelled-redo-not-taken-up](old-cancelled-redo-not-taken-up.md) | `redo --revision` did not take up what a cancelled redo of 0.1.0 had left |
+| [one-bad-file-stops-redo-and-neighbour](one-bad-file-stops-redo-and-neighbour.md) | One file that could not be replaced stopped the rest of its redo, and a campaign beside it |
+| [one-cut-off-coordinator-blocks-the-start](one-cut-off-coordinator-blocks-the-start.md) | One coordinator that was cut off from the witnesses, or from the others' etcd, blocked the start |
+| [one-etcd-member-answers-before-fsync](one-etcd-member-answers-before-fsync.md) | One coordinator on an early etcd answered before its fsync |
+| [one-forbidden-file-stops-all-reads](one-forbidden-file-stops-all-reads.md) | One file that a tape site would not stage stopped all reads |
+| [one-full-disk-blocks-the-start](one-full-disk-blocks-the-start.md) | One coordinator with a full disk kept the two healthy ones at the gate |
+| [one-stuck-unlink-hangs-submit](one-stuck-unlink-hangs-submit.md) | One staged file that could not be unlinked made every later `submit` hang |
+| [open-campaign-stays-refused](open-campaign-stays-refused.md) | An open campaign never took in files that had once not fitted |
+| [open-parent-keeps-bad-files](open-parent-keeps-bad-files.md) | With an open parent, a dissolved task's bad file stayed beside its heir's |
+| [others-step-removes-intermediates](others-step-removes-intermediates.md) | Another owner's step made a campaign's outputs go, once that was made intermediate |
+| [outage-dissolves-redone-task](outage-dissolves-redone-task.md) | A storage node's outage dissolved a step's waiting task for want of room |
+| [outage-splits-first-group](outage-splits-first-group.md) | A storage node's outage closed a step's half-gathered group |
+| [outdated-misses-redos](outdated-misses-redos.md) | `inventory outdated CAMPAIGN` left out the outputs of its redos |
+| [outdated-misses-steps](outdated-misses-steps.md) | A step went on with the old content of a corrected shared file, and `outdated` denied it |
+| [overdue-order-removes-rolled-back-file](overdue-order-removes-rolled-back-file.md) | An overdue order could remove a file that a later redo had delivered |
+| [overwrite-removes-valid-file](overwrite-removes-valid-file.md) | `--fetch --overwrite` under a redo's name removed a file that a later redo had made again |
+| [owner-replaces-operators-hook](owner-replaces-operators-hook.md) | An owner could replace, remove or run an operator's hook |
+| [page-link-holds-own-token](page-link-holds-own-token.md) | `carousel page` printed a person's own token as one that can only read |
+| [parquet-trailing-space](parquet-trailing-space.md) | One space at the end of a Parquet cell split a task, or a dataset, in two |
+| [passing-read-error-deletes-last-copy](passing-read-error-deletes-last-copy.md) | A read error that passed made storage nodes delete whole outputs, even their last copies |
+| [passing-read-error-sets-all-outputs-aside](passing-read-error-sets-all-outputs-aside.md) | One failed read of a node's database made it give up all its outputs |
+| [path-hides-further-column](path-hides-further-column.md) | A further column of inputs was missed if the campaign had a `path` |
+| [paused-gateway-blames](paused-gateway-blames.md) | A gateway that was paused during its test of the site blamed a sound file |
+| [paused-node-overwrites-fix](paused-node-overwrites-fix.md) | A storage node that woke from a pause completed its upload on top of the fix |
+| [paused-step-takes-every-slot](paused-step-takes-every-slot.md) | Attempts that waited to store outputs for a paused step kept every slot |
+| [pending-signal-commits](pending-signal-commits.md) | A TERM that a program noticed and left pending went unseen |
+| [piled-verdicts-hold-sound-files](piled-verdicts-hold-sound-files.md) | Sound files were held after a spell in which a tape site served wrong bytes |
+| [plain-requests-get-500](plain-requests-get-500.md) | Some plain requests got a bare 500 |
+| [progress-chart](progress-chart.md) | The page's progress chart rose past 100% after a redo |
+| [put-back-stays-lost](put-back-stays-lost.md) | A file that was put back at its destination stayed lost |
+| [quick-redo-gets-no-notice](quick-redo-gets-no-notice.md) | A hook never heard of a redo that took less than a second |
+| [quick-return-of-follower-stops-all](quick-return-of-follower-stops-all.md) | A follower that vanished and was back within seconds stopped all commits |
+| [r01-drain-removes-last-copy](r01-drain-removes-last-copy.md) | A drain could remove an output's last good copy |
+| [r02-delayed-link-deletes-after-claim](r02-delayed-link-deletes-after-claim.md) | A delete that was long on its way removed a staged file that had been claimed since |
+| [r02-unlink-after-new-claim](r02-unlink-after-new-claim.md) | A node that was stopped just short of an unlink deleted a staged file that had been claimed since |
+| [r03-spare-deleted-as-other-is-lost](r03-spare-deleted-as-other-is-lost.md) | A spare was deleted although the other copy had been lost since the delete was sent |
+| [r06-changed-disk-not-degraded](r06-changed-disk-not-degraded.md) | Outputs that vanished from a running node's disk went on counting as good |
+| [r07-intermediate-drops-unread-files](r07-intermediate-drops-unread-files.md) | An intermediate output was removed with the files that no step's patterns matched |
+| [r08-restore-calls-delivered-lost](r08-restore-calls-delivered-lost.md) | After a restore, outputs that were whole at their destination were called lost |
+| [r09-lone-old-folder-deletes-outputs](r09-lone-old-folder-deletes-outputs.md) | A single coordinator on an old folder had outputs and inputs deleted before a witness answered |
+| [r09-lone-old-folder-is-served](r09-lone-old-folder-is-served.md) | A single coordinator on an old folder answered until a witness was up |
+| [r09-lone-short-rollback-unseen](r09-lone-short-rollback-unseen.md) | A single coordinator's roll-back of its last 0.1 s was never noticed |
+| [r10-restore-forgets-redo](r10-restore-forgets-redo.md) | After a restore, outputs that a later redo had superseded counted as good again |
+| [r11-redo-stops-half-way](r11-redo-stops-half-way.md) | A `redo --revision` that lost its leader and its caller took effect by half |
+| [r12-redo-misses-old-redo](r12-redo-misses-old-redo.md) | `redo --revision` left out the outputs of a redo that 0.1.0 had stored |
+| [r13-pipeline-commits-cut-output](r13-pipeline-commits-cut-output.md) | A pipeline whose first stage failed committed a cut-off output |
+| [r14-trapped-signal-commits](r14-trapped-signal-commits.md) | Where `ptrace` is forbidden, a command that took TERM and exited with 0 committed half an output |
+| [r15-sparse-column-is-dropped](r15-sparse-column-is-dropped.md) | A further column of inputs in a task table was missed if a sample of it had no file |
+| [r16-cut-inventory-line](r16-cut-inventory-line.md) | An inventory that was cut inside its last number was taken in |
+| [r17-short-outage-holds-few-files](r17-short-outage-holds-few-files.md) | An outage of a site's library while only a few files were wanted had them held as unreadable |
+| [r22-dead-destination-halts-all](r22-dead-destination-halts-all.md) | One campaign's dead destination filled the output area, and every other campaign stopped |
+| [r24-drained-node-stays-witness](r24-drained-node-stays-witness.md) | A witness was called `drained`, and once it was stopped one more fault ended all commits |
+| [r25-new-leader-reads-nothing](r25-new-leader-reads-nothing.md) | A new leader read nothing for anybody while a node was down whose room joined tasks needed |
+| [r26-bad-files-fill-the-budget](r26-bad-files-fill-the-budget.md) | A campaign whose staged files were all bad was probed for ever |
+| [r28-second-sqlite-damage](r28-second-sqlite-damage.md) | The second damage to a node's database stopped the node until someone removed a folder |
+| [r29-payload-reads-secrets](r29-payload-reads-secrets.md) | Where namespaces are refused, as in a container, a payload could read the cluster's tokens |
+| [r29-root-payload-lifts-cover](r29-root-payload-lifts-cover.md) | Under a worker that runs as root, a payload unmounted the cover and read the tokens |
+| [r30-owner-delivers-into-node-folder](r30-owner-delivers-into-node-folder.md) | A destination could be a storage node's own buffer |
+| [r30-owner-webhook-to-loopback](r30-owner-webhook-to-loopback.md) | An owner's webhook could reach services on the leader's own machine |
+| [r31-named-operator-hook-reads-secrets](r31-named-operator-hook-reads-secrets.md) | A named operator could read the cluster's secrets through a command hook |
+| [r32-node-sees-operators-token](r32-node-sees-operators-token.md) | A storage node was sent the operator's token at each fetch |
+| [r35-stuttering-disk](r35-stuttering-disk.md) | A tape gateway whose disk only stuttered was relieved by chance, and had no steady alarm |
+| [r36-restore-leaks-outputs](r36-restore-leaks-outputs.md) | Outputs that a restore had forgotten filled the output area, and no command removed them |
+| [r39-checkers-excuses](r39-checkers-excuses.md) | The checkers had gained excuses after failing runs |
+| [raw-redirect-stops-reads](raw-redirect-stops-reads.md) | A redirect with a plain space in it stopped the reads |
+| [read-only-spell-leaks-output-room](read-only-spell-leaks-output-room.md) | After a read-only spell, an empty output area refused every output until its node restarted |
+| [readable-key-is-used](readable-key-is-used.md) | A signing key that others could read was used without a word |
+| [readable-outputs-count-as-lost](readable-outputs-count-as-lost.md) | Outputs on two read-only nodes counted as lost, and were never copied off |
+| [readers-plan-kills-coordinators](readers-plan-kills-coordinators.md) | A shared input with `../` a thousand times crashed each leader |
+| [readers-uploads-stop-the-cluster](readers-uploads-stop-the-cluster.md) | Uploads filled each leader's disk, and stayed there |
+| [recalls-fill-the-disk-and-stop-dispatch](recalls-fill-the-disk-and-stop-dispatch.md) | Staged files took a disk under the mark that stops dispatch, so nothing could release them |
+| [redirect-query-respelled](redirect-query-respelled.md) | The gateway changed the spelling of a redirect's address |
+| [redo-advice-and-settings](redo-advice-and-settings.md) | One redo's leave to discard files passed to later ones, and two pieces of advice did not help |
+| [redo-deletes-unread-intermediate](redo-deletes-unread-intermediate.md) | After a redo, an intermediate output that had no file for its step was deleted unread |
+| [redo-destroys-cancelled-steps-outputs](redo-destroys-cancelled-steps-outputs.md) | A redo of one step destroyed the sound outputs of a cancelled step beside it |
+| [redo-fewer-files-strands-chain](redo-fewer-files-strands-chain.md) | After a redo whose outputs had fewer files, valid files never got through the later steps |
+| [redo-file-replaces-its-sibling](redo-file-replaces-its-sibling.md) | Two files of one output had one path, and the second replaced the first as superseded |
+| [redo-forgets-roots-old-mark](redo-forgets-roots-old-mark.md) | A redo that was sent to a folder that its root had left delivered into a bare mount point |
+| [redo-gridlocks-output-area](redo-gridlocks-output-area.md) | A redo of an intermediate campaign filled the output area, and stopped the site |
+| [redo-more-files-never-read](redo-more-files-never-read.md) | After a redo whose outputs had more files, a step never read the further ones, and they were deleted |
+| [redo-no-intermediate-ignored](redo-no-intermediate-ignored.md) | `amend REDO --no-intermediate` was accepted, and the redo's outputs were deleted |
+| [redo-of-cancelled-step-runs-nothing](redo-of-cancelled-step-runs-nothing.md) | A redo of a cancelled step said that its tasks ran again, and none did |
+| [redo-overwrites-last-sound-copy](redo-overwrites-last-sound-copy.md) | A redo let a partial output replace the only copy of a sound one at the destination |
+| [redo-removes-anothers-files](redo-removes-anothers-files.md) | `redo --replace-superseded` removed the only copies of what another owner's step had delivered |
+| [redo-removes-file-shared-meanwhile](redo-removes-file-shared-meanwhile.md) | A redo removed a file by which an output that committed meanwhile had just been delivered |
+| [redo-removes-other-campaigns-file](redo-removes-other-campaigns-file.md) | A redo replaced a file by which another campaign's output had been delivered and dropped |
+| [redo-stray-tasks-are-a-command](redo-stray-tasks-are-a-command.md) | `redo --task 1 2 3` redid task 1 with the command `2 3` |
+| [redo-supersedes-what-cannot-be-remade](redo-supersedes-what-cannot-be-remade.md) | A redo superseded a sound output whose raw file was retired, so it could never be made again |
+| [redo-swapped-names-never-deliver](redo-swapped-names-never-deliver.md) | A redo in which two tasks traded their files' names was never delivered |
+| [redo-waits-behind-queued-redo](redo-waits-behind-queued-redo.md) | A redo that was queued for room held up every other redo and delete |
+| [redo-with-rejected-frames-deadlocks](redo-with-rejected-frames-deadlocks.md) | A redo whose outputs had no file for a step in places stopped for good, with the bad files delivered |
+| [refetch-after-write-error](refetch-after-write-error.md) | A repeated fetch verified files in the kernel's cache that the disk had refused |
+| [refused-checkpoint-comes-to-life](refused-checkpoint-comes-to-life.md) | A checkpoint that etcd had refused was taken for real at the next start, which then waited for ever |
+| [refused-debt-is-never-rescued](refused-debt-is-never-rescued.md) | A healthy campaign beside sick ones stopped for good, with room for its next task |
+| [refused-gateway-blames-no-file](refused-gateway-blames-no-file.md) | A corrupt large file was never held if the site denied downloads to the gateway's machine |
+| [refused-key-leaves-superseded-files](refused-key-leaves-superseded-files.md) | A store that refused the nodes' key for a moment kept superseded files for good |
+| [refused-name-blocks-its-redo](refused-name-blocks-its-redo.md) | An output whose name the store refused kept its redo from being delivered |
+| [refused-redo-changes-command](refused-redo-changes-command.md) | A `redo --revision` that was refused had withdrawn the revision and changed the command |
+| [refused-redo-changes-the-campaign](refused-redo-changes-the-campaign.md) | A dry run promised a redo that was then refused half-way |
+| [refused-redo-fills-the-area](refused-redo-fills-the-area.md) | A replacing redo whose outputs were all refused filled the output area, and stopped every campaign |
+| [refused-step-is-accepted](refused-step-is-accepted.md) | `submit` of a step exited 2, and the step was running |
+| [refused-step-is-submitted](refused-step-is-submitted.md) | A step whose shared file was refused was accepted all the same |
+| [remainder-of-remainder-invents-inputs](remainder-of-remainder-invents-inputs.md) | The remainder of a remainder gave a task inputs that it never had |
+| [remainder-reorders-inputs](remainder-reorders-inputs.md) | A remainder gave a task its inputs in another order |
+| [remainder-swaps-shared-inputs](remainder-swaps-shared-inputs.md) | Tasks that were run again from a remainder got their shared inputs in another order |
+| [removal-signed-for-wrong-region](removal-signed-for-wrong-region.md) | A replacing redo never ended if the bucket's region was not the node's |
+| [removed-pool-crashes-leader](removed-pool-crashes-leader.md) | A pool taken out of cluster.toml ended the leader |
+| [renew-destroys-site-certificate](renew-destroys-site-certificate.md) | `renew` and `replace-coordinator` overwrote a site's own key |
+| [repack-breaks-large-inventory](repack-breaks-large-inventory.md) | After one file moved, an inventory with 2 GiB of datasets' names took no more work |
+| [repeat-listed-twice](repeat-listed-twice.md) | A call that was sent again was listed twice |
+| [repeated-delete-takes-more](repeated-delete-takes-more.md) | A repeated delete took outputs that had been superseded since |
+| [repeated-redo-has-no-claims](repeated-redo-has-no-claims.md) | A redo that rode out a failover was answered before it had claims |
+| [repeated-redo-ignores-replace](repeated-redo-ignores-replace.md) | A redo that was repeated with `--replace-superseded` exited 0, and removed nothing |
+| [replace-flag-sticks-to-steps](replace-flag-sticks-to-steps.md) | One `redo --replace-superseded` made every later redo remove a step's old files |
+| [replace-superseded-spares-wrong-files](replace-superseded-spares-wrong-files.md) | A bad file was spared because another task had the same name and bytes at another path |
+| [replans-for-ever](replans-for-ever.md) | The leader planned without end once the one node that a campaign fitted was written off |
+| [respelt-destination-keeps-bad-files](respelt-destination-keeps-bad-files.md) | Another spelling of a destination left superseded files in place |
+| [restore-by-wrong-clock-ruins-ids](restore-by-wrong-clock-ruins-ids.md) | A backup from a clock that was years behind restored into a cluster that could never work |
+| [restore-cannot-destroy-added-node](restore-cannot-destroy-added-node.md) | After a restore, a node that was added since the backup could not be declared destroyed |
+| [restore-exceeds-cap-with-added-node](restore-exceeds-cap-with-added-node.md) | After a restore the buffer passed its cap if the absent node had been added since the backup |
+| [restore-exceeds-the-cap](restore-exceeds-the-cap.md) | After a restore, the room of a node that was away was lent to the others |
+| [restore-freezes-shares-for-retired-node](restore-freezes-shares-for-retired-node.md) | After a restore a retired node let shares shrink, but never grow |
+| [restore-leaves-pacing-count-on-nodes](restore-leaves-pacing-count-on-nodes.md) | After a restore, forgotten outputs counted against the campaign that got their id, and its step's groups closed early |
+| [restore-leaves-token-on-nodes](restore-leaves-token-on-nodes.md) | Storage nodes honoured a named token for a minute after a restore had revoked it |
+| [restore-lends-room-of-added-node](restore-lends-room-of-added-node.md) | After a restore the room of an absent node that was added since the backup was lent to the others |
+| [restore-lends-share-of-node-added-by-the-manual](restore-lends-share-of-node-added-by-the-manual.md) | After a restore the buffer passed its cap if only the operator's cluster.toml named the absent node |
+| [restore-lends-share-of-rebuilt-node](restore-lends-share-of-rebuilt-node.md) | After a restore the buffer passed its cap if the absent node had been rebuilt since the backup |
+| [restore-revives-cached-content](restore-revives-cached-content.md) | After a restore, a worker served a file's old content from its cache |
+| [restore-says-nothing-is-lost](restore-says-nothing-is-lost.md) | After one restore, `restore` of a longer backup said that nothing was lost |
+| [restore-shrinks-buffer-for-good](restore-shrinks-buffer-for-good.md) | After a restore the nodes gave up most of their shares if one had been drained since the backup |
+| [restore-with-lower-cap-passes-it](restore-with-lower-cap-passes-it.md) | After a restore under a lowered cap, an absent node's part of the old cap was not counted |
+| [restore-with-new-disk-passes-cap](restore-with-new-disk-passes-cap.md) | After a restore the buffer passed its cap if one node had a new disk and another was away |
+| [restore-with-old-witnesses](restore-with-old-witnesses.md) | With a saved `cluster.toml`, `restore` believed former witnesses |
+| [restore-with-retired-node-freezes-shares](restore-with-retired-node-freezes-shares.md) | After a restore no share could grow again if a node had ever been retired |
+| [restored-notices-unmarked](restored-notices-unmarked.md) | After a restore, notices came a second time without `maybe_repeat` |
+| [resumed-step-never-runs](resumed-step-never-runs.md) | A large step never ran again after `suspend` and `resume` |
+| [retried-task-leaves-step-done](retried-task-leaves-step-done.md) | A step passed for complete while a retried task of its parent waited for room |
+| [reused-pid-hides-outside-signal](reused-pid-hides-outside-signal.md) | A stranger's TERM passed for the command's own, if its sender had the id of an ended process |
+| [revoked-token-finishes-request](revoked-token-finishes-request.md) | A request whose body came after its token was revoked was carried out |
+| [rotten-ledger-is-believed](rotten-ledger-is-believed.md) | A rotten segment of the ledger made the manifest name files that were never made |
+| [rotten-ledger-kills-leader](rotten-ledger-kills-leader.md) | A damaged block of the ledger ended the leader at a delivery |
+| [rotten-skipped-list-is-served](rotten-skipped-list-is-served.md) | A rotten list of skipped inputs was served unchecked |
+| [rotten-task-list-is-spread](rotten-task-list-is-spread.md) | A rotten task list was copied to all coordinators under a good checksum |
+| [rotten-task-list-is-used](rotten-task-list-is-used.md) | One flipped bit in the leader's task list gave a task another task's input |
+| [rotten-task-list-spreads-to-all](rotten-task-list-spreads-to-all.md) | One flipped bit on the leader's disk became part of every coordinator's catalog |
+| [rows-above-header-vanish](rows-above-header-vanish.md) | Rows above a header were taken for a title if they had another number of cells |
+| [rucio-size-alone](rucio-size-alone.md) | A Rucio name matched another scope's file because their sizes agreed |
+| [running-attempts-fill-the-area](running-attempts-fill-the-area.md) | Attempts that were running when their destination died filled the output area for every campaign |
+| [same-file-on-s3-wait-exits-3](same-file-on-s3-wait-exits-3.md) | Outputs that wrote the same file to S3 at the same moment were refused |
+| [scratch-with-space-splits-paths](scratch-with-space-splits-paths.md) | A space in the scratch's path split `{output}` in a script, and `rm` took a user's folder |
+| [second-failover-ends-command](second-failover-ends-command.md) | A long command gave up at once at its second failover |
+| [second-header-differs](second-header-differs.md) | A second header with its optional columns in another order was taken for a repeat |
+| [second-redo-leaves-bad-files](second-redo-leaves-bad-files.md) | A step that was redone twice before a delivery left the first release's files at the destination |
+| [seed-73000181](seed-73000181.md) | A claimed copy was deleted because its read rested on a correction that was lost |
+| [seed-91100195](seed-91100195.md) | The trials' owner asked for ever for a redo that named an abandoned task |
+| [seed-93200070](seed-93200070.md) | A node refused a copy for which the leader had set room aside |
+| [share-is-larger-than-the-disk](share-is-larger-than-the-disk.md) | A node took a share that its disk could not hold, and no alarm named the disk |
+| [shared-file-is-the-log](shared-file-is-the-log.md) | With `keep_logs` on `STEP.shared`, tasks got the log of `cp` for their shared file |
+| [shared-input-deposes-every-leader](shared-input-deposes-every-leader.md) | A large campaign with shared inputs cost every leader the lead |
+| [shared-redo-reaches-another-owner](shared-redo-reaches-another-owner.md) | A redo of one's own `STEP.shared` superseded another owner's outputs |
+| [sharer-removes-the-new-file](sharer-removes-the-new-file.md) | Of two tasks that had shared a file, one removed it just as the other had replaced it |
+| [sibling-removes-the-new-file](sibling-removes-the-new-file.md) | One heir of a dissolved task removed the file that another had just delivered in the old one's place |
+| [signed-url-in-alarm](signed-url-in-alarm.md) | An alarm quoted a signed URL |
+| [sigwait-without-info](sigwait-without-info.md) | A TERM that a program took with `sigwaitinfo(set, NULL)` went unseen |
+| [silent-source-stops-all-repair](silent-source-stops-all-repair.md) | A source that fell silent during an order to copy stopped all repair for many minutes |
+| [site-refuses-one-node](site-refuses-one-node.md) | A tape site that refused one storage node had sound files called unreadable |
+| [slow-link-never-delivers](slow-link-never-delivers.md) | A large output never reached S3 over a link of under 100 Mbit/s |
+| [slow-witness-keeps-cluster-down](slow-witness-keeps-cluster-down.md) | A witness that took over 2 s for an fsync kept the cluster from starting |
+| [small-campaign-waits-behind-dead-destination](small-campaign-waits-behind-dead-destination.md) | A small campaign waited for as long as another's destination was dead |
+| [small-page-faults](small-page-faults.md) | The page had six small faults |
+| [small-upload-swells-leader](small-upload-swells-leader.md) | An upload of 729 bytes took 2 GB of the leader's memory |
+| [sought-outputs-take-room](sought-outputs-take-room.md) | Outputs that were only looked for took room, and broke up a step's groups |
+| [stale-word-of-no-room](stale-word-of-no-room.md) | An upload that had found room could lose its slot, and a campaign its one trial |
+| [stall-passes-for-a-slow-disk](stall-passes-for-a-slow-disk.md) | A leader that stood still for 2 s during a trial of its disk gave up the lead |
+| [starved-leader-holds-on](starved-leader-holds-on.md) | A starved leader that had been replaced kept its nodes for up to 44 s |
+| [step-gets-log-for-shared-file](step-gets-log-for-shared-file.md) | A step's tasks read an empty log in place of their calibration |
+| [step-mixes-datasets](step-mixes-datasets.md) | A step mixed datasets that files had been given after they were first listed |
+| [step-never-delivers-to-rclone](step-never-delivers-to-rclone.md) | No step could deliver with the default path to a store that ignores conditions |
+| [step-never-runs-after-outage](step-never-runs-after-outage.md) | A large step never ran again after its storage nodes had been away |
+| [step-old-files-go-first](step-old-files-go-first.md) | A step's old file went before its new one was there |
+| [step-on-supplier-wrong-manifest](step-on-supplier-wrong-manifest.md) | The manifest of a step that read `STEP.shared` named another campaign's files |
+| [step-patterns-hang-every-leader](step-patterns-hang-every-leader.md) | A step with 20,000 patterns stopped each leader in turn |
+| [step-priority-is-ignored](step-priority-is-ignored.md) | A step's priority and deadline counted for nothing when slots were shared |
+| [step-redo-command-spills](step-redo-command-spills.md) | A command for the redo of one task of a step ran on all its later tasks |
+| [step-redo-name-reused](step-redo-name-reused.md) | A step's redo of another task under a used name was taken for a repeat |
+| [step-redo-overwritten-by-old-upload](step-redo-overwritten-by-old-upload.md) | An old upload in parts landed on the redo's file, after that had been delivered and dropped |
+| [step-redo-promises-beside](step-redo-promises-beside.md) | A step's redo said that old files stay beside the new ones, which they kept out |
+| [step-redo-revives-bad-command](step-redo-revives-bad-command.md) | A step's redo made a removed input again with the bad command that a fix had replaced |
+| [step-remainder-omits-lost](step-remainder-omits-lost.md) | A step's remainder left out its lost outputs |
+| [step-sample-passes-with-no-task](step-sample-passes-with-no-task.md) | A step's trial that had no task to run exited 0 |
+| [step-wait-three-too-soon](step-wait-three-too-soon.md) | `wait` called a new step held while it was still looking up its parent's outputs |
+| [step-wait-zero-after-cancel](step-wait-zero-after-cancel.md) | `wait` exited with 0 for a step after one that was cancelled half-way |
+| [step-wait-zero-with-inputs-missing](step-wait-zero-with-inputs-missing.md) | `wait` exited with 0 for a step that lacked an input, while its parent was still delivering |
+| [step-waits-for-ever-on-shared](step-waits-for-ever-on-shared.md) | A step whose shared copies were deleted stayed `running` for ever after a redo |
+| [store-404-leaves-superseded-files](store-404-leaves-superseded-files.md) | A store's front that answered 404 for a moment left superseded files for good |
+| [store-maintenance-page-holds-campaign](store-maintenance-page-holds-campaign.md) | An object store's maintenance page was taken for somebody's file at every path |
+| [store-without-conditional-delete](store-without-conditional-delete.md) | A store that refuses `If-Match` on a DELETE never got a redo's files |
+| [submit-exits-2-accepted](submit-exits-2-accepted.md) | `submit --skip-unknown` exited 2 for a campaign that was accepted |
+| [suppliers-redo-strands-its-step](suppliers-redo-strands-its-step.md) | A redo of `STEP.shared` superseded outputs whose inputs no redo would then make again |
+| [suppliers-redo-supersedes-what-cannot-be-remade](suppliers-redo-supersedes-what-cannot-be-remade.md) | The redo of `STEP.shared` that `why` advises superseded a sound output whose raw file was retired |
+| [suppliers-step-redo-kills-every-leader](suppliers-step-redo-kills-every-leader.md) | A redo for a step that read `STEP.shared` killed each leader in turn |
+| [suppliers-step-redo-replaces-other-output](suppliers-step-redo-replaces-other-output.md) | A redo for a step that read `STEP.shared` put a calibration in the place of another campaign's output |
+| [survivor-crashes-after-restore](survivor-crashes-after-restore.md) | A follower ended when the log dropped an entry that it had applied, after a restore |
+| [suspended-attempts-keep-their-room](suspended-attempts-keep-their-room.md) | The outputs of attempts that could no longer win stayed, and kept other campaigns from running |
+| [sweep-waits-for-stalled](sweep-waits-for-stalled.md) | A later sweep waited for a campaign that could read nothing |
+| [task-table-with-extra-column-refused](task-table-with-extra-column-refused.md) | A task table with any further column of text was refused |
+| [task-table-with-path-crashes-submit](task-table-with-path-crashes-submit.md) | `submit` crashed on a task table with `path` and a further column that had no text |
+| [task-with-needs-starves](task-with-needs-starves.md) | An urgent campaign that named its memory got no slot beside a lesser one that named nothing |
+| [term-waits-for-the-flush](term-waits-for-the-flush.md) | A worker that got TERM waited for its disk's flush |
+| [too-large-bars-newcomers](too-large-bars-newcomers.md) | One campaign's oversized file kept every campaign with several inputs a task queued |
+| [traded-names-wait-exits-3](traded-names-wait-exits-3.md) | `wait` exited with 3 while two tasks of a redo were trading names |
+| [traded-names-with-drop-deadlock](traded-names-with-drop-deadlock.md) | A redo with `drop` stopped for good, when its first tasks took names that its later ones had |
+| [tripped-campaign-waits-behind-dead-destination](tripped-campaign-waits-behind-dead-destination.md) | A campaign whose breaker had tripped got no probe while another's destination was dead |
+| [two-fetches-lose-outputs](two-fetches-lose-outputs.md) | Two fetches into one folder overwrote each other, and both deleted their outputs |
+| [two-waiting-campaigns-rerun](two-waiting-campaigns-rerun.md) | Two campaigns whose outputs found no room threw each other's work away for ever |
+| [unclaimed-large-file-ends-redundancy](unclaimed-large-file-ends-redundancy.md) | One large file in the inventory put the whole cap on one node |
+| [uncovered-counts-lost-as-done](uncovered-counts-lost-as-done.md) | `inventory list --campaign` called a file done whose output was lost |
+| [uncovered-list-drops-hash-names](uncovered-list-drops-hash-names.md) | A list that we wrote lost the names that begin with `#` when it was read back |
+| [unflushed-output-commits-zeros](unflushed-output-commits-zeros.md) | An output that the worker's disk had refused committed with zeros in its place |
+| [unknown-list-overwrites-list](unknown-list-overwrites-list.md) | A refused `submit` wrote its unknown names over the very list that it had read |
+| [unmounted-folder-made-again](unmounted-folder-made-again.md) | A redo, or `amend --drop`, made a missing destination again on a node's own disk |
+| [unmounted-mount-point-unnoticed](unmounted-mount-point-unnoticed.md) | Outputs were delivered into a bare mount point, and dropped |
+| [unquoted-number-respelt](unquoted-number-respelt.md) | An unquoted `+2` or `0o644` in a command was passed on in other digits |
+| [unread-large-file-stops-campaign](unread-large-file-stops-campaign.md) | A large file that nobody reads left the nodes too little room when one was lost |
+| [unreadable-during-redo](unreadable-during-redo.md) | No command fetched the outputs that a redo had superseded and then could not make again |
+| [unreadable-note-kills-node-for-good](unreadable-note-kills-node-for-good.md) | A note of a delivery that gave an I/O error ended the node at every start |
+| [unreadable-object-overwritten](unreadable-object-overwritten.md) | An object that the nodes might not read was overwritten by a large output |
+| [unreadable-task-stops-the-rest](unreadable-task-stops-the-rest.md) | One task on an unreadable cartridge stopped the rest of its campaign |
+| [unstarted-node-takes-share](unstarted-node-takes-share.md) | A storage node that had never started took a share of the cap |
+| [unwaited-probe-fails-sound-payload](unwaited-probe-fails-sound-payload.md) | A sound payload failed for a helper that it had read from and never waited for |
+| [unwritable-top-gets-no-mark](unwritable-top-gets-no-mark.md) | A destination whose top folder could not be written took no outputs |
+| [up-stops-a-working-cluster](up-stops-a-working-cluster.md) | `up` stopped the healthy nodes that it had started because another hung |
+| [upgrade-after-old-restore-has-no-buffer](upgrade-after-old-restore-has-no-buffer.md) | An upgrade left no buffer at all if 0.2.0 had made a restore, and some node was gone |
+| [upgrade-counts-superseded-bytes](upgrade-counts-superseded-bytes.md) | After the upgrade, a campaign that was redone under 0.1.0 counted its superseded outputs' bytes |
+| [upgrade-stalls-intermediate](upgrade-stalls-intermediate.md) | A production that 0.2.0 finishes stopped after the upgrade, and `why` blamed a step that had read everything |
+| [upgrade-steps-missing](upgrade-steps-missing.md) | Three states that 0.2.0 can leave had no upgrade step |
+| [upgrade-steps](upgrade-steps.md) | Three gaps in the steps of the upgrade |
+| [upload-under-way-is-cancelled](upload-under-way-is-cancelled.md) | An attempt that had found room was stopped in mid-upload |
+| [variables-not-refused](variables-not-refused.md) | A variable was accepted if other text touched it |
+| [verify-misses-lost-cartridge](verify-misses-lost-cartridge.md) | `library verify` passed a library that had lost a cartridge |
+| [viewer-reads-env](viewer-reads-env.md) | A viewer could read the values of a campaign's `env` |
+| [wait-cancelled-undelivered](wait-cancelled-undelivered.md) | `wait` exited with 0 for a cancelled campaign whose outputs were not delivered |
+| [wait-zero-undelivered](wait-zero-undelivered.md) | `wait` let a script go on while a cancelled campaign's destination was empty |
+| [waiting-attempt-beside-paused](waiting-attempt-beside-paused.md) | A paused campaign kept others' attempts waiting on a busy worker |
+| [waiting-tasks-not-in-books](waiting-tasks-not-in-books.md) | The books left out the tasks that a suspended open campaign had announced |
+| [waiting-tasks-vanish](waiting-tasks-vanish.md) | Tasks that an open campaign had yet to let in vanished when it was cancelled |
+| [wide-task-bars-the-worker](wide-task-bars-the-worker.md) | A task that needed all cores kept a worker idle for as long as one other task ran |
+| [wide-urgent-task-starves](wide-urgent-task-starves.md) | An urgent task that needed all cores starved behind a lesser campaign with some long tasks |
+| [withdrawn-bytes-count](withdrawn-bytes-count.md) | The bytes of a withdrawn revision counted until its redo superseded them |
+| [woken-node-delivers-superseded](woken-node-delivers-superseded.md) | A storage node that woke from a pause carried out a delivery order that had lapsed long before |
+| [zero-limit-submit-kills-leaders](zero-limit-submit-kills-leaders.md) | A submission under a buffer limit of 0 ended each leader in turn |
